@@ -1,0 +1,46 @@
+package gavel.ports;
+
+import gavel.protocol.wire.Message;
+
+/** An authenticated connection to another node. Used only on its {@link Loop}. */
+public interface Link {
+  /** What kind of process is at one end of a link. */
+  enum Role {
+    LEDGER,
+    GATEWAY,
+    TOOL
+  }
+
+  /** The other end's node name. Known once the link is open. */
+  String peer();
+
+  /** The other end's role. Known once the link is open. */
+  Role peerRole();
+
+  /** The host:port on which a ledger at the other end listens. Known once the link is open. */
+  String peerAddress();
+
+  /**
+   * Queues a message. All that one turn of the loop queues leaves in one write. A link that is not
+   * open drops it, and a link whose backlog passes its ceiling closes.
+   */
+  void send(Message message);
+
+  /** Writes what is queued now, without waiting for the end of the turn. */
+  void flush();
+
+  /** Whether the link is open and the other end is keeping up. */
+  boolean isWritable();
+
+  void close();
+
+  /** Hears of links. It is never called from inside a {@link Link} or {@link Network} method. */
+  interface Listener {
+    void opened(Link link);
+
+    void received(Link link, Message message);
+
+    /** Called exactly once for each link that opened, and for each dial that failed. */
+    void closed(Link link);
+  }
+}

@@ -1,0 +1,34 @@
+package gavel.ports;
+
+/**
+ * The one thread, and the clocks, of a piece of deterministic code. Production runs it on a Netty
+ * event loop; the simulator runs every node's loop on one seeded queue.
+ */
+public interface Loop {
+  /** Monotonic nanoseconds since an arbitrary origin. It keeps counting through a pause. */
+  long nanos();
+
+  /** This machine's wall clock in Unix milliseconds. It may be wrong, and may jump. */
+  long wallMillis();
+
+  /** Runs a task after the input now being read. The only method that other threads may call. */
+  void execute(Runnable task);
+
+  /** Runs a task once after a delay. Even with no delay, waiting input is read first. */
+  void schedule(long delayNanos, Runnable task);
+
+  /** Monotonic milliseconds. */
+  default long millis() {
+    return Math.floorDiv(nanos(), 1_000_000);
+  }
+
+  /** Runs a task for as long as the loop lives. Runs missed in a pause are not made up. */
+  default void every(long periodMillis, Runnable task) {
+    schedule(
+        periodMillis * 1_000_000,
+        () -> {
+          every(periodMillis, task);
+          task.run();
+        });
+  }
+}

@@ -1,0 +1,26 @@
+package gavel.ports;
+
+import com.google.protobuf.ByteString;
+import java.util.function.Consumer;
+
+/** The house's accounts system. */
+public interface SettlementSink {
+  /** How one attempt ended. Only {@link #BOOKED} means settled. */
+  enum Outcome {
+    BOOKED,
+    /** The receiver has seen a higher token for the shard. */
+    FENCED,
+    /** The receiver knows this id with a different body. An operator must look. */
+    CONFLICT,
+    /** No answer, or any other answer. */
+    FAILED
+  }
+
+  /**
+   * Makes one attempt without blocking.
+   *
+   * @param settlement an auction Settlement
+   * @param done called once, on any thread
+   */
+  void deliver(int shard, long token, ByteString settlement, Consumer<Outcome> done);
+}
