@@ -1,0 +1,44 @@
+package gavel.gateway;
+
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that a gateway needs to start.
+ *
+ * @param listen where clients connect; port 0 picks a free one
+ * @param ledgers host:port of some ledger nodes, from which the rest are learnt
+ * @param clusterSecrets authenticate links to ledgers; the first is current
+ * @param tokenSecrets verify the tokens that gateways issue; the first signs new ones
+ * @param jwks the keys of the house's own identity provider
+ * @param lanes threads, each with its own clients and its own links to ledgers
+ * @param demo whether anyone may sign in to the demo sale
+ * @param peers the URLs of all gateways, for the demo page
+ * @param warmUp whether to rehearse a storm in memory before listening
+ */
+public record GatewayConfig(
+    String name,
+    InetSocketAddress listen,
+    List<String> ledgers,
+    List<String> clusterSecrets,
+    List<String> tokenSecrets,
+    @Nullable URI jwks,
+    int lanes,
+    @Nullable Tls tls,
+    boolean demo,
+    List<String> peers,
+    Limits limits,
+    boolean warmUp) {
+
+  /** PEM files: a certificate chain and its PKCS#8 key. */
+  public record Tls(Path certificate, Path key) {}
+
+  public GatewayConfig {
+    if (lanes < 1) {
+      throw new IllegalArgumentException("a gateway needs at least one lane");
+    }
+  }
+}
