@@ -1,0 +1,13 @@
+package gavel.routing;
+
+/** Why a request has no answer. Only {@link #OUTCOME_UNKNOWN} may have changed anything. */
+public enum Failure {
+  /** The directory's quorum confirmed that the sale does not exist. */
+  NO_SUCH_SALE,
+  /** No owner took the request in time. */
+  NO_QUORUM,
+  /** A queue was full, here or at the owner. */
+  OVERLOADED,
+  /** The command may be in the log, and may yet commit. Reads never end this way. */
+  OUTCOME_UNKNOWN
+}

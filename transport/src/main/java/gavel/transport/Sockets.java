@@ -1,0 +1,40 @@
+package gavel.transport;
+
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.ServerSocketChannel;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+
+/** Event loops and the channels that go with them: epoll on Linux, NIO elsewhere. */
+public final class Sockets {
+  private static final boolean EPOLL = Epoll.isAvailable();
+
+  private Sockets() {}
+
+  /** A group of event loops whose threads are named after {@code name}. */
+  public static EventLoopGroup loops(String name, int count) {
+    return new MultiThreadIoEventLoopGroup(
+        count,
+        new DefaultThreadFactory(name),
+        EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+  }
+
+  /** For {@code Bootstrap.channelFactory}. */
+  public static ChannelFactory<SocketChannel> clients() {
+    return EPOLL ? EpollSocketChannel::new : NioSocketChannel::new;
+  }
+
+  /** For {@code ServerBootstrap.channelFactory}. */
+  public static ChannelFactory<ServerSocketChannel> servers() {
+    return EPOLL ? EpollServerSocketChannel::new : NioServerSocketChannel::new;
+  }
+}
