@@ -1,0 +1,31 @@
+package gavel.gateway.auth;
+
+import gavel.gateway.json.Problem;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whoever a verified token names.
+ *
+ * @param name a bidder's id, or the name that a member of staff has in the history
+ * @param sale the only sale that the token is good for, or null for all of the house's
+ * @param expiresAt Unix milliseconds
+ */
+public record Caller(String house, String name, Role role, @Nullable String sale, long expiresAt) {
+  /** Refuses with 403 unless this caller holds the role for that sale. */
+  public void require(Role needed, @Nullable String inSale) {
+    if (!role.includes(needed)) {
+      throw Problem.forbidden(
+          "this needs the role " + needed.label() + ", and the token's is " + role.label());
+    }
+    if (sale != null && !sale.equals(inSale)) {
+      throw Problem.forbidden("this token is only for the sale " + sale);
+    }
+  }
+
+  /** Refuses with 401 once the token has expired. */
+  public void requireCurrent(long nowMillis) {
+    if (nowMillis >= expiresAt) {
+      throw new Problem(401, "token_expired", "the token has expired; sign in again");
+    }
+  }
+}

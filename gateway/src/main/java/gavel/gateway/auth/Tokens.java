@@ -1,0 +1,130 @@
+package gavel.gateway.auth;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.crypto.MACSigner;
+import com.nimbusds.jose.crypto.MACVerifier;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
+import gavel.gateway.json.Problem;
+import java.text.ParseException;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Date;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Issues and verifies bearer tokens. Verifying never waits for the network, so any lane may do it;
+ * one instance serves them all.
+ */
+public final class Tokens {
+  private static final String ISSUER = "gavel";
+  private static final int MAX_TOKEN_CHARS = 8192;
+  private static final int REMEMBERED_TOKENS = 50_000;
+
+  private final MACSigner signer;
+  private final List<MACVerifier> verifiers = new ArrayList<>();
+  private final InstantSource clock;
+
+  // Parsing and checking a token costs more than all the rest of a bid.
+  private final Cache<String, Caller> verified =
+      Caffeine.newBuilder().maximumSize(REMEMBERED_TOKENS).executor(Runnable::run).build();
+
+  /** The first secret signs and any of them verifies. Each has at least 32 bytes. */
+  public Tokens(List<String> secrets) {
+    this(secrets, InstantSource.system());
+  }
+
+  public Tokens(List<String> secrets, InstantSource clock) {
+    this.clock = clock;
+    try {
+      signer = new MACSigner(secrets.getFirst());
+      for (String secret : secrets) {
+        verifiers.add(new MACVerifier(secret));
+      }
+    } catch (JOSEException e) {
+      throw new IllegalArgumentException("a token secret needs at least 32 bytes", e);
+    }
+  }
+
+  /** A token for all of a house's sales. */
+  public String issue(String house, String name, Role role, Duration life) {
+    return issue(house, name, role, null, life);
+  }
+
+  @SuppressWarnings("JavaUtilDate") // Nimbus takes nothing else.
+  public String issue(String house, String name, Role role, @Nullable String sale, Duration life) {
+    var claims =
+        new JWTClaimsSet.Builder()
+            .issuer(ISSUER)
+            .subject(name)
+            .claim("house", house)
+            .claim("role", role.label())
+            .claim("sale", sale)
+            .expirationTime(Date.from(clock.instant().plus(life)))
+            .build();
+    var jwt = new SignedJWT(new JWSHeader(JWSAlgorithm.HS256), claims);
+    try {
+      jwt.sign(signer);
+    } catch (JOSEException e) {
+      throw new IllegalStateException("HMAC is unavailable", e);
+    }
+    return jwt.serialize();
+  }
+
+  /**
+   * Whoever the token names.
+   *
+   * @throws Problem 401 if the token is malformed, forged or expired
+   */
+  public Caller verify(String token) {
+    Caller caller = verified.getIfPresent(token);
+    if (caller == null) {
+      caller = check(token);
+      verified.put(token, caller);
+    }
+    caller.requireCurrent(clock.millis());
+    return caller;
+  }
+
+  private Caller check(String token) {
+    if (token.length() > MAX_TOKEN_CHARS) {
+      throw Problem.unauthorized("the token is longer than " + MAX_TOKEN_CHARS + " characters");
+    }
+    try {
+      SignedJWT jwt = SignedJWT.parse(token);
+      return checkOwn(jwt);
+    } catch (ParseException | JOSEException e) {
+      throw Problem.unauthorized("the token is not a signed JWT that this cluster can read");
+    }
+  }
+
+  private Caller checkOwn(SignedJWT jwt) throws ParseException, JOSEException {
+    for (MACVerifier verifier : verifiers) {
+      if (jwt.verify(verifier)) {
+        JWTClaimsSet claims = jwt.getJWTClaimsSet();
+        String house = claims.getStringClaim("house");
+        String role = claims.getStringClaim("role");
+        Role known = role == null ? null : Role.labelled(role);
+        if (house == null
+            || known == null
+            || claims.getSubject() == null
+            || claims.getExpirationTime() == null) {
+          throw Problem.unauthorized("the token needs the claims sub, house, role and exp");
+        }
+        return new Caller(
+            house,
+            claims.getSubject(),
+            known,
+            claims.getStringClaim("sale"),
+            claims.getExpirationTime().toInstant().toEpochMilli());
+      }
+    }
+    throw Problem.unauthorized("the token's signature is not this cluster's");
+  }
+}
