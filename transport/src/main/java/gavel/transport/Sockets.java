@@ -2,6 +2,7 @@ package gavel.transport;
 
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -16,8 +17,6 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 
 /** Event loops and the channels that go with them: epoll on Linux, NIO elsewhere. */
 public final class Sockets {
-  private static final boolean EPOLL = Epoll.isAvailable();
-
   private Sockets() {}
 
   /** A group of event loops whose threads are named after {@code name}. */
@@ -25,16 +24,20 @@ public final class Sockets {
     return new MultiThreadIoEventLoopGroup(
         count,
         new DefaultThreadFactory(name),
-        EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
   }
 
   /** For {@code Bootstrap.channelFactory}. */
-  public static ChannelFactory<SocketChannel> clients() {
-    return EPOLL ? EpollSocketChannel::new : NioSocketChannel::new;
+  public static ChannelFactory<SocketChannel> clients(EventLoopGroup loops) {
+    return isEpoll(loops) ? EpollSocketChannel::new : NioSocketChannel::new;
   }
 
   /** For {@code ServerBootstrap.channelFactory}. */
-  public static ChannelFactory<ServerSocketChannel> servers() {
-    return EPOLL ? EpollServerSocketChannel::new : NioServerSocketChannel::new;
+  public static ChannelFactory<ServerSocketChannel> servers(EventLoopGroup loops) {
+    return isEpoll(loops) ? EpollServerSocketChannel::new : NioServerSocketChannel::new;
+  }
+
+  private static boolean isEpoll(EventLoopGroup loops) {
+    return ((IoEventLoopGroup) loops).isIoType(EpollIoHandler.class);
   }
 }
