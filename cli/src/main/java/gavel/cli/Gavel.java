@@ -1,0 +1,77 @@
+package gavel.cli;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import java.util.Objects;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** The {@code gavel} command. */
+@Command(
+    name = "gavel",
+    description = "A live auction bidding engine.",
+    scope = ScopeType.INHERIT,
+    mixinStandardHelpOptions = true,
+    versionProvider = Gavel.Version.class,
+    showDefaultValues = true,
+    sortOptions = false,
+    usageHelpAutoWidth = true,
+    subcommands = {
+      SecretsCommand.class,
+    })
+public final class Gavel {
+  private Gavel() {}
+
+  public static void main(String[] args) {
+    System.exit(
+        new CommandLine(new Gavel())
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .setOverwrittenOptionsAllowed(true)
+            .setParameterExceptionHandler(Gavel::misused)
+            .setExecutionExceptionHandler(Gavel::failed)
+            .execute(args));
+  }
+
+  private static int misused(ParameterException error, String[] args) {
+    CommandLine command = error.getCommandLine();
+    if (args.length == 0) {
+      command.usage(command.getErr());
+    } else {
+      String name = command.getCommandSpec().qualifiedName();
+      command.getErr().printf("gavel: %s (see '%s --help')%n", error.getMessage(), name);
+      UnmatchedArgumentException.printSuggestions(error, command.getErr());
+    }
+    return CommandLine.ExitCode.USAGE;
+  }
+
+  /** What a user can put right gets one line. Anything else is a bug and keeps its stack trace. */
+  private static int failed(Exception error, CommandLine command, ParseResult parsed)
+      throws Exception {
+    Exception cause = error instanceof UncheckedIOException wrapper ? wrapper.getCause() : error;
+    String line =
+        switch (cause) {
+          case Failure e -> e.getMessage();
+          case IllegalArgumentException e when e.getMessage() != null -> e.getMessage();
+          case NoSuchFileException e -> e.getFile() + " does not exist";
+          case AccessDeniedException e -> e.getFile() + ": permission denied";
+          case IOException e -> Objects.requireNonNullElse(e.getMessage(), e.toString());
+          case null, default -> throw error;
+        };
+    command.getErr().println("gavel: " + line);
+    return CommandLine.ExitCode.SOFTWARE;
+  }
+
+  static final class Version implements IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"gavel " + Gavel.class.getPackage().getImplementationVersion()};
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package gavel.cli;
+
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.Base64;
+import java.util.List;
+import java.util.Properties;
+
+/**
+ * A cluster's secrets, which are kept in a file so that no command line shows them. Each entry is a
+ * list: the first value is used and the others are still accepted, which allows rotation.
+ */
+public final class Secrets {
+  private static final int SECRET_BYTES = 32;
+
+  private final Path file;
+  private final Properties entries = new Properties();
+
+  private Secrets(Path file) {
+    this.file = file;
+  }
+
+  public static Secrets read(Path file) throws IOException {
+    var secrets = new Secrets(file);
+    try (Reader reader = Files.newBufferedReader(file)) {
+      secrets.entries.load(reader);
+    }
+    return secrets;
+  }
+
+  static void generate(Path file) throws IOException {
+    PrivateFiles.write(
+        file,
+        """
+        # Each entry may list several secrets, with commas. The first is used; all are accepted.
+
+        # Nodes and operators' commands prove themselves to ledgers with this.
+        cluster=%s
+        # Signs staff and bidder tokens. Gateways and the accounts receiver need it.
+        token=%s
+        # Signs settlements. Ledgers and the accounts system need it.
+        webhook=whsec_%s
+        """
+            .formatted(random(), random(), random()));
+  }
+
+  public List<String> cluster() {
+    return entry("cluster");
+  }
+
+  public List<String> token() {
+    return entry("token");
+  }
+
+  public List<String> webhook() {
+    return entry("webhook");
+  }
+
+  private List<String> entry(String name) {
+    String value = entries.getProperty(name, "").strip();
+    if (value.isEmpty()) {
+      throw new Failure(file + " has no '" + name + "' secret; 'gavel secrets' writes all three");
+    }
+    return List.of(value.split("\\s*,\\s*", 0));
+  }
+
+  private static String random() {
+    byte[] bytes = new byte[SECRET_BYTES];
+    new SecureRandom().nextBytes(bytes);
+    return Base64.getEncoder().encodeToString(bytes);
+  }
+}
