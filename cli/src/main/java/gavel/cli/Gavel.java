@@ -1,5 +1,6 @@
 package gavel.cli;
 
+import gavel.load.LoadCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -24,6 +25,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     sortOptions = false,
     usageHelpAutoWidth = true,
     subcommands = {
+      LoadCommand.class,
       SecretsCommand.class,
     })
 public final class Gavel {
