@@ -1,0 +1,134 @@
+package gavel.directory;
+
+import com.google.protobuf.ByteString;
+import gavel.ports.StateMachine;
+import gavel.ports.Store;
+import gavel.protocol.directory.Change;
+import gavel.protocol.directory.Drain;
+import gavel.protocol.directory.Fact;
+import gavel.protocol.directory.NodeRecord;
+import gavel.protocol.directory.Policy;
+import gavel.protocol.directory.Pull;
+import gavel.protocol.directory.SaleRecord;
+import gavel.protocol.directory.ShardRecord;
+import gavel.protocol.directory.ShardRecord.State;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * The state machine of shard 0. Its owner decides from reports that may be late, so each change is
+ * checked again here, and one that no longer makes sense does nothing.
+ */
+public final class DirectoryMachine implements StateMachine {
+  private final Records records;
+
+  public DirectoryMachine(Store store) {
+    records = new Records(store);
+  }
+
+  @Override
+  public List<ByteString> apply(long token, long stamp, List<ByteString> commands) {
+    for (ByteString command : commands) {
+      Change change = Records.parse(Change.parser(), command);
+      switch (change.getBodyCase()) {
+        case POLICY -> adopt(change.getPolicy());
+        case REGISTER -> register(change.getRegister());
+        case DRAIN -> drain(change.getDrain());
+        case CREATE -> create(change.getCreate());
+        case MOVE -> move(change.getMove());
+        case MEMBERSHIP -> membership(change.getMembership());
+        case ABANDON -> abandon(change.getAbandon());
+        case PLACE -> place(change.getPlace());
+        case BODY_NOT_SET -> {}
+      }
+    }
+    return Collections.nCopies(commands.size(), ByteString.EMPTY);
+  }
+
+  @Override
+  public ByteString query(ByteString query) {
+    return records.since(Records.parse(Pull.parser(), query).getSince()).toByteString();
+  }
+
+  private void adopt(Policy policy) {
+    if (records.policy() == null) {
+      records.write(Fact.newBuilder().setPolicy(policy));
+    }
+  }
+
+  private void register(NodeRecord node) {
+    NodeRecord old = records.node(node.getName());
+    write(node.toBuilder().setDraining(old != null && old.getDraining()).build());
+  }
+
+  private void drain(Drain drain) {
+    NodeRecord node = records.node(drain.getNode());
+    if (node != null) {
+      write(node.toBuilder().setDraining(!drain.getUndo()).build());
+    }
+  }
+
+  private void create(Change.Assign assign) {
+    if (assign.getShard() == records.shards().size()) {
+      write(
+          ShardRecord.newBuilder()
+              .setShard(assign.getShard())
+              .addAllWanted(Shards.sorted(assign.getWantedList())));
+    }
+  }
+
+  /** An unformed shard's founders never change: two sets of them could form it twice. */
+  private void move(Change.Assign assign) {
+    ShardRecord shard = records.shard(assign.getShard());
+    if (shard != null && shard.getState() == State.FORMED && assign.getWantedCount() > 0) {
+      write(shard.toBuilder().clearWanted().addAllWanted(Shards.sorted(assign.getWantedList())));
+    }
+  }
+
+  private void membership(Change.Membership members) {
+    ShardRecord shard = records.shard(members.getShard());
+    if (shard == null
+        || shard.getState() == State.ABANDONED
+        || members.getIndex() <= shard.getIndex()) {
+      return;
+    }
+    write(
+        shard.toBuilder()
+            .setState(State.FORMED)
+            .setIndex(members.getIndex())
+            .clearVoters()
+            .addAllVoters(Shards.sorted(members.getVotersList()))
+            .clearLearners()
+            .addAllLearners(Shards.sorted(members.getLearnersList())));
+  }
+
+  private void abandon(int id) {
+    ShardRecord shard = records.shard(id);
+    if (shard != null && id != Shards.DIRECTORY && shard.getState() == State.UNFORMED) {
+      write(shard.toBuilder().setState(State.ABANDONED));
+    }
+  }
+
+  private void place(SaleRecord sale) {
+    ShardRecord shard = records.shard(sale.getShard());
+    if (records.sale(sale.getSale()) == null
+        && sale.getShard() != Shards.DIRECTORY
+        && shard != null
+        && shard.getState() == State.FORMED) {
+      write(shard.toBuilder().setSales(shard.getSales() + 1));
+      records.write(Fact.newBuilder().setSale(sale));
+    }
+  }
+
+  private void write(NodeRecord node) {
+    if (!node.equals(records.node(node.getName()))) {
+      records.write(Fact.newBuilder().setNode(node));
+    }
+  }
+
+  private void write(ShardRecord.Builder shard) {
+    if (!shard.build().equals(records.shard(shard.getShard()))) {
+      records.write(Fact.newBuilder().setShard(shard));
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package gavel.directory;
+
+import com.google.protobuf.ByteString;
+import gavel.protocol.directory.Control;
+import gavel.protocol.directory.ReplicaStatus;
+import gavel.protocol.wire.Node;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a ledger node does for its {@link Agent}. The agent repeats itself until it sees the effect,
+ * so a request that cannot be met now, or is already met, is ignored.
+ */
+public interface Host {
+  /**
+   * Sends to another ledger node, dialling its address if need be. It may be lost. A seed's name
+   * may be empty. Whatever comes back on that link goes to {@link Agent#received}.
+   */
+  void send(Node to, Control control);
+
+  /** This node's replicas in shard order, without tombstones. Called a few times a second. */
+  List<ReplicaStatus> replicas();
+
+  /**
+   * Logs a command in the directory's shard. Calls back once: with the result after it is applied
+   * here, or with null if this node is not, or stops being, the owner.
+   */
+  void propose(ByteString command, Consumer<@Nullable ByteString> done);
+
+  /** Queries the directory's shard once a quorum has confirmed this owner. Null as above. */
+  void read(ByteString query, Consumer<@Nullable ByteString> done);
+
+  /** Queries whatever this node's replica of the directory has applied. Null if it has none. */
+  @Nullable ByteString readLocal(ByteString query);
+
+  /**
+   * Creates an empty, unproven replica with these first voters. A replica that a Raft message
+   * created, and that knows no members yet, takes them too. Any other, or a tombstone, is left.
+   */
+  void found(int shard, List<String> voters);
+
+  /** On a shard that this node owns. */
+  void addLearner(int shard, String node);
+
+  /** On a shard that this node owns. */
+  void promote(int shard, String node);
+
+  /** Removes a voter or a learner, never this node, from a shard that this node owns. */
+  void remove(int shard, String node);
+
+  /** Hands a shard that this node owns to another voter. */
+  void transfer(int shard, String node);
+
+  /** Replaces a removed replica's data by a tombstone. The node may be added again later. */
+  void drop(int shard);
+
+  /** Takes an operator's word that this node's unproven replica has lost nothing. */
+  void vouch(int shard);
+}

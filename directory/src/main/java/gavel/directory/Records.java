@@ -1,0 +1,229 @@
+package gavel.directory;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import gavel.ports.Store;
+import gavel.protocol.directory.Answer;
+import gavel.protocol.directory.Fact;
+import gavel.protocol.directory.Facts;
+import gavel.protocol.directory.ListSales;
+import gavel.protocol.directory.NodeRecord;
+import gavel.protocol.directory.Policy;
+import gavel.protocol.directory.SaleRecord;
+import gavel.protocol.directory.ShardRecord;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Collection;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The directory's facts in a store: the original under {@link DirectoryMachine}, or a node's copy.
+ * Nodes and shards are also kept in memory. Sales, which only grow in number, are not.
+ */
+final class Records {
+  private static final int PAGE = 1000;
+
+  // The first byte of each key.
+  private static final byte REVISION = 1;
+  private static final byte POLICY = 2;
+  private static final byte NODE = 3;
+  private static final byte SHARD = 4;
+  private static final byte SALE = 5;
+  private static final byte BY_REVISION = 6;
+  private static final byte BY_HOUSE = 7;
+
+  private final Store store;
+  private final NavigableMap<String, NodeRecord> nodes = new TreeMap<>();
+  private final NavigableMap<Integer, ShardRecord> shards = new TreeMap<>();
+  private @Nullable Policy policy;
+  private long revision;
+
+  Records(Store store) {
+    this.store = store;
+    byte[] saved = store.get(new byte[] {REVISION});
+    revision = saved == null ? 0 : ByteBuffer.wrap(saved).getLong();
+    store.scan(
+        new byte[] {POLICY},
+        new byte[] {SALE},
+        (key, value) -> {
+          remember(fact(value));
+          return true;
+        });
+  }
+
+  /** Every change up to this revision is here, or has been overtaken by a later one. */
+  long revision() {
+    return revision;
+  }
+
+  @Nullable Policy policy() {
+    return policy;
+  }
+
+  Collection<NodeRecord> nodes() {
+    return nodes.values();
+  }
+
+  Collection<ShardRecord> shards() {
+    return shards.values();
+  }
+
+  @Nullable NodeRecord node(String name) {
+    return nodes.get(name);
+  }
+
+  @Nullable ShardRecord shard(int shard) {
+    return shards.get(shard);
+  }
+
+  @Nullable SaleRecord sale(String sale) {
+    byte[] value = store.get(key(SALE, sale));
+    return value == null ? null : fact(value).getSale();
+  }
+
+  /** Adds a fact to the original, under the next revision. */
+  void write(Fact.Builder fact) {
+    put(fact.setRevision(revision + 1).build());
+    advance(revision + 1);
+  }
+
+  /** Adds facts to a copy. They may come late, twice, and from any other copy. */
+  void merge(Facts facts) {
+    facts.getFactsList().forEach(this::put);
+    if (facts.getThrough() > revision) {
+      advance(facts.getThrough());
+    }
+  }
+
+  /** One page of the facts that changed after a revision. */
+  Facts since(long since) {
+    Facts.Builder page = Facts.newBuilder();
+    if (since >= revision) {
+      return page.build();
+    }
+    store.scan(
+        key(BY_REVISION, since + 1),
+        key(BY_REVISION, revision + 1),
+        (key, value) -> page.addFacts(fact(value)).getFactsCount() < PAGE);
+    boolean more = page.getFactsCount() == PAGE;
+    return page.setMore(more)
+        .setThrough(more ? page.getFacts(PAGE - 1).getRevision() : revision)
+        .build();
+  }
+
+  /** All that a node needs to route a sale: nothing, if there is no such sale. */
+  Facts route(String sale) {
+    Facts.Builder facts = Facts.newBuilder();
+    SaleRecord record = sale(sale);
+    ShardRecord shard = record == null ? null : shards.get(record.getShard());
+    if (shard != null) {
+      Shards.holders(shard).forEach(name -> collect(key(NODE, name), facts));
+      collect(key(SHARD, shard.getShard()), facts);
+      collect(key(SALE, sale), facts);
+    }
+    return facts.build();
+  }
+
+  Answer.Sales list(ListSales request) {
+    int limit = request.getLimit() <= 0 ? PAGE : Math.min(PAGE, request.getLimit());
+    Answer.Sales.Builder page = Answer.Sales.newBuilder();
+    long after = Math.clamp(request.getAfter(), 0, Long.MAX_VALUE - 1);
+    long[] last = {0};
+    store.scan(
+        houseKey(request.getHouse(), after + 1),
+        houseKey(request.getHouse(), Long.MAX_VALUE),
+        (key, value) -> {
+          if (page.getSalesCount() == limit) {
+            page.setNext(last[0]);
+            return false;
+          }
+          Fact fact = fact(value);
+          last[0] = fact.getRevision();
+          page.addSales(fact.getSale());
+          return true;
+        });
+    return page.build();
+  }
+
+  private void collect(byte[] key, Facts.Builder facts) {
+    byte[] value = store.get(key);
+    if (value != null) {
+      facts.addFacts(fact(value));
+    }
+  }
+
+  private void put(Fact fact) {
+    byte[] key =
+        switch (fact.getBodyCase()) {
+          case POLICY -> new byte[] {POLICY};
+          case NODE -> key(NODE, fact.getNode().getName());
+          case SHARD -> key(SHARD, fact.getShard().getShard());
+          case SALE -> key(SALE, fact.getSale().getSale());
+          case BODY_NOT_SET -> throw new IllegalStateException("a fact from a newer version");
+        };
+    byte[] old = store.get(key);
+    if (old != null) {
+      long replaced = fact(old).getRevision();
+      if (replaced >= fact.getRevision()) {
+        return;
+      }
+      store.delete(key(BY_REVISION, replaced));
+    }
+    byte[] value = fact.toByteArray();
+    store.put(key(BY_REVISION, fact.getRevision()), value);
+    if (fact.hasSale()) {
+      store.put(houseKey(fact.getSale().getHouse(), fact.getRevision()), value);
+    }
+    store.put(key, value);
+    remember(fact);
+  }
+
+  private void remember(Fact fact) {
+    switch (fact.getBodyCase()) {
+      case POLICY -> policy = fact.getPolicy();
+      case NODE -> nodes.put(fact.getNode().getName(), fact.getNode());
+      case SHARD -> shards.put(fact.getShard().getShard(), fact.getShard());
+      case SALE, BODY_NOT_SET -> {}
+    }
+  }
+
+  private void advance(long to) {
+    revision = to;
+    store.put(new byte[] {REVISION}, ByteBuffer.allocate(8).putLong(to).array());
+  }
+
+  private static byte[] key(byte kind, long number) {
+    return ByteBuffer.allocate(9).put(kind).putLong(number).array();
+  }
+
+  private static byte[] key(byte kind, String name) {
+    byte[] text = name.getBytes(StandardCharsets.UTF_8);
+    return ByteBuffer.allocate(1 + text.length).put(kind).put(text).array();
+  }
+
+  private static byte[] houseKey(String house, long revision) {
+    byte[] text = house.getBytes(StandardCharsets.UTF_8);
+    return ByteBuffer.allocate(13 + text.length)
+        .put(BY_HOUSE)
+        .putInt(text.length)
+        .put(text)
+        .putLong(revision)
+        .array();
+  }
+
+  private static Fact fact(byte[] value) {
+    return parse(Fact.parser(), ByteString.copyFrom(value));
+  }
+
+  /** Parses bytes that this code wrote. */
+  static <T> T parse(Parser<T> parser, ByteString bytes) {
+    try {
+      return parser.parseFrom(bytes);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("the directory's data is damaged", e);
+    }
+  }
+}
