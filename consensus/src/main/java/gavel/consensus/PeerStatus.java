@@ -1,0 +1,9 @@
+package gavel.consensus;
+
+/**
+ * What a leader knows about another member.
+ *
+ * @param match the peer has synced the leader's log through this index
+ * @param active whether it has answered within an election timeout
+ */
+public record PeerStatus(String name, boolean voter, long match, boolean proven, boolean active) {}
