@@ -2,17 +2,77 @@ package gavel.transport;
 
 import gavel.ports.Link;
 import gavel.ports.Network;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Authenticated TCP links, all on one loop. */
+/** Authenticated TCP links, all on one loop. They are encrypted unless they stay on loopback. */
 public final class NettyNetwork implements Network, AutoCloseable {
-  public NettyNetwork(NettyLoop loop, Identity self) {}
+  private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
+
+  /** A fresh dial beats waiting for the kernel to repeat a lost SYN ever more slowly. */
+  private static final int CONNECT_MILLIS = 1000;
+
+  private static final int MAX_LINKS = 16_384;
+  private static final long WARNING_GAP_MILLIS = 1000;
+
+  private final NettyLoop loop;
+  private final Identity self;
+  private final Predicate<InetAddress> plaintext;
+  private final Set<NettyLink> links = new LinkedHashSet<>();
+  private final List<Channel> servers = new CopyOnWriteArrayList<>();
+  private volatile boolean closed;
+  private long nextWarningAt = Long.MIN_VALUE;
+
+  public NettyNetwork(NettyLoop loop, Identity self) {
+    this(loop, self, InetAddress::isLoopbackAddress);
+  }
+
+  /** Lets tests use TLS on loopback: {@code plaintext} judges the listening end's address. */
+  NettyNetwork(NettyLoop loop, Identity self, Predicate<InetAddress> plaintext) {
+    this.loop = loop;
+    this.self = self;
+    this.plaintext = plaintext;
+    scheduleTick();
+  }
 
   /** Call on the loop. */
   @Override
   public Link dial(String address, Link.Listener listener) {
-    throw new UnsupportedOperationException();
+    NettyLink link = new NettyLink(this, listener, true, address);
+    links.add(link);
+    // Looking up a name and loading BoringSSL both block.
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            InetSocketAddress target = resolve(address);
+            SslContext tls = plaintext.test(target.getAddress()) ? null : Tls.dialer();
+            loop.execute(() -> connect(link, target, tls));
+          } catch (IOException | IllegalArgumentException e) {
+            loop.execute(() -> link.abandon(e.toString()));
+          } catch (LinkageError e) {
+            loop.fail(e);
+          }
+        });
+    return link;
   }
 
   /**
@@ -22,10 +82,126 @@ public final class NettyNetwork implements Network, AutoCloseable {
    */
   public InetSocketAddress listen(InetSocketAddress address, Link.Listener listener)
       throws IOException {
-    throw new UnsupportedOperationException();
+    if (address.isUnresolved()) {
+      throw new IOException("Cannot listen on " + address.getHostString() + ": unknown host");
+    }
+    SslContext tls = plaintext.test(address.getAddress()) ? null : Tls.listener();
+    EventLoop eventLoop = loop.eventLoop();
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(eventLoop)
+            .channelFactory(Sockets.servers(eventLoop))
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.TCP_NODELAY, true)
+            .childHandler(initializer(channel -> accept(channel, tls, listener)))
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      String where = address.getHostString() + ":" + address.getPort();
+      throw new IOException(
+          "Cannot listen on " + where + ": " + bound.cause().getMessage(), bound.cause());
+    }
+    servers.add(bound.channel());
+    return (InetSocketAddress) bound.channel().localAddress();
   }
 
   /** Stops listening and closes every link. Any thread may call it. */
   @Override
-  public void close() {}
+  public void close() {
+    closed = true;
+    loop.execute(
+        () -> {
+          servers.forEach(Channel::close);
+          List.copyOf(links).forEach(NettyLink::close);
+        });
+  }
+
+  /**
+   * Parses host:port, with an IPv6 address in brackets, and looks the host up.
+   *
+   * @throws IllegalArgumentException if that is not its form
+   */
+  public static InetSocketAddress resolve(String address) throws IOException {
+    int colon = address.lastIndexOf(':');
+    if (colon < 1 || !address.substring(colon + 1).matches("\\d{1,5}")) {
+      throw new IllegalArgumentException("Expected host:port but got '" + address + "'");
+    }
+    return new InetSocketAddress(
+        InetAddress.getAllByName(address.substring(0, colon))[0],
+        Integer.parseInt(address.substring(colon + 1)));
+  }
+
+  NettyLoop loop() {
+    return loop;
+  }
+
+  Identity self() {
+    return self;
+  }
+
+  int linkCount() {
+    return links.size();
+  }
+
+  void forget(NettyLink link) {
+    links.remove(link);
+  }
+
+  /** A misconfigured peer redials several times a second, so warnings are rationed. */
+  void warn(String peer, String reason) {
+    if (loop.millis() >= nextWarningAt) {
+      nextWarningAt = loop.millis() + WARNING_GAP_MILLIS;
+      LOG.warn("Closed the link with {}: {}", peer, reason);
+    }
+  }
+
+  private void connect(NettyLink link, InetSocketAddress target, @Nullable SslContext tls) {
+    if (closed) {
+      link.close();
+      return;
+    }
+    new Bootstrap()
+        .group(loop.eventLoop())
+        .channelFactory(Sockets.clients(loop.eventLoop()))
+        .option(ChannelOption.TCP_NODELAY, true)
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
+        .handler(initializer(channel -> link.attach(channel, tls)))
+        .connect(target)
+        .addListener(
+            connected -> {
+              if (!connected.isSuccess()) {
+                loop.execute(link::close);
+              }
+            });
+  }
+
+  private void accept(SocketChannel channel, @Nullable SslContext tls, Link.Listener listener) {
+    if (closed || linkCount() >= MAX_LINKS) {
+      channel.close();
+      return;
+    }
+    var link = new NettyLink(this, listener, false, String.valueOf(channel.remoteAddress()));
+    links.add(link);
+    link.attach(channel, plaintext.test(channel.localAddress().getAddress()) ? null : tls);
+  }
+
+  private void scheduleTick() {
+    loop.schedule(
+        NettyLink.TICK_MILLIS * 1_000_000L,
+        () -> {
+          List.copyOf(links).forEach(NettyLink::tick);
+          if (!closed) {
+            scheduleTick();
+          }
+        });
+  }
+
+  private static ChannelInitializer<SocketChannel> initializer(Consumer<SocketChannel> setUp) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(SocketChannel channel) {
+        setUp.accept(channel);
+      }
+    };
+  }
 }

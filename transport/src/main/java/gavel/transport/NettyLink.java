@@ -1,0 +1,312 @@
+package gavel.transport;
+
+import com.google.protobuf.CodedOutputStream;
+import gavel.ports.Link;
+import gavel.protocol.wire.Envelope;
+import gavel.protocol.wire.Message;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.ProtocolException;
+import java.security.cert.CertificateEncodingException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import javax.net.ssl.SSLSession;
+import org.jspecify.annotations.Nullable;
+
+/** One TCP connection. Each frame is a four-byte length, then that many bytes. */
+final class NettyLink implements Link {
+  private static final int MIB = 1 << 20;
+  static final int MAX_MESSAGE_BYTES = 40 * MIB;
+  static final int MAX_BACKLOG_BYTES = 96 * MIB;
+
+  /** A turn that queues more than this leaves in several frames. */
+  private static final int FULL_FRAME_BYTES = MIB;
+
+  private static final int MAX_FRAME_BYTES = MAX_MESSAGE_BYTES + FULL_FRAME_BYTES;
+
+  /** All that a stranger can make us buffer. */
+  private static final int MAX_HANDSHAKE_BYTES = 2048;
+
+  private static final WriteBufferWaterMark KEEPING_UP = new WriteBufferWaterMark(MIB / 2, MIB);
+
+  // Patience is counted in ticks, not time, so that our own pause is not taken for the peer's.
+  static final int TICK_MILLIS = 500;
+  private static final int OPENING_TICKS = 4;
+  private static final int SILENT_TICKS = 5;
+
+  private enum State {
+    AWAITING_GREETING,
+    AWAITING_PROOF,
+    OPEN,
+    CLOSED
+  }
+
+  private final NettyNetwork network;
+  private final NettyLoop loop;
+  private final Listener listener;
+  private final boolean dialer;
+  private final String remote;
+  private final Handshake handshake;
+  private final List<Message> queued = new ArrayList<>();
+  private final Runnable endOfTurn = this::endTurn;
+
+  private State state = State.AWAITING_GREETING;
+  private Handshake.Peer peer = new Handshake.Peer("", Role.TOOL, "");
+  private @Nullable Channel channel;
+  private int queuedBytes;
+  private boolean flushDue;
+  private boolean wroteThisTick;
+  private int quietTicks;
+
+  NettyLink(NettyNetwork network, Listener listener, boolean dialer, String remote) {
+    this.network = network;
+    this.loop = network.loop();
+    this.listener = listener;
+    this.dialer = dialer;
+    this.remote = remote;
+    this.handshake = new Handshake(network.self(), dialer);
+  }
+
+  /** Takes over a channel that is about to become active. */
+  void attach(Channel channel, @Nullable SslContext tls) {
+    this.channel = channel;
+    if (state == State.CLOSED) {
+      channel.close();
+      return;
+    }
+    channel.config().setWriteBufferWaterMark(KEEPING_UP);
+    if (tls != null) {
+      channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+    }
+    channel.pipeline().addLast(new Reader());
+  }
+
+  @Override
+  public String peer() {
+    return peer.name();
+  }
+
+  @Override
+  public Role peerRole() {
+    return peer.role();
+  }
+
+  @Override
+  public String peerAddress() {
+    return peer.address();
+  }
+
+  @Override
+  public void send(Message message) {
+    if (state != State.OPEN) {
+      return;
+    }
+    int size = CodedOutputStream.computeMessageSize(Envelope.MESSAGES_FIELD_NUMBER, message);
+    if (size > MAX_MESSAGE_BYTES) {
+      abandon("a message for it has " + size + " bytes, over the limit of " + MAX_MESSAGE_BYTES);
+      return;
+    }
+    queued.add(message);
+    queuedBytes += size;
+    if (queuedBytes >= FULL_FRAME_BYTES) {
+      flush();
+    } else if (!flushDue) {
+      flushDue = true;
+      loop.execute(endOfTurn);
+    }
+  }
+
+  @Override
+  public void flush() {
+    if (state == State.OPEN && !queued.isEmpty()) {
+      writeEnvelope();
+    }
+  }
+
+  @Override
+  public boolean isWritable() {
+    return state == State.OPEN && channel().isWritable();
+  }
+
+  @Override
+  public void close() {
+    flush();
+    end();
+  }
+
+  /** Closes the link, and logs why. */
+  void abandon(String reason) {
+    if (state != State.CLOSED) {
+      network.warn(peer().isEmpty() ? remote : peer(), reason);
+      end();
+    }
+  }
+
+  void tick() {
+    quietTicks++;
+    if (state != State.OPEN) {
+      if (quietTicks >= OPENING_TICKS) {
+        end();
+      }
+    } else if (quietTicks >= SILENT_TICKS) {
+      // Waiting longer would leave a healed link at the mercy of TCP's doubling retransmissions.
+      abandon("it has gone silent");
+    } else if (!wroteThisTick) {
+      writeEnvelope();
+    }
+    wroteThisTick = false;
+  }
+
+  private void endTurn() {
+    flushDue = false;
+    flush();
+  }
+
+  private void end() {
+    if (state == State.CLOSED) {
+      return;
+    }
+    boolean known = dialer || state == State.OPEN;
+    state = State.CLOSED;
+    queued.clear();
+    network.forget(this);
+    if (channel != null) {
+      channel.close();
+    }
+    if (known) {
+      loop.execute(() -> listener.closed(this));
+    }
+  }
+
+  /** Encodes the queued messages, if any, straight into the socket's buffer as one Envelope. */
+  private void writeEnvelope() {
+    if (channel().bytesBeforeWritable() > MAX_BACKLOG_BYTES) {
+      abandon("it is not reading what it is sent");
+      return;
+    }
+    ByteBuf frame = newFrame(queuedBytes);
+    var out = CodedOutputStream.newInstance(frame.nioBuffer(Integer.BYTES, queuedBytes));
+    try {
+      for (Message message : queued) {
+        out.writeMessage(Envelope.MESSAGES_FIELD_NUMBER, message);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    frame.writerIndex(Integer.BYTES + queuedBytes);
+    queued.clear();
+    queuedBytes = 0;
+    write(frame);
+  }
+
+  private ByteBuf newFrame(int length) {
+    return channel().alloc().ioBuffer(Integer.BYTES + length).writeInt(length);
+  }
+
+  private void write(byte[] bytes) {
+    write(newFrame(bytes.length).writeBytes(bytes));
+  }
+
+  private void write(ByteBuf frame) {
+    wroteThisTick = true;
+    channel().writeAndFlush(frame, channel().voidPromise());
+  }
+
+  private Channel channel() {
+    return Objects.requireNonNull(channel);
+  }
+
+  private void read(ByteBuf frame) throws IOException, CertificateEncodingException {
+    switch (state) {
+      case AWAITING_GREETING -> {
+        byte[] proof = handshake.prove(ByteBufUtil.getBytes(frame), listenerCertificate());
+        state = State.AWAITING_PROOF;
+        write(proof);
+      }
+      case AWAITING_PROOF -> {
+        peer = handshake.verify(ByteBufUtil.getBytes(frame));
+        state = State.OPEN;
+        quietTicks = 0;
+        loop.run(() -> listener.opened(this));
+      }
+      case OPEN -> {
+        Envelope envelope = Envelope.parseFrom(frame.nioBuffer());
+        loop.run(() -> deliver(envelope));
+      }
+      case CLOSED -> {}
+    }
+  }
+
+  private void deliver(Envelope envelope) {
+    for (int i = 0; i < envelope.getMessagesCount() && state == State.OPEN; i++) {
+      listener.received(this, envelope.getMessages(i));
+    }
+  }
+
+  private byte[] listenerCertificate() throws IOException, CertificateEncodingException {
+    SslHandler tls = channel().pipeline().get(SslHandler.class);
+    if (tls == null) {
+      return new byte[0];
+    }
+    SSLSession session = tls.engine().getSession();
+    return (dialer ? session.getPeerCertificates() : session.getLocalCertificates())
+        [0].getEncoded();
+  }
+
+  private final class Reader extends ByteToMessageDecoder {
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+      write(handshake.greeting());
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused)
+        throws IOException, CertificateEncodingException {
+      if (state == State.CLOSED) {
+        in.skipBytes(in.readableBytes());
+        return;
+      }
+      if (state == State.OPEN) {
+        quietTicks = 0;
+      }
+      if (in.readableBytes() < Integer.BYTES) {
+        return;
+      }
+      long length = in.getUnsignedInt(in.readerIndex());
+      if (length > (state == State.OPEN ? MAX_FRAME_BYTES : MAX_HANDSHAKE_BYTES)) {
+        throw new ProtocolException("it does not speak the protocol of Gavel's nodes");
+      }
+      if (in.readableBytes() >= Integer.BYTES + length) {
+        read(in.skipBytes(Integer.BYTES).readSlice((int) length));
+      }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) throws Exception {
+      super.channelInactive(context);
+      end();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+      if (failure instanceof Error) {
+        loop.fail(failure);
+      } else if (failure instanceof IOException) {
+        // A reset by a peer that died or hung up. The listener reports what matters.
+        end();
+      } else {
+        abandon(
+            String.valueOf(Objects.requireNonNullElse(failure.getCause(), failure).getMessage()));
+      }
+    }
+  }
+}

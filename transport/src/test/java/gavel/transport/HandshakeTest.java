@@ -1,0 +1,53 @@
+package gavel.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import gavel.ports.Link;
+import gavel.protocol.handshake.Greeting;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class HandshakeTest {
+  private static final byte[] CERTIFICATE = {1};
+  private static final Identity SELF = new Identity("a", Link.Role.GATEWAY, "", List.of("secret"));
+
+  private final Handshake dialer = new Handshake(SELF, true);
+  private final Handshake listener = new Handshake(SELF, false);
+
+  @Test
+  void acceptsAProofFromTheSameSession() throws IOException {
+    listener.prove(dialer.greeting(), CERTIFICATE);
+    assertThat(listener.verify(dialer.prove(listener.greeting(), CERTIFICATE)))
+        .isEqualTo(new Handshake.Peer("a", Link.Role.GATEWAY, ""));
+  }
+
+  @Test
+  void refusesAProofMadeUnderAnotherCertificate() throws IOException {
+    listener.prove(dialer.greeting(), CERTIFICATE);
+    assertRefused(dialer.prove(listener.greeting(), new byte[] {2}));
+  }
+
+  @Test
+  void refusesItsOwnProof() throws IOException {
+    assertRefused(listener.prove(listener.greeting(), CERTIFICATE));
+  }
+
+  @Test
+  void refusesAProofFromAnEarlierLink() throws IOException {
+    listener.prove(dialer.greeting(), CERTIFICATE);
+    assertRefused(dialer.prove(new Handshake(SELF, false).greeting(), CERTIFICATE));
+  }
+
+  @Test
+  void namesBothVersionsWhenTheyDiffer() {
+    byte[] newer = Greeting.newBuilder().setVersion(99).build().toByteArray();
+    assertThatThrownBy(() -> listener.prove(newer, CERTIFICATE))
+        .hasMessage("it speaks wire format 99 and this node speaks " + Handshake.WIRE_VERSION);
+  }
+
+  private void assertRefused(byte[] proof) {
+    assertThatThrownBy(() -> listener.verify(proof)).hasMessageContaining("secret");
+  }
+}

@@ -1,0 +1,212 @@
+package gavel.transport;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import gavel.ports.Link;
+import gavel.protocol.wire.Message;
+import gavel.protocol.wire.Request;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class NettyNetworkTest {
+  private static final InetSocketAddress ANY_PORT =
+      new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+
+  private final EventLoopGroup loops = Sockets.loops("test", 2);
+  private final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
+  private final CountDownLatch testOver = new CountDownLatch(1);
+
+  /** One process: its loop, its network, and what its listener heard. */
+  private class End implements Link.Listener {
+    final NettyLoop loop = new NettyLoop(loops.next(), failures::add);
+    final BlockingQueue<Object> heard = new LinkedBlockingQueue<>();
+    final NettyNetwork network;
+
+    End(String name, boolean tls, String... secrets) {
+      var self = new Identity(name, Link.Role.LEDGER, name + ":1", List.of(secrets));
+      network = new NettyNetwork(loop, self, address -> !tls);
+    }
+
+    int listen() throws IOException {
+      return network.listen(ANY_PORT, this).getPort();
+    }
+
+    void dial(int port) {
+      loop.execute(() -> network.dial("127.0.0.1:" + port, this));
+    }
+
+    Object next() throws InterruptedException {
+      return Objects.requireNonNull(heard.poll(60, SECONDS));
+    }
+
+    /** A dial may time out on a busy machine, so this redials as a node would. */
+    Link connect(End other) throws Exception {
+      int port = other.listen();
+      for (int attempt = 0; attempt < 20; attempt++) {
+        dial(port);
+        if (next() instanceof Link link) {
+          return link;
+        }
+      }
+      throw new AssertionError("The link never opened");
+    }
+
+    void freeze() {
+      loop.eventLoop().submit(() -> testOver.await(120, SECONDS));
+    }
+
+    @Override
+    public void opened(Link link) {
+      heard.add(link);
+    }
+
+    @Override
+    public void received(Link link, Message message) {
+      heard.add(message);
+    }
+
+    @Override
+    public void closed(Link link) {
+      heard.add("closed");
+    }
+  }
+
+  @AfterEach
+  void stop() {
+    testOver.countDown();
+    loops.shutdownGracefully(0, 5, SECONDS).syncUninterruptibly();
+    assertThat(failures).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void carriesSmallAndHugeMessagesInOrder(boolean tls) throws Exception {
+    End a = new End("a", tls, "secret");
+    End b = new End("b", tls, "secret");
+    Link link = a.connect(b);
+    assertThat(List.of(link.peer(), link.peerRole(), link.peerAddress()))
+        .containsExactly("b", Link.Role.LEDGER, "b:1");
+    assertThat(((Link) b.next()).peer()).isEqualTo("a");
+
+    List<Message> sent = List.of(message(1, 10), message(2, 32 << 20), message(3, 0));
+    a.loop.execute(() -> sent.forEach(link::send));
+    for (Message message : sent) {
+      assertThat(b.next().equals(message)).isTrue();
+    }
+
+    a.loop.execute(link::close);
+    assertThat(a.next()).isEqualTo("closed");
+    assertThat(b.next()).isEqualTo("closed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesAnotherClustersSecret(boolean tls) throws Exception {
+    End a = new End("a", tls, "ours");
+    End b = new End("b", tls, "theirs");
+    a.dial(b.listen());
+    assertThat(a.next()).isEqualTo("closed");
+    assertThat(b.heard).isEmpty();
+  }
+
+  @Test
+  void acceptsEitherSecretDuringARotation() throws Exception {
+    Link link = new End("a", false, "new", "old").connect(new End("b", false, "old", "new"));
+    assertThat(link.peer()).isEqualTo("b");
+  }
+
+  @Test
+  void hangsUpOnAnotherProtocol() throws Exception {
+    End b = new End("b", false, "secret");
+    try (Socket browser = new Socket(InetAddress.getLoopbackAddress(), b.listen())) {
+      browser.setSoTimeout(60_000);
+      browser.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.UTF_8));
+      assertThat(browser.getInputStream().readAllBytes()).hasSizeLessThan(100);
+    }
+    assertThat(b.heard).isEmpty();
+  }
+
+  @Test
+  void reportsADialToAMalformedAddress() throws Exception {
+    End a = new End("a", false, "secret");
+    a.loop.execute(() -> a.network.dial("no port", a));
+    assertThat(a.next()).isEqualTo("closed");
+  }
+
+  @Test
+  void namesThePortThatIsTaken() throws Exception {
+    End a = new End("a", false, "secret");
+    var taken = new InetSocketAddress(InetAddress.getLoopbackAddress(), a.listen());
+    assertThatThrownBy(() -> a.network.listen(taken, a))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining(":" + taken.getPort());
+  }
+
+  @Test
+  void keepsAnIdleLinkAndDropsASilentOne() throws Exception {
+    End a = new End("a", false, "secret");
+    End b = new End("b", false, "secret");
+    a.connect(b);
+    assertThat(a.heard.poll(4, SECONDS)).isNull();
+    b.freeze();
+    assertThat(a.next()).isEqualTo("closed");
+  }
+
+  @Test
+  void closesWhenTheBacklogPassesItsCeiling() throws Exception {
+    End a = new End("a", false, "secret");
+    End b = new End("b", false, "secret");
+    Link link = a.connect(b);
+    b.freeze();
+    Message big = message(1, 8 << 20);
+    var stillKnown =
+        a.loop
+            .eventLoop()
+            .submit(
+                () -> {
+                  for (int i = 0; i < 2 * NettyLink.MAX_BACKLOG_BYTES / (8 << 20); i++) {
+                    link.send(big);
+                  }
+                  return a.network.linkCount();
+                });
+    assertThat(stillKnown.get()).isZero();
+    assertThat(a.next()).isEqualTo("closed");
+  }
+
+  @Test
+  void reportsAListenersExceptionInsteadOfSwallowingIt() throws Exception {
+    var broken = new IllegalStateException("broken invariant");
+    End b =
+        new End("b", false, "secret") {
+          @Override
+          public void received(Link link, Message message) {
+            throw broken;
+          }
+        };
+    End a = new End("a", false, "secret");
+    Link link = a.connect(b);
+    a.loop.execute(() -> link.send(message(1, 1)));
+    assertThat(failures.poll(60, SECONDS)).isSameAs(broken);
+  }
+
+  private static Message message(long id, int size) {
+    var request = Request.newBuilder().setId(id).setCommand(ByteString.copyFrom(new byte[size]));
+    return Message.newBuilder().setRequest(request).build();
+  }
+}
