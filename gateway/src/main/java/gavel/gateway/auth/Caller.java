@@ -1,6 +1,7 @@
 package gavel.gateway.auth;
 
 import gavel.gateway.json.Problem;
+import gavel.protocol.auction.Actor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,20 @@ public record Caller(String house, String name, Role role, @Nullable String sale
     if (sale != null && !sale.equals(inSale)) {
       throw Problem.forbidden("this token is only for the sale " + sale);
     }
+  }
+
+  /** This caller, as the ledger is told of them. */
+  public Actor.Builder actor() {
+    return Actor.newBuilder()
+        .setHouse(house)
+        .setSubject(name)
+        .setRole(
+            switch (role) {
+              case BIDDER -> Actor.Role.BIDDER;
+              case VIEWER -> Actor.Role.VIEWER;
+              case CLERK -> Actor.Role.CLERK;
+              case ADMIN -> Actor.Role.ADMIN;
+            });
   }
 
   /** Refuses with 401 once the token has expired. */

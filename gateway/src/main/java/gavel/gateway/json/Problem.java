@@ -1,5 +1,7 @@
 package gavel.gateway.json;
 
+import gavel.routing.Failure;
+
 /**
  * An answer that settles nothing: bad input, a missing right, or a cluster that could not say. It
  * is thrown without a stack trace, since it reports on the request and not on the code.
@@ -36,6 +38,21 @@ public final class Problem extends RuntimeException {
 
   public static Problem tooLarge(String detail) {
     return new Problem(413, "too_large", detail);
+  }
+
+  /** What to tell a client when the ledgers gave no answer. */
+  public static Problem of(Failure failure) {
+    return switch (failure) {
+      case NO_SUCH_SALE -> new Problem(404, "no_such_sale", "there is no such sale");
+      case NO_QUORUM ->
+          new Problem(
+              503, "no_quorum", "the ledgers have no quorum, and this attempt was not recorded");
+      case OVERLOADED ->
+          new Problem(503, "overloaded", "a queue is full, and this attempt was not recorded");
+      case OUTCOME_UNKNOWN ->
+          new Problem(
+              503, "outcome_unknown", "this attempt may yet be recorded; retry with the same key");
+    };
   }
 
   public int status() {

@@ -1,0 +1,59 @@
+package gavel.gateway.json;
+
+import gavel.protocol.auction.BidderSpec;
+import gavel.protocol.auction.MyBid;
+import gavel.protocol.auction.Registration;
+import gavel.protocol.auction.RegistrationStatus;
+import java.util.List;
+
+/** Registrations and a bidder's own bids in JSON. */
+public final class BidderJson {
+  private static final List<RegistrationStatus> STATUSES =
+      List.of(RegistrationStatus.PENDING, RegistrationStatus.APPROVED, RegistrationStatus.DECLINED);
+
+  private BidderJson() {}
+
+  public static void registration(Json out, Registration registration) {
+    out.text("sale", registration.getSale())
+        .text("bidder", registration.getBidder())
+        .textOrNull("name", registration.getName())
+        .textOrNull("email", registration.getEmail())
+        .word("status", registration.getStatus())
+        .numberOrNull("paddle", registration.getPaddle())
+        .number("committed", registration.getCommitted())
+        .time("registered_at", registration.getRegisteredAt());
+    if (registration.hasLimit()) {
+      out.number("limit", registration.getLimit());
+    }
+  }
+
+  /** Reads what staff say about a bidder. The caller has refused unknown fields. */
+  public static BidderSpec spec(String bidder, Fields fields) {
+    var spec =
+        BidderSpec.newBuilder()
+            .setBidder(bidder)
+            .setName(fields.optionalText("name", Fields.MAX_LINE_CHARS))
+            .setEmail(fields.optionalText("email", Fields.MAX_LINE_CHARS))
+            .setPaddle(paddle(fields))
+            .setClearLimit(fields.flag("clear_limit"));
+    if (fields.has("status")) {
+      spec.setStatus(fields.choice("status", STATUSES));
+    }
+    if (fields.has("limit")) {
+      spec.setLimit(fields.number("limit", 0, Fields.MAX_MONEY));
+    }
+    return spec.build();
+  }
+
+  /** The field {@code paddle}, or zero. */
+  public static int paddle(Fields fields) {
+    return (int) fields.optionalNumber("paddle", 1, 999_999_999, 0);
+  }
+
+  public static void bid(Json out, MyBid bid) {
+    out.word("standing", bid.getStanding())
+        .number("amount", bid.getAmount())
+        .word("kind", bid.getKind())
+        .nested("lot", lot -> LotJson.state(lot, bid.getView()));
+  }
+}

@@ -1,0 +1,48 @@
+package gavel.gateway.json;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import gavel.gateway.auth.Caller;
+import gavel.gateway.auth.Role;
+import gavel.protocol.auction.Bid;
+import gavel.protocol.auction.BidKind;
+import gavel.protocol.auction.Command;
+import gavel.protocol.auction.Result;
+import java.util.List;
+
+/** A bid's way in and out, shared by HTTP and the stream. */
+public final class Bids {
+  public static final int MAX_KEY_CHARS = 255;
+
+  private static final List<BidKind> KINDS = List.of(BidKind.EXACT, BidKind.MAX);
+
+  private Bids() {}
+
+  /** Checks the caller's right to bid, and reads {@code amount} and {@code kind}. */
+  public static Command command(Caller caller, String sale, String lot, String key, Fields fields) {
+    caller.require(Role.BIDDER, sale);
+    return Command.newBuilder()
+        .setActor(caller.actor())
+        .setSale(sale)
+        .setKey(Fields.checkText("the key", key, MAX_KEY_CHARS))
+        .setBid(
+            Bid.newBuilder()
+                .setLot(lot)
+                .setAmount(fields.money("amount"))
+                .setKind(fields.optionalChoice("kind", KINDS)))
+        .build();
+  }
+
+  public static Answer answer(Result result) {
+    return result.hasReceipt() ? Answer.of(result.getReceipt()) : Answer.of(result.getRefusal());
+  }
+
+  /** Decodes what a ledger answered. */
+  public static Result result(ByteString bytes) {
+    try {
+      return Result.parseFrom(bytes);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("a ledger sent an unreadable result", e);
+    }
+  }
+}

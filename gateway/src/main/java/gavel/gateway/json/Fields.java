@@ -1,0 +1,233 @@
+package gavel.gateway.json;
+
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * The members of a JSON object that a client sent. Every reader throws a 400 {@link Problem} that
+ * names the field. Nothing is coerced, and a null counts as absent.
+ */
+public final class Fields {
+  /** The largest whole number that JavaScript holds exactly. */
+  public static final long MAX_MONEY = (1L << 53) - 1;
+
+  public static final int MAX_ID_CHARS = 128;
+  public static final int MAX_LINE_CHARS = 1_000;
+  public static final int MAX_PROSE_CHARS = 20_000;
+
+  private static final JsonMapper MAPPER = new JsonMapper(Json.FACTORY.copy());
+
+  private final JsonNode node;
+  private final String path;
+
+  private Fields(JsonNode node, String path) {
+    if (!node.isObject()) {
+      throw Problem.invalid((path.isEmpty() ? "the body" : path) + " must be a JSON object");
+    }
+    this.node = node;
+    this.path = path;
+  }
+
+  public static Fields parse(byte[] json) {
+    return new Fields(tree(json), "");
+  }
+
+  /** Reads an array of objects. */
+  public static List<Fields> parseArray(byte[] json, int most) {
+    return elements(tree(json), "", most);
+  }
+
+  /** Checks the id of a sale, lot or bidder. */
+  public static String checkId(String name, String id) {
+    checkText(name, id, MAX_ID_CHARS);
+    if (id.equals(".") || id.equals("..") || id.chars().anyMatch(Character::isISOControl)) {
+      throw Problem.invalid(name + " may not be '.' or '..', or hold control characters");
+    }
+    return id;
+  }
+
+  /** Checks a text's length, and that it survives the trip to UTF-8 and back. */
+  public static String checkText(String name, String text, int mostChars) {
+    if (text.isEmpty() || text.length() > mostChars) {
+      throw Problem.invalid(name + " must have 1 to " + mostChars + " characters");
+    }
+    for (int i = 0; i < text.length(); ) {
+      int point = text.codePointAt(i);
+      if (point >= Character.MIN_SURROGATE && point <= Character.MAX_SURROGATE) {
+        throw Problem.invalid(name + " holds half of a surrogate pair");
+      }
+      i += Character.charCount(point);
+    }
+    return text;
+  }
+
+  /** Refuses every field but these. */
+  public Fields only(String... known) {
+    List<String> allowed = List.of(known);
+    for (String name : node.propertyNames()) {
+      if (!allowed.contains(name)) {
+        String shown = name.length() > 64 ? name.substring(0, 64) : name;
+        throw Problem.invalid("unknown field " + nameOf(shown) + "; the fields are " + allowed);
+      }
+    }
+    return this;
+  }
+
+  public boolean has(String name) {
+    return node.hasNonNull(name);
+  }
+
+  public boolean isText(String name) {
+    return node.path(name).isString();
+  }
+
+  /** A text of at least one character. */
+  public String text(String name, int mostChars) {
+    return checkText(nameOf(name), string(required(name), nameOf(name)), mostChars);
+  }
+
+  /** A text that is empty when absent. */
+  public String optionalText(String name, int mostChars) {
+    return has(name) && !string(node.get(name), nameOf(name)).isEmpty()
+        ? text(name, mostChars)
+        : "";
+  }
+
+  public String id(String name) {
+    return checkId(nameOf(name), string(required(name), nameOf(name)));
+  }
+
+  /** An id that is empty when absent. */
+  public String optionalId(String name) {
+    return has(name) ? id(name) : "";
+  }
+
+  /** One of some enum constants, by its name in lower case. */
+  public <E extends Enum<E>> E choice(String name, List<E> choices) {
+    String word = string(required(name), nameOf(name));
+    for (E choice : choices) {
+      if (Json.wordFor(choice).equals(word)) {
+        return choice;
+      }
+    }
+    throw Problem.invalid(
+        nameOf(name) + " must be one of " + choices.stream().map(Json::wordFor).toList());
+  }
+
+  /** A choice whose default is the first. */
+  public <E extends Enum<E>> E optionalChoice(String name, List<E> choices) {
+    return has(name) ? choice(name, choices) : choices.getFirst();
+  }
+
+  public long number(String name, long least, long most) {
+    JsonNode value = required(name);
+    if (!value.isIntegralNumber()
+        || !value.canConvertToLong()
+        || value.longValue() < least
+        || value.longValue() > most) {
+      throw Problem.invalid(
+          nameOf(name) + " must be a whole number from " + least + " to " + most);
+    }
+    return value.longValue();
+  }
+
+  public long optionalNumber(String name, long least, long most, long otherwise) {
+    return has(name) ? number(name, least, most) : otherwise;
+  }
+
+  /** An amount in minor units. */
+  public long money(String name) {
+    return number(name, 1, MAX_MONEY);
+  }
+
+  /** An amount that is zero when absent. */
+  public long optionalMoney(String name) {
+    return has(name) ? money(name) : 0;
+  }
+
+  /** A flag that is false when absent. */
+  public boolean flag(String name) {
+    if (has(name) && !node.get(name).isBoolean()) {
+      throw Problem.invalid(nameOf(name) + " must be true or false");
+    }
+    return has(name) && node.get(name).booleanValue();
+  }
+
+  /** Unix milliseconds. A time without an offset is read in the zone. */
+  public long time(String name, @Nullable ZoneId zone) {
+    return Times.parse(nameOf(name), text(name, 64), zone);
+  }
+
+  /** An array of objects that is empty when absent. */
+  public List<Fields> objects(String name, int most) {
+    return has(name) ? elements(node.get(name), nameOf(name), most) : List.of();
+  }
+
+  /** An array of texts that is empty when absent. */
+  public List<String> texts(String name, int most, int mostChars) {
+    List<String> texts = new ArrayList<>();
+    if (has(name)) {
+      for (JsonNode item : array(node.get(name), nameOf(name), most)) {
+        texts.add(checkText(nameOf(name), string(item, nameOf(name)), mostChars));
+      }
+    }
+    return texts;
+  }
+
+  /** A member as the JSON that was sent, to be echoed; {@code null} when absent. */
+  public String raw(String name) {
+    return has(name) ? node.get(name).toString() : "null";
+  }
+
+  /** A field's full name, for an error. */
+  public String nameOf(String name) {
+    return path.isEmpty() ? name : path + "." + name;
+  }
+
+  private JsonNode required(String name) {
+    JsonNode value = node.get(name);
+    if (value == null || value.isNull()) {
+      throw Problem.invalid(nameOf(name) + " is required");
+    }
+    return value;
+  }
+
+  private static String string(JsonNode value, String name) {
+    if (!value.isString()) {
+      throw Problem.invalid(name + " must be text");
+    }
+    return value.stringValue();
+  }
+
+  private static JsonNode array(JsonNode value, String path, int most) {
+    String name = path.isEmpty() ? "the body" : path;
+    if (!value.isArray()) {
+      throw Problem.invalid(name + " must be a JSON array");
+    }
+    if (value.size() > most) {
+      throw Problem.tooLarge(name + " has " + value.size() + " items, and the most is " + most);
+    }
+    return value;
+  }
+
+  private static List<Fields> elements(JsonNode value, String path, int most) {
+    List<Fields> items = new ArrayList<>();
+    for (JsonNode item : array(value, path, most)) {
+      items.add(new Fields(item, path + "[" + items.size() + "]"));
+    }
+    return items;
+  }
+
+  private static JsonNode tree(byte[] json) {
+    try {
+      return MAPPER.readTree(json);
+    } catch (JacksonException e) {
+      throw Problem.invalid("not valid JSON: " + e.getOriginalMessage());
+    }
+  }
+}

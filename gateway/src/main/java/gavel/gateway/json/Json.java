@@ -1,0 +1,122 @@
+package gavel.gateway.json;
+
+import java.util.Locale;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.util.ByteArrayBuilder;
+import tools.jackson.core.util.JsonRecyclerPools;
+
+/**
+ * Writes the members of one JSON object in the order given. The same calls give the same bytes on
+ * every gateway, which is what makes a retry's answer identical to the first.
+ */
+public final class Json {
+  static final JsonFactory FACTORY =
+      JsonFactory.builder()
+          .recyclerPool(JsonRecyclerPools.threadLocalPool())
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .streamReadConstraints(StreamReadConstraints.builder().maxNestingDepth(16).build())
+          .build();
+
+  private final JsonGenerator out;
+
+  private Json(JsonGenerator out) {
+    this.out = out;
+  }
+
+  /** The UTF-8 bytes of an object. */
+  public static byte[] object(Consumer<Json> members) {
+    var bytes = new ByteArrayBuilder(320);
+    try (JsonGenerator out = FACTORY.createGenerator(ObjectWriteContext.empty(), bytes)) {
+      out.writeStartObject();
+      members.accept(new Json(out));
+      out.writeEndObject();
+    }
+    return bytes.toByteArray();
+  }
+
+  public Json text(String name, @Nullable String value) {
+    out.writeStringProperty(name, value);
+    return this;
+  }
+
+  /** Null for the empty text, which is how the schemas say "none". */
+  public Json textOrNull(String name, String value) {
+    return text(name, value.isEmpty() ? null : value);
+  }
+
+  /** Leaves out an empty text. */
+  public Json textIfAny(String name, String value) {
+    return value.isEmpty() ? this : text(name, value);
+  }
+
+  /** An enum constant's name in lower case. */
+  public Json word(String name, Enum<?> constant) {
+    return text(name, wordFor(constant));
+  }
+
+  static String wordFor(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
+  }
+
+  public Json number(String name, long value) {
+    out.writeNumberProperty(name, value);
+    return this;
+  }
+
+  /** Null for zero, which is how the schemas say "none". */
+  public Json numberOrNull(String name, long value) {
+    return value == 0 ? text(name, null) : number(name, value);
+  }
+
+  /** Leaves out a zero. */
+  public Json numberIfAny(String name, long value) {
+    return value == 0 ? this : number(name, value);
+  }
+
+  public Json flag(String name, boolean value) {
+    out.writeBooleanProperty(name, value);
+    return this;
+  }
+
+  /** RFC 3339 in UTC, or null for zero. */
+  public Json time(String name, long unixMillis) {
+    return text(name, unixMillis == 0 ? null : Times.format(unixMillis));
+  }
+
+  /** Leaves out a zero. */
+  public Json timeIfAny(String name, long unixMillis) {
+    return unixMillis == 0 ? this : time(name, unixMillis);
+  }
+
+  public Json nested(String name, Consumer<Json> members) {
+    out.writeObjectPropertyStart(name);
+    members.accept(this);
+    out.writeEndObject();
+    return this;
+  }
+
+  public <T> Json objects(String name, Iterable<T> items, BiConsumer<Json, T> members) {
+    out.writeArrayPropertyStart(name);
+    for (T item : items) {
+      out.writeStartObject();
+      members.accept(this, item);
+      out.writeEndObject();
+    }
+    out.writeEndArray();
+    return this;
+  }
+
+  public Json texts(String name, Iterable<String> values) {
+    out.writeArrayPropertyStart(name);
+    values.forEach(out::writeString);
+    out.writeEndArray();
+    return this;
+  }
+}

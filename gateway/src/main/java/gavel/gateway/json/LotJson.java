@@ -1,0 +1,133 @@
+package gavel.gateway.json;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import gavel.protocol.auction.Event;
+import gavel.protocol.auction.LotEntry;
+import gavel.protocol.auction.LotSpec;
+import gavel.protocol.auction.LotView;
+import java.time.ZoneId;
+import org.jspecify.annotations.Nullable;
+
+/** Lots and their history in JSON. */
+public final class LotJson {
+  private LotJson() {}
+
+  /** Decodes what a ledger published. */
+  public static LotView view(ByteString bytes) {
+    try {
+      return LotView.parseFrom(bytes);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("a ledger sent an unreadable lot", e);
+    }
+  }
+
+  /** The stream's {@code lot} message. */
+  public static byte[] message(LotView view) {
+    return Json.object(out -> state(out.text("type", "lot"), view));
+  }
+
+  /** The public state. It never names the leader. */
+  public static void state(Json out, LotView view) {
+    out.text("sale", view.getSale())
+        .text("lot", view.getLot())
+        .text("title", view.getTitle())
+        .number("version", view.getVersion())
+        .word("status", view.getStatus())
+        .numberOrNull("price", view.getPrice())
+        .number("ask", view.getAsk())
+        .number("bids", view.getBids())
+        .flag("reserve_met", view.getReserveMet())
+        .time("ends_at", view.getEndsAt())
+        .timeIfAny("paused_at", view.getPausedAt())
+        .timeIfAny("fair_warning_ends_at", view.getFairWarningEndsAt())
+        .textIfAny("reoffered_as", view.getReofferedAs())
+        .textIfAny("reoffer_of", view.getReofferOf())
+        .numberIfAny("turn", view.getTurn());
+  }
+
+  /** The state and the public part of the catalogue entry. */
+  public static void entry(Json out, LotEntry entry) {
+    LotSpec spec = entry.getSpec();
+    state(out, entry.getView());
+    out.number("opening", spec.getOpening())
+        .textIfAny("description", spec.getDescription())
+        .textIfAny("condition", spec.getCondition())
+        .numberIfAny("low_estimate", spec.getLowEstimate())
+        .numberIfAny("high_estimate", spec.getHighEstimate())
+        .textIfAny("tax_code", spec.getTaxCode());
+    if (spec.getImagesCount() > 0) {
+      out.texts("images", spec.getImagesList());
+    }
+  }
+
+  /** The entry, and whatever else the ledger told this caller: nothing, unless they are staff. */
+  public static void fullEntry(Json out, LotEntry entry) {
+    entry(out, entry);
+    out.numberIfAny("reserve", entry.getSpec().getReserve())
+        .textIfAny("consignor", entry.getSpec().getConsignor())
+        .textIfAny("leader", entry.getView().getLeader());
+    if (entry.hasSettlement()) {
+      out.nested("settlement", inner -> MoneyJson.settlement(inner, entry.getSettlement()));
+    }
+  }
+
+  /** Reads a catalogue entry. A {@code lot} among the fields must agree with the one given. */
+  public static LotSpec spec(String lot, Fields fields, @Nullable ZoneId zone) {
+    fields.only(
+        "lot",
+        "title",
+        "opening",
+        "reserve",
+        "ends_at",
+        "description",
+        "condition",
+        "low_estimate",
+        "high_estimate",
+        "images",
+        "tax_code",
+        "consignor");
+    if (fields.has("lot") && !fields.id("lot").equals(lot)) {
+      throw Problem.invalid("lot differs from the lot in the path");
+    }
+    return LotSpec.newBuilder()
+        .setLot(lot)
+        .setTitle(fields.text("title", Fields.MAX_LINE_CHARS))
+        .setOpening(fields.money("opening"))
+        .setReserve(fields.optionalMoney("reserve"))
+        .setEndsAt(fields.has("ends_at") ? fields.time("ends_at", zone) : 0)
+        .setDescription(fields.optionalText("description", Fields.MAX_PROSE_CHARS))
+        .setCondition(fields.optionalText("condition", Fields.MAX_PROSE_CHARS))
+        .setLowEstimate(fields.optionalMoney("low_estimate"))
+        .setHighEstimate(fields.optionalMoney("high_estimate"))
+        .addAllImages(fields.texts("images", 50, 2_000))
+        .setTaxCode(fields.optionalId("tax_code"))
+        .setConsignor(fields.optionalText("consignor", Fields.MAX_LINE_CHARS))
+        .build();
+  }
+
+  public static void event(Json out, Event event) {
+    out.word("type", event.getType())
+        .number("sequence", event.getSequence())
+        .time("at", event.getAt())
+        .textIfAny("bidder", event.getBidder())
+        .textIfAny("key", event.getKey())
+        .numberIfAny("amount", event.getAmount());
+    if (event.getType() == Event.Type.BID_ACCEPTED || event.getType() == Event.Type.BID_REFUSED) {
+      out.word("kind", event.getKind()).word("source", event.getSource());
+    }
+    if (event.getType() == Event.Type.BID_ACCEPTED) {
+      out.text("standing", event.getLeading() ? "leading" : "outbid");
+    }
+    if (event.getVersion() != 0) {
+      out.number("version", event.getVersion())
+          .word("status", event.getStatus())
+          .numberOrNull("price", event.getPrice())
+          .time("ends_at", event.getEndsAt());
+    }
+    out.textIfAny("code", event.getCode())
+        .textIfAny("by", event.getBy())
+        .textIfAny("reason", event.getReason())
+        .numberIfAny("shift_ms", event.getShiftMs());
+  }
+}

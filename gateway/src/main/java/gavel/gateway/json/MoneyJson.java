@@ -1,0 +1,66 @@
+package gavel.gateway.json;
+
+import gavel.protocol.auction.Amounts;
+import gavel.protocol.auction.Invoice;
+import gavel.protocol.auction.Settlement;
+import gavel.protocol.auction.SettlementView;
+
+/** Settlements and invoices in JSON. */
+public final class MoneyJson {
+  private MoneyJson() {}
+
+  /** The settlement as frozen at the close, and the adjustments made since. */
+  public static void settlement(Json out, SettlementView view) {
+    Settlement settlement = view.getSettlement();
+    out.text("id", settlement.getId())
+        .text("status", status(view.getSettled()))
+        .textOrNull("buyer", settlement.getBuyer())
+        .number("hammer", settlement.getHammer())
+        .number("premium", settlement.getPremium())
+        .number("tax", settlement.getTax())
+        .number("total", settlement.getTotal())
+        .text("currency", settlement.getCurrency())
+        .numberOrNull("paddle", settlement.getPaddle())
+        .word("outcome", settlement.getOutcome())
+        .time("closed_at", settlement.getClosedAt())
+        .objects(
+            "adjustments",
+            view.getAdjustmentsList(),
+            (item, adjustment) ->
+                amounts(item.text("id", adjustment.getId()), adjustment.getAmounts())
+                    .textOrNull("buyer", adjustment.getBuyer())
+                    .numberOrNull("paddle", adjustment.getPaddle())
+                    .time("at", adjustment.getAt())
+                    .text("by", adjustment.getBy())
+                    .textIfAny("reason", adjustment.getReason()));
+  }
+
+  public static void invoice(Json out, Invoice invoice) {
+    out.text("sale", invoice.getSale())
+        .text("currency", invoice.getCurrency())
+        .nested("buyer", buyer -> BidderJson.registration(buyer, invoice.getBuyer()))
+        .objects(
+            "lines",
+            invoice.getLinesList(),
+            (item, line) ->
+                amounts(
+                        item.text("lot", line.getLot()).text("title", line.getTitle()),
+                        line.getAmounts())
+                    .text("settlement", line.getSettlement())
+                    .text("status", status(line.getSettled()))
+                    .flag("adjusted", line.getAdjusted()))
+        .nested("totals", totals -> amounts(totals, invoice.getTotals()));
+  }
+
+  /** Whether the accounts system has taken a settlement, in a word. */
+  public static String status(boolean settled) {
+    return settled ? "settled" : "pending";
+  }
+
+  static Json amounts(Json out, Amounts amounts) {
+    return out.number("hammer", amounts.getHammer())
+        .number("premium", amounts.getPremium())
+        .number("tax", amounts.getTax())
+        .number("total", amounts.getTotal());
+  }
+}

@@ -1,0 +1,181 @@
+package gavel.gateway.json;
+
+import gavel.protocol.auction.Imported;
+import gavel.protocol.auction.SaleSummary;
+import gavel.protocol.auction.SaleTerms;
+import gavel.protocol.auction.SaleView;
+import java.time.ZoneId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Sales in JSON. Only shapes are checked here: the ledger applies the rules. */
+public final class SaleJson {
+  private static final int MAX_BANDS = 100;
+  private static final long MAX_BPS = 1_000_000;
+  private static final long DAY_MS = 86_400_000;
+
+  private SaleJson() {}
+
+  public static SaleTerms terms(Fields fields) {
+    fields.only(
+        "title",
+        "currency",
+        "kind",
+        "registration",
+        "increments",
+        "soft_close_ms",
+        "premium",
+        "tax_bps",
+        "tax_codes",
+        "default_limit",
+        "max_keys_per_bidder",
+        "fair_warning_ms",
+        "time_zone",
+        "description");
+    var terms =
+        SaleTerms.newBuilder()
+            .setTitle(fields.text("title", Fields.MAX_LINE_CHARS))
+            .setCurrency(fields.id("currency"))
+            .setKind(
+                fields.optionalChoice("kind", List.of(SaleTerms.Kind.TIMED, SaleTerms.Kind.LIVE)))
+            .setRegistration(
+                fields.optionalChoice(
+                    "registration",
+                    List.of(SaleTerms.Admission.APPROVAL, SaleTerms.Admission.OPEN)))
+            .setTaxBps(bps(fields, "tax_bps"))
+            .setTimeZone(zoneName(fields))
+            .setDescription(fields.optionalText("description", Fields.MAX_PROSE_CHARS));
+    readIncrements(fields, terms);
+    for (Fields tier : fields.objects("premium", MAX_BANDS)) {
+      tier.only("from", "bps");
+      terms
+          .addPremiumBuilder()
+          .setFrom(tier.number("from", 0, Fields.MAX_MONEY))
+          .setBps((int) tier.number("bps", 0, MAX_BPS));
+    }
+    for (Fields code : fields.objects("tax_codes", MAX_BANDS)) {
+      code.only("code", "hammer_bps", "premium_bps");
+      terms
+          .addTaxCodesBuilder()
+          .setCode(code.id("code"))
+          .setHammerBps(bps(code, "hammer_bps"))
+          .setPremiumBps(bps(code, "premium_bps"));
+    }
+    if (fields.has("soft_close_ms")) {
+      terms.setSoftCloseMs(fields.number("soft_close_ms", 0, DAY_MS));
+    }
+    if (fields.has("fair_warning_ms")) {
+      terms.setFairWarningMs(fields.number("fair_warning_ms", 0, DAY_MS));
+    }
+    if (fields.has("default_limit")) {
+      terms.setDefaultLimit(fields.number("default_limit", 0, Fields.MAX_MONEY));
+    }
+    if (fields.has("max_keys_per_bidder")) {
+      terms.setMaxKeysPerBidder((int) fields.number("max_keys_per_bidder", 1, Integer.MAX_VALUE));
+    }
+    return terms.build();
+  }
+
+  private static void readIncrements(Fields fields, SaleTerms.Builder terms) {
+    if (fields.isText("increments") && fields.id("increments").equals("saleroom")) {
+      return;
+    }
+    if (fields.isText("increments")) {
+      throw Problem.invalid("increments must be a table or \"saleroom\"");
+    }
+    for (Fields band : fields.objects("increments", MAX_BANDS)) {
+      band.only("from", "step");
+      terms
+          .addIncrementsBuilder()
+          .setFrom(band.number("from", 0, Fields.MAX_MONEY))
+          .setStep(band.money("step"));
+    }
+    if (fields.has("increments") && terms.getIncrementsCount() == 0) {
+      throw Problem.invalid("increments needs at least one band");
+    }
+  }
+
+  private static int bps(Fields fields, String name) {
+    return (int) fields.optionalNumber(name, 0, MAX_BPS, 0);
+  }
+
+  private static String zoneName(Fields fields) {
+    String name = fields.optionalId("time_zone");
+    if (!name.isEmpty() && !ZoneId.getAvailableZoneIds().contains(name)) {
+      throw Problem.invalid("time_zone must be an IANA name such as Europe/London");
+    }
+    return name;
+  }
+
+  /** The zone in which a sale's local times are read, if it has one. */
+  public static @Nullable ZoneId zone(SaleView sale) {
+    String name = sale.getTerms().getTimeZone();
+    return name.isEmpty() ? null : ZoneId.of(name);
+  }
+
+  public static void sale(Json out, SaleView sale) {
+    SaleTerms terms = sale.getTerms();
+    out.text("sale", sale.getSale())
+        .text("house", sale.getHouse())
+        .text("title", terms.getTitle())
+        .textIfAny("description", terms.getDescription())
+        .text("currency", terms.getCurrency())
+        .number("minor_digits", sale.getMinorDigits())
+        .word("kind", terms.getKind())
+        .word("registration", terms.getRegistration());
+    if (terms.getIncrementsCount() == 0) {
+      out.text("increments", "saleroom");
+    } else {
+      out.objects(
+          "increments",
+          terms.getIncrementsList(),
+          (item, band) -> item.number("from", band.getFrom()).number("step", band.getStep()));
+    }
+    out.number("soft_close_ms", terms.getSoftCloseMs())
+        .objects(
+            "premium",
+            terms.getPremiumList(),
+            (item, tier) -> item.number("from", tier.getFrom()).number("bps", tier.getBps()))
+        .number("tax_bps", terms.getTaxBps())
+        .objects(
+            "tax_codes",
+            terms.getTaxCodesList(),
+            (item, code) ->
+                item.text("code", code.getCode())
+                    .number("hammer_bps", code.getHammerBps())
+                    .number("premium_bps", code.getPremiumBps()));
+    if (terms.hasDefaultLimit()) {
+      out.number("default_limit", terms.getDefaultLimit());
+    }
+    out.number("max_keys_per_bidder", terms.getMaxKeysPerBidder())
+        .number("fair_warning_ms", terms.getFairWarningMs())
+        .textIfAny("time_zone", terms.getTimeZone())
+        .flag("paused", sale.getPaused())
+        .textOrNull("current_lot", sale.getCurrentLot())
+        .number("lots", sale.getLots())
+        .number("open_lots", sale.getOpenLots())
+        .time("created_at", sale.getCreatedAt());
+  }
+
+  public static void summary(Json out, SaleSummary summary) {
+    out.nested("sale", sale -> sale(sale, summary.getSale()))
+        .number("sold", summary.getSold())
+        .number("passed", summary.getPassed())
+        .number("withdrawn", summary.getWithdrawn())
+        .number("void", summary.getVoided())
+        .number("unsettled", summary.getUnsettled())
+        .number("bidders", summary.getBidders())
+        .number("pending_bidders", summary.getPendingBidders())
+        .number("approved_bidders", summary.getApprovedBidders());
+    if (summary.hasTotals()) {
+      out.nested("totals", totals -> MoneyJson.amounts(totals, summary.getTotals()));
+    }
+  }
+
+  public static Json imported(Json out, Imported imported) {
+    return out.number("created", imported.getCreated())
+        .number("updated", imported.getUpdated())
+        .number("unchanged", imported.getUnchanged())
+        .flag("dry_run", imported.getDryRun());
+  }
+}

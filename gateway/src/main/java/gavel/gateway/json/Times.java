@@ -1,0 +1,76 @@
+package gavel.gateway.json;
+
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.OffsetDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeParseException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** RFC 3339 times, and local times in a sale's zone. */
+public final class Times {
+  private static final int DAY = 86_400_000;
+  private static final Instant EARLIEST = Instant.parse("2000-01-01T00:00:00Z");
+  private static final Instant LATEST = Instant.parse("3000-01-01T00:00:00Z");
+
+  private Times() {}
+
+  /** UTC, always with milliseconds. Every receipt has two, so this avoids a DateTimeFormatter. */
+  public static String format(long unixMillis) {
+    var text = new StringBuilder(24).append(LocalDate.ofEpochDay(Math.floorDiv(unixMillis, DAY)));
+    int ofDay = Math.floorMod(unixMillis, DAY);
+    twoDigits(text.append('T'), ofDay / 3_600_000);
+    twoDigits(text.append(':'), ofDay / 60_000 % 60);
+    twoDigits(text.append(':'), ofDay / 1000 % 60);
+    twoDigits(text.append('.').append(ofDay / 100 % 10), ofDay % 100);
+    return text.append('Z').toString();
+  }
+
+  private static void twoDigits(StringBuilder text, int value) {
+    text.append((char) ('0' + value / 10)).append((char) ('0' + value % 10));
+  }
+
+  /**
+   * Reads a time with an offset, or a local time in the zone.
+   *
+   * @param name what to call the value in an error
+   * @throws Problem 400 if the text does not name exactly one instant
+   */
+  public static long parse(String name, String text, @Nullable ZoneId zone) {
+    Instant instant;
+    try {
+      instant =
+          switch (DateTimeFormatter.ISO_DATE_TIME.parseBest(
+              text, OffsetDateTime::from, LocalDateTime::from)) {
+            case LocalDateTime local -> resolve(name, local, zone);
+            case Object withOffset -> ((OffsetDateTime) withOffset).toInstant();
+          };
+    } catch (DateTimeParseException e) {
+      throw Problem.invalid(name + " must be a time such as 2030-07-01T18:00:00.000Z");
+    }
+    if (instant.isBefore(EARLIEST) || !instant.isBefore(LATEST)) {
+      throw Problem.invalid(name + " must be between the years 2000 and 2999");
+    }
+    return instant.toEpochMilli();
+  }
+
+  private static Instant resolve(String name, LocalDateTime local, @Nullable ZoneId zone) {
+    if (zone == null) {
+      throw Problem.invalid(name + " has no offset, and the sale has no time_zone");
+    }
+    List<ZoneOffset> offsets = zone.getRules().getValidOffsets(local);
+    if (offsets.isEmpty()) {
+      throw Problem.invalid("%s: the clocks skip %s in %s".formatted(name, local, zone));
+    }
+    if (offsets.size() > 1) {
+      throw Problem.invalid(
+          "%s: %s happens twice in %s; add the offset %s or %s"
+              .formatted(name, local, zone, offsets.get(0), offsets.get(1)));
+    }
+    return local.toInstant(offsets.getFirst());
+  }
+}
