@@ -3,44 +3,248 @@ package gavel.directory;
 import gavel.ports.Link;
 import gavel.ports.Loop;
 import gavel.ports.Store;
+import gavel.protocol.directory.Answer;
+import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Control;
+import gavel.protocol.directory.FindSale;
+import gavel.protocol.directory.NodeRecord;
 import gavel.protocol.directory.NodeStatus;
+import gavel.protocol.directory.ReplicaStatus;
+import gavel.protocol.directory.SaleRecord;
+import gavel.protocol.directory.ShardRecord;
 import gavel.protocol.wire.Locate;
+import gavel.protocol.wire.Located;
+import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Node;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** A ledger node's part in the control plane. */
+/**
+ * A ledger node's part in the control plane. It keeps a copy of the directory and answers from it,
+ * reports to the directory's owner and carries out its orders, and at times is that owner.
+ */
 public final class Agent {
+  private static final Logger LOG = LoggerFactory.getLogger(Agent.class);
+  private static final long TICK_MILLIS = 125;
+  private static final int TICKS_PER_PULL = 2;
+  private static final long HAND_OVER_MILLIS = 3000;
+
+  private final Loop loop;
+  private final Settings settings;
+  private final Host host;
+  private final Records copy;
+  private final AddressBook book;
+  private final Calls calls;
+  private final DirectoryClient client;
+  private final Copier copier;
+  private final Mover mover;
+  private final Reporter reporter;
+  private final NodeRecord self;
+  private @Nullable Director director;
+  private boolean leaving;
+  private long ticks;
+
   /**
    * Calls nothing on the host until {@link #start}.
    *
    * @param saved this node's copy of the directory. A crash may lose its latest writes, but not an
    *     earlier one without the later ones.
    */
-  public Agent(Loop loop, RandomGenerator random, Settings settings, Store saved, Host host) {}
+  public Agent(Loop loop, RandomGenerator random, Settings settings, Store saved, Host host) {
+    this.loop = loop;
+    this.settings = settings;
+    this.host = host;
+    copy = new Records(saved);
+    book = new AddressBook(settings, copy);
+    calls = new Calls(loop, random.nextLong(), this::send);
+    client = new DirectoryClient(loop, calls, book);
+    copier = new Copier(copy, host, calls, book, random);
+    mover = new Mover(settings.name(), host, random);
+    reporter = new Reporter(loop, copy, client, mover);
+    self =
+        NodeRecord.newBuilder()
+            .setName(settings.name())
+            .setAddress(settings.address())
+            .setZone(settings.zone())
+            .build();
+  }
 
   /** Call once the node's replicas are open. */
-  public void start() {}
+  public void start() {
+    List<String> founders =
+        settings.founders().stream()
+            .map(Node::getName)
+            .sorted()
+            .limit(settings.replicas())
+            .toList();
+    if (copy.revision() == 0 && founders.contains(settings.name())) {
+      host.found(Shards.DIRECTORY, founders);
+    }
+    loop.every(TICK_MILLIS, this::tick);
+  }
+
+  private void tick() {
+    NodeStatus status = status();
+    ReplicaStatus directory =
+        status.getReplicasList().stream()
+            .filter(replica -> replica.getShard() == Shards.DIRECTORY)
+            .findFirst()
+            .orElse(ReplicaStatus.getDefaultInstance());
+    client.observe(directory.getLeader());
+    copier.readLocal();
+    boolean following = directory.getProven() && !directory.getLeader().isEmpty();
+    if (!following && ticks++ % TICKS_PER_PULL == 0) {
+      copier.pull();
+    }
+    if (!directory.getOwner()) {
+      director = null;
+    } else {
+      if (director == null || director.token() != directory.getToken()) {
+        director = new Director(loop, settings, host, copy, copier, directory.getToken());
+      }
+      director.tick(directory);
+    }
+    reporter.tick(status);
+  }
 
   /** Takes a control message from a link of any role, dialled or accepted. */
-  public void received(Link link, Control control) {}
+  public void received(Link link, Control control) {
+    if (control.hasAnswer()) {
+      if (link.peerRole() == Link.Role.LEDGER) {
+        calls.answered(control.getId(), control.getAnswer());
+      }
+      return;
+    }
+    Consumer<Answer> reply =
+        answer ->
+            link.send(
+                Message.newBuilder()
+                    .setControl(Control.newBuilder().setId(control.getId()).setAnswer(answer))
+                    .build());
+    Ask ask = control.getAsk();
+    if (link.peerRole() == Link.Role.GATEWAY && !ask.hasListSales() && !ask.hasClusterStatus()) {
+      reply.accept(Answers.refused("a gateway may not ask that"));
+    } else {
+      serve(ask, reply);
+    }
+  }
+
+  private void send(Node to, Control control) {
+    if (book.isSelf(to)) {
+      loop.execute(
+          () -> serve(control.getAsk(), answer -> calls.answered(control.getId(), answer)));
+    } else {
+      host.send(to, control);
+    }
+  }
+
+  private void serve(Ask ask, Consumer<Answer> reply) {
+    if (ask.hasPull()) {
+      reply.accept(Answers.of(copy.since(ask.getPull().getSince())));
+    } else if (ask.hasInspect()) {
+      reply.accept(inspect());
+    } else if (ask.hasVouch()) {
+      for (int shard : ask.getVouch().getShardsList()) {
+        LOG.warn("event=vouched node={} shard={}", settings.name(), shard);
+        host.vouch(shard);
+      }
+      reply.accept(Answers.OK);
+    } else if (ask.hasFindSale() && fromCopy(ask.getFindSale().getSale()) != null) {
+      reply.accept(Answers.of(copy.route(ask.getFindSale().getSale())));
+    } else if (!ask.getDirect()) {
+      client.ask(ask, reply);
+    } else if (director == null) {
+      reply.accept(client.redirect());
+    } else {
+      director.serve(
+          ask,
+          answer ->
+              reply.accept(
+                  answer.getStatus() == Answer.Status.NOT_OWNER
+                      ? answer
+                      : answer.toBuilder().setOwner(self).build()));
+    }
+  }
+
+  private Answer inspect() {
+    return Answer.newBuilder()
+        .setInspection(
+            Answer.Inspection.newBuilder()
+                .setStatus(status())
+                .addAllNodes(copy.nodes())
+                .addAllShards(copy.shards()))
+        .build();
+  }
 
   /** Answers on the link, within about a second. */
-  public void locate(Link link, Locate locate) {}
+  public void locate(Link link, Locate locate) {
+    Consumer<Located.Builder> reply =
+        located ->
+            link.send(Message.newBuilder().setLocated(located.setId(locate.getId())).build());
+    Located.Builder known = fromCopy(locate.getSale());
+    if (known != null) {
+      reply.accept(known);
+      return;
+    }
+    FindSale.Builder find =
+        FindSale.newBuilder()
+            .setSale(locate.getSale())
+            .setHouse(locate.getHouse())
+            .setPlace(locate.getPlace());
+    client.ask(
+        Ask.newBuilder().setFindSale(find).build(),
+        answer -> {
+          copy.merge(answer.getFacts());
+          Located.Builder found = fromCopy(locate.getSale());
+          Located.Status otherwise =
+              answer.hasFacts() && answer.getFacts().getFactsCount() == 0
+                  ? Located.Status.NO_SUCH_SALE
+                  : Located.Status.UNAVAILABLE;
+          reply.accept(found == null ? Located.newBuilder().setStatus(otherwise) : found);
+        });
+  }
+
+  private Located.@Nullable Builder fromCopy(String sale) {
+    SaleRecord record = copy.sale(sale);
+    ShardRecord shard = record == null ? null : copy.shard(record.getShard());
+    return shard == null
+        ? null
+        : Located.newBuilder().setShard(shard.getShard()).addAllReplicas(book.holders(shard));
+  }
 
   public @Nullable String addressOf(String name) {
-    return null;
+    Node node = book.node(name);
+    return node == null ? null : node.getAddress();
   }
 
   public @Nullable Node node(String name) {
-    return null;
+    return book.node(name);
   }
 
   public NodeStatus status() {
-    return NodeStatus.getDefaultInstance();
+    return NodeStatus.newBuilder()
+        .setNode(self)
+        .addAllReplicas(host.replicas())
+        .setRevision(copy.revision())
+        .setLeaving(leaving)
+        .build();
   }
 
   /** Gives away every shard that this node owns. Calls back then, or after three seconds. */
-  public void handOver(Runnable done) {}
+  public void handOver(Runnable done) {
+    leaving = true;
+    handOver(loop.millis() + HAND_OVER_MILLIS, done);
+  }
+
+  private void handOver(long deadline, Runnable done) {
+    if (loop.millis() < deadline && mover.handOver()) {
+      loop.schedule(TICK_MILLIS * 1_000_000, () -> handOver(deadline, done));
+    } else {
+      done.run();
+    }
+  }
 }

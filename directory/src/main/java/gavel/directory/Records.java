@@ -15,8 +15,13 @@ import gavel.protocol.directory.ShardRecord;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +43,7 @@ final class Records {
   private final Store store;
   private final NavigableMap<String, NodeRecord> nodes = new TreeMap<>();
   private final NavigableMap<Integer, ShardRecord> shards = new TreeMap<>();
+  private final Map<String, SortedSet<Integer>> shardsByHolder = new HashMap<>();
   private @Nullable Policy policy;
   private long revision;
 
@@ -79,6 +85,11 @@ final class Records {
     return shards.get(shard);
   }
 
+  /** The shards that a node holds or is about to. */
+  List<ShardRecord> shardsOn(String node) {
+    return idsOn(node).stream().map(shards::get).toList();
+  }
+
   @Nullable SaleRecord sale(String sale) {
     byte[] value = store.get(key(SALE, sale));
     return value == null ? null : fact(value).getSale();
@@ -101,7 +112,7 @@ final class Records {
   /** One page of the facts that changed after a revision. */
   Facts since(long since) {
     Facts.Builder page = Facts.newBuilder();
-    if (since >= revision) {
+    if (since < 0 || since >= revision) {
       return page.build();
     }
     store.scan(
@@ -185,9 +196,21 @@ final class Records {
     switch (fact.getBodyCase()) {
       case POLICY -> policy = fact.getPolicy();
       case NODE -> nodes.put(fact.getNode().getName(), fact.getNode());
-      case SHARD -> shards.put(fact.getShard().getShard(), fact.getShard());
+      case SHARD -> remember(fact.getShard());
       case SALE, BODY_NOT_SET -> {}
     }
+  }
+
+  private void remember(ShardRecord shard) {
+    ShardRecord old = shards.put(shard.getShard(), shard);
+    if (old != null) {
+      Shards.holders(old).forEach(name -> idsOn(name).remove(shard.getShard()));
+    }
+    Shards.holders(shard).forEach(name -> idsOn(name).add(shard.getShard()));
+  }
+
+  private SortedSet<Integer> idsOn(String node) {
+    return shardsByHolder.computeIfAbsent(node, name -> new TreeSet<>());
   }
 
   private void advance(long to) {

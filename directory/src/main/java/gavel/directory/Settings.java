@@ -24,7 +24,7 @@ public record Settings(
     int shardsPerNode,
     long replaceAfterMillis) {
   public static final int DEFAULT_REPLICAS = 3;
-  public static final int DEFAULT_SHARDS_PER_NODE = 2;
+  public static final int DEFAULT_SHARDS_PER_NODE = 4;
   public static final long DEFAULT_REPLACE_AFTER_MILLIS = 60_000;
 
   public Settings {

@@ -1,0 +1,24 @@
+package gavel.directory;
+
+import gavel.protocol.directory.Answer;
+import gavel.protocol.directory.Facts;
+
+/** The answers that carry little or nothing. */
+final class Answers {
+  static final Answer OK = Answer.getDefaultInstance();
+  static final Answer NOT_OWNER = Answer.newBuilder().setStatus(Answer.Status.NOT_OWNER).build();
+
+  private Answers() {}
+
+  static Answer of(Facts facts) {
+    return Answer.newBuilder().setFacts(facts).build();
+  }
+
+  static Answer unavailable(String detail) {
+    return Answer.newBuilder().setStatus(Answer.Status.UNAVAILABLE).setDetail(detail).build();
+  }
+
+  static Answer refused(String detail) {
+    return Answer.newBuilder().setStatus(Answer.Status.REFUSED).setDetail(detail).build();
+  }
+}

@@ -1,0 +1,296 @@
+package gavel.directory;
+
+import com.google.protobuf.TextFormat;
+import gavel.ports.Loop;
+import gavel.protocol.directory.Answer;
+import gavel.protocol.directory.Ask;
+import gavel.protocol.directory.Change;
+import gavel.protocol.directory.Drain;
+import gavel.protocol.directory.FindSale;
+import gavel.protocol.directory.NodeRecord;
+import gavel.protocol.directory.NodeStatus;
+import gavel.protocol.directory.Orders;
+import gavel.protocol.directory.Policy;
+import gavel.protocol.directory.ReplicaStatus;
+import gavel.protocol.directory.SaleRecord;
+import gavel.protocol.directory.ShardRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The work of the directory's owner, for as long as it holds one token. It reads the node's copy of
+ * the records, and has a quorum confirm that copy before it gives an order or denies a sale.
+ */
+final class Director {
+  private static final Logger LOG = LoggerFactory.getLogger(Director.class);
+
+  private final Loop loop;
+  private final Settings settings;
+  private final Host host;
+  private final Records records;
+  private final Copier copier;
+  private final Roster roster;
+  private final Planner planner;
+  private final long token;
+
+  /** Whether the copy holds all that earlier owners logged. */
+  private boolean ready;
+
+  private boolean planning;
+  private long nextPlan = Long.MIN_VALUE;
+
+  Director(Loop loop, Settings settings, Host host, Records records, Copier copier, long token) {
+    this.loop = loop;
+    this.settings = settings;
+    this.host = host;
+    this.records = records;
+    this.copier = copier;
+    this.token = token;
+    roster = new Roster(records, loop::millis, settings.replaceAfterMillis());
+    planner = new Planner(records, roster, loop::millis);
+  }
+
+  long token() {
+    return token;
+  }
+
+  void tick(ReplicaStatus directory) {
+    if (planning || loop.millis() < nextPlan) {
+      return;
+    }
+    planning = true;
+    if (!ready) {
+      confirm(
+          confirmed -> {
+            ready = confirmed;
+            planning = false;
+          });
+      return;
+    }
+    Policy policy = records.policy();
+    List<Change> changes;
+    if (policy == null || records.shards().isEmpty()) {
+      changes = beginning(directory);
+    } else {
+      changes = planner.placeReplicas(policy);
+      planner.placeOwners();
+      nextPlan = loop.millis() + Math.min(1000, Roster.reportPeriodMillis(records) / 2);
+    }
+    propose(changes, logged -> planning = false);
+  }
+
+  private List<Change> beginning(ReplicaStatus directory) {
+    return List.of(
+        Change.newBuilder()
+            .setPolicy(
+                Policy.newBuilder()
+                    .setReplicas(settings.replicas())
+                    .setShardsPerNode(settings.shardsPerNode()))
+            .build(),
+        Change.newBuilder()
+            .setCreate(
+                Change.Assign.newBuilder()
+                    .setShard(Shards.DIRECTORY)
+                    .addAllWanted(directory.getVotersList()))
+            .build());
+  }
+
+  void serve(Ask ask, Consumer<Answer> reply) {
+    if (!ready) {
+      reply.accept(Answers.unavailable("the directory's owner is starting"));
+      return;
+    }
+    switch (ask.getBodyCase()) {
+      case REPORT -> report(ask.getReport(), reply);
+      case FIND_SALE -> find(ask.getFindSale(), reply);
+      case DRAIN -> drain(ask.getDrain(), reply);
+      case LIST_SALES ->
+          confirm(
+              answer(
+                  reply,
+                  () -> Answer.newBuilder().setSales(records.list(ask.getListSales())).build()));
+      case CLUSTER_STATUS ->
+          reply.accept(
+              Answer.newBuilder()
+                  .setCluster(Overview.of(records.nodes(), records.shards(), roster.statuses()))
+                  .build());
+      default -> reply.accept(Answers.refused("this node does not know that request"));
+    }
+  }
+
+  private void report(NodeStatus status, Consumer<Answer> reply) {
+    NodeRecord node = status.getNode();
+    NodeStatus rival = roster.status(node.getName());
+    if (rival != null && !rival.getNode().getAddress().equals(node.getAddress())) {
+      reply.accept(
+          Answers.refused(
+              "%s is already running at %s"
+                  .formatted(node.getName(), rival.getNode().getAddress())));
+      return;
+    }
+    roster.heard(status);
+    propose(news(status), logged -> {});
+    if (orders(status).equals(Orders.getDefaultInstance())) {
+      reply.accept(Answers.OK);
+    } else {
+      confirm(answer(reply, () -> Answer.newBuilder().setOrders(orders(status)).build()));
+    }
+  }
+
+  /** What in a report the records do not yet say. */
+  private List<Change> news(NodeStatus status) {
+    List<Change> changes = new ArrayList<>();
+    NodeRecord node = status.getNode();
+    NodeRecord known = records.node(node.getName());
+    if (known == null
+        || !known.getAddress().equals(node.getAddress())
+        || !known.getZone().equals(node.getZone())) {
+      changes.add(Change.newBuilder().setRegister(node).build());
+    }
+    for (ReplicaStatus replica : status.getReplicasList()) {
+      ShardRecord shard = records.shard(replica.getShard());
+      if (shard != null
+          && shard.getState() != ShardRecord.State.ABANDONED
+          && replica.getOwner()
+          && !replica.getChanging()
+          && !(Shards.sorted(replica.getVotersList()).equals(shard.getVotersList())
+              && Shards.sorted(replica.getLearnersList()).equals(shard.getLearnersList()))) {
+        changes.add(
+            Change.newBuilder()
+                .setMembership(
+                    Change.Membership.newBuilder()
+                        .setShard(replica.getShard())
+                        .setIndex(replica.getCommit())
+                        .addAllVoters(replica.getVotersList())
+                        .addAllLearners(replica.getLearnersList()))
+                .build());
+      }
+    }
+    return changes;
+  }
+
+  private Orders orders(NodeStatus status) {
+    String name = status.getNode().getName();
+    Orders.Builder orders = Orders.newBuilder();
+    for (ShardRecord shard : records.shardsOn(name)) {
+      if (shard.getState() == ShardRecord.State.UNFORMED && shard.getShard() != Shards.DIRECTORY) {
+        orders.addFound(wanted(shard));
+      }
+    }
+    for (ReplicaStatus replica : status.getReplicasList()) {
+      ShardRecord shard = records.shard(replica.getShard());
+      if (shard == null) {
+        continue;
+      }
+      String heir = planner.transfer(shard.getShard(), replica.getToken());
+      if (!Shards.holders(shard).contains(name)) {
+        // An owner is a member whatever the record says; its report will correct the record.
+        if (!replica.getOwner() || shard.getState() == ShardRecord.State.ABANDONED) {
+          orders.addDrop(shard.getShard());
+        }
+      } else if (replica.getOwner() && Shards.moving(shard)) {
+        orders.addMove(wanted(shard));
+      } else if (replica.getOwner() && heir != null) {
+        orders.addTransfer(Orders.Transfer.newBuilder().setShard(shard.getShard()).setTo(heir));
+      }
+    }
+    return orders.build();
+  }
+
+  private static Change.Assign.Builder wanted(ShardRecord shard) {
+    return Change.Assign.newBuilder()
+        .setShard(shard.getShard())
+        .addAllWanted(shard.getWantedList());
+  }
+
+  private void find(FindSale find, Consumer<Answer> reply) {
+    if (!find.getPlace()) {
+      confirm(answer(reply, () -> Answers.of(records.route(find.getSale()))));
+      return;
+    }
+    Optional<Integer> shard = planner.placeSale();
+    if (shard.isEmpty()) {
+      reply.accept(Answers.unavailable("no shard is ready for a new sale"));
+      return;
+    }
+    SaleRecord.Builder sale =
+        SaleRecord.newBuilder().setSale(find.getSale()).setHouse(find.getHouse());
+    propose(
+        List.of(Change.newBuilder().setPlace(sale.setShard(shard.get())).build()),
+        answer(
+            reply,
+            () ->
+                records.sale(find.getSale()) == null
+                    ? Answers.unavailable("the sale could not be placed")
+                    : Answers.of(records.route(find.getSale()))));
+  }
+
+  private void drain(Drain drain, Consumer<Answer> reply) {
+    ShardRecord directory = records.shard(Shards.DIRECTORY);
+    if (directory == null || records.node(drain.getNode()) == null) {
+      reply.accept(Answers.refused("there is no ledger node named " + drain.getNode()));
+      return;
+    }
+    long others =
+        records.nodes().stream()
+            .filter(node -> !node.getDraining() && !node.getName().equals(drain.getNode()))
+            .filter(node -> roster.health(node.getName()) != Placement.Health.LOST)
+            .count();
+    if (!drain.getUndo() && others < directory.getWantedCount()) {
+      reply.accept(
+          Answers.refused(
+              "each shard needs %d ledger nodes and only %d would be left: add one first"
+                  .formatted(directory.getWantedCount(), others)));
+      return;
+    }
+    propose(List.of(Change.newBuilder().setDrain(drain).build()), answer(reply, () -> Answers.OK));
+  }
+
+  /** Calls back with whether all were logged and are in the copy. */
+  private void propose(List<Change> changes, Consumer<Boolean> done) {
+    if (changes.isEmpty()) {
+      done.accept(true);
+      return;
+    }
+    for (Change change : changes.subList(0, changes.size() - 1)) {
+      propose(change, logged -> {});
+    }
+    propose(changes.getLast(), done);
+  }
+
+  private void propose(Change change, Consumer<Boolean> done) {
+    if (!change.hasPlace()) {
+      LOG.info(
+          "event=directory_change {}",
+          TextFormat.printer().emittingSingleLine(true).printToString(change));
+    }
+    host.propose(
+        change.toByteString(),
+        result -> {
+          copier.readLocal();
+          done.accept(result != null);
+        });
+  }
+
+  /** Brings the copy up to a state that a quorum has confirmed since this call. */
+  private void confirm(Consumer<Boolean> done) {
+    host.read(
+        copier.request().toByteString(),
+        page -> {
+          if (page != null && copier.merge(page)) {
+            confirm(done);
+          } else {
+            done.accept(page != null);
+          }
+        });
+  }
+
+  private static Consumer<Boolean> answer(Consumer<Answer> reply, Supplier<Answer> answer) {
+    return stillOwner -> reply.accept(stillOwner ? answer.get() : Answers.NOT_OWNER);
+  }
+}

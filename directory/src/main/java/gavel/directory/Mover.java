@@ -1,0 +1,102 @@
+package gavel.directory;
+
+import gavel.protocol.directory.Change;
+import gavel.protocol.directory.Orders;
+import gavel.protocol.directory.ReplicaStatus;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Carries out orders on this node's replicas. It remembers nothing, so any owner can go on. */
+final class Mover {
+  private static final Logger LOG = LoggerFactory.getLogger(Mover.class);
+
+  private final String self;
+  private final Host host;
+  private final RandomGenerator random;
+
+  Mover(String self, Host host, RandomGenerator random) {
+    this.self = self;
+    this.host = host;
+    this.random = random;
+  }
+
+  void obey(Orders orders) {
+    orders.getFoundList().forEach(found -> host.found(found.getShard(), found.getWantedList()));
+    for (int shard : orders.getDropList()) {
+      LOG.info("event=drop_replica node={} shard={}", self, shard);
+      host.drop(shard);
+    }
+    orders.getTransferList().forEach(order -> transfer(order.getShard(), order.getTo()));
+    if (orders.getMoveCount() > 0) {
+      List<ReplicaStatus> replicas = host.replicas();
+      for (Change.Assign move : orders.getMoveList()) {
+        replicas.stream()
+            .filter(r -> r.getShard() == move.getShard() && r.getOwner() && !r.getChanging())
+            .forEach(replica -> step(replica, move.getWantedList()));
+      }
+    }
+  }
+
+  /** Offers each shard that this node owns to a voter, and returns whether any could be offered. */
+  boolean handOver() {
+    boolean offered = false;
+    for (ReplicaStatus replica : host.replicas()) {
+      List<String> heirs = replica.getOwner() ? heirs(replica, replica.getVotersList()) : List.of();
+      if (!heirs.isEmpty()) {
+        transfer(replica.getShard(), heirs.get(random.nextInt(heirs.size())));
+        offered = true;
+      }
+    }
+    return offered;
+  }
+
+  /** One change toward the wanted members. A voter goes only once every newcomer votes. */
+  private void step(ReplicaStatus replica, List<String> wanted) {
+    int shard = replica.getShard();
+    for (String learner : replica.getLearnersList()) {
+      if (!wanted.contains(learner)) {
+        host.remove(shard, learner);
+        return;
+      }
+    }
+    for (String node : wanted) {
+      if (!replica.getVotersList().contains(node)) {
+        if (!replica.getLearnersList().contains(node)) {
+          host.addLearner(shard, node);
+        } else if (Shards.current(replica, node)) {
+          host.promote(shard, node);
+        }
+        return;
+      }
+    }
+    Optional<String> extra =
+        replica.getVotersList().stream()
+            .filter(voter -> !wanted.contains(voter))
+            .min(Comparator.comparing(self::equals));
+    long healthy = wanted.stream().filter(node -> Shards.current(replica, node)).count();
+    if (extra.isEmpty() || healthy <= wanted.size() / 2) {
+      return;
+    }
+    if (extra.get().equals(self)) {
+      List<String> heirs = heirs(replica, wanted);
+      transfer(shard, heirs.get(random.nextInt(heirs.size())));
+    } else {
+      host.remove(shard, extra.get());
+    }
+  }
+
+  private List<String> heirs(ReplicaStatus replica, List<String> among) {
+    return among.stream()
+        .filter(node -> !node.equals(self) && Shards.current(replica, node))
+        .toList();
+  }
+
+  private void transfer(int shard, String to) {
+    LOG.info("event=transfer node={} shard={} to={}", self, shard, to);
+    host.transfer(shard, to);
+  }
+}

@@ -1,0 +1,296 @@
+package gavel.directory;
+
+import gavel.protocol.directory.Change;
+import gavel.protocol.directory.Policy;
+import gavel.protocol.directory.ShardRecord;
+import gavel.protocol.directory.ShardRecord.State;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides where replicas go: a pure function from the cluster as it is to the next few changes.
+ * Called again and again, it ends with nothing left to do.
+ *
+ * <p>A node holds about {@code replicas * shardsPerNode} replicas whatever the cluster's size, and
+ * that alone bounds its peers.
+ */
+final class Placement {
+  private static final int MAX_CHANGES = 128;
+
+  /** Looking for a replica to give to a zone that can take none is the one costly search. */
+  private static final int MAX_MISSES_PER_ZONE = 3;
+
+  enum Health {
+    UP,
+    SILENT,
+    /** Silent for so long that its replicas should be rebuilt elsewhere. */
+    LOST
+  }
+
+  record Member(String name, String zone, Health health, boolean draining) {}
+
+  /**
+   * @param owner empty if it has none
+   * @param busy whether bidders would feel a change of owner
+   */
+  record Shard(ShardRecord record, String owner, boolean busy) {}
+
+  /** A node, with the changes planned so far counted in. */
+  private static final class Slot {
+    final Member member;
+    final List<Shard> held = new ArrayList<>();
+    boolean holdsAny;
+    int replicas;
+    int withSales;
+    boolean receiving;
+
+    Slot(Member member) {
+      this.member = member;
+    }
+
+    boolean available() {
+      return member.health == Health.UP && !member.draining;
+    }
+  }
+
+  private final Policy policy;
+  private final List<Shard> shards;
+  private final Map<String, Slot> slots = new LinkedHashMap<>();
+  private final List<Slot> available;
+  private final long zones;
+  private final Map<Integer, Change> changes = new LinkedHashMap<>();
+  private int movesLeft;
+
+  /**
+   * @param shards all of them, in order, starting with the directory
+   * @param settled whether to even things out too, and not only to repair and grow
+   */
+  static List<Change> plan(
+      Policy policy, Collection<Member> members, List<Shard> shards, boolean settled) {
+    Placement placement = new Placement(policy, members, shards);
+    boolean outage = placement.outage();
+    shards.forEach(shard -> placement.repair(shard, outage));
+    if (!outage) {
+      placement.addShards();
+      if (settled) {
+        shards.forEach(placement::spreadOverZones);
+        placement.balance(slot -> slot.withSales, true);
+        placement.balance(slot -> slot.replicas, false);
+      }
+    }
+    return List.copyOf(placement.changes.values());
+  }
+
+  private Placement(Policy policy, Collection<Member> members, List<Shard> shards) {
+    this.policy = policy;
+    this.shards = shards;
+    members.forEach(member -> slots.put(member.name, new Slot(member)));
+    available = slots.values().stream().filter(Slot::available).toList();
+    zones = available.stream().map(slot -> slot.member.zone).distinct().count();
+    movesLeft = Math.clamp(available.size() / 4, 1, MAX_CHANGES);
+    for (Shard shard : shards) {
+      ShardRecord record = shard.record;
+      if (record.getState() == State.ABANDONED) {
+        continue;
+      }
+      boolean progressing = Shards.moving(record) && !shard.owner.isEmpty();
+      for (String name : record.getWantedList()) {
+        Slot slot = slot(name);
+        slot.held.add(shard);
+        count(slot, record, 1);
+        if (Shards.moving(record) && !record.getVotersList().contains(name)) {
+          progressing &= slot.member.health == Health.UP;
+          slot.receiving |= progressing;
+        }
+      }
+      movesLeft -= progressing ? 1 : 0;
+    }
+  }
+
+  /**
+   * When many nodes vanish together the cause is a zone or the network, and they will be back.
+   * Copying all their data would only load the survivors, so that waits for an operator's drain.
+   */
+  private boolean outage() {
+    List<Slot> holders =
+        slots.values().stream().filter(slot -> slot.holdsAny && !slot.member.draining).toList();
+    long missing = holders.stream().filter(slot -> slot.member.health != Health.UP).count();
+    return missing > Math.max(1, holders.size() / 5);
+  }
+
+  /** Takes a replica off a lost or draining node, or adds one to a shard that has too few. */
+  private void repair(Shard shard, boolean outage) {
+    ShardRecord record = shard.record;
+    String leaver = null;
+    for (String name : record.getWantedList()) {
+      Member member = slot(name).member;
+      boolean gone = member.draining || (member.health == Health.LOST && !outage);
+      // A move under way is redirected only if it is the newcomer that has gone.
+      if (gone && !(Shards.moving(record) && record.getVotersList().contains(name))) {
+        leaver = name;
+      }
+    }
+    if (record.getState() == State.UNFORMED) {
+      if (leaver != null && record.getShard() != Shards.DIRECTORY && changes.size() < MAX_CHANGES) {
+        changes.put(record.getShard(), Change.newBuilder().setAbandon(record.getShard()).build());
+      }
+    } else if (record.getState() == State.FORMED && !shard.owner.isEmpty() && movesLeft > 0) {
+      boolean tooFew = record.getWantedCount() < policy.getReplicas() && !Shards.moving(record);
+      Slot target = leaver != null || tooFew ? best(record.getWantedList(), leaver) : null;
+      if (target != null && !target.receiving) {
+        move(shard, leaver, target);
+      }
+    }
+  }
+
+  /** Adds shards on nodes that have room, until the cluster has its share for each node. */
+  private void addShards() {
+    int size = shards.getFirst().record.getWantedCount();
+    int quota = size * policy.getShardsPerNode();
+    int room = available.size() * quota;
+    for (Slot slot : slots.values()) {
+      room -= slot.replicas;
+    }
+    for (int id = shards.size(); room >= size && changes.size() < MAX_CHANGES; id++) {
+      List<String> founders = new ArrayList<>();
+      while (founders.size() < size) {
+        Slot slot = best(founders, null);
+        if (slot == null || slot.replicas >= quota) {
+          return;
+        }
+        founders.add(slot.member.name);
+      }
+      founders.forEach(name -> slot(name).replicas++);
+      room -= size;
+      changes.put(id, Change.newBuilder().setCreate(assign(id, founders)).build());
+    }
+  }
+
+  private void spreadOverZones(Shard shard) {
+    List<String> wanted = shard.record.getWantedList();
+    for (String name : wanted) {
+      int crowd = sameZone(wanted, name, slot(name));
+      // With this many to a zone, some other zone must have fewer.
+      if (crowd * zones >= wanted.size() && movable(shard, name)) {
+        Slot target = best(wanted, name);
+        if (target != null && !target.receiving && sameZone(wanted, name, target) < crowd) {
+          move(shard, name, target);
+        }
+      }
+    }
+  }
+
+  /** Shards with sales are evened out first; empty ones then fill the gaps without undoing that. */
+  private void balance(ToIntFunction<Slot> count, boolean withSales) {
+    List<Slot> order = available.stream().sorted(Comparator.comparingInt(count)).toList();
+    Map<String, Integer> misses = new HashMap<>();
+    for (Slot target : order) {
+      String zone = target.member.zone;
+      if (movesLeft > 0
+          && !target.receiving
+          && misses.getOrDefault(zone, 0) < MAX_MISSES_PER_ZONE
+          && !fill(target, order.reversed(), count, withSales)) {
+        misses.merge(zone, 1, Integer::sum);
+      }
+    }
+  }
+
+  private boolean fill(
+      Slot target, List<Slot> fullestFirst, ToIntFunction<Slot> count, boolean withSales) {
+    for (Slot source : fullestFirst) {
+      if (count.applyAsInt(source) < count.applyAsInt(target) + 2) {
+        continue;
+      }
+      String name = source.member.name;
+      for (Shard shard : source.held) {
+        List<String> wanted = shard.record.getWantedList();
+        if (shard.record.getShard() != Shards.DIRECTORY
+            && (shard.record.getSales() > 0) == withSales
+            && !wanted.contains(target.member.name)
+            && sameZone(wanted, name, target) <= sameZone(wanted, name, source)
+            && movable(shard, name)) {
+          move(shard, name, target);
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Whether a replica may be moved for the sake of balance alone. */
+  private boolean movable(Shard shard, String from) {
+    return movesLeft > 0
+        && shard.record.getState() == State.FORMED
+        && !shard.owner.isEmpty()
+        && !(shard.busy && shard.owner.equals(from))
+        && !Shards.moving(shard.record)
+        && !changes.containsKey(shard.record.getShard())
+        && shard.record.getWantedList().stream().allMatch(name -> slot(name).available());
+  }
+
+  /** The node to join these members: in the zone that has fewest of them, idle, and emptiest. */
+  private @Nullable Slot best(List<String> members, @Nullable String leaver) {
+    Map<String, Integer> crowds = new HashMap<>();
+    for (String name : members) {
+      if (!name.equals(leaver)) {
+        crowds.merge(slot(name).member.zone, 1, Integer::sum);
+      }
+    }
+    return available.stream()
+        .filter(slot -> !members.contains(slot.member.name))
+        .min(
+            Comparator.<Slot>comparingInt(slot -> crowds.getOrDefault(slot.member.zone, 0))
+                .thenComparingInt(slot -> slot.replicas)
+                .thenComparing(slot -> slot.receiving))
+        .orElse(null);
+  }
+
+  /** How many of the members, leaving one out, are in this node's zone. */
+  private int sameZone(List<String> members, String except, Slot slot) {
+    int count = 0;
+    for (String name : members) {
+      if (!name.equals(except) && slot(name).member.zone.equals(slot.member.zone)) {
+        count++;
+      }
+    }
+    return count;
+  }
+
+  private void move(Shard shard, @Nullable String from, Slot to) {
+    int id = shard.record.getShard();
+    List<String> wanted = new ArrayList<>(shard.record.getWantedList());
+    if (from != null) {
+      wanted.remove(from);
+      count(slot(from), shard.record, -1);
+    }
+    wanted.add(to.member.name);
+    count(to, shard.record, 1);
+    to.receiving = true;
+    movesLeft--;
+    changes.put(id, Change.newBuilder().setMove(assign(id, wanted)).build());
+  }
+
+  private static void count(Slot slot, ShardRecord shard, int by) {
+    slot.holdsAny = true;
+    if (shard.getShard() != Shards.DIRECTORY) {
+      slot.replicas += by;
+      slot.withSales += shard.getSales() > 0 ? by : 0;
+    }
+  }
+
+  private Slot slot(String name) {
+    return Objects.requireNonNull(slots.get(name), name);
+  }
+
+  private static Change.Assign assign(int shard, List<String> wanted) {
+    return Change.Assign.newBuilder().setShard(shard).addAllWanted(wanted).build();
+  }
+}

@@ -1,0 +1,169 @@
+package gavel.directory;
+
+import gavel.protocol.directory.Change;
+import gavel.protocol.directory.NodeRecord;
+import gavel.protocol.directory.Policy;
+import gavel.protocol.directory.ShardRecord;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Feeds the records and the reports to the planning functions, and paces what they decide. */
+final class Planner {
+  /** After a failover, a heal or a move, a shard with sales keeps its owner for this long. */
+  static final long QUIET_MILLIS = 60_000;
+
+  private static final long QUIET_WITHOUT_SALES_MILLIS = 500;
+
+  /** How long a new sale counts against its shard before its open lots are left to speak for it. */
+  private static final double NEW_SALE_MILLIS = 600_000;
+
+  private record Transfer(String to, long token, long expires) {}
+
+  private final Records records;
+  private final Roster roster;
+  private final LongSupplier clock;
+  private final Map<Integer, Transfer> transfers = new TreeMap<>();
+  private final Map<Integer, Double> newSales = new TreeMap<>();
+  private long lastDecay;
+
+  Planner(Records records, Roster roster, LongSupplier clock) {
+    this.records = records;
+    this.roster = roster;
+    this.clock = clock;
+    lastDecay = clock.getAsLong();
+  }
+
+  List<Change> placeReplicas(Policy policy) {
+    Map<String, Placement.Member> members = new TreeMap<>();
+    for (NodeRecord node : records.nodes()) {
+      members.put(node.getName(), member(node));
+    }
+    List<Placement.Shard> shards = new ArrayList<>();
+    for (ShardRecord shard : records.shards()) {
+      Roster.Owned owned = roster.owned(shard.getShard());
+      shards.add(
+          owned == null
+              ? new Placement.Shard(shard, "", false)
+              : new Placement.Shard(shard, owned.owner, describe(shard, owned, List.of()).busy()));
+      // A founder of the directory may never have reported.
+      for (String name : shard.getWantedList()) {
+        members.computeIfAbsent(name, _ -> member(NodeRecord.newBuilder().setName(name).build()));
+      }
+    }
+    return Placement.plan(policy, members.values(), shards, roster.settled());
+  }
+
+  private Placement.Member member(NodeRecord node) {
+    return new Placement.Member(
+        node.getName(), node.getZone(), roster.health(node.getName()), node.getDraining());
+  }
+
+  /** Plans transfers, but not while earlier ones have yet to show in the reports. */
+  void placeOwners() {
+    long now = clock.getAsLong();
+    transfers
+        .entrySet()
+        .removeIf(
+            entry -> {
+              Roster.Owned owned = roster.owned(entry.getKey());
+              return now > entry.getValue().expires
+                  || (owned != null && owned.status.getToken() != entry.getValue().token);
+            });
+    if (!transfers.isEmpty()) {
+      return;
+    }
+    List<Ownership.Shard> shards = new ArrayList<>();
+    Map<Integer, Long> tokens = new HashMap<>();
+    for (ShardRecord shard : records.shards()) {
+      Roster.Owned owned = serving(shard);
+      if (owned != null) {
+        shards.add(describe(shard, owned, heirs(shard, owned, now)));
+        tokens.put(shard.getShard(), owned.status.getToken());
+      }
+    }
+    long expires = now + 2 * Roster.reportPeriodMillis(records) + 1000;
+    Ownership.plan(shards)
+        .forEach(
+            (id, to) -> transfers.put(id, new Transfer(to, tokens.getOrDefault(id, 0L), expires)));
+  }
+
+  /** Whom the owner with this token should hand its shard to, if anyone. */
+  @Nullable String transfer(int shard, long token) {
+    Transfer transfer = transfers.get(shard);
+    return transfer != null && transfer.token == token ? transfer.to : null;
+  }
+
+  private List<String> heirs(ShardRecord shard, Roster.Owned owned, long now) {
+    long quiet = shard.getSales() > 0 ? QUIET_MILLIS : QUIET_WITHOUT_SALES_MILLIS;
+    if (now - owned.steadySince < quiet || Shards.moving(shard)) {
+      return List.of();
+    }
+    return shard.getVotersList().stream()
+        .filter(name -> !name.equals(owned.owner) && Shards.current(owned.status, name))
+        .filter(name -> roster.health(name) == Placement.Health.UP && !draining(name))
+        .toList();
+  }
+
+  private boolean draining(String name) {
+    NodeRecord node = records.node(name);
+    return node != null && node.getDraining();
+  }
+
+  /**
+   * Chooses a new sale's shard: not on a busy node, and with as few live sales near it as can be.
+   */
+  Optional<Integer> placeSale() {
+    long now = clock.getAsLong();
+    double decay = StrictMath.exp((lastDecay - now) / NEW_SALE_MILLIS);
+    lastDecay = now;
+    newSales.replaceAll((shard, count) -> count * decay);
+
+    record Choice(ShardRecord shard, String owner, long live) {}
+    List<Choice> choices = new ArrayList<>();
+    Map<String, Long> liveOnNode = new HashMap<>();
+    Map<String, Double> rateOnNode = new HashMap<>();
+    for (ShardRecord shard : records.shards()) {
+      Roster.Owned owned = serving(shard);
+      if (owned != null) {
+        long live =
+            Math.max(
+                Math.round(newSales.getOrDefault(shard.getShard(), 0.0)),
+                Math.min(1, owned.status.getOpenLots()));
+        choices.add(new Choice(shard, owned.owner, live));
+        liveOnNode.merge(owned.owner, live, Long::sum);
+        rateOnNode.merge(owned.owner, owned.rate, Double::sum);
+      }
+    }
+    Optional<Integer> chosen =
+        choices.stream()
+            .min(
+                Comparator.<Choice>comparingDouble(
+                        c ->
+                            Math.floor(rateOnNode.getOrDefault(c.owner, 0.0) / Ownership.BUSY_NODE))
+                    .thenComparingLong(Choice::live)
+                    .thenComparingLong(c -> liveOnNode.getOrDefault(c.owner, 0L))
+                    .thenComparingInt(c -> c.shard.getSales()))
+            .map(choice -> choice.shard.getShard());
+    chosen.ifPresent(shard -> newSales.merge(shard, 1.0, Double::sum));
+    return chosen;
+  }
+
+  private Roster.@Nullable Owned serving(ShardRecord shard) {
+    return shard.getShard() != Shards.DIRECTORY && shard.getState() == ShardRecord.State.FORMED
+        ? roster.owned(shard.getShard())
+        : null;
+  }
+
+  private static Ownership.Shard describe(
+      ShardRecord shard, Roster.Owned owned, List<String> heirs) {
+    return new Ownership.Shard(
+        shard.getShard(), owned.owner, heirs, shard.getSales() > 0, owned.rate, owned.burst);
+  }
+}

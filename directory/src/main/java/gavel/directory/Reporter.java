@@ -1,0 +1,58 @@
+package gavel.directory;
+
+import gavel.ports.Loop;
+import gavel.protocol.directory.Answer;
+import gavel.protocol.directory.Ask;
+import gavel.protocol.directory.NodeStatus;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Tells the directory's owner how this node is, and passes the orders it gets to the mover. */
+final class Reporter {
+  private static final Logger LOG = LoggerFactory.getLogger(Reporter.class);
+
+  private final Loop loop;
+  private final Records copy;
+  private final DirectoryClient client;
+  private final Mover mover;
+  private List<?> lastShape = List.of();
+  private long due = Long.MIN_VALUE;
+  private boolean waiting;
+  private String refusal = "";
+
+  Reporter(Loop loop, Records copy, DirectoryClient client, Mover mover) {
+    this.loop = loop;
+    this.copy = copy;
+    this.client = client;
+    this.mover = mover;
+  }
+
+  /** Reports when it is due, and early when there is news or work in hand. */
+  void tick(NodeStatus status) {
+    List<?> shape =
+        status.getReplicasList().stream()
+            .map(r -> List.of(r.getShard(), r.getOwner(), r.getProven(), r.getChanging()))
+            .toList();
+    if (waiting || (loop.millis() < due && shape.equals(lastShape))) {
+      return;
+    }
+    waiting = true;
+    lastShape = shape;
+    due = loop.millis() + Roster.reportPeriodMillis(copy);
+    client.attempt(Ask.newBuilder().setReport(status).build(), this::answered);
+  }
+
+  private void answered(Answer answer) {
+    waiting = false;
+    if (answer.getStatus() == Answer.Status.REFUSED) {
+      if (!answer.getDetail().equals(refusal)) {
+        LOG.error("event=join_refused reason=\"{}\"", answer.getDetail());
+      }
+      refusal = answer.getDetail();
+    } else if (answer.getStatus() != Answer.Status.OK || answer.hasOrders()) {
+      due = Long.MIN_VALUE;
+      mover.obey(answer.getOrders());
+    }
+  }
+}
