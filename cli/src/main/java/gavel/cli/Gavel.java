@@ -1,5 +1,7 @@
 package gavel.cli;
 
+import gavel.cli.operator.DrainCommand;
+import gavel.cli.operator.StatusCommand;
 import gavel.load.LoadCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -25,6 +27,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
     sortOptions = false,
     usageHelpAutoWidth = true,
     subcommands = {
+      StatusCommand.class,
+      DrainCommand.class,
       LoadCommand.class,
       SecretsCommand.class,
     })

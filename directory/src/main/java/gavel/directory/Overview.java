@@ -19,9 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class Overview {
   private Overview() {}
 
-  /**
-   * @param statuses of the nodes that are up, by name
-   */
+  /** A node counts as up if it has a status. */
   public static ClusterStatus of(
       Collection<NodeRecord> nodes,
       Collection<ShardRecord> shards,

@@ -1,0 +1,146 @@
+package gavel.cli.operator;
+
+import gavel.cli.ClusterFile;
+import gavel.cli.ClusterFolder;
+import gavel.cli.Failure;
+import gavel.ports.Link;
+import gavel.protocol.directory.Answer;
+import gavel.protocol.directory.Ask;
+import gavel.protocol.directory.Control;
+import gavel.protocol.wire.Message;
+import gavel.transport.Identity;
+import gavel.transport.NettyLoop;
+import gavel.transport.NettyNetwork;
+import gavel.transport.Sockets;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** A command's links to a cluster's ledger nodes. */
+public final class Ledgers implements AutoCloseable {
+  private static final long TIMEOUT_MILLIS = 3000;
+  private static final Answer SILENCE =
+      Answer.newBuilder().setStatus(Answer.Status.UNAVAILABLE).setDetail("no answer").build();
+  private static final Ask INSPECT =
+      Ask.newBuilder().setInspect(Ask.Empty.getDefaultInstance()).build();
+
+  private final List<String> seeds;
+  private final EventLoopGroup group = Sockets.loops("tool", 1);
+  private final NettyLoop loop = new NettyLoop(group.next());
+  private final NettyNetwork network;
+  private final Map<String, Connection> connections = new HashMap<>();
+  private long nextId;
+
+  Ledgers(List<String> seeds, List<String> secrets) {
+    this.seeds = seeds;
+    network = new NettyNetwork(loop, new Identity("operator", Link.Role.TOOL, "", secrets));
+  }
+
+  public static Ledgers of(ClusterFolder folder) throws IOException {
+    return new Ledgers(
+        folder.read().nodes(ClusterFile.Role.LEDGER).stream()
+            .map(ClusterFile.Node::address)
+            .toList(),
+        folder.secrets().cluster());
+  }
+
+  /** Asks every ledger node about itself, so it needs no quorum. */
+  public Survey survey() {
+    Map<String, Answer> answers = inspect(seeds);
+    List<String> others =
+        new Survey(answers.values())
+            .addresses().stream().filter(address -> !answers.containsKey(address)).toList();
+    answers.putAll(inspect(others));
+    return new Survey(answers.values());
+  }
+
+  private Map<String, Answer> inspect(Collection<String> addresses) {
+    Map<String, CompletableFuture<Answer>> asked = new LinkedHashMap<>();
+    addresses.forEach(address -> asked.put(address, ask(address, INSPECT)));
+    Map<String, Answer> answers = new LinkedHashMap<>();
+    asked.forEach((address, answer) -> answers.put(address, answer.join()));
+    return answers;
+  }
+
+  /** Asks the directory through any node that can reach it, and fails unless it agrees. */
+  Answer askDirectory(Ask ask) {
+    Answer answer = SILENCE;
+    for (String seed : seeds) {
+      answer = ask(seed, ask).join();
+      if (answer.getStatus() != Answer.Status.UNAVAILABLE) {
+        break;
+      }
+    }
+    return accepted(answer);
+  }
+
+  static Answer accepted(Answer answer) {
+    if (answer.getStatus() != Answer.Status.OK) {
+      throw new Failure(answer.getDetail());
+    }
+    return answer;
+  }
+
+  /** Always completes, with UNAVAILABLE if the node does not answer. */
+  CompletableFuture<Answer> ask(String address, Ask ask) {
+    var answer = new CompletableFuture<Answer>();
+    loop.execute(() -> connections.computeIfAbsent(address, Connection::new).ask(ask, answer));
+    return answer.completeOnTimeout(SILENCE, TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  public void close() {
+    network.close();
+    group.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+  }
+
+  private final class Connection implements Link.Listener {
+    private record Call(Message message, CompletableFuture<Answer> answer) {}
+
+    private final String address;
+    private final Link link;
+    private final Map<Long, Call> calls = new LinkedHashMap<>();
+    private boolean open;
+
+    Connection(String address) {
+      this.address = address;
+      link = network.dial(address, this);
+    }
+
+    void ask(Ask ask, CompletableFuture<Answer> answer) {
+      long id = nextId++;
+      Message message =
+          Message.newBuilder().setControl(Control.newBuilder().setId(id).setAsk(ask)).build();
+      calls.put(id, new Call(message, answer));
+      if (open) {
+        link.send(message);
+      }
+    }
+
+    @Override
+    public void opened(Link link) {
+      open = true;
+      calls.values().forEach(call -> link.send(call.message));
+    }
+
+    @Override
+    public void received(Link link, Message message) {
+      Call call = message.hasControl() ? calls.remove(message.getControl().getId()) : null;
+      if (call != null) {
+        call.answer.complete(message.getControl().getAnswer());
+      }
+    }
+
+    @Override
+    public void closed(Link link) {
+      connections.remove(address);
+      calls.values().forEach(call -> call.answer.complete(SILENCE));
+    }
+  }
+}

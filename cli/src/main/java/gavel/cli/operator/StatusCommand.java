@@ -1,0 +1,206 @@
+package gavel.cli.operator;
+
+import gavel.cli.ClusterFile;
+import gavel.cli.Failure;
+import gavel.directory.Shards;
+import gavel.protocol.directory.ClusterStatus;
+import gavel.protocol.directory.NodeRecord;
+import gavel.protocol.directory.ShardRecord;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
+
+@Command(
+    name = "status",
+    description = "Shows nodes, shards, owners, tokens and lag. Works without a quorum.")
+public final class StatusCommand implements Callable<Integer> {
+  @Spec CommandSpec spec;
+  @Mixin Target target;
+
+  @Option(names = "--json", description = "Print one JSON object.")
+  boolean json;
+
+  record Node(
+      String name,
+      ClusterFile.Role role,
+      String address,
+      String zone,
+      boolean up,
+      boolean caughtUp,
+      boolean draining,
+      int replicas,
+      int owned) {}
+
+  record Shard(
+      int shard,
+      @Nullable String owner,
+      long fencingToken,
+      long lag,
+      List<String> replicas,
+      List<String> movingTo,
+      List<String> behind,
+      int sales,
+      long openLots,
+      long unsettledLots) {}
+
+  record Status(boolean serving, List<Node> nodes, List<Shard> shards) {}
+
+  @Override
+  public Integer call() throws IOException {
+    List<ClusterFile.Node> local = target.localNodes();
+    Status status;
+    try (Ledgers ledgers = target.connect()) {
+      var others = CompletableFuture.supplyAsync(() -> probe(local));
+      Survey survey = ledgers.survey();
+      if (local.isEmpty() && survey.statuses().isEmpty()) {
+        throw new Failure("no ledger node answered; check the addresses and the secrets");
+      }
+      List<Node> nodes = new ArrayList<>();
+      survey.cluster().getNodesList().forEach(view -> nodes.add(ledger(view)));
+      for (ClusterFile.Node node : local) {
+        if (node.role() == ClusterFile.Role.LEDGER && survey.node(node.name()).isEmpty()) {
+          nodes.add(plain(node, false, false));
+        }
+      }
+      nodes.addAll(others.join());
+      status =
+          new Status(
+              survey.serving(),
+              nodes,
+              survey.cluster().getShardsList().stream().map(StatusCommand::shard).toList());
+    }
+    PrintWriter out = spec.commandLine().getOut();
+    if (json) {
+      out.println(
+          JsonMapper.builder()
+              .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+              .build()
+              .writeValueAsString(status));
+    } else {
+      print(status, out);
+    }
+    return 0;
+  }
+
+  /** Gateways and the accounts receiver are up if they answer, and caught up if they are ready. */
+  private static List<Node> probe(List<ClusterFile.Node> local) {
+    try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      List<CompletableFuture<Node>> probes = new ArrayList<>();
+      for (ClusterFile.Node node : local) {
+        if (node.role() != ClusterFile.Role.LEDGER) {
+          HttpRequest request =
+              HttpRequest.newBuilder(URI.create("http://" + node.address() + "/readyz"))
+                  .timeout(Duration.ofSeconds(3))
+                  .build();
+          probes.add(
+              http.sendAsync(request, HttpResponse.BodyHandlers.discarding())
+                  .thenApply(response -> plain(node, true, response.statusCode() == 200))
+                  .exceptionally(_ -> plain(node, false, false)));
+        }
+      }
+      return probes.stream().map(CompletableFuture::join).toList();
+    }
+  }
+
+  private static Node plain(ClusterFile.Node node, boolean up, boolean ready) {
+    return new Node(node.name(), node.role(), node.address(), "", up, ready, false, 0, 0);
+  }
+
+  private static Node ledger(ClusterStatus.NodeView view) {
+    NodeRecord node = view.getNode();
+    return new Node(
+        node.getName(),
+        ClusterFile.Role.LEDGER,
+        node.getAddress(),
+        node.getZone(),
+        view.getUp(),
+        view.getCaughtUp(),
+        node.getDraining(),
+        view.getReplicas(),
+        view.getOwned());
+  }
+
+  private static Shard shard(ClusterStatus.ShardView view) {
+    ShardRecord record = view.getRecord();
+    return new Shard(
+        record.getShard(),
+        view.getOwner().isEmpty() ? null : view.getOwner(),
+        view.getToken(),
+        view.getLag(),
+        record.getVotersCount() == 0 ? record.getWantedList() : record.getVotersList(),
+        Shards.moving(record) ? record.getWantedList() : List.of(),
+        view.getBehindList(),
+        record.getSales(),
+        view.getOpenLots(),
+        view.getUnsettledLots());
+  }
+
+  private static void print(Status status, PrintWriter out) {
+    table(
+        out,
+        "NODE ROLE ADDRESS ZONE STATE REPLICAS OWNS",
+        status.nodes,
+        n -> List.of(n.name, n.role, n.address, n.zone, state(n), n.replicas, n.owned));
+    if (!status.shards.isEmpty()) {
+      out.println();
+      table(
+          out,
+          "SHARD OWNER TOKEN LAG SALES OPEN UNSETTLED REPLICAS",
+          status.shards,
+          s ->
+              List.of(
+                  s.shard == Shards.DIRECTORY ? "directory" : s.shard,
+                  s.owner == null ? "NONE" : s.owner,
+                  s.fencingToken,
+                  s.lag,
+                  s.sales,
+                  s.openLots,
+                  s.unsettledLots,
+                  members(s)));
+    }
+  }
+
+  private static String state(Node node) {
+    String state = !node.up ? "DOWN" : node.caughtUp ? "up" : "catching up";
+    return !node.draining ? state : state + (node.replicas == 0 ? ", drained" : ", draining");
+  }
+
+  private static String members(Shard shard) {
+    return String.join(" ", shard.replicas)
+        + (shard.movingTo.isEmpty() ? "" : " -> " + String.join(" ", shard.movingTo))
+        + (shard.behind.isEmpty() || shard.owner == null
+            ? ""
+            : " (behind: " + String.join(" ", shard.behind) + ")");
+  }
+
+  private static <T> void table(
+      PrintWriter out, String header, List<T> items, Function<T, List<Object>> cells) {
+    List<List<Object>> rows = new ArrayList<>();
+    rows.add(List.of((Object[]) header.split(" ", 0)));
+    items.forEach(item -> rows.add(cells.apply(item)));
+    StringBuilder format = new StringBuilder();
+    for (int i = 0; i < rows.getFirst().size(); i++) {
+      int column = i;
+      int width = rows.stream().mapToInt(r -> r.get(column).toString().length()).max().orElse(0);
+      format.append("%-").append(width + 2).append('s');
+    }
+    rows.forEach(row -> out.println(format.toString().formatted(row.toArray()).stripTrailing()));
+  }
+}
