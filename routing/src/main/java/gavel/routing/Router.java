@@ -1,10 +1,16 @@
 package gavel.routing;
 
 import com.google.protobuf.ByteString;
+import gavel.ports.Link;
 import gavel.ports.Loop;
 import gavel.ports.Network;
+import gavel.protocol.directory.Answer;
+import gavel.protocol.directory.Ask;
+import gavel.protocol.wire.Message;
+import gavel.protocol.wire.Node;
 import gavel.protocol.wire.Topic;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /**
@@ -12,32 +18,74 @@ import java.util.function.Consumer;
  * runs exactly once, on that loop, within 3 s, and never inside the call that asked.
  */
 public final class Router {
-  /** Starts linking at once to {@code seeds}, the host:port of one or more ledger nodes. */
-  public Router(Loop loop, Network network, List<String> seeds) {}
+  private static final long TICK_MILLIS = 50;
+  private static final long SWEEP_MILLIS = 500;
 
-  /** Commits a Command, re-sending it across failovers, and yields the Result. */
-  public void command(
-      String sale, ByteString command, boolean placeIfAbsent, Consumer<Outcome<ByteString>> done) {
-    throw new UnsupportedOperationException();
+  private final Ledgers ledgers;
+  private final Shards shards;
+  private final Calls calls;
+  private final Subscriptions subscriptions;
+  private final Questions questions;
+  private final ServerClock clock;
+
+  /**
+   * Starts linking to {@code seeds}, the host:port of one or more ledger nodes. Any thread may
+   * construct it.
+   */
+  public Router(Loop loop, Network network, List<String> seeds) {
+    ledgers = new Ledgers(loop, network, seeds, this::received, this::closed);
+    shards = new Shards(loop, ledgers, new Ownership());
+    calls = new Calls(loop, ledgers, shards);
+    subscriptions = new Subscriptions(loop, shards, calls);
+    questions = new Questions(loop, ledgers);
+    clock = new ServerClock(loop);
+    loop.execute(
+        () -> {
+          ledgers.start();
+          loop.every(TICK_MILLIS, this::tick);
+          loop.every(SWEEP_MILLIS, this::sweep);
+        });
+  }
+
+  /** Commits a Command and yields the Result. It may be applied twice, across a failover. */
+  public void command(String sale, ByteString command, Consumer<Outcome<ByteString>> done) {
+    calls.start(new Call(Call.Kind.COMMAND, sale, command, to(done)));
+  }
+
+  /** Like {@link #command}, but first gives the sale a shard if it has none. */
+  public void create(
+      String sale, String house, ByteString command, Consumer<Outcome<ByteString>> done) {
+    Call call = new Call(Call.Kind.COMMAND, sale, command, to(done));
+    call.house = house;
+    calls.start(call);
   }
 
   /** Yields a Query's Result, confirmed by a quorum. */
   public void query(String sale, ByteString query, Consumer<Outcome<ByteString>> done) {
-    throw new UnsupportedOperationException();
+    calls.start(new Call(Call.Kind.QUERY, sale, query, to(done)));
   }
 
   /** Yields the sale's owner, confirmed by a quorum. */
   public void owner(String sale, Consumer<Outcome<Owner>> done) {
-    throw new UnsupportedOperationException();
+    calls.start(
+        new Call(
+            Call.Kind.QUERY,
+            sale,
+            ByteString.EMPTY,
+            (call, outcome) ->
+                done.accept(
+                    outcome instanceof Outcome.Failed<ByteString>(Failure why)
+                        ? new Outcome.Failed<>(why)
+                        : new Outcome.Done<>(whoAnswered(call)))));
   }
 
   /** Follows a topic across failovers until {@link #unwatch}. A topic has one watcher. */
   public void watch(Topic topic, Watcher watcher) {
-    throw new UnsupportedOperationException();
+    subscriptions.watch(topic, watcher);
   }
 
   public void unwatch(Topic topic) {
-    throw new UnsupportedOperationException();
+    subscriptions.unwatch(topic);
   }
 
   /**
@@ -45,16 +93,81 @@ public final class Router {
    * such lot. The topic need not be watched; if it is, its watcher gets the view first.
    */
   public void confirm(Topic topic, Consumer<Outcome<ByteString>> done) {
-    throw new UnsupportedOperationException();
+    subscriptions.confirm(topic, done);
   }
 
-  /** The ledgers' time in Unix milliseconds. */
+  /** Asks the directory something that changes nothing. The answer's status is OK or REFUSED. */
+  public void ask(Ask ask, Consumer<Outcome<Answer>> done) {
+    questions.ask(ask, done);
+  }
+
+  /** The ledgers' time in Unix milliseconds; this machine's until one of them has been heard. */
   public long serverTime() {
-    throw new UnsupportedOperationException();
+    return clock.now();
   }
 
   /** Whether any ledger node has been heard from lately. */
   public boolean isConnected() {
-    throw new UnsupportedOperationException();
+    return !ledgers.responsive().isEmpty();
+  }
+
+  private static Call.Ending to(Consumer<Outcome<ByteString>> done) {
+    return (call, outcome) -> done.accept(outcome);
+  }
+
+  private static Owner whoAnswered(Call call) {
+    Shard shard = Objects.requireNonNull(call.shard);
+    return new Owner(
+        shard.id,
+        Objects.requireNonNull(call.link).peer(),
+        call.token,
+        shard.replicas.stream().map(Node::getName).toList());
+  }
+
+  private void received(Link link, Message message) {
+    switch (message.getBodyCase()) {
+      case REPLY -> calls.replied(link, message.getReply());
+      case UPDATE -> subscriptions.updated(link, message.getUpdate());
+      case LOCATED -> calls.locator().answered(message.getLocated());
+      case CONTROL -> questions.answered(message.getControl());
+      case BEAT -> {
+        clock.heard(link.peer(), message.getBeat().getTime());
+        shards.beat(link, message.getBeat());
+      }
+      default -> {
+        // A newer ledger node may say things that this gateway has no use for.
+      }
+    }
+  }
+
+  private void closed(Link link) {
+    shards.closed(link);
+  }
+
+  private void tick() {
+    shards.tick();
+    calls.tick();
+    subscriptions.tick();
+    questions.tick();
+  }
+
+  private void sweep() {
+    shards.sweep(calls.locator());
+    subscriptions.sweep();
+    ledgers.prune();
+  }
+
+  private final class Ownership implements Shards.Listener {
+    @Override
+    public void owned(Shard shard) {
+      // Bids go ahead of watches.
+      calls.owned(shard);
+      subscriptions.owned(shard);
+    }
+
+    @Override
+    public void silent(Shard shard) {
+      subscriptions.silent(shard);
+    }
   }
 }

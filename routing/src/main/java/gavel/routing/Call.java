@@ -1,0 +1,86 @@
+package gavel.routing;
+
+import com.google.protobuf.ByteString;
+import gavel.ports.Link;
+import gavel.protocol.wire.Request;
+import gavel.protocol.wire.Topic;
+import org.jspecify.annotations.Nullable;
+
+/** One request, from when the gateway makes it until it has an outcome. */
+final class Call {
+  enum Kind {
+    COMMAND,
+    QUERY,
+    WATCH
+  }
+
+  /** Hears a call's outcome. */
+  interface Ending {
+    void ended(Call call, Outcome<ByteString> outcome);
+  }
+
+  final Kind kind;
+  final String sale;
+  private final Ending ending;
+  private final ByteString bytes;
+  private final Topic topic;
+
+  /** The house for which to place the sale if it has no shard, or null not to. */
+  @Nullable String house;
+
+  long serial;
+  long deadline;
+  boolean finished;
+  @Nullable Shard shard;
+
+  /** The first of its sale's {@link Locator} attempts that was sent after this call was made. */
+  long firstLookup;
+
+  int forwardings;
+
+  /** Where the latest forwarding went, until that is answered with a refusal. */
+  @Nullable Link link;
+
+  /** The token under which the latest forwarding was sent. */
+  long token;
+
+  /** Some forwarding before the latest may have been appended. */
+  boolean earlierInDoubt;
+
+  Call(Kind kind, String sale, ByteString bytes, Ending ending) {
+    this(kind, sale, bytes, Topic.getDefaultInstance(), ending);
+  }
+
+  Call(Topic topic, Ending ending) {
+    this(Kind.WATCH, topic.getSale(), ByteString.EMPTY, topic, ending);
+  }
+
+  private Call(Kind kind, String sale, ByteString bytes, Topic topic, Ending ending) {
+    this.kind = kind;
+    this.sale = sale;
+    this.bytes = bytes;
+    this.topic = topic;
+    this.ending = ending;
+  }
+
+  void end(Outcome<ByteString> outcome) {
+    ending.ended(this, outcome);
+  }
+
+  int size() {
+    return bytes.size();
+  }
+
+  Request.Builder request() {
+    return switch (kind) {
+      case COMMAND -> Request.newBuilder().setCommand(bytes);
+      case QUERY -> Request.newBuilder().setQuery(bytes);
+      case WATCH -> Request.newBuilder().setWatch(topic);
+    };
+  }
+
+  /** Whether it would be untrue to tell the caller that nothing was recorded. */
+  boolean inDoubt() {
+    return kind == Kind.COMMAND && (earlierInDoubt || link != null);
+  }
+}

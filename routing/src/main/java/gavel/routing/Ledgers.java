@@ -1,0 +1,157 @@
+package gavel.routing;
+
+import gavel.ports.Link;
+import gavel.ports.Loop;
+import gavel.ports.Network;
+import gavel.protocol.wire.Message;
+import gavel.protocol.wire.Node;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps links open to the seeds, and to whichever other ledger nodes are wanted. */
+final class Ledgers {
+  /** Enough nodes to outlive one and to outvote its clock. */
+  private static final int ENOUGH = 3;
+
+  private static final long REDIAL_MILLIS = 200;
+  private static final long LINGER_MILLIS = 60_000;
+
+  /** A node beats every 200 ms, so one that is quiet for this long is a poor one to ask. */
+  private static final long QUIET_MILLIS = 600;
+
+  private final Loop loop;
+  private final Network network;
+  private final List<String> seeds;
+  private final BiConsumer<Link, Message> onMessage;
+  private final Consumer<Link> onClosed;
+  private final Map<String, Ledger> byAddress = new LinkedHashMap<>();
+  private int turn;
+
+  Ledgers(
+      Loop loop,
+      Network network,
+      List<String> seeds,
+      BiConsumer<Link, Message> onMessage,
+      Consumer<Link> onClosed) {
+    this.loop = loop;
+    this.network = network;
+    this.seeds = List.copyOf(seeds);
+    this.onMessage = onMessage;
+    this.onClosed = onClosed;
+  }
+
+  void start() {
+    seeds.forEach(this::want);
+  }
+
+  /** Links to these nodes, until a minute passes in which nobody wants them. */
+  void want(List<Node> nodes) {
+    for (Node node : nodes) {
+      want(node.getAddress());
+    }
+  }
+
+  /** Takes these nodes as spares if few are known. */
+  void consider(List<Node> nodes) {
+    if (byAddress.size() < ENOUGH) {
+      want(nodes);
+    }
+  }
+
+  /** The next responsive node in turn, for a question that any can answer. */
+  @Nullable Link next() {
+    List<Link> links = responsive();
+    return links.isEmpty() ? null : links.get(Math.floorMod(turn++, links.size()));
+  }
+
+  /** The links on which a Beat has come lately. */
+  List<Link> responsive() {
+    List<Link> links = new ArrayList<>();
+    long since = loop.millis() - QUIET_MILLIS;
+    for (Ledger ledger : byAddress.values()) {
+      if (ledger.link != null && ledger.beatAt >= since) {
+        links.add(ledger.link);
+      }
+    }
+    return links;
+  }
+
+  /** Lets go of nodes that nobody wants, unless they are among the last that answer. */
+  void prune() {
+    int answering = responsive().size();
+    for (Ledger ledger : List.copyOf(byAddress.values())) {
+      boolean unwanted =
+          loop.millis() - ledger.wantedAt > LINGER_MILLIS && !seeds.contains(ledger.address);
+      if (unwanted && answering > ENOUGH) {
+        answering--;
+        ledger.drop();
+      }
+    }
+  }
+
+  private void want(String address) {
+    if (address.isEmpty()) {
+      return;
+    }
+    Ledger ledger = byAddress.get(address);
+    if (ledger == null) {
+      ledger = new Ledger(address);
+      byAddress.put(address, ledger);
+      ledger.dial();
+    }
+    ledger.wantedAt = loop.millis();
+  }
+
+  private final class Ledger implements Link.Listener {
+    final String address;
+    @Nullable Link link;
+    long wantedAt;
+    long beatAt = Long.MIN_VALUE;
+    boolean dropped;
+
+    Ledger(String address) {
+      this.address = address;
+    }
+
+    void dial() {
+      if (!dropped) {
+        link = network.dial(address, this);
+      }
+    }
+
+    void drop() {
+      dropped = true;
+      byAddress.remove(address);
+      if (link != null) {
+        link.close();
+      }
+    }
+
+    @Override
+    public void opened(Link opened) {
+      // Its first Beat, which follows at once, is what makes it useful.
+    }
+
+    @Override
+    public void received(Link from, Message message) {
+      if (message.hasBeat()) {
+        beatAt = loop.millis();
+      }
+      onMessage.accept(from, message);
+    }
+
+    @Override
+    public void closed(Link closed) {
+      boolean worked = beatAt != Long.MIN_VALUE;
+      link = null;
+      beatAt = Long.MIN_VALUE;
+      onClosed.accept(closed);
+      loop.schedule(worked ? 0 : REDIAL_MILLIS * 1_000_000, this::dial);
+    }
+  }
+}

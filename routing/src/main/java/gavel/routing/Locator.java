@@ -1,0 +1,157 @@
+package gavel.routing;
+
+import gavel.ports.Link;
+import gavel.ports.Loop;
+import gavel.protocol.wire.Locate;
+import gavel.protocol.wire.Located;
+import gavel.protocol.wire.Message;
+import gavel.protocol.wire.Node;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Asks ledger nodes where sales live, with one question at a time for each sale. "No such sale" is
+ * never cached, and answers only calls made before it was asked: the sale may be created any time.
+ */
+final class Locator {
+  static final int MAX_LOOKUPS = 1024;
+
+  /** A node that lacks the sale may wait a second for the directory, so others are asked too. */
+  private static final long RETRY_MILLIS = 400;
+
+  private static final int ATTEMPT_BITS = 28;
+
+  /** Hears the answers. */
+  interface Listener {
+    void found(String sale, int shard, List<Node> replicas, List<Call> waiting);
+
+    void missing(Call call);
+  }
+
+  private static final class Lookup {
+    final String sale;
+    final long serial;
+    final List<Call> waiting = new ArrayList<>();
+    long attempts;
+    long retryAt = Long.MIN_VALUE;
+
+    Lookup(String sale, long serial) {
+      this.sale = sale;
+      this.serial = serial;
+    }
+  }
+
+  private final Loop loop;
+  private final Ledgers ledgers;
+  private final Listener listener;
+  private final Map<String, Lookup> bySale = new LinkedHashMap<>();
+  private final Map<Long, Lookup> bySerial = new HashMap<>();
+  private long serials;
+
+  Locator(Loop loop, Ledgers ledgers, Listener listener) {
+    this.loop = loop;
+    this.ledgers = ledgers;
+    this.listener = listener;
+  }
+
+  boolean hasRoomFor(String sale) {
+    return bySale.size() < MAX_LOOKUPS || bySale.containsKey(sale);
+  }
+
+  void locate(Call call) {
+    Lookup lookup = lookupOf(call.sale);
+    call.firstLookup = lookup.attempts + 1;
+    lookup.waiting.add(call);
+    if (lookup.attempts == 0) {
+      ask(lookup);
+    }
+  }
+
+  /** Asks once more about a known sale, because its shard's replicas may have moved. */
+  void relocate(String sale) {
+    if (!bySale.containsKey(sale)) {
+      ask(lookupOf(sale));
+    }
+  }
+
+  void answered(Located answer) {
+    Lookup lookup = bySerial.get(answer.getId() >>> ATTEMPT_BITS);
+    if (lookup == null) {
+      return;
+    }
+    switch (answer.getStatus()) {
+      case FOUND -> {
+        end(lookup);
+        listener.found(lookup.sale, answer.getShard(), answer.getReplicasList(), lookup.waiting);
+      }
+      case NO_SUCH_SALE -> missing(lookup, answer.getId() & ((1L << ATTEMPT_BITS) - 1));
+      case UNAVAILABLE, UNRECOGNIZED -> lookup.retryAt = Long.MIN_VALUE;
+    }
+  }
+
+  void tick() {
+    for (Lookup lookup : List.copyOf(bySale.values())) {
+      if (loop.millis() >= lookup.retryAt) {
+        askAgain(lookup);
+      }
+    }
+  }
+
+  private void missing(Lookup lookup, long attempt) {
+    // A copy, because a caller that hears the answer may ask again at once.
+    for (Call call : List.copyOf(lookup.waiting)) {
+      if (call.firstLookup <= attempt && call.house == null) {
+        listener.missing(call);
+      }
+    }
+    if (attempt == lookup.attempts) {
+      askAgain(lookup);
+    }
+  }
+
+  private void askAgain(Lookup lookup) {
+    lookup.waiting.removeIf(call -> call.finished);
+    if (lookup.waiting.isEmpty()) {
+      end(lookup);
+    } else {
+      ask(lookup);
+    }
+  }
+
+  private void ask(Lookup lookup) {
+    Link link = ledgers.next();
+    if (link == null) {
+      return;
+    }
+    lookup.retryAt = loop.millis() + RETRY_MILLIS;
+    Locate.Builder locate =
+        Locate.newBuilder()
+            .setId(lookup.serial << ATTEMPT_BITS | ++lookup.attempts)
+            .setSale(lookup.sale);
+    for (Call call : lookup.waiting) {
+      if (call.house != null) {
+        locate.setPlace(true).setHouse(call.house);
+        break;
+      }
+    }
+    link.send(Message.newBuilder().setLocate(locate).build());
+  }
+
+  private Lookup lookupOf(String sale) {
+    Lookup lookup = bySale.get(sale);
+    if (lookup == null) {
+      lookup = new Lookup(sale, ++serials);
+      bySale.put(sale, lookup);
+      bySerial.put(lookup.serial, lookup);
+    }
+    return lookup;
+  }
+
+  private void end(Lookup lookup) {
+    bySale.remove(lookup.sale);
+    bySerial.remove(lookup.serial);
+  }
+}

@@ -1,0 +1,84 @@
+package gavel.routing;
+
+import gavel.ports.Link;
+import gavel.ports.Loop;
+import gavel.protocol.directory.Answer;
+import gavel.protocol.directory.Ask;
+import gavel.protocol.directory.Control;
+import gavel.protocol.wire.Message;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Questions for the directory, put to one ledger node after another until one can answer. */
+final class Questions {
+  private static final int MAX_QUESTIONS = 256;
+  private static final long RETRY_MILLIS = 700;
+
+  private static final class Question {
+    final Control control;
+    final Consumer<Outcome<Answer>> done;
+    final long deadline;
+    long retryAt = Long.MIN_VALUE;
+
+    Question(Control control, Consumer<Outcome<Answer>> done, long deadline) {
+      this.control = control;
+      this.done = done;
+      this.deadline = deadline;
+    }
+  }
+
+  private final Loop loop;
+  private final Ledgers ledgers;
+  private final Map<Long, Question> byId = new LinkedHashMap<>();
+  private long ids;
+
+  Questions(Loop loop, Ledgers ledgers) {
+    this.loop = loop;
+    this.ledgers = ledgers;
+  }
+
+  void ask(Ask ask, Consumer<Outcome<Answer>> done) {
+    if (byId.size() >= MAX_QUESTIONS) {
+      loop.execute(() -> done.accept(new Outcome.Failed<>(Failure.OVERLOADED)));
+      return;
+    }
+    Control control = Control.newBuilder().setId(++ids).setAsk(ask).build();
+    Question question = new Question(control, done, loop.millis() + Calls.PATIENCE_MILLIS);
+    byId.put(control.getId(), question);
+    send(question);
+  }
+
+  void answered(Control control) {
+    Answer.Status status = control.getAnswer().getStatus();
+    if (status == Answer.Status.OK || status == Answer.Status.REFUSED) {
+      end(control.getId(), new Outcome.Done<>(control.getAnswer()));
+    }
+  }
+
+  void tick() {
+    for (Question question : List.copyOf(byId.values())) {
+      if (loop.millis() >= question.deadline) {
+        end(question.control.getId(), new Outcome.Failed<>(Failure.NO_QUORUM));
+      } else if (loop.millis() >= question.retryAt) {
+        send(question);
+      }
+    }
+  }
+
+  private void send(Question question) {
+    Link link = ledgers.next();
+    if (link != null) {
+      question.retryAt = loop.millis() + RETRY_MILLIS;
+      link.send(Message.newBuilder().setControl(question.control).build());
+    }
+  }
+
+  private void end(long id, Outcome<Answer> outcome) {
+    Question question = byId.remove(id);
+    if (question != null) {
+      question.done.accept(outcome);
+    }
+  }
+}

@@ -1,0 +1,37 @@
+package gavel.routing;
+
+import gavel.ports.Link;
+import gavel.protocol.wire.Node;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What a router knows of one shard. */
+final class Shard {
+  final int id;
+  final Set<Subscription> subscriptions = new LinkedHashSet<>();
+
+  /** The highest fencing token seen. Whatever bears a lower one is refused. */
+  long token;
+
+  /** The link to the holder of {@link #token}, while it is taking requests. */
+  @Nullable Link owner;
+
+  List<Node> replicas = List.of();
+
+  /** When an owner last claimed the shard. */
+  long claimedAt;
+
+  /** Its watchers have been told that the owner is silent. */
+  boolean stale;
+
+  /** A sale in it, by which to ask where its replicas are now. Null while it is not in use. */
+  @Nullable String sale;
+
+  long usedAt;
+
+  Shard(int id) {
+    this.id = id;
+  }
+}

@@ -1,0 +1,153 @@
+package gavel.routing;
+
+import gavel.ports.Link;
+import gavel.ports.Loop;
+import gavel.protocol.wire.Beat;
+import gavel.protocol.wire.Node;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which shard holds each sale, and who owns each shard. A node becomes an owner here only by saying
+ * so itself, with a token at least as high as any seen, so requests cannot chase hints in a circle.
+ */
+final class Shards {
+  static final long STALE_MILLIS = 1000;
+  private static final long IDLE_MILLIS = 300_000;
+  private static final int MAX_SALES = 65_536;
+
+  /** Hears of changes to shards that are in use. */
+  interface Listener {
+    /** The shard has an owner again, or another one. */
+    void owned(Shard shard);
+
+    void silent(Shard shard);
+  }
+
+  private final Loop loop;
+  private final Ledgers ledgers;
+  private final Listener listener;
+  private final Map<Integer, Shard> byId = new LinkedHashMap<>();
+  private final Set<Shard> inUse = new LinkedHashSet<>();
+  private final Map<String, Shard> bySale = new HashMap<>();
+
+  Shards(Loop loop, Ledgers ledgers, Listener listener) {
+    this.loop = loop;
+    this.ledgers = ledgers;
+    this.listener = listener;
+  }
+
+  @Nullable Shard holding(String sale) {
+    return bySale.get(sale);
+  }
+
+  Shard get(int id) {
+    return byId.computeIfAbsent(id, Shard::new);
+  }
+
+  Shard located(String sale, int id, List<Node> replicas) {
+    if (bySale.size() >= MAX_SALES) {
+      // Sales that are still live come back with one question each.
+      bySale.clear();
+    }
+    Shard shard = get(id);
+    bySale.put(sale, shard);
+    if (shard.owner == null || shard.replicas.isEmpty()) {
+      shard.replicas = replicas;
+    }
+    ledgers.want(replicas);
+    return shard;
+  }
+
+  /** Keeps links to all the shard's replicas, so that its next owner is heard at once. */
+  void use(Shard shard, String sale, long now) {
+    shard.usedAt = now;
+    if (shard.sale == null) {
+      shard.sale = sale;
+      inUse.add(shard);
+      ledgers.want(shard.replicas);
+      if (shard.owner == null || now - shard.claimedAt > STALE_MILLIS) {
+        shard.owner = null;
+        shard.claimedAt = now;
+      }
+    }
+  }
+
+  void beat(Link link, Beat beat) {
+    for (Beat.Owned owned : beat.getOwnedList()) {
+      Shard shard = get(owned.getShard());
+      if (owned.getToken() >= shard.token) {
+        shard.replicas = owned.getReplicasList();
+        ledgers.consider(shard.replicas);
+        claim(shard, link, owned.getToken());
+      }
+    }
+  }
+
+  /** Whether to believe something that bears this token. A higher one names a new owner. */
+  boolean admit(Shard shard, Link link, long token) {
+    if (token > shard.token) {
+      claim(shard, link, token);
+    }
+    return token == shard.token;
+  }
+
+  /** Holds the shard's requests until a node claims it, if this link was the owner's. */
+  static void disown(Shard shard, Link link) {
+    if (link.equals(shard.owner)) {
+      shard.owner = null;
+    }
+  }
+
+  void closed(Link link) {
+    byId.values().forEach(shard -> disown(shard, link));
+  }
+
+  void tick() {
+    long now = loop.millis();
+    for (Shard shard : List.copyOf(inUse)) {
+      if (!shard.stale && now - shard.claimedAt > STALE_MILLIS) {
+        // What is not sent to a silent owner can still be refused with certainty.
+        shard.owner = null;
+        shard.stale = true;
+        listener.silent(shard);
+      }
+    }
+  }
+
+  /** Renews the links that are needed, and looks for the shards that have no owner. */
+  void sweep(Locator locator) {
+    for (Shard shard : List.copyOf(inUse)) {
+      if (shard.subscriptions.isEmpty() && loop.millis() - shard.usedAt > IDLE_MILLIS) {
+        shard.sale = null;
+        shard.stale = false;
+        inUse.remove(shard);
+        continue;
+      }
+      ledgers.want(shard.replicas);
+      if (shard.owner == null && shard.sale != null) {
+        locator.relocate(shard.sale);
+      }
+    }
+  }
+
+  private void claim(Shard shard, Link link, long token) {
+    boolean changed = token > shard.token || shard.owner == null;
+    // Two addresses can lead to one node. Only the link that is in use shows that it is alive.
+    if (!changed && !link.equals(shard.owner)) {
+      return;
+    }
+    shard.token = token;
+    shard.owner = link;
+    shard.claimedAt = loop.millis();
+    shard.stale = false;
+    if (changed && shard.sale != null) {
+      listener.owned(shard);
+    }
+  }
+}

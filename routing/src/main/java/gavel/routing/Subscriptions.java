@@ -1,0 +1,184 @@
+package gavel.routing;
+
+import com.google.protobuf.ByteString;
+import gavel.ports.Link;
+import gavel.ports.Loop;
+import gavel.protocol.wire.Message;
+import gavel.protocol.wire.Topic;
+import gavel.protocol.wire.Unwatch;
+import gavel.protocol.wire.Update;
+import gavel.routing.Subscription.Waiter;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Keeps topics subscribed at their owners. One request both subscribes and confirms, and a topic
+ * has one such round in flight at a time, however many clients wait.
+ */
+final class Subscriptions {
+  static final int MAX_WAITERS = 131_072;
+
+  private final Loop loop;
+  private final Shards shards;
+  private final Calls calls;
+  private final Map<Topic, Subscription> byTopic = new HashMap<>();
+
+  /** In the order of their deadlines. */
+  private final SequencedSet<Waiter> waiters = new LinkedHashSet<>();
+
+  /** Watched topics whose last round failed. */
+  private final Set<Subscription> toRetry = new LinkedHashSet<>();
+
+  Subscriptions(Loop loop, Shards shards, Calls calls) {
+    this.loop = loop;
+    this.shards = shards;
+    this.calls = calls;
+  }
+
+  void watch(Topic topic, Watcher watcher) {
+    Subscription subscription = byTopic.computeIfAbsent(topic, Subscription::new);
+    subscription.watcher = watcher;
+    subscription.stale = false;
+    ask(subscription);
+  }
+
+  void unwatch(Topic topic) {
+    Subscription subscription = byTopic.get(topic);
+    if (subscription != null) {
+      subscription.watcher = null;
+      endIfUnwanted(subscription);
+    }
+  }
+
+  void confirm(Topic topic, Consumer<Outcome<ByteString>> done) {
+    if (waiters.size() >= MAX_WAITERS) {
+      loop.execute(() -> done.accept(new Outcome.Failed<>(Failure.OVERLOADED)));
+      return;
+    }
+    Subscription subscription = byTopic.computeIfAbsent(topic, Subscription::new);
+    Waiter waiter = new Waiter(subscription, done, loop.millis() + Calls.PATIENCE_MILLIS);
+    subscription.waiters.add(waiter);
+    waiters.add(waiter);
+    ask(subscription);
+  }
+
+  void updated(Link link, Update update) {
+    if (!shards.admit(shards.get(update.getShard()), link, update.getToken())) {
+      return;
+    }
+    Subscription subscription = byTopic.get(update.getTopic());
+    if (subscription == null) {
+      sendUnwatch(link, update.getShard(), update.getTopic());
+    } else {
+      show(subscription, update.getView());
+    }
+  }
+
+  /** A subscription ends with its link or its owner's token, so each is made again. */
+  void owned(Shard shard) {
+    shard.subscriptions.forEach(this::ask);
+  }
+
+  void silent(Shard shard) {
+    List.copyOf(shard.subscriptions).forEach(Subscription::goStale);
+  }
+
+  void tick() {
+    while (!waiters.isEmpty() && waiters.getFirst().deadline <= loop.millis()) {
+      answerFirst(waiters.getFirst().subscription, new Outcome.Failed<>(Failure.NO_QUORUM));
+    }
+  }
+
+  void sweep() {
+    toRetry.forEach(this::ask);
+    toRetry.clear();
+  }
+
+  /** Starts a round at the end of this turn, so that it serves all who come in the turn. */
+  private void ask(Subscription subscription) {
+    if (subscription.asking) {
+      return;
+    }
+    subscription.asking = true;
+    loop.execute(
+        () -> {
+          subscription.rounds++;
+          calls.start(
+              new Call(
+                  subscription.topic, (call, outcome) -> answered(subscription, call, outcome)));
+        });
+  }
+
+  private void answered(Subscription subscription, Call call, Outcome<ByteString> outcome) {
+    Shard shard = call.shard;
+    if (shard != null) {
+      subscription.shard = shard;
+      subscription.link = call.link;
+      shard.subscriptions.add(subscription);
+    }
+    switch (outcome) {
+      case Outcome.Done<ByteString>(ByteString view) -> {
+        show(subscription, view);
+        if (shard != null && shard.stale) {
+          subscription.goStale();
+        } else if (subscription.stale && subscription.watcher != null) {
+          subscription.stale = false;
+          subscription.watcher.fresh();
+        }
+      }
+      case Outcome.Failed<ByteString>(Failure why) -> {
+        toRetry.add(subscription);
+        if (why != Failure.NO_SUCH_SALE) {
+          subscription.goStale();
+        }
+      }
+    }
+    while (!subscription.waiters.isEmpty()
+        && subscription.waiters.getFirst().round <= subscription.rounds) {
+      answerFirst(subscription, outcome);
+    }
+    subscription.asking = false;
+    if (subscription.waiters.isEmpty()) {
+      endIfUnwanted(subscription);
+    } else {
+      ask(subscription);
+    }
+  }
+
+  private static void show(Subscription subscription, ByteString view) {
+    if (subscription.watcher != null && !view.isEmpty()) {
+      subscription.watcher.updated(view);
+    }
+  }
+
+  private void answerFirst(Subscription subscription, Outcome<ByteString> outcome) {
+    Waiter waiter = subscription.waiters.removeFirst();
+    waiters.remove(waiter);
+    waiter.done.accept(outcome);
+  }
+
+  private void endIfUnwanted(Subscription subscription) {
+    // Whoever waits has a round coming, and that round's end leads back here.
+    if (subscription.watcher != null || subscription.asking) {
+      return;
+    }
+    byTopic.remove(subscription.topic);
+    toRetry.remove(subscription);
+    if (subscription.shard != null) {
+      subscription.shard.subscriptions.remove(subscription);
+      if (subscription.link != null) {
+        sendUnwatch(subscription.link, subscription.shard.id, subscription.topic);
+      }
+    }
+  }
+
+  private static void sendUnwatch(Link link, int shard, Topic topic) {
+    Unwatch.Builder unwatch = Unwatch.newBuilder().setShard(shard).setTopic(topic);
+    link.send(Message.newBuilder().setUnwatch(unwatch).build());
+  }
+}
