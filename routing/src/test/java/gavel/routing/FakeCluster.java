@@ -1,0 +1,204 @@
+package gavel.routing;
+
+import com.google.protobuf.ByteString;
+import gavel.ports.Link;
+import gavel.ports.Loop;
+import gavel.ports.Network;
+import gavel.protocol.wire.Beat;
+import gavel.protocol.wire.Located;
+import gavel.protocol.wire.Message;
+import gavel.protocol.wire.Node;
+import gavel.protocol.wire.Reply;
+import gavel.protocol.wire.Request;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A loop and some ledger nodes that beat by themselves, and otherwise say what a test tells them.
+ */
+final class FakeCluster implements Loop, Network {
+  static final int SHARD = 1;
+  static final long EPOCH = 1_800_000_000_000L;
+
+  private record Task(long at, long order, Runnable body) {}
+
+  private final PriorityQueue<Task> tasks =
+      new PriorityQueue<>(Comparator.comparingLong(Task::at).thenComparingLong(Task::order));
+  private final Map<String, Ledger> ledgers = new LinkedHashMap<>();
+  private long now;
+  private long order;
+  List<String> replicas = List.of("a", "b", "c");
+
+  Ledger node(String name) {
+    return ledgers.computeIfAbsent(name, Ledger::new);
+  }
+
+  void pass(long millis) {
+    long until = now + millis * 1_000_000;
+    while (!tasks.isEmpty() && tasks.element().at() <= until) {
+      Task task = tasks.remove();
+      now = task.at();
+      task.body().run();
+    }
+    now = until;
+  }
+
+  @Override
+  public long nanos() {
+    return now;
+  }
+
+  @Override
+  public long wallMillis() {
+    return 42;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    schedule(0, task);
+  }
+
+  @Override
+  public void schedule(long delayNanos, Runnable task) {
+    tasks.add(new Task(now + delayNanos, order++, task));
+  }
+
+  @Override
+  public Link dial(String address, Link.Listener listener) {
+    Ledger ledger = node(address);
+    Wire wire = new Wire(ledger, listener);
+    execute(
+        () -> {
+          ledger.wire = wire;
+          listener.opened(wire);
+          ledger.beat();
+        });
+    return wire;
+  }
+
+  static Node named(String name) {
+    return Node.newBuilder().setName(name).setAddress(name).build();
+  }
+
+  private List<Node> replicaNodes() {
+    return replicas.stream().map(FakeCluster::named).toList();
+  }
+
+  final class Ledger {
+    final String name;
+    final List<Message> inbox = new ArrayList<>();
+    @Nullable Wire wire;
+    long token;
+    long clockError;
+    boolean silent;
+
+    /** Its answer to every Locate, or null to leave them in the inbox. */
+    Located.@Nullable Status locates = Located.Status.FOUND;
+
+    Ledger(String name) {
+      this.name = name;
+      every(200, this::beat);
+    }
+
+    void own(long newToken) {
+      token = newToken;
+      beat();
+    }
+
+    void beat() {
+      Beat.Builder beat = Beat.newBuilder().setNode(name).setTime(EPOCH + millis() + clockError);
+      if (token > 0) {
+        beat.addOwnedBuilder().setShard(SHARD).setToken(token).addAllReplicas(replicaNodes());
+      }
+      say(Message.newBuilder().setBeat(beat));
+    }
+
+    void say(Message.Builder message) {
+      if (wire != null && !silent) {
+        wire.listener.received(wire, message.build());
+      }
+    }
+
+    void hangUp() {
+      Wire closing = wire;
+      wire = null;
+      if (closing != null) {
+        closing.listener.closed(closing);
+      }
+    }
+
+    /** Takes the requests that have come. */
+    List<Request> requests() {
+      pass(0);
+      var requests = inbox.stream().filter(Message::hasRequest).map(Message::getRequest).toList();
+      inbox.removeIf(Message::hasRequest);
+      return requests;
+    }
+
+    void answer(Request request, String result) {
+      reply(request, Reply.newBuilder().setToken(token).setResult(ByteString.copyFromUtf8(result)));
+    }
+
+    void reply(Request request, Reply.Builder reply) {
+      say(Message.newBuilder().setReply(reply.setId(request.getId())));
+    }
+
+    void locate(long id, Located.Status status) {
+      var located = Located.newBuilder().setId(id).setStatus(status).setShard(SHARD);
+      say(Message.newBuilder().setLocated(located.addAllReplicas(replicaNodes())));
+    }
+  }
+
+  final class Wire implements Link {
+    final Ledger ledger;
+    final Listener listener;
+
+    Wire(Ledger ledger, Listener listener) {
+      this.ledger = ledger;
+      this.listener = listener;
+    }
+
+    @Override
+    public void send(Message message) {
+      Located.Status status = ledger.locates;
+      if (message.hasLocate() && status != null) {
+        execute(() -> ledger.locate(message.getLocate().getId(), status));
+      } else {
+        ledger.inbox.add(message);
+      }
+    }
+
+    @Override
+    public String peer() {
+      return ledger.name;
+    }
+
+    @Override
+    public Role peerRole() {
+      return Role.LEDGER;
+    }
+
+    @Override
+    public String peerAddress() {
+      return ledger.name;
+    }
+
+    @Override
+    public void flush() {}
+
+    @Override
+    public boolean isWritable() {
+      return true;
+    }
+
+    @Override
+    public void close() {
+      execute(ledger::hangUp);
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package gavel.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import gavel.protocol.wire.Message;
+import gavel.protocol.wire.Reply;
+import gavel.protocol.wire.Request;
+import gavel.protocol.wire.Topic;
+import gavel.protocol.wire.Update;
+import org.junit.jupiter.api.Test;
+
+class WatchRoutingTest extends RouterFixture implements Watcher {
+  private static final Topic LOT = Topic.newBuilder().setSale("sale").setLot("1").build();
+
+  @Test
+  void aConfirmationServesOnlyThoseWhoWaitedWhenItWasAsked() {
+    router.confirm(LOT, this::hear);
+    router.confirm(LOT, this::hear);
+    Request first = theRequestAt(a);
+    router.confirm(LOT, this::hear);
+    router.confirm(LOT, this::hear);
+    assertThat(a.requests()).isEmpty();
+    a.answer(first, "v1");
+    assertThat(heard).containsExactly("v1", "v1");
+    a.answer(theRequestAt(a), "v2");
+    assertThat(heard).containsExactly("v1", "v1", "v2", "v2");
+    assertThat(a.inbox).singleElement().matches(Message::hasUnwatch);
+  }
+
+  @Test
+  void aLateWaiterGetsItsOwnThreeSeconds() {
+    router.confirm(LOT, this::hear);
+    cluster.pass(2000);
+    router.confirm(LOT, this::hear);
+    cluster.pass(2600);
+    assertThat(heard).containsExactly("NO_QUORUM");
+    cluster.pass(200);
+    assertThat(heard).containsExactly("NO_QUORUM", "NO_QUORUM");
+  }
+
+  @Test
+  void followsANewOwnerAndRefusesTheOldOnesUpdates() {
+    watch();
+    update(a, "v2");
+    b.own(2);
+    update(a, "fenced");
+    b.answer(theRequestAt(b), "v3");
+    update(b, "v4");
+    assertThat(heard).containsExactly("v1", "v2", "v3", "v4");
+  }
+
+  @Test
+  void isStaleFromASilentSecondUntilTheNextConfirmedView() {
+    watch();
+    a.silent = true;
+    cluster.pass(900);
+    assertThat(heard).containsExactly("v1");
+    cluster.pass(5000);
+    a.silent = false;
+    a.beat();
+    assertThat(heard).containsExactly("v1", "stale");
+    a.answer(theRequestAt(a), "v2");
+    assertThat(heard).containsExactly("v1", "stale", "v2", "fresh");
+  }
+
+  @Test
+  void watchesAgainOnANewLinkWithoutGoingStale() {
+    watch();
+    a.hangUp();
+    a.answer(theRequestAt(a), "v2");
+    cluster.pass(2000);
+    assertThat(heard).containsExactly("v1", "v2");
+  }
+
+  @Test
+  void triesARefusedWatchAgain() {
+    router.watch(LOT, this);
+    a.reply(theRequestAt(a), Reply.newBuilder().setStatus(Reply.Status.OVERLOADED));
+    cluster.pass(500);
+    a.answer(theRequestAt(a), "v1");
+    assertThat(heard).containsExactly("stale", "v1", "fresh");
+  }
+
+  @Test
+  void hearsNothingAfterUnwatching() {
+    watch();
+    router.unwatch(LOT);
+    assertThat(a.inbox).singleElement().matches(Message::hasUnwatch);
+    update(a, "v2");
+    b.own(2);
+    assertThat(b.requests()).isEmpty();
+    assertThat(heard).containsExactly("v1");
+  }
+
+  private void watch() {
+    router.watch(LOT, this);
+    a.answer(theRequestAt(a), "v1");
+  }
+
+  private static void update(FakeCluster.Ledger from, String view) {
+    var update = Update.newBuilder().setShard(FakeCluster.SHARD).setToken(from.token).setTopic(LOT);
+    from.say(Message.newBuilder().setUpdate(update.setView(ByteString.copyFromUtf8(view))));
+  }
+
+  @Override
+  public void updated(ByteString view) {
+    heard.add(view.toStringUtf8());
+  }
+
+  @Override
+  public void stale() {
+    heard.add("stale");
+  }
+
+  @Override
+  public void fresh() {
+    heard.add("fresh");
+  }
+}
