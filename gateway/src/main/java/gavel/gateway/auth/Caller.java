@@ -18,9 +18,14 @@ public record Caller(String house, String name, Role role, @Nullable String sale
       throw Problem.forbidden(
           "this needs the role " + needed.label() + ", and the token's is " + role.label());
     }
-    if (sale != null && !sale.equals(inSale)) {
+    if (!covers(inSale)) {
       throw Problem.forbidden("this token is only for the sale " + sale);
     }
+  }
+
+  /** Whether the token is good for a sale, or with null, for the house as a whole. */
+  public boolean covers(@Nullable String inSale) {
+    return sale == null || sale.equals(inSale);
   }
 
   /** This caller, as the ledger is told of them. */

@@ -130,8 +130,7 @@ public final class Fields {
         || !value.canConvertToLong()
         || value.longValue() < least
         || value.longValue() > most) {
-      throw Problem.invalid(
-          nameOf(name) + " must be a whole number from " + least + " to " + most);
+      throw Problem.invalid(nameOf(name) + " must be a whole number from " + least + " to " + most);
     }
     return value.longValue();
   }

@@ -1,0 +1,85 @@
+package gavel.gateway.api;
+
+import gavel.gateway.auth.Role;
+import gavel.gateway.json.BidderJson;
+import gavel.gateway.json.Fields;
+import gavel.protocol.auction.Command;
+import gavel.protocol.auction.PutBidders;
+import gavel.protocol.auction.Query;
+import gavel.protocol.auction.Register;
+import gavel.protocol.auction.Result;
+import io.netty.handler.codec.http.FullHttpResponse;
+
+/** Registration for a sale, by bidders themselves and by staff. */
+final class BidderRoutes {
+  private BidderRoutes() {}
+
+  static void register(Call call) {
+    Fields fields = call.request().fields().only("name", "email");
+    var register =
+        Register.newBuilder()
+            .setName(fields.optionalText("name", Fields.MAX_LINE_CHARS))
+            .setEmail(fields.optionalText("email", Fields.MAX_LINE_CHARS));
+    call.command(call.request().command().setRegister(register).build(), BidderRoutes::saved);
+  }
+
+  static void put(Call call) {
+    Request request = call.request();
+    Fields fields =
+        request
+            .fields()
+            .only("name", "email", "status", "paddle", "limit", "clear_limit", "reason");
+    call.command(
+        request.command(fields).setPutBidder(BidderJson.spec(request.id("bidder"), fields)).build(),
+        BidderRoutes::saved);
+  }
+
+  static void putMany(Call call) {
+    call.offLane(
+        () -> putBidders(call.request()).toByteString(),
+        command -> call.command(command, LotRoutes::imported));
+  }
+
+  private static Command putBidders(Request request) {
+    var bidders = PutBidders.newBuilder().setDryRun(request.flag("dry_run"));
+    for (Fields bidder : Fields.parseArray(request.body(), LotRoutes.MAX_BATCH)) {
+      bidder.only("bidder", "name", "email", "status", "paddle", "limit", "clear_limit");
+      bidders.addBidders(BidderJson.spec(bidder.id("bidder"), bidder));
+    }
+    return request.command().setPutBidders(bidders).build();
+  }
+
+  static void registration(Call call) {
+    call.query(about(call.request(), Query.Kind.REGISTRATION), BidderRoutes::saved);
+  }
+
+  private static FullHttpResponse saved(Result result) {
+    return Responses.saved(
+        result.getCreated(), out -> BidderJson.registration(out, result.getRegistration()));
+  }
+
+  static void list(Call call) {
+    call.query(
+        call.request().query(Query.Kind.REGISTRATIONS),
+        result -> {
+          var page = result.getRegistrations();
+          return Responses.page(
+              "bidders", page.getRegistrationsList(), BidderJson::registration, page.getNext());
+        });
+  }
+
+  static void bids(Call call) {
+    call.query(
+        about(call.request(), Query.Kind.MY_BIDS),
+        result -> {
+          var page = result.getMyBids();
+          return Responses.page("bids", page.getBidsList(), BidderJson::bid, page.getNext());
+        });
+  }
+
+  /** A query about one bidder: the caller, or the one whom staff name in the path. */
+  static Query.Builder about(Request request, Query.Kind kind) {
+    Query.Builder query = request.query(kind);
+    return request.caller().role() == Role.BIDDER ? query : query.setBidder(request.id("bidder"));
+  }
+}

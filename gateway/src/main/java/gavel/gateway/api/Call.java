@@ -1,0 +1,197 @@
+package gavel.gateway.api;
+
+import com.google.protobuf.ByteString;
+import gavel.gateway.json.Answer;
+import gavel.gateway.json.Bids;
+import gavel.gateway.json.Problem;
+import gavel.protocol.auction.Command;
+import gavel.protocol.auction.Query;
+import gavel.protocol.auction.Result;
+import gavel.protocol.auction.SaleView;
+import gavel.protocol.directory.Answer.Status;
+import gavel.protocol.directory.Ask;
+import gavel.routing.Failure;
+import gavel.routing.Outcome;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpMethod;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One request on its way to an answer. Each step either replies or starts the next, and a {@link
+ * Problem} thrown in any of them becomes the reply.
+ */
+final class Call {
+  private static final Logger log = LoggerFactory.getLogger(Call.class);
+
+  /** A result larger than this is decoded and rendered by a worker. */
+  private static final int LANE_BYTES = 8 << 10;
+
+  private final Api.Lane lane;
+  private final Request request;
+  private final Consumer<FullHttpResponse> reply;
+
+  private Call(Api.Lane lane, Request request, Consumer<FullHttpResponse> reply) {
+    this.lane = lane;
+    this.request = request;
+    this.reply = reply;
+  }
+
+  static void start(Api.Lane lane, FullHttpRequest http, Consumer<FullHttpResponse> reply) {
+    if (http.method().equals(HttpMethod.OPTIONS)) {
+      reply.accept(Responses.preflight());
+      return;
+    }
+    try {
+      var request = new Request(http, lane.tokens());
+      request.route().handler().accept(new Call(lane, request, reply));
+    } catch (Problem problem) {
+      FullHttpResponse response = Api.response(problem);
+      if (problem.status() == 405) {
+        response.headers().set("allow", Routes.methods(Target.parse(http.uri())));
+      }
+      reply.accept(response);
+    } catch (RuntimeException e) {
+      reply.accept(failure(e));
+    }
+  }
+
+  Api.Lane lane() {
+    return lane;
+  }
+
+  Request request() {
+    return request;
+  }
+
+  void reply(FullHttpResponse response) {
+    reply.accept(response);
+  }
+
+  /** Commits a command, and replies with its refusal or else with what {@code render} makes. */
+  void command(Command command, Function<Result, FullHttpResponse> render) {
+    command(command.toByteString(), render);
+  }
+
+  /** Likewise for a command that a worker has already encoded. */
+  void command(ByteString command, Function<Result, FullHttpResponse> render) {
+    lane.router().command(request.sale(), command, rendering(render));
+  }
+
+  /** Likewise for a command that may be the sale's first. */
+  void create(Command command, Function<Result, FullHttpResponse> render) {
+    String house = command.getActor().getHouse();
+    lane.router().create(request.sale(), house, command.toByteString(), rendering(render));
+  }
+
+  // Never on a worker: a full queue would say "not recorded" of a command that was.
+  private Consumer<Outcome<ByteString>> rendering(Function<Result, FullHttpResponse> render) {
+    return then(bytes -> reply(respond(Bids.result(bytes), render)));
+  }
+
+  /** Asks a query, and replies with its refusal or else with what {@code render} makes. */
+  void query(Query.Builder query, Function<Result, FullHttpResponse> render) {
+    read(query, result -> respond(result, render), this::reply);
+  }
+
+  /** Asks a query and carries on with what {@code digest}, perhaps on a worker, makes of it. */
+  <T> void read(Query.Builder query, Function<Result, T> digest, Consumer<T> next) {
+    Consumer<ByteString> digesting =
+        bytes -> {
+          if (bytes.size() > LANE_BYTES) {
+            offLane(() -> digest.apply(Bids.result(bytes)), next);
+          } else {
+            next.accept(digest.apply(Bids.result(bytes)));
+          }
+        };
+    lane.router().query(query.getSale(), query.build().toByteString(), then(digesting));
+  }
+
+  /** Carries on with the sale, if it is the caller's house's. */
+  void withSale(Consumer<SaleView> next) {
+    read(
+        request.query(Query.Kind.SUMMARY),
+        result -> unrefused(result).getSummary().getSale(),
+        next);
+  }
+
+  /** Carries on with the directory's answer. */
+  void ask(Ask ask, Consumer<gavel.protocol.directory.Answer> next) {
+    lane.router()
+        .ask(
+            ask,
+            then(
+                answer -> {
+                  if (answer.getStatus() != Status.OK) {
+                    throw Problem.of(Failure.NO_QUORUM);
+                  }
+                  next.accept(answer);
+                }));
+  }
+
+  /** Throws a query's refusal. */
+  static Result unrefused(Result result) {
+    if (result.hasRefusal()) {
+      var refusal = result.getRefusal();
+      throw new Problem(refusal.getStatus(), refusal.getCode(), refusal.getDetail());
+    }
+    return result;
+  }
+
+  /** Does slow work on a worker, then carries on back on the lane. */
+  <T> void offLane(Supplier<T> work, Consumer<T> next) {
+    Runnable job =
+        () -> {
+          try {
+            T value = work.get();
+            lane.loop().execute(() -> step(() -> next.accept(value)));
+          } catch (RuntimeException e) {
+            lane.loop().execute(() -> reply(failure(e)));
+          }
+        };
+    try {
+      lane.workers().execute(job);
+    } catch (RejectedExecutionException e) {
+      throw Problem.of(Failure.OVERLOADED);
+    }
+  }
+
+  /** A callback for the router that replies with any failure, and otherwise carries on. */
+  <T> Consumer<Outcome<T>> then(Consumer<T> next) {
+    return outcome -> {
+      switch (outcome) {
+        case Outcome.Done<T>(T value) -> step(() -> next.accept(value));
+        case Outcome.Failed<T>(Failure why) -> reply(Api.response(Problem.of(why)));
+      }
+    };
+  }
+
+  /** Runs a step, and replies with whatever it throws. */
+  void step(Runnable step) {
+    try {
+      step.run();
+    } catch (RuntimeException e) {
+      reply(failure(e));
+    }
+  }
+
+  private static FullHttpResponse respond(
+      Result result, Function<Result, FullHttpResponse> render) {
+    return result.hasRefusal()
+        ? Responses.of(Answer.of(result.getRefusal()))
+        : render.apply(result);
+  }
+
+  private static FullHttpResponse failure(RuntimeException e) {
+    if (e instanceof Problem problem) {
+      return Api.response(problem);
+    }
+    log.error("A request failed", e);
+    return Api.response(new Problem(500, "internal", "the gateway failed; its log says how"));
+  }
+}

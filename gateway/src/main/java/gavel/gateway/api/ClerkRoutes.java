@@ -1,0 +1,107 @@
+package gavel.gateway.api;
+
+import gavel.gateway.json.BidderJson;
+import gavel.gateway.json.Fields;
+import gavel.gateway.json.SaleJson;
+import gavel.protocol.auction.BidSource;
+import gavel.protocol.auction.LowerReserve;
+import gavel.protocol.auction.Pause;
+import gavel.protocol.auction.Reoffer;
+import gavel.protocol.auction.Resume;
+import gavel.protocol.auction.Rostrum;
+import gavel.protocol.auction.Rostrum.Action;
+import gavel.protocol.auction.Withdraw;
+import java.util.List;
+
+/** What a clerk does while a sale runs. */
+final class ClerkRoutes {
+  private static final List<Action> ACTIONS =
+      List.of(
+          Action.OPEN,
+          Action.BID,
+          Action.ASK,
+          Action.FAIR_WARNING,
+          Action.HAMMER,
+          Action.PASS,
+          Action.REOPEN,
+          Action.CONFIRM);
+
+  private ClerkRoutes() {}
+
+  static void rostrum(Call call) {
+    Fields fields = call.request().fields();
+    Action action = fields.choice("action", ACTIONS);
+    switch (action) {
+      case BID ->
+          fields.only("action", "version", "reason", "amount", "bidder", "paddle", "source");
+      case ASK -> fields.only("action", "version", "reason", "amount");
+      case HAMMER -> fields.only("action", "version", "reason", "bidder", "paddle");
+      default -> fields.only("action", "version", "reason");
+    }
+    var rostrum =
+        Rostrum.newBuilder()
+            .setLot(call.request().lot())
+            .setAction(action)
+            .setVersion(fields.number("version", 1, Fields.MAX_MONEY))
+            .setBidder(fields.optionalId("bidder"))
+            .setPaddle(BidderJson.paddle(fields));
+    if (action == Action.BID || action == Action.ASK) {
+      rostrum.setAmount(fields.money("amount"));
+    }
+    if (action == Action.BID) {
+      rostrum.setSource(
+          fields.optionalChoice("source", List.of(BidSource.FLOOR, BidSource.TELEPHONE)));
+    }
+    call.command(call.request().command(fields).setRostrum(rostrum).build(), LotRoutes::fullEntry);
+  }
+
+  static void withdraw(Call call) {
+    Fields fields = call.request().fields().only("version", "reason");
+    var withdraw = Withdraw.newBuilder().setLot(call.request().lot()).setVersion(seen(fields));
+    call.command(
+        call.request().command(fields).setWithdraw(withdraw).build(), LotRoutes::fullEntry);
+  }
+
+  static void reoffer(Call call) {
+    Request request = call.request();
+    Fields fields = request.fields().only("version", "new_lot", "opening", "ends_at", "reason");
+    var reoffer =
+        Reoffer.newBuilder()
+            .setLot(request.lot())
+            .setVersion(seen(fields))
+            .setNewLot(fields.optionalId("new_lot"))
+            .setOpening(fields.optionalMoney("opening"));
+    call.withSale(
+        sale -> {
+          if (fields.has("ends_at")) {
+            reoffer.setEndsAt(fields.time("ends_at", SaleJson.zone(sale)));
+          }
+          call.command(request.command(fields).setReoffer(reoffer).build(), LotRoutes::fullEntry);
+        });
+  }
+
+  static void lowerReserve(Call call) {
+    Fields fields = call.request().fields().only("reserve", "reason");
+    var lower =
+        LowerReserve.newBuilder()
+            .setLot(call.request().lot())
+            .setReserve(fields.number("reserve", 0, Fields.MAX_MONEY));
+    call.command(
+        call.request().command(fields).setLowerReserve(lower).build(), LotRoutes::fullEntry);
+  }
+
+  static void pause(Call call) {
+    var command = call.request().command(call.request().fields().only("reason"));
+    call.command(command.setPause(Pause.getDefaultInstance()).build(), SaleRoutes::sale);
+  }
+
+  static void resume(Call call) {
+    var command = call.request().command(call.request().fields().only("reason"));
+    call.command(command.setResume(Resume.getDefaultInstance()).build(), SaleRoutes::sale);
+  }
+
+  /** The version that the clerk saw, or zero to act on whatever the lot is now. */
+  private static long seen(Fields fields) {
+    return fields.optionalNumber("version", 1, Fields.MAX_MONEY, 0);
+  }
+}

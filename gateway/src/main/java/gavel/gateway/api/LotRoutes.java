@@ -1,0 +1,117 @@
+package gavel.gateway.api;
+
+import com.google.protobuf.ByteString;
+import gavel.gateway.json.Answer;
+import gavel.gateway.json.Bids;
+import gavel.gateway.json.Fields;
+import gavel.gateway.json.LotJson;
+import gavel.gateway.json.Problem;
+import gavel.gateway.json.SaleJson;
+import gavel.protocol.auction.Command;
+import gavel.protocol.auction.Imported;
+import gavel.protocol.auction.PutLots;
+import gavel.protocol.auction.Query;
+import gavel.protocol.auction.Result;
+import gavel.protocol.auction.SaleView;
+import gavel.protocol.wire.Topic;
+import io.netty.handler.codec.http.FullHttpResponse;
+
+/** Cataloguing lots, reading them and bidding on them. */
+final class LotRoutes {
+  static final int MAX_BATCH = 10_000;
+
+  private LotRoutes() {}
+
+  static void bid(Call call) {
+    Request request = call.request();
+    String key = request.key();
+    if (key == null) {
+      throw Problem.invalid("a bid needs an Idempotency-Key header");
+    }
+    Fields fields = request.fields().only("amount", "kind");
+    call.command(
+        Bids.command(request.caller(), request.sale(), request.lot(), key, fields),
+        result -> Responses.of(Answer.of(result.getReceipt())));
+  }
+
+  /** Goes by the router's confirmation, which all who ask at once can share. */
+  static void state(Call call) {
+    Request request = call.request();
+    Topic topic = Topic.newBuilder().setSale(request.sale()).setLot(request.lot()).build();
+    call.lane().router().confirm(topic, call.then(view -> call.reply(state(topic, view))));
+  }
+
+  private static FullHttpResponse state(Topic topic, ByteString view) {
+    if (view.isEmpty()) {
+      throw new Problem(404, "no_such_lot", "the sale has no lot " + topic.getLot());
+    }
+    return Responses.ok(out -> LotJson.state(out, LotJson.view(view)));
+  }
+
+  static void entry(Call call) {
+    call.query(
+        call.request().query(Query.Kind.LOT).setLot(call.request().lot()), LotRoutes::fullEntry);
+  }
+
+  static FullHttpResponse fullEntry(Result result) {
+    return Responses.ok(out -> LotJson.fullEntry(out, result.getLot()));
+  }
+
+  static void list(Call call) {
+    call.query(call.request().query(Query.Kind.LOTS), LotRoutes::page);
+  }
+
+  static FullHttpResponse page(Result result) {
+    return Responses.page(
+        "lots", result.getLots().getLotsList(), LotJson::fullEntry, result.getLots().getNext());
+  }
+
+  static void history(Call call) {
+    call.query(
+        call.request().query(Query.Kind.HISTORY).setLot(call.request().lot()), LotRoutes::events);
+  }
+
+  static FullHttpResponse events(Result result) {
+    var page = result.getHistory();
+    return Responses.page("events", page.getEventsList(), LotJson::event, page.getNext());
+  }
+
+  static void put(Call call) {
+    Request request = call.request();
+    Fields fields = request.fields();
+    call.withSale(
+        sale ->
+            call.command(
+                request
+                    .command()
+                    .setPutLot(LotJson.spec(request.lot(), fields, SaleJson.zone(sale)))
+                    .build(),
+                result ->
+                    Responses.saved(
+                        result.getCreated(), out -> LotJson.entry(out, result.getLot()))));
+  }
+
+  static void putMany(Call call) {
+    call.withSale(
+        sale ->
+            call.offLane(
+                () -> putLots(call.request(), sale).toByteString(),
+                command -> call.command(command, LotRoutes::imported)));
+  }
+
+  private static Command putLots(Request request, SaleView sale) {
+    var zone = SaleJson.zone(sale);
+    var lots = PutLots.newBuilder().setDryRun(request.flag("dry_run"));
+    for (Fields lot : Fields.parseArray(request.body(), MAX_BATCH)) {
+      lots.addLots(LotJson.spec(lot.id("lot"), lot, zone));
+    }
+    return request.command().setPutLots(lots).build();
+  }
+
+  static FullHttpResponse imported(Result result) {
+    Imported imported = result.getImported();
+    return Responses.saved(
+        imported.getCreated() > 0 && !imported.getDryRun(),
+        out -> SaleJson.imported(out, imported));
+  }
+}

@@ -1,0 +1,56 @@
+package gavel.gateway.api;
+
+import gavel.gateway.json.BidderJson;
+import gavel.gateway.json.Fields;
+import gavel.gateway.json.MoneyJson;
+import gavel.protocol.auction.Adjust;
+import gavel.protocol.auction.Query;
+import gavel.protocol.auction.Result;
+import io.netty.handler.codec.http.FullHttpResponse;
+
+/** Settlements, results and invoices. */
+final class MoneyRoutes {
+  private MoneyRoutes() {}
+
+  static void settlement(Call call) {
+    call.query(
+        call.request().query(Query.Kind.SETTLEMENT).setLot(call.request().lot()),
+        MoneyRoutes::settlementOf);
+  }
+
+  static void adjust(Call call) {
+    Fields fields = call.request().fields().only("bidder", "paddle", "hammer", "reason");
+    var adjust =
+        Adjust.newBuilder()
+            .setLot(call.request().lot())
+            .setBidder(fields.optionalId("bidder"))
+            .setPaddle(BidderJson.paddle(fields))
+            .setHammer(fields.optionalMoney("hammer"));
+    call.command(
+        call.request().command(fields).setAdjust(adjust).build(), MoneyRoutes::settlementOf);
+  }
+
+  private static FullHttpResponse settlementOf(Result result) {
+    return Responses.ok(out -> MoneyJson.settlement(out, result.getSettlement()));
+  }
+
+  static void results(Call call) {
+    call.query(call.request().query(Query.Kind.RESULTS), LotRoutes::page);
+  }
+
+  static void invoice(Call call) {
+    call.query(
+        BidderRoutes.about(call.request(), Query.Kind.INVOICE),
+        result -> Responses.ok(out -> MoneyJson.invoice(out, result.getInvoice())));
+  }
+
+  static void invoices(Call call) {
+    call.query(
+        call.request().query(Query.Kind.INVOICES),
+        result -> {
+          var page = result.getInvoices();
+          return Responses.page(
+              "invoices", page.getInvoicesList(), MoneyJson::invoice, page.getNext());
+        });
+  }
+}

@@ -1,0 +1,119 @@
+package gavel.gateway.api;
+
+import gavel.gateway.json.Problem;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.zip.CRC32;
+
+/** The pages, their scripts and the OpenAPI document, from the class path. */
+final class Pages {
+  private static final Pattern ASSET = Pattern.compile("[a-z]+/[a-z-]+\\.(js|css|svg)");
+  private static final Map<String, String> TYPES =
+      Map.of(
+          "html", "text/html; charset=utf-8",
+          "js", "text/javascript; charset=utf-8",
+          "css", "text/css; charset=utf-8",
+          "svg", "image/svg+xml",
+          "json", "application/json");
+
+  /** Holds only files that exist, so it is no larger than the web module. */
+  private static final Map<String, File> files = new ConcurrentHashMap<>();
+
+  private static final class File {
+    final byte[] bytes;
+    final String tag;
+
+    File(byte[] bytes) {
+      var checksum = new CRC32();
+      checksum.update(bytes);
+      this.bytes = bytes;
+      this.tag = "\"" + bytes.length + "-" + Long.toHexString(checksum.getValue()) + "\"";
+    }
+  }
+
+  private Pages() {}
+
+  static Consumer<Call> page(String name) {
+    return call -> serve(call, "web/" + name + "/index.html");
+  }
+
+  static void asset(Call call) {
+    String name = call.request().id("folder") + "/" + call.request().id("file");
+    if (!ASSET.matcher(name).matches()) {
+      throw Problem.notFound("there is no such file");
+    }
+    serve(call, "web/" + name);
+  }
+
+  static void openApi(Call call) {
+    serve(call, "gateway/openapi.json");
+  }
+
+  static void home(Call call) {
+    FullHttpResponse response = Responses.bytes(302, HttpHeaderValues.TEXT_PLAIN);
+    response
+        .headers()
+        .set(HttpHeaderNames.LOCATION, call.lane().config().demo() ? "/sales/demo" : "/staff");
+    call.reply(response);
+  }
+
+  private static void serve(Call call, String name) {
+    File file = files.get(name);
+    if (file != null) {
+      call.reply(response(call, name, file));
+    } else {
+      call.offLane(
+          () -> files.computeIfAbsent(name, Pages::read),
+          read -> call.reply(response(call, name, read)));
+    }
+  }
+
+  private static File read(String name) {
+    try (InputStream in = Pages.class.getResourceAsStream("/gavel/" + name)) {
+      if (in == null) {
+        throw Problem.notFound("there is no such file");
+      }
+      return new File(in.readAllBytes());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static FullHttpResponse response(Call call, String name, File file) {
+    String type = TYPES.getOrDefault(name.substring(name.lastIndexOf('.') + 1), "text/plain");
+    FullHttpResponse response = Responses.bytes(200, type, file.bytes);
+    response
+        .headers()
+        .set(HttpHeaderNames.ETAG, file.tag)
+        .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_CACHE)
+        .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, policy(call.lane().config().peers()))
+        .set("x-content-type-options", "nosniff")
+        .set("referrer-policy", "no-referrer");
+    if (file.tag.equals(call.request().header(HttpHeaderNames.IF_NONE_MATCH))) {
+      response.setStatus(HttpResponseStatus.NOT_MODIFIED).content().clear();
+    }
+    return response;
+  }
+
+  /** Only our own scripts run, and they can reach only the gateways. Houses host their images. */
+  private static String policy(List<String> peers) {
+    String others =
+        peers.stream()
+            .map(peer -> " " + peer + " " + peer.replaceFirst("^http", "ws"))
+            .collect(Collectors.joining());
+    return "default-src 'self'; img-src 'self' https:; connect-src 'self'"
+        + others
+        + "; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+  }
+}

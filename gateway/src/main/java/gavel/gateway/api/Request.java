@@ -1,0 +1,187 @@
+package gavel.gateway.api;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import gavel.gateway.auth.Caller;
+import gavel.gateway.auth.Role;
+import gavel.gateway.auth.Tokens;
+import gavel.gateway.json.Bids;
+import gavel.gateway.json.Fields;
+import gavel.gateway.json.Problem;
+import gavel.protocol.auction.Command;
+import gavel.protocol.auction.Query;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** What a client asked, once its route is known and its right to that route is checked. */
+final class Request {
+  private static final String BEARER = "Bearer ";
+  private static final byte[] EMPTY_OBJECT = {'{', '}'};
+
+  private final Route route;
+  private final Target target;
+  private final HttpHeaders headers;
+  private final Tokens tokens;
+  private final @Nullable Caller caller;
+  private final byte[] body;
+
+  Request(FullHttpRequest request, Tokens tokens) {
+    this.tokens = tokens;
+    target = Target.parse(request.uri());
+    route = Routes.find(request.method(), target);
+    headers = request.headers();
+    Role role = route.role();
+    caller = role == null ? null : bearer();
+    if (caller != null && role != null) {
+      caller.require(role, route.segments().contains("{sale}") ? sale() : null);
+    }
+    // Links to pages pick up tracking parameters, which are no mistake of the visitor's.
+    if (target.segments().getFirst().equals("v1")) {
+      target.query().forEach(this::checkParameter);
+    }
+    body = ByteBufUtil.getBytes(request.content());
+  }
+
+  private void checkParameter(String name, List<String> values) {
+    if (!route.query().contains(name)) {
+      throw Problem.invalid("unknown parameter " + name + "; the parameters are " + route.query());
+    }
+    if (values.size() > 1) {
+      throw Problem.invalid("the parameter " + name + " is given twice");
+    }
+  }
+
+  Route route() {
+    return route;
+  }
+
+  /** The caller of a route that needs a role. */
+  Caller caller() {
+    return caller != null ? caller : bearer();
+  }
+
+  private Caller bearer() {
+    String value = headers.get(HttpHeaderNames.AUTHORIZATION);
+    if (value == null || !value.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
+      throw Problem.unauthorized("send a token as Authorization: Bearer TOKEN");
+    }
+    return tokens.verify(value.substring(BEARER.length()).strip());
+  }
+
+  String sale() {
+    return id("sale");
+  }
+
+  String lot() {
+    return id("lot");
+  }
+
+  /** The id that stands in the path where the route has {@code {name}}. */
+  String id(String name) {
+    return Fields.checkId(name, target.segment(route.segments().indexOf("{" + name + "}")));
+  }
+
+  @Nullable String header(CharSequence name) {
+    return headers.get(name);
+  }
+
+  /** A query parameter, or the empty text. */
+  String parameter(String name) {
+    List<String> values = target.query().get(name);
+    return values == null ? "" : values.getFirst();
+  }
+
+  boolean flag(String name) {
+    String value = target.query().containsKey(name) ? parameter(name) : "false";
+    if (!value.equals("true") && !value.equals("false")) {
+      throw Problem.invalid(name + " must be true or false");
+    }
+    return value.equals("true");
+  }
+
+  /** The page size asked for. */
+  int limit() {
+    String limit = parameter("limit");
+    if (!limit.isEmpty() && !limit.matches("[1-9][0-9]{0,2}|1000")) {
+      throw Problem.invalid("limit must be from 1 to 1000");
+    }
+    return limit.isEmpty() ? 100 : Integer.parseInt(limit);
+  }
+
+  byte[] body() {
+    return body;
+  }
+
+  /** The body's fields. No body counts as an empty object. */
+  Fields fields() {
+    return Fields.parse(body.length == 0 ? EMPTY_OBJECT : body);
+  }
+
+  /** The Idempotency-Key, without the quotes that RFC 9651 allows around it. */
+  @Nullable String key() {
+    List<String> values = headers.getAll("idempotency-key");
+    if (values.isEmpty()) {
+      return null;
+    }
+    if (values.size() > 1) {
+      throw Problem.invalid("Idempotency-Key is given twice");
+    }
+    String key = asUtf8(values.getFirst());
+    if (key.length() >= 2 && key.startsWith("\"") && key.endsWith("\"")) {
+      key = key.substring(1, key.length() - 1).replaceAll("\\\\([\"\\\\])", "$1");
+    }
+    return Fields.checkText("Idempotency-Key", key, Bids.MAX_KEY_CHARS);
+  }
+
+  /** Netty reads headers as Latin-1, but a key must be the same key here as on the stream. */
+  private static String asUtf8(String header) {
+    try {
+      return Target.isAscii(header)
+          ? header
+          : UTF_8.newDecoder().decode(ByteBuffer.wrap(header.getBytes(ISO_8859_1))).toString();
+    } catch (CharacterCodingException e) {
+      throw Problem.invalid("Idempotency-Key must be UTF-8");
+    }
+  }
+
+  /**
+   * The start of a command from this caller. Without the client's key it gets one of its own, so
+   * that re-sending it across a failover cannot apply it twice.
+   */
+  Command.Builder command() {
+    String key = key();
+    return Command.newBuilder()
+        .setActor(caller().actor())
+        .setSale(sale())
+        .setKey(key != null ? key : UUID.randomUUID().toString());
+  }
+
+  /** The start of a command whose body may give a {@code reason} for the history. */
+  Command.Builder command(Fields fields) {
+    Command.Builder command = command();
+    command.getActorBuilder().setReason(fields.optionalText("reason", Fields.MAX_LINE_CHARS));
+    return command;
+  }
+
+  /** The start of a query. On a route open to anyone, a token shows staff more. */
+  Query.Builder query(Query.Kind kind) {
+    var query =
+        Query.newBuilder()
+            .setSale(sale())
+            .setKind(kind)
+            .setAfter(parameter("after"))
+            .setLimit(limit());
+    if (headers.contains(HttpHeaderNames.AUTHORIZATION) && caller().covers(sale())) {
+      query.setActor(caller().actor());
+    }
+    return query;
+  }
+}

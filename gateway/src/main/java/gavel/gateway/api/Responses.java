@@ -1,0 +1,85 @@
+package gavel.gateway.api;
+
+import gavel.gateway.json.Answer;
+import gavel.gateway.json.Json;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.util.AsciiString;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * Builds responses. Any origin may read them: callers prove themselves with a header and never a
+ * cookie, so a page can do through another gateway only what its token already allows.
+ */
+final class Responses {
+  private static final AsciiString PROBLEM_JSON = AsciiString.cached("application/problem+json");
+  private static final AsciiString ANY_ORIGIN = AsciiString.cached("*");
+
+  private Responses() {}
+
+  static FullHttpResponse of(Answer answer) {
+    return json(answer.status(), answer.body());
+  }
+
+  static FullHttpResponse ok(Consumer<Json> members) {
+    return json(200, Json.object(members));
+  }
+
+  /** 201 if the request made something new, and otherwise 200. */
+  static FullHttpResponse saved(boolean created, Consumer<Json> members) {
+    return json(created ? 201 : 200, Json.object(members));
+  }
+
+  /** One page of a list. An empty {@code next} marks the last. */
+  static <T> FullHttpResponse page(
+      String name, Iterable<T> items, BiConsumer<Json, T> item, String next) {
+    return ok(out -> out.objects(name, items, item).textOrNull("next", next));
+  }
+
+  static FullHttpResponse json(int status, byte[] body) {
+    var response =
+        bytes(status, status < 400 ? HttpHeaderValues.APPLICATION_JSON : PROBLEM_JSON, body);
+    if (status == 401) {
+      response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+    } else if (status == 429 || status == 503) {
+      response
+          .headers()
+          .setInt(HttpHeaderNames.RETRY_AFTER, 1)
+          .set(HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS, HttpHeaderNames.RETRY_AFTER);
+    }
+    return response;
+  }
+
+  static FullHttpResponse bytes(int status, CharSequence type, byte[]... body) {
+    var response =
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), Unpooled.wrappedBuffer(body));
+    response
+        .headers()
+        .add(HttpHeaderNames.CONTENT_TYPE, type)
+        .addInt(HttpHeaderNames.CONTENT_LENGTH, response.content().readableBytes())
+        // A cached lot would be older than one already shown.
+        .add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
+        .add(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, ANY_ORIGIN);
+    return response;
+  }
+
+  /** The answer to a browser's CORS preflight. */
+  static FullHttpResponse preflight() {
+    var response = bytes(200, HttpHeaderValues.TEXT_PLAIN);
+    response
+        .headers()
+        .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_METHODS, "GET, PUT, POST")
+        .set(
+            HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS,
+            "authorization, content-type, idempotency-key")
+        .setInt(HttpHeaderNames.ACCESS_CONTROL_MAX_AGE, 7200);
+    return response;
+  }
+}

@@ -1,0 +1,129 @@
+package gavel.gateway.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import gavel.gateway.json.MoneyJson;
+import gavel.gateway.json.Problem;
+import gavel.gateway.json.Times;
+import gavel.protocol.auction.LotEntry;
+import gavel.protocol.auction.LotPage;
+import gavel.protocol.auction.LotView;
+import gavel.protocol.auction.Query;
+import gavel.protocol.auction.SaleView;
+import gavel.protocol.auction.SettlementView;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.apache.commons.csv.CSVFormat;
+
+/**
+ * Writes a sale's results as CSV, a page of lots at a time. Nothing is sent until all is read, so a
+ * failure half way is an error and never a short file.
+ */
+final class ResultsExport {
+  private static final int MAX_BYTES = 128 << 20;
+  private static final int PAGE = 1_000;
+  private static final String HEADER =
+      "lot,title,status,buyer,paddle,hammer,premium,tax,total,currency,"
+          + "price,bids,opening,reserve,closed_at,settlement,settlement_status\r\n";
+
+  private final Call call;
+  private final SaleView sale;
+  private final List<byte[]> parts = new ArrayList<>();
+  private long bytes;
+
+  private record Rows(String text, String next) {}
+
+  private ResultsExport(Call call, SaleView sale) {
+    this.call = call;
+    this.sale = sale;
+  }
+
+  static void start(Call call) {
+    // Excel needs the mark to read UTF-8; other programs take it for part of the first heading.
+    String mark = call.request().flag("bom") ? "\uFEFF" : "";
+    call.withSale(
+        sale -> {
+          var export = new ResultsExport(call, sale);
+          export.parts.add((mark + HEADER).getBytes(UTF_8));
+          export.readAfter("");
+        });
+  }
+
+  private void readAfter(String cursor) {
+    call.read(
+        call.request().query(Query.Kind.RESULTS).setAfter(cursor).setLimit(PAGE),
+        result -> rows(Call.unrefused(result).getLots()),
+        this::add);
+  }
+
+  private void add(Rows rows) {
+    parts.add(rows.text().getBytes(UTF_8));
+    bytes += parts.getLast().length;
+    if (bytes > MAX_BYTES) {
+      throw Problem.tooLarge("the export is over 128 MiB; page through /results instead");
+    }
+    if (!rows.next().isEmpty()) {
+      readAfter(rows.next());
+      return;
+    }
+    FullHttpResponse response =
+        Responses.bytes(200, "text/csv; charset=utf-8", parts.toArray(byte[][]::new));
+    response
+        .headers()
+        .set(HttpHeaderNames.CONTENT_DISPOSITION, "attachment; filename=\"results.csv\"");
+    call.reply(response);
+  }
+
+  private Rows rows(LotPage page) {
+    var text = new StringBuilder();
+    try {
+      for (LotEntry lot : page.getLotsList()) {
+        CSVFormat.RFC4180.printRecord(text, row(lot));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return new Rows(text.toString(), page.getNext());
+  }
+
+  private Object[] row(LotEntry lot) {
+    LotView view = lot.getView();
+    SettlementView owed = lot.getSettlement();
+    boolean closed = lot.hasSettlement();
+    return new Object[] {
+      inert(view.getLot()),
+      inert(view.getTitle()),
+      view.getStatus().name().toLowerCase(Locale.ROOT),
+      inert(owed.getBuyer()),
+      owed.getPaddle() == 0 ? "" : owed.getPaddle(),
+      major(closed, owed.getAmounts().getHammer()),
+      major(closed, owed.getAmounts().getPremium()),
+      major(closed, owed.getAmounts().getTax()),
+      major(closed, owed.getAmounts().getTotal()),
+      sale.getTerms().getCurrency(),
+      major(view.getPrice() != 0, view.getPrice()),
+      view.getBids(),
+      major(true, lot.getSpec().getOpening()),
+      major(lot.getSpec().getReserve() != 0, lot.getSpec().getReserve()),
+      closed ? Times.format(owed.getSettlement().getClosedAt()) : "",
+      owed.getSettlement().getId(),
+      closed ? MoneyJson.status(owed.getSettled()) : ""
+    };
+  }
+
+  private String major(boolean present, long minor) {
+    return present ? BigDecimal.valueOf(minor, sale.getMinorDigits()).toPlainString() : "";
+  }
+
+  /** Stops a spreadsheet from running someone's text as a formula. */
+  private static String inert(String text) {
+    String start = text.stripLeading();
+    return !start.isEmpty() && "=+-@＝＋－＠".indexOf(start.charAt(0)) >= 0 ? "'" + text : text;
+  }
+}

@@ -1,0 +1,57 @@
+package gavel.gateway.api;
+
+import gavel.gateway.auth.Role;
+import io.netty.handler.codec.http.HttpMethod;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One operation of the interface.
+ *
+ * @param segments the path's; one in braces matches any id
+ * @param role the least that the caller needs, or null if anyone may ask
+ * @param query the query parameters that it takes; any other is refused
+ */
+record Route(
+    HttpMethod method,
+    List<String> segments,
+    @Nullable Role role,
+    Consumer<Call> handler,
+    List<String> query,
+    int maxBody) {
+  static final int SMALL_BODY = 256 << 10;
+  static final int LARGE_BODY = 32 << 20;
+
+  static Route of(HttpMethod method, String path, @Nullable Role role, Consumer<Call> handler) {
+    return new Route(method, Target.split(path), role, handler, List.of(), SMALL_BODY);
+  }
+
+  Route withQuery(String... names) {
+    return new Route(method, segments, role, handler, List.of(names), maxBody);
+  }
+
+  Route paged() {
+    return withQuery("after", "limit");
+  }
+
+  Route withLargeBody() {
+    return new Route(method, segments, role, handler, query, LARGE_BODY);
+  }
+
+  String path() {
+    return "/" + String.join("/", segments);
+  }
+
+  boolean matches(List<String> path) {
+    if (path.size() != segments.size()) {
+      return false;
+    }
+    for (int i = path.size() - 1; i >= 0; i--) {
+      if (!segments.get(i).equals(path.get(i)) && !segments.get(i).startsWith("{")) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,114 @@
+package gavel.gateway.api;
+
+import static gavel.gateway.auth.Role.ADMIN;
+import static gavel.gateway.auth.Role.BIDDER;
+import static gavel.gateway.auth.Role.CLERK;
+import static gavel.gateway.auth.Role.VIEWER;
+import static io.netty.handler.codec.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpMethod.POST;
+import static io.netty.handler.codec.http.HttpMethod.PUT;
+
+import gavel.gateway.auth.Role;
+import gavel.gateway.json.Problem;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Every route, with the least role that may use it. */
+final class Routes {
+  private static final @Nullable Role ANYONE = null;
+  private static final String SALE = "/v1/sales/{sale}";
+  private static final String LOT = SALE + "/lots/{lot}";
+  private static final String BIDDERS = SALE + "/bidders";
+
+  /** Searched in order, so the busiest come first. */
+  static final List<Route> ALL =
+      List.of(
+          Route.of(POST, LOT + "/bids", BIDDER, LotRoutes::bid),
+          Route.of(GET, LOT, ANYONE, LotRoutes::state),
+          Route.of(GET, LOT + "/entry", ANYONE, LotRoutes::entry),
+          Route.of(PUT, LOT, ADMIN, LotRoutes::put),
+          Route.of(GET, SALE + "/lots", ANYONE, LotRoutes::list).paged(),
+          Route.of(POST, SALE + "/lots", ADMIN, LotRoutes::putMany)
+              .withLargeBody()
+              .withQuery("dry_run"),
+          Route.of(GET, LOT + "/history", VIEWER, LotRoutes::history).paged(),
+          Route.of(POST, LOT + "/rostrum", CLERK, ClerkRoutes::rostrum),
+          Route.of(POST, LOT + "/withdraw", CLERK, ClerkRoutes::withdraw),
+          Route.of(POST, LOT + "/reoffer", CLERK, ClerkRoutes::reoffer),
+          Route.of(POST, LOT + "/reserve", CLERK, ClerkRoutes::lowerReserve),
+          Route.of(POST, SALE + "/pause", CLERK, ClerkRoutes::pause),
+          Route.of(POST, SALE + "/resume", CLERK, ClerkRoutes::resume),
+          Route.of(GET, SALE, ANYONE, SaleRoutes::get),
+          Route.of(PUT, SALE, ADMIN, SaleRoutes::put),
+          Route.of(GET, SALE + "/summary", VIEWER, SaleRoutes::summary),
+          Route.of(GET, SALE + "/history", VIEWER, SaleRoutes::history).paged(),
+          Route.of(GET, SALE + "/owner", VIEWER, SaleRoutes::owner),
+          Route.of(GET, LOT + "/settlement", VIEWER, MoneyRoutes::settlement),
+          Route.of(POST, LOT + "/adjustments", ADMIN, MoneyRoutes::adjust),
+          Route.of(GET, SALE + "/results", VIEWER, MoneyRoutes::results).paged(),
+          Route.of(GET, SALE + "/results.csv", VIEWER, ResultsExport::start).withQuery("bom"),
+          Route.of(GET, SALE + "/invoices", VIEWER, MoneyRoutes::invoices).paged(),
+          Route.of(GET, SALE + "/invoices/{bidder}", VIEWER, MoneyRoutes::invoice),
+          Route.of(GET, SALE + "/my/invoice", BIDDER, MoneyRoutes::invoice),
+          Route.of(PUT, SALE + "/my/registration", BIDDER, BidderRoutes::register),
+          Route.of(GET, SALE + "/my/registration", BIDDER, BidderRoutes::registration),
+          Route.of(GET, SALE + "/my/bids", BIDDER, BidderRoutes::bids).paged(),
+          Route.of(GET, BIDDERS, VIEWER, BidderRoutes::list).paged(),
+          Route.of(POST, BIDDERS, CLERK, BidderRoutes::putMany)
+              .withLargeBody()
+              .withQuery("dry_run"),
+          Route.of(PUT, BIDDERS + "/{bidder}", CLERK, BidderRoutes::put),
+          Route.of(GET, BIDDERS + "/{bidder}", VIEWER, BidderRoutes::registration),
+          Route.of(GET, BIDDERS + "/{bidder}/bids", VIEWER, BidderRoutes::bids).paged(),
+          Route.of(POST, "/v1/tokens", ADMIN, TokenRoutes::issue),
+          Route.of(POST, "/v1/demo/tokens", ANYONE, TokenRoutes::demo),
+          Route.of(GET, "/v1/me", ANYONE, TokenRoutes::me),
+          Route.of(GET, "/v1/sales", VIEWER, SaleList::start).paged(),
+          Route.of(GET, "/v1/cluster", VIEWER, ClusterRoutes::status),
+          Route.of(GET, "/v1/gateways", ANYONE, ClusterRoutes::gateways),
+          Route.of(GET, "/healthz", ANYONE, ClusterRoutes::health),
+          Route.of(GET, "/readyz", ANYONE, ClusterRoutes::readiness),
+          Route.of(GET, "/v1/openapi.json", ANYONE, Pages::openApi),
+          Route.of(GET, "/", ANYONE, Pages::home),
+          Route.of(GET, "/sales/{sale}", ANYONE, Pages.page("bidder")),
+          Route.of(GET, "/sales/{sale}/clerk", ANYONE, Pages.page("clerk")),
+          Route.of(GET, "/sales/{sale}/room", ANYONE, Pages.page("room")),
+          Route.of(GET, "/staff", ANYONE, Pages.page("staff")),
+          Route.of(GET, "/web/{folder}/{file}", ANYONE, Pages::asset));
+
+  private Routes() {}
+
+  static Route find(HttpMethod method, Target target) {
+    HttpMethod wanted = method.equals(HttpMethod.HEAD) ? GET : method;
+    for (Route route : ALL) {
+      if (route.method().equals(wanted) && route.matches(target.segments())) {
+        return route;
+      }
+    }
+    String methods = methods(target);
+    throw methods.isEmpty()
+        ? Problem.notFound("there is no such path; /v1/openapi.json lists them")
+        : new Problem(405, "method_not_allowed", "this path takes " + methods);
+  }
+
+  /** The methods that a path takes, as in an Allow header. */
+  static String methods(Target target) {
+    return String.join(
+        ", ",
+        ALL.stream()
+            .filter(route -> route.matches(target.segments()))
+            .map(route -> route.method().name())
+            .toList());
+  }
+
+  static int maxBody(HttpRequest request) {
+    try {
+      return find(request.method(), Target.parse(request.uri())).maxBody();
+    } catch (Problem unroutable) {
+      // It is refused for that, once its body has been read.
+      return Route.SMALL_BODY;
+    }
+  }
+}
