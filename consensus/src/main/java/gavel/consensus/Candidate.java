@@ -1,0 +1,118 @@
+package gavel.consensus;
+
+import gavel.protocol.raft.RaftMessage;
+import gavel.protocol.raft.VoteReply;
+import gavel.protocol.raft.VoteRequest;
+import java.util.HashSet;
+import java.util.Set;
+
+/** Collects a quorum of pre-votes or of votes. */
+final class Candidate implements Conduct {
+  private final Replica replica;
+  private final boolean preVote;
+  private final boolean byTransfer;
+  private final Set<String> granted = new HashSet<>();
+  private long deadline;
+  private long nextAsk;
+
+  private Candidate(Replica replica, boolean preVote, boolean byTransfer) {
+    this.replica = replica;
+    this.preVote = preVote;
+    this.byTransfer = byTransfer;
+    int timeout = replica.settings.electionTicks();
+    deadline = replica.now() + timeout + replica.random.nextInt(timeout);
+  }
+
+  static Candidate canvassing(Replica replica) {
+    return new Candidate(replica, true, false);
+  }
+
+  static Candidate takingOver(Replica replica) {
+    return new Candidate(replica, false, true);
+  }
+
+  @Override
+  public Role role() {
+    return preVote ? Role.PRE_CANDIDATE : Role.CANDIDATE;
+  }
+
+  @Override
+  public void enter() {
+    Invariant.check(replica.mayStand(), "only a proven voter stands");
+    if (!preVote) {
+      replica.voteForSelfInNextTerm();
+    }
+    count(replica.self);
+  }
+
+  @Override
+  public void tick() {
+    if (!replica.mayStand()) {
+      replica.follow();
+    } else if (replica.now() >= deadline) {
+      replica.become(canvassing(replica));
+    }
+  }
+
+  @Override
+  public void termRaised() {
+    if (preVote && replica.mayStand()) {
+      replica.become(canvassing(replica));
+    } else {
+      replica.follow();
+    }
+  }
+
+  /** Asks again each heartbeat, because a refusal for a lease soon stops being true. */
+  @Override
+  public void flush() {
+    if (replica.now() < nextAsk) {
+      return;
+    }
+    nextAsk = replica.now() + replica.settings.heartbeatTicks();
+    RaftLog log = replica.log;
+    VoteRequest request =
+        VoteRequest.newBuilder()
+            .setPreVote(preVote)
+            .setLastIndex(log.lastIndex())
+            .setLastTerm(log.termAt(log.lastIndex()))
+            .build();
+    for (String voter : log.membership().getVotersList()) {
+      if (!granted.contains(voter)) {
+        replica.send(voter, replica.message().setVoteRequest(request));
+      }
+    }
+  }
+
+  @Override
+  public void receive(String from, RaftMessage message) {
+    if (message.hasVoteReply()) {
+      VoteReply reply = message.getVoteReply();
+      if (reply.getGranted()
+          && reply.getPreVote() == preVote
+          && reply.getAskedTerm() == replica.term()) {
+        count(from);
+      }
+    } else if (message.hasVoteRequest() && isWeakerRival(from, message)) {
+      // The vote may be split. The stronger of the two tries again early, and the other waits.
+      deadline = Math.min(deadline, replica.now() + replica.settings.heartbeatTicks());
+    }
+  }
+
+  private boolean isWeakerRival(String from, RaftMessage message) {
+    VoteRequest request = message.getVoteRequest();
+    int order = replica.compareWithOwnLog(request);
+    return !preVote
+        && !request.getPreVote()
+        && message.getTerm() == replica.term()
+        && (order < 0 || (order == 0 && replica.self.compareTo(from) < 0));
+  }
+
+  private void count(String voter) {
+    granted.add(voter);
+    if (replica.mayStand() && Members.isQuorum(replica.log.membership(), granted::contains)) {
+      replica.become(
+          preVote ? new Candidate(replica, false, false) : new Leader(replica, byTransfer));
+    }
+  }
+}

@@ -1,0 +1,283 @@
+package gavel.consensus;
+
+import gavel.protocol.raft.Entry;
+import gavel.protocol.raft.Membership;
+import gavel.protocol.raft.RaftMessage;
+import gavel.protocol.raft.Signal;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Commits entries, confirms reads and changes the members, for one term. It is always a voter. */
+final class Leader implements Conduct {
+  private record Read(long id, long round, long index) {}
+
+  private final Replica replica;
+  private final RaftLog log;
+  private final boolean byTransfer;
+  private final long electedAt;
+  private final long firstIndex;
+  private final Map<String, Peer> peers = new TreeMap<>();
+  private final Deque<Read> reads = new ArrayDeque<>();
+  private long round;
+  private long nextHeartbeat;
+  private boolean progressed;
+  private long countedSynced;
+  // The commit index at the last heartbeat: a peer that holds this much is keeping up.
+  private long recentCommit;
+  private @Nullable Peer successor;
+  private long transferDeadline;
+  private long nextTakeOver;
+  private @Nullable String leaving;
+
+  Leader(Replica replica, boolean byTransfer) {
+    this.replica = replica;
+    this.byTransfer = byTransfer;
+    log = replica.log;
+    electedAt = replica.now();
+    firstIndex = log.lastIndex() + 1;
+  }
+
+  @Override
+  public Role role() {
+    return Role.LEADER;
+  }
+
+  @Override
+  public void enter() {
+    Entry.Builder first = Entry.newBuilder();
+    if (firstIndex == 1) {
+      // So that a replica which copies the log from the start learns the founders too.
+      first.setMembership(log.membership());
+    }
+    replica.append(first);
+    trackMembers();
+  }
+
+  @Override
+  public String leader() {
+    return replica.self;
+  }
+
+  @Override
+  public boolean objectsTo(String preCandidate) {
+    return true;
+  }
+
+  @Override
+  public void termRaised() {
+    replica.follow();
+  }
+
+  boolean cameByTransfer() {
+    return byTransfer;
+  }
+
+  boolean isHandingOver() {
+    return successor != null;
+  }
+
+  List<PeerStatus> peerStatus() {
+    return peers.values().stream().map(Peer::status).toList();
+  }
+
+  @Override
+  public void tick() {
+    if (replica.now() - electedAt >= replica.settings.electionTicks()
+        && !hasLiveQuorum(log.membership())) {
+      resign();
+    } else if (replica.now() >= transferDeadline) {
+      successor = null;
+    }
+  }
+
+  /** Says so, because followers that still hear this leader would otherwise wait out a timeout. */
+  void resign() {
+    for (String peer : peers.keySet()) {
+      replica.send(peer, replica.message().setResign(Signal.getDefaultInstance()));
+    }
+    replica.follow();
+  }
+
+  @Override
+  public void receive(String from, RaftMessage message) {
+    Peer peer = peers.get(from);
+    if (peer != null
+        && message.getTerm() == replica.term()
+        && (message.hasAppendReply() || message.hasHeartbeatReply())) {
+      peer.receive(message);
+      progressed = true;
+      if (!isHandingOver()) {
+        peer.readmitIfUnproven();
+      }
+    }
+  }
+
+  @Override
+  public void flush() {
+    if (progressed || countedSynced != log.synced()) {
+      advanceCommit();
+    }
+    for (Peer peer : peers.values()) {
+      peer.sendEntries();
+    }
+    if (replica.now() >= nextHeartbeat || (!reads.isEmpty() && reads.getLast().round() > round)) {
+      sendHeartbeats();
+    }
+    if (successor != null
+        && Math.min(successor.match(), log.commit()) == log.lastIndex()
+        && replica.now() >= nextTakeOver) {
+      nextTakeOver = replica.now() + replica.settings.heartbeatTicks();
+      replica.send(successor.name, replica.message().setTakeOver(Signal.getDefaultInstance()));
+    }
+  }
+
+  private void advanceCommit() {
+    progressed = false;
+    countedSynced = log.synced();
+    long index = reachedByQuorum(log.synced(), Peer::provenMatch);
+    // Counting replicas commits only entries of this term; earlier ones follow from those.
+    if (index >= firstIndex) {
+      log.commitThrough(index);
+    }
+    if (leaving != null && log.membershipIndex() <= log.commit()) {
+      replica.reportRemoval(leaving);
+      leaving = null;
+    }
+  }
+
+  private void sendHeartbeats() {
+    round++;
+    if (replica.now() >= nextHeartbeat) {
+      nextHeartbeat = replica.now() + replica.settings.heartbeatTicks();
+      recentCommit = log.commit();
+    }
+    for (Peer peer : peers.values()) {
+      peer.sendHeartbeat(round);
+    }
+  }
+
+  void read(long id) {
+    reads.addLast(new Read(id, round + 1, Math.max(log.commit(), firstIndex)));
+  }
+
+  List<Long> takeConfirmedReads() {
+    if (reads.isEmpty()) {
+      return List.of();
+    }
+    long confirmed = reachedByQuorum(round, Peer::provenRound);
+    List<Long> ids = new ArrayList<>();
+    while (!reads.isEmpty()
+        && reads.getFirst().round() <= confirmed
+        && reads.getFirst().index() <= log.applied()) {
+      ids.add(reads.removeFirst().id());
+    }
+    return ids;
+  }
+
+  Change transfer(String to) {
+    if (to.equals(replica.self) || (successor != null && successor.name.equals(to))) {
+      return Change.ALREADY_SO;
+    }
+    if (!Members.isVoter(log.membership(), to)) {
+      return Change.INVALID;
+    }
+    if (isBusy()) {
+      return Change.BUSY;
+    }
+    if (!isKeepingUp(peer(to))) {
+      return Change.NOT_READY;
+    }
+    successor = peer(to);
+    transferDeadline = replica.now() + replica.settings.electionTicks();
+    return Change.STARTED;
+  }
+
+  Change addLearner(String name) {
+    if (name.isEmpty()) {
+      return Change.INVALID;
+    }
+    if (Members.includes(log.membership(), name)) {
+      return Change.ALREADY_SO;
+    }
+    return change(Members.withLearner(log.membership(), name));
+  }
+
+  Change promote(String name) {
+    if (Members.isVoter(log.membership(), name)) {
+      return Change.ALREADY_SO;
+    }
+    if (!Members.includes(log.membership(), name)) {
+      return Change.INVALID;
+    }
+    if (!isBusy() && !isKeepingUp(peer(name))) {
+      return Change.NOT_READY;
+    }
+    return change(Members.withVoter(log.membership(), name));
+  }
+
+  Change remove(String name) {
+    if (name.equals(replica.self)) {
+      return Change.INVALID;
+    }
+    if (!Members.includes(log.membership(), name)) {
+      return Change.ALREADY_SO;
+    }
+    Change result = change(Members.without(log.membership(), name));
+    if (result == Change.STARTED) {
+      leaving = name;
+    }
+    return result;
+  }
+
+  private Change change(Membership next) {
+    if (isBusy()) {
+      return Change.BUSY;
+    }
+    if (!hasLiveQuorum(next)) {
+      return Change.NOT_READY;
+    }
+    replica.append(Entry.newBuilder().setMembership(next));
+    trackMembers();
+    return Change.STARTED;
+  }
+
+  /** Single steps are safe only one at a time, and after a commit in this term. */
+  private boolean isBusy() {
+    return isHandingOver() || log.commit() < Math.max(firstIndex, log.membershipIndex());
+  }
+
+  private boolean isKeepingUp(Peer peer) {
+    return peer.isLive() && peer.match() >= Math.max(recentCommit, log.membershipIndex());
+  }
+
+  private void trackMembers() {
+    List<String> members = Members.all(log.membership());
+    peers.keySet().retainAll(members);
+    for (String name : members) {
+      if (!name.equals(replica.self)) {
+        peers.computeIfAbsent(name, _ -> new Peer(replica, name, log.lastIndex()));
+      }
+    }
+  }
+
+  private boolean hasLiveQuorum(Membership members) {
+    return Members.isQuorum(members, voter -> voter.equals(replica.self) || peer(voter).isLive());
+  }
+
+  private long reachedByQuorum(long own, ToLongFunction<Peer> reached) {
+    return Members.reachedByQuorum(
+        log.membership(),
+        voter -> voter.equals(replica.self) ? own : reached.applyAsLong(peer(voter)));
+  }
+
+  private Peer peer(String name) {
+    return Objects.requireNonNull(peers.get(name));
+  }
+}

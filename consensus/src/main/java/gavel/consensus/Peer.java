@@ -1,0 +1,169 @@
+package gavel.consensus;
+
+import gavel.protocol.raft.Append;
+import gavel.protocol.raft.AppendReply;
+import gavel.protocol.raft.Entry;
+import gavel.protocol.raft.Heartbeat;
+import gavel.protocol.raft.RaftMessage;
+import gavel.protocol.raft.Readmit;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/** A leader's view of one other member, and the flow of entries to it. */
+final class Peer {
+  private static final long NEVER = Long.MIN_VALUE / 2;
+
+  final String name;
+  private final Replica replica;
+  private final RaftLog log;
+  // The last index of each unacknowledged append.
+  private final Deque<Long> inflight = new ArrayDeque<>();
+  private long next;
+  // While probing, only empty appends are sent, to find where the two logs meet.
+  private boolean probing;
+  private long waitingSince;
+  private long heardAt = NEVER;
+
+  // All of these are true of one incarnation only.
+  private long incarnation;
+  private boolean proven;
+  private long match;
+  private long round;
+  private long readmitIndex;
+
+  Peer(Replica replica, String name, long next) {
+    this.replica = replica;
+    this.name = name;
+    this.next = next;
+    log = replica.log;
+  }
+
+  long match() {
+    return match;
+  }
+
+  /** How far this peer counts toward a commit. */
+  long provenMatch() {
+    return proven ? match : 0;
+  }
+
+  /** The last heartbeat round for which this peer counts toward confirming the leader. */
+  long provenRound() {
+    return proven ? round : 0;
+  }
+
+  boolean isLive() {
+    return proven && isActive();
+  }
+
+  private boolean isActive() {
+    return replica.now() - heardAt < replica.settings.electionTicks();
+  }
+
+  PeerStatus status() {
+    return new PeerStatus(name, Members.isVoter(log.membership(), name), match, proven, isActive());
+  }
+
+  void receive(RaftMessage reply) {
+    if (reply.getIncarnation() != incarnation) {
+      incarnation = reply.getIncarnation();
+      proven = false;
+      match = 0;
+      round = 0;
+      readmitIndex = 0;
+    }
+    proven |= reply.getProven();
+    heardAt = replica.now();
+    if (reply.hasHeartbeatReply()) {
+      round = Math.max(round, reply.getHeartbeatReply().getRound());
+      probeIfStuck();
+    } else if (reply.getAppendReply().getAccepted()) {
+      accepted(reply.getAppendReply().getIndex());
+    } else {
+      refused(reply.getAppendReply());
+    }
+  }
+
+  /** Logs this incarnation's readmission, once. It does not count toward committing that. */
+  void readmitIfUnproven() {
+    if (!proven && readmitIndex == 0) {
+      Readmit.Builder readmit = Readmit.newBuilder().setReplica(name).setIncarnation(incarnation);
+      readmitIndex = replica.append(Entry.newBuilder().setReadmit(readmit));
+    }
+  }
+
+  private void accepted(long index) {
+    Invariant.check(index <= log.lastIndex(), "a follower acknowledges only the leader's entries");
+    if (index < match) {
+      return;
+    }
+    match = index;
+    waitingSince = replica.now();
+    next = probing ? match + 1 : Math.max(next, match + 1);
+    probing = false;
+    while (!inflight.isEmpty() && inflight.getFirst() <= match) {
+      inflight.removeFirst();
+    }
+  }
+
+  private void refused(AppendReply reply) {
+    if (reply.getIndex() <= match || (probing && reply.getIndex() != next - 1)) {
+      return;
+    }
+    probing = true;
+    inflight.clear();
+    next = Math.max(match, log.lastAtOrBelow(reply.getHintIndex(), reply.getHintTerm())) + 1;
+    probe();
+  }
+
+  /** The peer answers heartbeats but acknowledges nothing, so a message may have been lost. */
+  private void probeIfStuck() {
+    if (match < log.lastIndex()
+        && replica.now() - waitingSince >= 2L * replica.settings.heartbeatTicks()) {
+      probe();
+    }
+  }
+
+  private void probe() {
+    waitingSince = replica.now();
+    if (next <= log.baseIndex()) {
+      // Asking about the base notices an installed snapshot whose acknowledgement was lost.
+      probing = true;
+      inflight.clear();
+      replica.wantSnapshot(name);
+    }
+    long previous = Math.max(next - 1, log.baseIndex());
+    send(log.slice(previous, previous, 0));
+  }
+
+  void sendEntries() {
+    while (!probing
+        && log.baseIndex() < next
+        && next <= log.lastIndex()
+        && inflight.size() < replica.settings.maxInflight()) {
+      if (inflight.isEmpty()) {
+        waitingSince = replica.now();
+      }
+      Append.Builder append =
+          log.slice(next - 1, log.lastIndex(), replica.settings.maxAppendBytes());
+      next += append.getEntriesCount();
+      inflight.addLast(next - 1);
+      send(append);
+    }
+  }
+
+  private void send(Append.Builder append) {
+    replica.send(name, replica.message().setAppend(append.setCommit(log.commit())));
+  }
+
+  void sendHeartbeat(long newRound) {
+    long commit = Math.min(match, log.commit());
+    Heartbeat.Builder heartbeat =
+        Heartbeat.newBuilder()
+            .setRound(newRound)
+            .setCommit(commit)
+            .setReadmitted(!proven && readmitIndex != 0 && readmitIndex <= commit)
+            .setMembershipIndex(log.membershipIndex());
+    replica.send(name, replica.message().setEcho(incarnation).setHeartbeat(heartbeat));
+  }
+}

@@ -1,0 +1,246 @@
+package gavel.consensus;
+
+import com.google.protobuf.ByteString;
+import gavel.protocol.raft.Entry;
+import gavel.protocol.raft.Membership;
+import gavel.protocol.raft.RaftMessage;
+import gavel.protocol.raft.Save;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica of one replicated log. Not thread-safe. After any call that is not a plain question,
+ * {@link #poll} may have work; the package description says what to do with it.
+ */
+public final class Raft {
+  private final Replica replica;
+  private final RaftLog log;
+
+  /**
+   * Starts a replica, which takes {@code saved} over.
+   *
+   * @param applied where the host's state stands: from the saved log's base to its last entry
+   */
+  public Raft(RaftSettings settings, SavedState saved, long applied, RandomGenerator random) {
+    replica = new Replica(settings, saved, applied, random);
+    log = replica.log;
+    replica.start();
+  }
+
+  /** Takes any message but a snapshot's, which goes to {@link #install}. */
+  public void step(String from, RaftMessage message) {
+    replica.step(from, message);
+  }
+
+  public void tick() {
+    replica.tick();
+  }
+
+  /** Returns the work that has built up. Allocates nothing when there is none. */
+  public Ready poll() {
+    replica.conduct().flush();
+    List<Entry> committed = log.takeCommitted();
+    List<Long> reads =
+        replica.conduct() instanceof Leader leader ? leader.takeConfirmedReads() : List.of();
+    return replica.outbox.drain(committed, reads);
+  }
+
+  /** Reports that the save with this id, and every earlier one, is synced. */
+  public void saved(long saveId) {
+    replica.outbox.saved(saveId);
+  }
+
+  /** Whether this is a leader that is not handing over. */
+  public boolean canPropose() {
+    return replica.conduct() instanceof Leader leader && !leader.isHandingOver();
+  }
+
+  /**
+   * Appends a command in the current term. The host bounds how many are uncommitted.
+   *
+   * @return its index, or 0 unless {@link #canPropose}
+   */
+  public long propose(ByteString command) {
+    return canPropose() ? replica.append(Entry.newBuilder().setCommand(command)) : 0;
+  }
+
+  /**
+   * Asks a quorum to confirm this leader; all reads between two polls share one round. The id comes
+   * back in {@link Ready#reads}, or never if the term's leadership ends first.
+   *
+   * @return false if this is not the leader
+   */
+  public boolean readIndex(long id) {
+    if (replica.conduct() instanceof Leader leader) {
+      leader.read(id);
+      return true;
+    }
+    return false;
+  }
+
+  /** Hands over to a voter. Proposals are refused meanwhile, for an election timeout at most. */
+  public Change transfer(String to) {
+    return asLeader(leader -> leader.transfer(to));
+  }
+
+  public Change addLearner(String name) {
+    return asLeader(leader -> leader.addLearner(name));
+  }
+
+  /** Makes a learner a voter, once it is proven and has caught up. */
+  public Change promote(String name) {
+    return asLeader(leader -> leader.promote(name));
+  }
+
+  /** Removes a voter or a learner. To remove the leader, transfer first. */
+  public Change remove(String name) {
+    return asLeader(leader -> leader.remove(name));
+  }
+
+  private Change asLeader(Function<Leader, Change> request) {
+    return replica.conduct() instanceof Leader leader ? request.apply(leader) : Change.NOT_LEADER;
+  }
+
+  /** Names a new group's voters. Does nothing if this replica has ever known any members. */
+  public void found(Collection<String> voters) {
+    replica.found(Members.ofVoters(voters));
+  }
+
+  /**
+   * The operator's word that the members which do not answer hold nothing that the others lack. An
+   * unproven replica with no leader then recovers from those that do, in two election timeouts.
+   *
+   * @return false if the replica is not recovering, and so has no use for it
+   */
+  public boolean vouch() {
+    if (replica.conduct() instanceof Recovering recovering) {
+      recovering.vouch();
+      return true;
+    }
+    return false;
+  }
+
+  /** Reports a broken link. If it led to the leader, an election need not wait for the timeout. */
+  public void peerLost(String name) {
+    replica.conduct().peerLost(name);
+  }
+
+  /** While its disk is stalled a replica does not stand, and a leader resigns. */
+  public void setStalled(boolean stalled) {
+    replica.stalled = stalled;
+    if (stalled && replica.conduct() instanceof Leader leader) {
+      leader.resign();
+    }
+  }
+
+  public void setElectionTicks(int ticks) {
+    replica.settings = replica.settings.withElectionTicks(ticks);
+  }
+
+  /**
+   * Describes the state after every entry handed out so far. Call it at the moment when the view to
+   * be streamed is taken, and send it with the last chunk. It is the same for every peer.
+   */
+  public RaftMessage snapshotMessage() {
+    return replica.message().setSnapshot(log.positionAt(log.applied())).build();
+  }
+
+  /**
+   * Offers a snapshot whose data is durable here. If it is accepted, the host switches to that data
+   * before applying anything more, and the next save has a {@code reset}. After a crash, the host
+   * must come back with the new data if and only if that save survived.
+   *
+   * @return whether it is accepted; if not, the host discards the data
+   */
+  public boolean install(String from, RaftMessage snapshot) {
+    return replica.install(from, snapshot);
+  }
+
+  /**
+   * Drops entries through an applied index from memory. A peer that needs them gets a snapshot, so
+   * keep those after a snapshot that is being streamed.
+   */
+  public void compact(long index) {
+    log.compact(index);
+  }
+
+  /**
+   * Returns a save that makes all earlier ones needless once the host's state is durable at {@code
+   * applied}, which lies from {@link #baseIndex} to {@link #appliedIndex}. Queue it behind the
+   * saves polled so far. It has no id, and later saves may repeat parts of it.
+   */
+  public Save checkpoint(long applied) {
+    return log.checkpoint(applied).setHardState(replica.hardState()).build();
+  }
+
+  public Role role() {
+    return replica.conduct().role();
+  }
+
+  public long term() {
+    return replica.term();
+  }
+
+  /** The leader that this replica is, or is in touch with. */
+  public @Nullable String leader() {
+    return replica.conduct().leader();
+  }
+
+  public boolean proven() {
+    return replica.proven();
+  }
+
+  /**
+   * Whether only a tombstone is left. The log is then empty and the applied index 0, so the host
+   * empties its state as it would switch to a snapshot. It keeps stepping the replica, which
+   * answers with the tombstone and starts afresh if it is added again.
+   */
+  public boolean removed() {
+    return role() == Role.REMOVED;
+  }
+
+  /** Whether this is a leader to which the previous one handed over on request. */
+  public boolean ledByTransfer() {
+    return replica.conduct() instanceof Leader leader && leader.cameByTransfer();
+  }
+
+  /** The index just before the first entry in memory. */
+  public long baseIndex() {
+    return log.baseIndex();
+  }
+
+  /** The last index handed out for applying, or installed with a snapshot. */
+  public long appliedIndex() {
+    return log.applied();
+  }
+
+  public long commitIndex() {
+    return log.commit();
+  }
+
+  public long lastIndex() {
+    return log.lastIndex();
+  }
+
+  /** The encoded size of the entries in memory. */
+  public long logBytes() {
+    return log.bytes();
+  }
+
+  /** The members in force, which may not be committed yet. Empty if none are known. */
+  public Membership membership() {
+    return log.membership();
+  }
+
+  public Membership committedMembership() {
+    return log.membershipAt(log.commit());
+  }
+
+  /** The other members by name, or none if this is not the leader. */
+  public List<PeerStatus> peers() {
+    return replica.conduct() instanceof Leader leader ? leader.peerStatus() : List.of();
+  }
+}

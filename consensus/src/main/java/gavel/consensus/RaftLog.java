@@ -1,0 +1,263 @@
+package gavel.consensus;
+
+import static gavel.consensus.Invariant.check;
+
+import gavel.protocol.raft.Append;
+import gavel.protocol.raft.Entry;
+import gavel.protocol.raft.Membership;
+import gavel.protocol.raft.Position;
+import gavel.protocol.raft.Save;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** The log's tail in memory, and how far it is saved, synced, committed and applied. */
+final class RaftLog {
+  /** Raft's order of logs by their last entries, from outdated to up to date. */
+  static final Comparator<Position> RECENCY =
+      Comparator.comparingLong(Position::getTerm).thenComparingLong(Position::getIndex);
+
+  private final List<Entry> entries = new ArrayList<>();
+  // The membership at the base, and each later one, by index.
+  private final NavigableMap<Long, Membership> memberships = new TreeMap<>();
+  // For each save under way, by id: how much of today's log it makes durable.
+  private final NavigableMap<Long, Long> syncing = new TreeMap<>();
+  private Position base = Position.getDefaultInstance();
+  private boolean resetUnsaved;
+  private long handedToDisk;
+  private long synced;
+  private long commit;
+  private long applied;
+  private long bytes;
+
+  RaftLog() {
+    memberships.put(0L, base.getMembership());
+  }
+
+  /** Ends start-up: everything so far came from the disk. */
+  void open(long appliedByHost) {
+    check(
+        baseIndex() <= appliedByHost && appliedByHost <= lastIndex(),
+        "the applied state lies within the saved log");
+    resetUnsaved = false;
+    handedToDisk = lastIndex();
+    synced = lastIndex();
+    commit = appliedByHost;
+    applied = appliedByHost;
+  }
+
+  long baseIndex() {
+    return base.getIndex();
+  }
+
+  long lastIndex() {
+    return baseIndex() + entries.size();
+  }
+
+  long synced() {
+    return synced;
+  }
+
+  long commit() {
+    return commit;
+  }
+
+  long applied() {
+    return applied;
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  long termAt(long index) {
+    return index == baseIndex() ? base.getTerm() : entry(index).getTerm();
+  }
+
+  boolean holds(long index, long term) {
+    return baseIndex() <= index && index <= lastIndex() && termAt(index) == term;
+  }
+
+  /**
+   * The last index up to {@code limit} whose term is at most {@code term}, or one below the base.
+   */
+  long lastAtOrBelow(long limit, long term) {
+    long index = Math.min(limit, lastIndex());
+    while (index >= baseIndex() && termAt(index) > term) {
+      index--;
+    }
+    return index;
+  }
+
+  Membership membership() {
+    return membershipAt(lastIndex());
+  }
+
+  Membership membershipAt(long index) {
+    return Objects.requireNonNull(memberships.floorEntry(index)).getValue();
+  }
+
+  /** Where the membership in force was logged, or the base if that is later. */
+  long membershipIndex() {
+    return memberships.lastKey();
+  }
+
+  Position positionAt(long index) {
+    return Position.newBuilder()
+        .setIndex(index)
+        .setTerm(termAt(index))
+        .setMembership(membershipAt(index))
+        .build();
+  }
+
+  Position last() {
+    return positionAt(lastIndex());
+  }
+
+  /** The entries in {@code (previous, through]}, or as many as fit, but at least one if any. */
+  Append.Builder slice(long previous, long through, int maxBytes) {
+    Append.Builder append =
+        Append.newBuilder().setPreviousIndex(previous).setPreviousTerm(termAt(previous));
+    long size = 0;
+    for (long index = previous + 1; index <= through; index++) {
+      size += entry(index).getSerializedSize();
+      if (size > maxBytes && index > previous + 1) {
+        break;
+      }
+      append.addEntries(entry(index));
+    }
+    return append;
+  }
+
+  void add(Entry entry) {
+    check(entry.getIndex() == lastIndex() + 1, "entries are consecutive");
+    check(entry.getTerm() >= termAt(lastIndex()), "terms never fall along the log");
+    entries.add(entry);
+    bytes += entry.getSerializedSize();
+    if (entry.hasMembership()) {
+      memberships.put(entry.getIndex(), entry.getMembership());
+    }
+  }
+
+  /** Takes entries whose predecessor is known to match, replacing any that conflict with them. */
+  void merge(List<Entry> offered) {
+    for (Entry entry : offered) {
+      if (entry.getIndex() > baseIndex() && !holds(entry.getIndex(), entry.getTerm())) {
+        truncateAfter(entry.getIndex() - 1);
+        add(entry);
+      }
+    }
+  }
+
+  void truncateAfter(long index) {
+    check(baseIndex() <= index && index <= lastIndex(), "the log has no gaps");
+    if (index == lastIndex()) {
+      return;
+    }
+    check(index >= commit, "a committed entry is never replaced");
+    drop(range(index, lastIndex()));
+    memberships.tailMap(index, false).clear();
+    handedToDisk = Math.min(handedToDisk, index);
+    synced = Math.min(synced, index);
+    syncing.replaceAll((_, through) -> Math.min(through, index));
+  }
+
+  /** Drops every entry and continues after an applied position. */
+  void reset(Position position) {
+    drop(entries);
+    memberships.clear();
+    rebase(position);
+    resetUnsaved = true;
+    syncing.clear();
+    synced = 0;
+    handedToDisk = baseIndex();
+    // While saves are being folded nothing counts as committed; open() settles that.
+    commit = 0;
+    applied = 0;
+  }
+
+  /** Like {@link #reset}, for a state that the host now holds. */
+  void restartAt(Position position) {
+    reset(position);
+    commit = baseIndex();
+    applied = baseIndex();
+  }
+
+  void compact(long index) {
+    check(index <= applied, "only applied entries are compacted");
+    if (index > baseIndex()) {
+      Position position = positionAt(index);
+      drop(range(baseIndex(), index));
+      memberships.headMap(index, true).clear();
+      rebase(position);
+    }
+  }
+
+  void commitThrough(long index) {
+    check(index <= lastIndex(), "only entries in the log are committed");
+    commit = Math.max(commit, index);
+  }
+
+  List<Entry> takeCommitted() {
+    long through = Math.min(commit, synced);
+    if (through <= applied) {
+      return List.of();
+    }
+    List<Entry> taken = List.copyOf(range(applied, through));
+    applied = through;
+    return taken;
+  }
+
+  boolean hasUnsaved() {
+    return resetUnsaved || handedToDisk < lastIndex();
+  }
+
+  void takeUnsaved(Save.Builder save, long saveId) {
+    if (resetUnsaved) {
+      save.setReset(base);
+    }
+    save.addAllEntries(range(handedToDisk, lastIndex()));
+    resetUnsaved = false;
+    handedToDisk = lastIndex();
+    syncing.put(saveId, lastIndex());
+  }
+
+  void saved(long saveId) {
+    Map.Entry<Long, Long> newest = syncing.floorEntry(saveId);
+    if (newest != null) {
+      synced = Math.max(synced, newest.getValue());
+      syncing.headMap(saveId, true).clear();
+    }
+  }
+
+  Save.Builder checkpoint(long index) {
+    check(baseIndex() <= index && index <= applied, "a checkpoint is at an applied entry");
+    return Save.newBuilder()
+        .setCheckpoint(positionAt(index))
+        .addAllEntries(range(index, lastIndex()));
+  }
+
+  private Entry entry(long index) {
+    return entries.get((int) (index - baseIndex() - 1));
+  }
+
+  private List<Entry> range(long after, long through) {
+    return entries.subList((int) (after - baseIndex()), (int) (through - baseIndex()));
+  }
+
+  private void drop(List<Entry> range) {
+    for (Entry entry : range) {
+      bytes -= entry.getSerializedSize();
+    }
+    range.clear();
+  }
+
+  private void rebase(Position position) {
+    base = position;
+    memberships.put(position.getIndex(), position.getMembership());
+  }
+}

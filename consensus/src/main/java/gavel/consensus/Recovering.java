@@ -1,0 +1,227 @@
+package gavel.consensus;
+
+import static gavel.consensus.RaftLog.RECENCY;
+
+import gavel.protocol.raft.Append;
+import gavel.protocol.raft.Fetch;
+import gavel.protocol.raft.FetchReply;
+import gavel.protocol.raft.Membership;
+import gavel.protocol.raft.Position;
+import gavel.protocol.raft.RaftMessage;
+import gavel.protocol.raft.Survey;
+import gavel.protocol.raft.SurveyReply;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Proves a replica without a leader.
+ *
+ * <p>Whatever an earlier start of this replica promised, it promised to some other member. So it
+ * asks every member, in rounds, until two rounds in a row are answered by the same incarnations. No
+ * member lost its memory between those rounds, so the second shows every term and entry that the
+ * forgotten promises can still help to win or commit. The replica adopts the highest term and the
+ * most up-to-date log.
+ */
+final class Recovering implements Conduct {
+  private record Answer(String from, long incarnation, SurveyReply holdings) {
+    Position last() {
+      return holdings.getLast();
+    }
+
+    boolean knowsMembers() {
+      return Members.known(last().getMembership());
+    }
+  }
+
+  private static final Comparator<Answer> USEFULNESS =
+      Comparator.comparing(Answer::last, RECENCY)
+          .thenComparing(answer -> !answer.holdings().getIsTombstone())
+          .thenComparing(Answer::knowsMembers);
+
+  private final Replica replica;
+  private final RaftLog log;
+  // An old disk may name the wrong members, so anyone who is mentioned or who asks is asked too.
+  private final Set<String> contacts = new TreeSet<>();
+  private Map<String, Answer> earlier = new TreeMap<>();
+  private Map<String, Answer> answers = new TreeMap<>();
+  private long round;
+  private long nextAsk;
+  private boolean vouched;
+  // For a vouched round, or for the donor's next reply.
+  private long deadline;
+  private @Nullable Answer donor;
+  private long fetched;
+
+  Recovering(Replica replica) {
+    this.replica = replica;
+    log = replica.log;
+    startRound();
+  }
+
+  @Override
+  public Role role() {
+    return Role.RECOVERING;
+  }
+
+  @Override
+  public void enter() {
+    tick();
+  }
+
+  void vouch() {
+    if (!vouched) {
+      vouched = true;
+      startRound();
+    }
+  }
+
+  private void startRound() {
+    earlier = answers;
+    answers = new TreeMap<>();
+    donor = null;
+    round = replica.nextSurveyRound();
+    extendDeadline();
+  }
+
+  private void extendDeadline() {
+    deadline = replica.now() + replica.settings.electionTicks();
+  }
+
+  @Override
+  public void tick() {
+    if (donor == null) {
+      endRoundIfAnswered();
+    } else if (replica.now() >= deadline) {
+      startRound();
+    }
+  }
+
+  @Override
+  public void flush() {
+    if (replica.now() < nextAsk) {
+      return;
+    }
+    nextAsk = replica.now() + replica.settings.heartbeatTicks();
+    if (donor != null) {
+      fetched = Math.max(fetched, log.commit());
+      Fetch.Builder fetch =
+          Fetch.newBuilder().setRound(round).setAfter(fetched).setLast(donor.last());
+      replica.send(donor.from(), replica.message().setFetch(fetch));
+      return;
+    }
+    contacts.addAll(Members.all(own().last().getMembership()));
+    for (String contact : contacts) {
+      if (!contact.equals(replica.self) && !answers.containsKey(contact)) {
+        replica.send(contact, replica.message().setSurvey(Survey.newBuilder().setRound(round)));
+      }
+    }
+  }
+
+  @Override
+  public void receive(String from, RaftMessage message) {
+    switch (message.getBodyCase()) {
+      case SURVEY -> contacts.add(from);
+      case SURVEY_REPLY -> {
+        SurveyReply reply = message.getSurveyReply();
+        if (reply.getRound() == round && donor == null) {
+          answers.putIfAbsent(from, new Answer(from, message.getIncarnation(), reply));
+          contacts.addAll(Members.all(reply.getLast().getMembership()));
+          endRoundIfAnswered();
+        }
+      }
+      case FETCH_REPLY -> receiveEntries(message.getFetchReply());
+      case SNAPSHOT -> {
+        // The log may have been replaced, so what was fetched before no longer counts.
+        fetched = log.commit();
+        adopt();
+      }
+      default -> {}
+    }
+  }
+
+  private Answer own() {
+    return new Answer(replica.self, replica.settings.incarnation(), replica.holdings().build());
+  }
+
+  private void endRoundIfAnswered() {
+    Answer newest = own();
+    answers.put(replica.self, newest);
+    for (Answer answer : answers.values()) {
+      if (USEFULNESS.compare(answer, newest) > 0) {
+        newest = answer;
+      }
+    }
+    Membership members = newest.last().getMembership();
+    boolean waived = vouched && replica.now() >= deadline;
+    if (!newest.knowsMembers() || !(waived || answers.keySet().containsAll(Members.all(members)))) {
+      return;
+    }
+    if (newest.holdings().getIsTombstone()
+        || !Members.includes(members, replica.self)
+        || !(vouched || mostVotersRemember(members))) {
+      // Nothing can be adopted yet. The next round waits for its turn.
+      startRound();
+    } else if (!sameIncarnations(members)) {
+      startRound();
+      nextAsk = 0;
+    } else {
+      donor = newest;
+      fetched = log.commit();
+      extendDeadline();
+      adopt();
+    }
+  }
+
+  /** If most voters are blank, the group has moved on from them or has lost its data. */
+  private boolean mostVotersRemember(Membership members) {
+    return Members.isQuorum(
+        members, voter -> answers.containsKey(voter) && answers.get(voter).knowsMembers());
+  }
+
+  private boolean sameIncarnations(Membership members) {
+    for (String member : Members.all(members)) {
+      Answer before = earlier.get(member);
+      Answer after = answers.get(member);
+      if (after != null
+          && !member.equals(replica.self)
+          && (before == null || before.incarnation() != after.incarnation())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void receiveEntries(FetchReply reply) {
+    if (donor == null || reply.getRound() != round) {
+      return;
+    }
+    Append append = reply.getAppend();
+    if (!reply.hasAppend()) {
+      extendDeadline();
+    } else if (append.getPreviousIndex() == fetched
+        && log.holds(fetched, append.getPreviousTerm())) {
+      log.merge(append.getEntriesList());
+      fetched += append.getEntriesCount();
+      extendDeadline();
+      adopt();
+    }
+  }
+
+  /** Finishes if the log has caught up with the donor's, and otherwise fetches more. */
+  private void adopt() {
+    if (donor == null) {
+      return;
+    }
+    if (RECENCY.compare(log.last(), donor.last()) < 0) {
+      nextAsk = 0;
+      return;
+    }
+    replica.found(donor.last().getMembership());
+    replica.prove();
+    replica.follow().hurry();
+  }
+}
