@@ -1,5 +1,6 @@
 package gavel.cli;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Locale;
@@ -39,16 +40,58 @@ public record ClusterFile(
   }
 
   /**
+   * One process of the cluster.
+   *
    * @param pid its latest process, which may have ended; null before the first start
    * @param address where it listens, as host:port
+   * @param witness the folder of a ledger's witness
    */
-  public record Node(String name, Role role, @Nullable Long pid, String dataDir, String address) {
+  public record Node(
+      String name,
+      Role role,
+      @Nullable Long pid,
+      String dataDir,
+      String address,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String witness) {
     Node withPid(long started) {
-      return new Node(name, role, started, dataDir, address);
+      return new Node(name, role, started, dataDir, address, witness);
+    }
+
+    /** This node as part of the folder, which may have been moved or copied since it last ran. */
+    Node in(ClusterFolder folder) {
+      String memory = role == Role.LEDGER ? folder.witnessDir(name).toString() : null;
+      return new Node(name, role, pid, folder.dataDir(name).toString(), address, memory);
+    }
+
+    int port() {
+      return Addresses.parse(address).getPort();
     }
   }
 
   public List<Node> nodes(Role role) {
     return nodes.stream().filter(node -> node.role() == role).toList();
+  }
+
+  public Node node(String name) {
+    return nodes.stream()
+        .filter(node -> node.name().equals(name))
+        .findAny()
+        .orElseThrow(
+            () ->
+                new Failure(
+                    "this cluster has no node '%s', only %s"
+                        .formatted(name, nodes.stream().map(Node::name).toList())));
+  }
+
+  ClusterFile withNodes(List<Node> changed) {
+    return new ClusterFile(gateways, staffToken, accounts, changed, port, formed, replicas, demo);
+  }
+
+  ClusterFile withStaffToken(String token) {
+    return new ClusterFile(gateways, token, accounts, nodes, port, formed, replicas, demo);
+  }
+
+  ClusterFile asFormed() {
+    return new ClusterFile(gateways, staffToken, accounts, nodes, port, true, replicas, demo);
   }
 }

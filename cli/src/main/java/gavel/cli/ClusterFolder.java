@@ -1,6 +1,13 @@
 package gavel.cli;
 
+import java.io.Closeable;
+import java.util.UUID;
+import java.nio.charset.StandardCharsets;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import picocli.CommandLine.Option;
@@ -14,8 +21,24 @@ public final class ClusterFolder {
   @Option(names = "--dir", paramLabel = "D", description = "The local cluster's folder.")
   private Path dir = Path.of(".gavel");
 
+  /** The folder with links resolved, so that every spelling of it finds the same processes. */
   public Path path() {
-    return dir.toAbsolutePath().normalize();
+    try {
+      return Path.of(dir.toFile().getCanonicalPath());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Waits for any other command that is starting or stopping nodes. Closing unlocks. */
+  Closeable lock() throws IOException {
+    Files.createDirectories(
+        path(), PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    var file =
+        FileChannel.open(
+            path().resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    file.lock();
+    return file;
   }
 
   public boolean exists() {
@@ -44,6 +67,28 @@ public final class ClusterFolder {
 
   Path secretsFile() {
     return path().resolve("secrets");
+  }
+
+  Path dataDir(String node) {
+    return path().resolve("data").resolve(node);
+  }
+
+  /** Outside the folder, so that copying or restoring the folder leaves it behind. */
+  Path witnessDir(String node) {
+    UUID id = UUID.nameUUIDFromBytes(path().toString().getBytes(StandardCharsets.UTF_8));
+    return Path.of("/dev/shm", "gavel-" + id, node);
+  }
+
+  Path configFile(String node) {
+    return path().resolve("config").resolve(node + ".conf");
+  }
+
+  Path logFile(String node) {
+    return logsDir().resolve(node + ".log");
+  }
+
+  Path logsDir() {
+    return path().resolve("logs");
   }
 
   private Path clusterFile() {

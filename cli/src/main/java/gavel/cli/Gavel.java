@@ -5,6 +5,7 @@ import gavel.cli.operator.StatusCommand;
 import gavel.load.LoadCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.Objects;
@@ -27,9 +28,16 @@ import picocli.CommandLine.UnmatchedArgumentException;
     sortOptions = false,
     usageHelpAutoWidth = true,
     subcommands = {
+      UpCommand.class,
+      DownCommand.class,
+      StartCommand.class,
       StatusCommand.class,
       DrainCommand.class,
+      TokenCommand.class,
       LoadCommand.class,
+      LedgerCommand.class,
+      GatewayCommand.class,
+      AccountsCommand.class,
       SecretsCommand.class,
     })
 public final class Gavel {
@@ -38,6 +46,7 @@ public final class Gavel {
   public static void main(String[] args) {
     System.exit(
         new CommandLine(new Gavel())
+            .registerConverter(InetSocketAddress.class, Addresses::convert)
             .setCaseInsensitiveEnumValuesAllowed(true)
             .setOverwrittenOptionsAllowed(true)
             .setParameterExceptionHandler(Gavel::misused)

@@ -1,0 +1,105 @@
+package gavel.cli;
+
+import gavel.cli.ClusterFile.Node;
+import gavel.cli.ClusterFile.Role;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of {@code gavel up} that shape a cluster. Any left out stay as the folder has them. */
+final class ClusterPlan {
+  private static final int DEFAULT_LEDGERS = 3;
+  private static final int DEFAULT_GATEWAYS = 2;
+  private static final int DEFAULT_PORT = 8080;
+  private static final int DEFAULT_REPLICAS = 3;
+
+  @Option(names = "--ledgers", paramLabel = "N", description = "Ledger nodes; 3 at first.")
+  @Nullable Integer ledgers;
+
+  @Option(names = "--gateways", paramLabel = "N", description = "Gateways; 2 at first.")
+  @Nullable Integer gateways;
+
+  @Option(names = "--port", description = "The first of 200 ports; 8080 at first.")
+  @Nullable Integer port;
+
+  @Option(names = "--replicas", paramLabel = "N", description = "Copies of each shard; 3 at first.")
+  @Nullable Integer replicas;
+
+  @Option(names = "--no-demo", description = "Leave out the demo sales and their open sign-in.")
+  boolean noDemo;
+
+  /** The cluster to run, with no staff token yet if it is new. */
+  ClusterFile applyTo(ClusterFolder folder, @Nullable ClusterFile existing) {
+    ClusterFile before = existing == null ? blank() : existing;
+    requireUnchanged("--port", port, before.port());
+    requireUnchanged("--replicas", replicas, before.replicas());
+    requireWithin("--port", before.port(), 1, 65_536 - Ports.RANGE);
+
+    var nodes = new ArrayList<Node>();
+    nodes.addAll(grown(folder, before, Role.LEDGER, ledgers, DEFAULT_LEDGERS, Ports.MAX_LEDGERS));
+    requireWithin("--replicas", before.replicas(), 1, nodes.size());
+    List<Node> gatewayNodes =
+        grown(folder, before, Role.GATEWAY, gateways, DEFAULT_GATEWAYS, Ports.MAX_GATEWAYS);
+    nodes.addAll(gatewayNodes);
+    nodes.addAll(grown(folder, before, Role.ACCOUNTS, 1, 1, 1));
+    return new ClusterFile(
+        gatewayNodes.stream().map(ClusterPlan::url).toList(),
+        before.staffToken(),
+        url(nodes.getLast()),
+        nodes,
+        before.port(),
+        before.formed(),
+        before.replicas(),
+        before.demo() && !noDemo);
+  }
+
+  private ClusterFile blank() {
+    int most = Math.clamp(Objects.requireNonNullElse(ledgers, DEFAULT_LEDGERS), 1, DEFAULT_REPLICAS);
+    int first = Objects.requireNonNullElse(port, DEFAULT_PORT);
+    int copies = Objects.requireNonNullElse(replicas, most);
+    return new ClusterFile(List.of(), "", "", List.of(), first, false, copies, true);
+  }
+
+  private static List<Node> grown(
+      ClusterFolder folder,
+      ClusterFile before,
+      Role role,
+      @Nullable Integer asked,
+      int initial,
+      int most) {
+    var nodes = new ArrayList<>(before.nodes(role));
+    int wanted = Objects.requireNonNullElse(asked, nodes.isEmpty() ? initial : nodes.size());
+    requireWithin("--" + role + "s", wanted, 1, most);
+    if (wanted < nodes.size()) {
+      throw new Failure(
+          "this cluster has %d %ss, and 'up' only adds nodes".formatted(nodes.size(), role));
+    }
+    if (role == Role.LEDGER && !before.formed() && !nodes.isEmpty() && wanted > nodes.size()) {
+      throw new Failure("this cluster has not formed yet; run 'up' without --ledgers first");
+    }
+    for (int number = nodes.size() + 1; number <= wanted; number++) {
+      String name = role == Role.ACCOUNTS ? role.toString() : role + "-" + number;
+      String address = Addresses.LOOPBACK + ":" + Ports.of(before.port(), role, number);
+      nodes.add(new Node(name, role, null, "", address, null).in(folder));
+    }
+    return nodes;
+  }
+
+  private static String url(Node node) {
+    return "http://" + node.address();
+  }
+
+  private static void requireUnchanged(String option, @Nullable Integer asked, int actual) {
+    if (asked != null && asked != actual) {
+      throw new Failure("this cluster was made with %s %d and keeps it".formatted(option, actual));
+    }
+  }
+
+  private static void requireWithin(String option, int value, int least, int most) {
+    if (value < least || value > most) {
+      throw new Failure("%s must be from %d to %d, not %d".formatted(option, least, most, value));
+    }
+  }
+}

@@ -1,0 +1,72 @@
+package gavel.cli;
+
+import static java.util.stream.Collectors.joining;
+
+import gavel.cli.ClusterFile.Node;
+import gavel.cli.ClusterFile.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Writes a local node's options file, in the form that a real machine would use. */
+final class NodeConfig {
+  private static final int MAX_LANES = 4;
+  private static final int MAX_SEEDS = 5;
+
+  private final StringBuilder text = new StringBuilder("# Rewritten each time the node starts.\n");
+
+  private NodeConfig() {}
+
+  static void write(ClusterFolder folder, ClusterFile cluster, Node node) throws IOException {
+    var config = new NodeConfig();
+    config.add("--listen", node.address());
+    config.add("--secrets", folder.secretsFile());
+    switch (node.role()) {
+      case LEDGER -> config.ledger(cluster, node);
+      case GATEWAY -> config.gateway(cluster, node);
+      case ACCOUNTS -> config.add("--data", node.dataDir());
+    }
+    Path file = folder.configFile(node.name());
+    Files.createDirectories(file.resolveSibling("."));
+    Files.createDirectories(Path.of(node.dataDir()));
+    Files.writeString(file, config.text);
+  }
+
+  /** The ledgers as NAME=HOST:PORT, with commas. */
+  static String named(List<Node> ledgers) {
+    return ledgers.stream().map(node -> node.name() + "=" + node.address()).collect(joining(","));
+  }
+
+  private void ledger(ClusterFile cluster, Node node) {
+    add("--name", node.name());
+    add("--data", node.dataDir());
+    add("--seed", named(seeds(cluster)));
+    add("--replicas", cluster.replicas());
+    add("--accounts", cluster.accounts() + "/v1/settlements");
+    add("--monitor", Addresses.LOOPBACK + ":" + Ports.monitoring(node.port()));
+    if (node.witness() != null) {
+      add("--witness", node.witness());
+    }
+  }
+
+  private void gateway(ClusterFile cluster, Node node) {
+    int cores = Runtime.getRuntime().availableProcessors();
+    add("--name", node.name());
+    add("--ledger", seeds(cluster).stream().map(Node::address).collect(joining(",")));
+    add("--lanes", Math.clamp(cores / cluster.gateways().size(), 1, MAX_LANES));
+    if (cluster.demo()) {
+      text.append("--demo\n");
+      add("--peer", String.join(",", cluster.gateways()));
+    }
+  }
+
+  private static List<Node> seeds(ClusterFile cluster) {
+    return cluster.nodes(Role.LEDGER).stream().limit(MAX_SEEDS).toList();
+  }
+
+  private void add(String option, Object value) {
+    String escaped = value.toString().replace("\\", "\\\\").replace("\"", "\\\"");
+    text.append(option).append(" \"").append(escaped).append("\"\n");
+  }
+}

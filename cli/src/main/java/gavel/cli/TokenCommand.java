@@ -1,0 +1,50 @@
+package gavel.cli;
+
+import gavel.gateway.auth.Role;
+import gavel.gateway.auth.Tokens;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "token", description = "Prints a signed token for a member of staff or a bidder.")
+final class TokenCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "NAME", description = "A bidder's id, or a name for the history.")
+  String name;
+
+  @Option(names = "--role", required = true, description = "bidder, viewer, clerk or admin.")
+  Role role;
+
+  @Option(names = "--house", description = "The auction house.")
+  String house = Demo.HOUSE;
+
+  @Option(names = "--sale", description = "The only sale that the token is good for.")
+  @Nullable String sale;
+
+  @Option(names = "--hours", paramLabel = "N", description = "How long it lasts.")
+  int hours = 24;
+
+  @Mixin ClusterFolder folder;
+
+  @Option(
+      names = "--secrets",
+      paramLabel = "FILE",
+      description = "The secrets of a cluster on other machines, in place of --dir.")
+  @Nullable Path secretsFile;
+
+  @Override
+  public Integer call() throws IOException {
+    if (hours < 1) {
+      throw new Failure("--hours must be at least 1");
+    }
+    Secrets secrets = secretsFile == null ? folder.secrets() : Secrets.read(secretsFile);
+    System.out.println(
+        new Tokens(secrets.token()).issue(house, name, role, sale, Duration.ofHours(hours)));
+    return 0;
+  }
+}

@@ -1,0 +1,130 @@
+package gavel.cli;
+
+import gavel.cli.ClusterFile.Node;
+import gavel.cli.ClusterFile.Role;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "up",
+    description = "Starts, restarts or grows a cluster of separate processes on this machine.")
+final class UpCommand implements Callable<Integer> {
+  private static final Duration LONGEST_START = Duration.ofMinutes(3);
+
+  @Mixin ClusterFolder folder;
+  @Mixin ClusterPlan plan;
+
+  @Option(names = "--detach", description = "Return once bids can be taken, and leave it running.")
+  boolean detach;
+
+  /** What to stop if this command is interrupted or fails. */
+  private volatile List<Node> owned = List.of();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    var processes = new NodeProcesses(folder);
+    if (!folder.exists()) {
+      // A first attempt that cannot work should leave no folder behind.
+      LocalCluster.requireFreePorts(plan.applyTo(folder, null).nodes());
+    }
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopOwned(processes)));
+    ClusterFile cluster;
+    try (Closeable _ = folder.lock()) {
+      cluster = start(processes);
+    }
+    printLinks(cluster);
+    if (detach) {
+      owned = List.of();
+      System.out.println("\nStop it with: gavel down --dir " + folder.path());
+      return 0;
+    }
+    System.out.println("\nCtrl-C stops it and keeps the data.");
+    // Other commands may restart nodes meanwhile, or stop them all.
+    while (owned.stream().anyMatch(processes::isRunning)) {
+      Thread.sleep(Duration.ofMillis(250));
+      owned = folder.read().nodes();
+    }
+    return 0;
+  }
+
+  private ClusterFile start(NodeProcesses processes) throws IOException, InterruptedException {
+    ClusterFile existing = folder.exists() ? folder.read() : null;
+    ClusterFile planned = plan.applyTo(folder, existing);
+    if (existing == null && !Files.exists(folder.secretsFile())) {
+      Secrets.generate(folder.secretsFile());
+    }
+    String token = StaffToken.keepOrRenew(planned.staffToken(), folder.secrets());
+    var cluster = new LocalCluster(folder, planned.withStaffToken(token));
+    List<Node> stopped = cluster.stopped();
+    if (stopped.isEmpty()) {
+      throw new Failure(
+          "the cluster in %s is already running at %s; 'gavel down' stops it"
+              .formatted(folder.path(), planned.gateways().getFirst()));
+    }
+    LocalCluster.requireFreePorts(stopped);
+    owned = cluster.launch(stopped);
+    for (Node node : owned) {
+      processes.awaitLaunched(node);
+    }
+
+    var readiness = new Readiness(cluster.file(), folder.secrets());
+    await(processes, "the ledgers to serve", readiness::ledgersServe);
+    cluster.markFormed();
+    await(processes, "the gateways and the accounts receiver", readiness::othersServe);
+    if (planned.demo()) {
+      var demo = new Demo(new Api(planned.gateways().getFirst(), token));
+      await(processes, "the demo sales", demo::install);
+    }
+    return cluster.file();
+  }
+
+  private void await(NodeProcesses processes, String what, Poll.Condition condition)
+      throws InterruptedException {
+    Poll.Condition whileAllRun =
+        () -> {
+          owned.forEach(processes::requireRunning);
+          return condition.holds();
+        };
+    if (!Poll.until(LONGEST_START, whileAllRun)) {
+      throw new Failure(
+          "gave up waiting for %s; see the logs in %s".formatted(what, folder.logsDir()));
+    }
+  }
+
+  private void stopOwned(NodeProcesses processes) {
+    try {
+      processes.stop(owned);
+    } catch (IOException | InterruptedException e) {
+      System.err.println("gavel: could not stop the nodes: " + e.getMessage());
+    }
+  }
+
+  private void printLinks(ClusterFile cluster) {
+    List<String> gateways = cluster.gateways();
+    String first = gateways.getFirst();
+    System.out.printf(
+        "Gavel is up. Ledgers: %d, gateways: %d, data and logs: %s%n%n",
+        cluster.nodes(Role.LEDGER).size(), gateways.size(), folder.path());
+    if (cluster.demo()) {
+      link("Bid", first + "/sales/demo");
+      if (gateways.size() > 1) {
+        link("Bid against it", gateways.get(1) + "/sales/demo");
+      }
+      link("Live sale", first + "/sales/demo-live");
+      link("Its clerk", first + "/sales/demo-live/clerk");
+      link("Its room display", first + "/sales/demo-live/room");
+    }
+    link("Staff", first + "/staff  (sign in with staff_token from cluster.json)");
+  }
+
+  private static void link(String label, String url) {
+    System.out.printf("  %-17s %s%n", label, url);
+  }
+}
