@@ -1,0 +1,90 @@
+package gavel.accounts;
+
+import gavel.accounts.Books.Delivery;
+import gavel.accounts.Books.Verdict;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The one writer. It books whatever is waiting, syncs once, and only then answers. */
+final class Bookkeeper implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Bookkeeper.class);
+  private static final int MAX_WAITING = 8192;
+
+  private record Job(Delivery delivery, CompletableFuture<Verdict> answer) {}
+
+  private final BlockingQueue<Job> waiting = new ArrayBlockingQueue<>(MAX_WAITING);
+  private final Database database;
+  private final Books books;
+  private final Thread thread = Thread.ofPlatform().name("bookkeeper").unstarted(this::run);
+
+  private Bookkeeper(Database database) {
+    this.database = database;
+    this.books = new Books(database);
+  }
+
+  static Bookkeeper start(Database database) {
+    var bookkeeper = new Bookkeeper(database);
+    bookkeeper.thread.start();
+    return bookkeeper;
+  }
+
+  /** Completes once the verdict is on disk, and fails if nothing can be said. */
+  CompletableFuture<Verdict> book(Delivery delivery) {
+    var job = new Job(delivery, new CompletableFuture<>());
+    if (!waiting.offer(job)) {
+      job.answer().completeExceptionally(new RejectedExecutionException("too many are waiting"));
+    }
+    return job.answer();
+  }
+
+  private void run() {
+    try {
+      while (true) {
+        var batch = new ArrayList<Job>();
+        batch.add(waiting.take());
+        waiting.drainTo(batch);
+        commit(batch);
+      }
+    } catch (InterruptedException closing) {
+      waiting.forEach(job -> job.answer().completeExceptionally(closing));
+    }
+  }
+
+  private void commit(List<Job> batch) {
+    try {
+      List<Verdict> verdicts = database.transaction(() -> verdicts(batch));
+      for (int i = 0; i < batch.size(); i++) {
+        batch.get(i).answer().complete(verdicts.get(i));
+      }
+    } catch (SQLException | RuntimeException e) {
+      LOG.error("could not book {} settlements", batch.size(), e);
+      batch.forEach(job -> job.answer().completeExceptionally(e));
+    }
+  }
+
+  private List<Verdict> verdicts(List<Job> batch) throws SQLException {
+    var verdicts = new ArrayList<Verdict>(batch.size());
+    for (Job job : batch) {
+      verdicts.add(books.book(job.delivery()));
+    }
+    return verdicts;
+  }
+
+  @Override
+  public void close() throws SQLException {
+    thread.interrupt();
+    try {
+      thread.join();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    database.close();
+  }
+}

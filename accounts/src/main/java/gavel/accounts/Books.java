@@ -1,0 +1,119 @@
+package gavel.accounts;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The rules of booking. Called inside a transaction. */
+final class Books {
+  /** One request that passed its signature check. */
+  record Delivery(Charge charge, String body, Fence fence) {}
+
+  enum Verdict {
+    BOOKED,
+    ALREADY_BOOKED,
+    BODY_DIFFERS,
+    FENCED
+  }
+
+  private record Posting(String account, String currency, long amount) {}
+
+  private final Database database;
+
+  Books(Database database) {
+    this.database = database;
+  }
+
+  Verdict book(Delivery delivery) throws SQLException {
+    Charge charge = delivery.charge();
+    boolean current = raise(delivery.fence());
+    // The id comes before the token: a deposed owner may still learn what is true.
+    String known =
+        database.first("SELECT body FROM bookings WHERE id = ?", row -> row.getString(1), charge.id());
+    if (delivery.body().equals(known)) {
+      return Verdict.ALREADY_BOOKED;
+    }
+    if (known != null) {
+      database.update(
+          "INSERT OR IGNORE INTO conflicts (id, house, sale, body) VALUES (?, ?, ?, ?)",
+          charge.id(),
+          charge.house(),
+          charge.sale(),
+          delivery.body());
+      return Verdict.BODY_DIFFERS;
+    }
+    if (!current) {
+      return Verdict.FENCED;
+    }
+    enter(charge, delivery.body());
+    return Verdict.BOOKED;
+  }
+
+  /** Remembers the shard's highest token, and says whether this is it. */
+  private boolean raise(Fence fence) throws SQLException {
+    Long highest =
+        database.first("SELECT token FROM fences WHERE shard = ?", row -> row.getLong(1), fence.shard());
+    if (highest == null || fence.token() > highest) {
+      database.update("INSERT OR REPLACE INTO fences VALUES (?, ?)", fence.shard(), fence.token());
+      return true;
+    }
+    return fence.token() == highest;
+  }
+
+  private void enter(Charge charge, String body) throws SQLException {
+    List<Posting> postings = postings(charge);
+    long number =
+        database
+            .rows(
+                "INSERT INTO bookings (id, settlement, sequence, house, sale, body)"
+                    + " VALUES (?, ?, ?, ?, ?, ?) RETURNING number",
+                row -> row.getLong(1),
+                charge.id(),
+                charge.settlement(),
+                charge.sequence(),
+                charge.house(),
+                charge.sale(),
+                body)
+            .getFirst();
+    for (int line = 0; line < postings.size(); line++) {
+      Posting posting = postings.get(line);
+      database.update(
+          "INSERT INTO postings VALUES (?, ?, ?, ?, ?)",
+          number,
+          line,
+          posting.account(),
+          posting.currency(),
+          posting.amount());
+    }
+  }
+
+  /**
+   * A settlement and its adjustments may arrive in any order. The latest stands: it reverses the
+   * one that stood before it, and one that is already superseded posts nothing.
+   */
+  private List<Posting> postings(Charge charge) throws SQLException {
+    Charge standing =
+        database.first(
+            "SELECT body FROM bookings WHERE settlement = ? ORDER BY sequence DESC LIMIT 1",
+            row -> Json.MAPPER.readValue(row.getString(1), Charge.class),
+            charge.settlement());
+    var postings = new ArrayList<Posting>();
+    if (standing != null) {
+      if (standing.sequence() >= charge.sequence()) {
+        return postings;
+      }
+      post(postings, standing, -1);
+    }
+    post(postings, charge, 1);
+    return postings;
+  }
+
+  private static void post(List<Posting> postings, Charge charge, int sign) {
+    String currency = charge.currency();
+    postings.add(new Posting("buyer:" + charge.buyer(), currency, sign * charge.total()));
+    postings.add(new Posting("sellers", currency, -sign * charge.hammer()));
+    postings.add(new Posting("premium", currency, -sign * charge.premium()));
+    postings.add(new Posting("tax", currency, -sign * charge.tax()));
+    postings.removeIf(posting -> posting.amount() == 0);
+  }
+}

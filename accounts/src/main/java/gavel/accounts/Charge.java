@@ -1,0 +1,88 @@
+package gavel.accounts;
+
+import com.fasterxml.jackson.annotation.JsonPropertyOrder;
+import gavel.protocol.auction.Settlement;
+import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A webhook's body. Owners on different versions must send the same bytes for one settlement, so
+ * these fields, their order and their spelling are fixed.
+ *
+ * @param adjusts for an adjustment, the settlement whose charge it replaces
+ * @param sequence orders a settlement and its adjustments
+ */
+@JsonPropertyOrder({
+  "id",
+  "adjusts",
+  "sequence",
+  "house",
+  "sale",
+  "lot",
+  "outcome",
+  "currency",
+  "buyer",
+  "paddle",
+  "hammer",
+  "premium",
+  "tax",
+  "total",
+  "at"
+})
+record Charge(
+    String id,
+    @Nullable String adjusts,
+    long sequence,
+    String house,
+    String sale,
+    String lot,
+    String outcome,
+    String currency,
+    @Nullable String buyer,
+    @Nullable Integer paddle,
+    long hammer,
+    long premium,
+    long tax,
+    long total,
+    String at) {
+
+  private static final DateTimeFormatter MILLISECONDS =
+      new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
+
+  static Charge of(Settlement settlement) {
+    return new Charge(
+        settlement.getId(),
+        settlement.getAdjusts().isEmpty() ? null : settlement.getAdjusts(),
+        settlement.getSequence(),
+        settlement.getHouse(),
+        settlement.getSale(),
+        settlement.getLot(),
+        settlement.getOutcome().name().toLowerCase(Locale.ROOT),
+        settlement.getCurrency(),
+        settlement.getBuyer().isEmpty() ? null : settlement.getBuyer(),
+        settlement.getPaddle() == 0 ? null : settlement.getPaddle(),
+        settlement.getHammer(),
+        settlement.getPremium(),
+        settlement.getTax(),
+        settlement.getTotal(),
+        MILLISECONDS.format(Instant.ofEpochMilli(settlement.getClosedAt())));
+  }
+
+  /** The id that a settlement shares with its adjustments. */
+  String settlement() {
+    return adjusts == null ? id : adjusts;
+  }
+
+  /** Whether the charge can be booked by double entry. */
+  boolean balances() {
+    return hammer >= 0
+        && premium >= 0
+        && tax >= 0
+        && total >= hammer
+        && total - hammer - premium == tax
+        && (buyer != null || total == 0);
+  }
+}
