@@ -29,7 +29,8 @@ final class Books {
     boolean current = raise(delivery.fence());
     // The id comes before the token: a deposed owner may still learn what is true.
     String known =
-        database.first("SELECT body FROM bookings WHERE id = ?", row -> row.getString(1), charge.id());
+        database.first(
+            "SELECT body FROM bookings WHERE id = ?", row -> row.getString(1), charge.id());
     if (delivery.body().equals(known)) {
       return Verdict.ALREADY_BOOKED;
     }
@@ -52,7 +53,8 @@ final class Books {
   /** Remembers the shard's highest token, and says whether this is it. */
   private boolean raise(Fence fence) throws SQLException {
     Long highest =
-        database.first("SELECT token FROM fences WHERE shard = ?", row -> row.getLong(1), fence.shard());
+        database.first(
+            "SELECT token FROM fences WHERE shard = ?", row -> row.getLong(1), fence.shard());
     if (highest == null || fence.token() > highest) {
       database.update("INSERT OR REPLACE INTO fences VALUES (?, ?)", fence.shard(), fence.token());
       return true;

@@ -7,7 +7,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.util.RawValue;
 
-/** What staff can read of one house's sale. It has its own connection, so it never slows booking. */
+/**
+ * What staff can read of one house's sale. It has its own connection, so it never slows booking.
+ */
 final class Reports implements AutoCloseable {
   static final int PAGE = 1000;
 
@@ -50,7 +52,8 @@ final class Reports implements AutoCloseable {
             PAGE + 1);
     var page = new LinkedHashMap<String, @Nullable Object>();
     page.put(
-        listing.label, entries.stream().limit(PAGE).map(each -> new RawValue(each.body())).toList());
+        listing.label,
+        entries.stream().limit(PAGE).map(each -> new RawValue(each.body())).toList());
     page.put("next", entries.size() > PAGE ? Long.toString(entries.get(PAGE - 1).number()) : null);
     return page;
   }

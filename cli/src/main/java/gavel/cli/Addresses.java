@@ -1,5 +1,6 @@
 package gavel.cli;
 
+import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import picocli.CommandLine.TypeConversionException;
@@ -10,21 +11,34 @@ final class Addresses {
 
   private Addresses() {}
 
+  /** Checks the form alone, since another node's name may not resolve yet. */
+  static InetSocketAddress check(String text) {
+    try {
+      URI uri = URI.create("tcp://" + text);
+      return InetSocketAddress.createUnresolved(uri.getHost(), uri.getPort());
+    } catch (IllegalArgumentException e) {
+      throw new Failure("'" + text + "' is not HOST:PORT", e);
+    }
+  }
+
   static InetSocketAddress parse(String text) {
-    URI uri = URI.create("tcp://" + text);
-    return new InetSocketAddress(uri.getHost(), uri.getPort());
+    InetSocketAddress written = check(text);
+    var address = new InetSocketAddress(written.getHostString(), written.getPort());
+    if (address.isUnresolved()) {
+      throw new Failure("the host of '" + text + "' is unknown");
+    }
+    return address;
   }
 
   static InetSocketAddress convert(String text) {
-    InetSocketAddress address;
     try {
-      address = parse(text);
-    } catch (IllegalArgumentException e) {
-      throw new TypeConversionException("'" + text + "' is not HOST:PORT");
+      return parse(text);
+    } catch (Failure e) {
+      throw new TypeConversionException(e.getMessage());
     }
-    if (address.isUnresolved()) {
-      throw new TypeConversionException("the host of '" + text + "' is unknown");
-    }
-    return address;
+  }
+
+  static String format(InetSocketAddress address) {
+    return NetUtil.toSocketAddressString(address.getHostString(), address.getPort());
   }
 }

@@ -55,7 +55,9 @@ final class Api {
   Answer sendBytes(String method, String path, String type, byte[] body)
       throws InterruptedException {
     return send(
-        request(path).header("Content-Type", type).method(method, BodyPublishers.ofByteArray(body)));
+        request(path)
+            .header("Content-Type", type)
+            .method(method, BodyPublishers.ofByteArray(body)));
   }
 
   private HttpRequest.Builder request(String path) {

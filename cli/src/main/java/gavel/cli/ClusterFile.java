@@ -63,6 +63,10 @@ public record ClusterFile(
       return new Node(name, role, pid, folder.dataDir(name).toString(), address, memory);
     }
 
+    String url() {
+      return "http://" + address;
+    }
+
     int port() {
       return Addresses.parse(address).getPort();
     }

@@ -8,7 +8,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The options of {@code gavel up} that shape a cluster. Any left out stay as the folder has them. */
+/**
+ * The options of {@code gavel up} that shape a cluster. Any left out stay as the folder has them.
+ */
 final class ClusterPlan {
   private static final int DEFAULT_LEDGERS = 3;
   private static final int DEFAULT_GATEWAYS = 2;
@@ -45,9 +47,9 @@ final class ClusterPlan {
     nodes.addAll(gatewayNodes);
     nodes.addAll(grown(folder, before, Role.ACCOUNTS, 1, 1, 1));
     return new ClusterFile(
-        gatewayNodes.stream().map(ClusterPlan::url).toList(),
+        gatewayNodes.stream().map(Node::url).toList(),
         before.staffToken(),
-        url(nodes.getLast()),
+        nodes.getLast().url(),
         nodes,
         before.port(),
         before.formed(),
@@ -56,7 +58,8 @@ final class ClusterPlan {
   }
 
   private ClusterFile blank() {
-    int most = Math.clamp(Objects.requireNonNullElse(ledgers, DEFAULT_LEDGERS), 1, DEFAULT_REPLICAS);
+    int most =
+        Math.clamp(Objects.requireNonNullElse(ledgers, DEFAULT_LEDGERS), 1, DEFAULT_REPLICAS);
     int first = Objects.requireNonNullElse(port, DEFAULT_PORT);
     int copies = Objects.requireNonNullElse(replicas, most);
     return new ClusterFile(List.of(), "", "", List.of(), first, false, copies, true);
@@ -85,10 +88,6 @@ final class ClusterPlan {
       nodes.add(new Node(name, role, null, "", address, null).in(folder));
     }
     return nodes;
-  }
-
-  private static String url(Node node) {
-    return "http://" + node.address();
   }
 
   private static void requireUnchanged(String option, @Nullable Integer asked, int actual) {

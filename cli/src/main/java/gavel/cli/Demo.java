@@ -25,11 +25,13 @@ final class Demo {
 
   /** Whether the sales are ready. Safe to repeat. */
   boolean install() throws InterruptedException {
-    for (JsonNode sale : JsonMapper.shared().readTree(Demo.class.getResourceAsStream("demo.json"))) {
+    for (JsonNode sale :
+        JsonMapper.shared().readTree(Demo.class.getResourceAsStream("demo.json"))) {
       String path = "/v1/sales/" + sale.get("id").asString();
       // Staff may have changed the sale since, so an existing one is left alone.
       Answer existing = api.get(path);
-      Answer made = existing.status() == 404 ? api.sendJson("PUT", path, sale.get("terms")) : existing;
+      Answer made =
+          existing.status() == 404 ? api.sendJson("PUT", path, sale.get("terms")) : existing;
       if (!succeeded(made) || !stock(path, sale.get("lots").valueStream().toList())) {
         return false;
       }

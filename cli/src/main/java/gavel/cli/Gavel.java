@@ -35,7 +35,6 @@ import picocli.CommandLine.UnmatchedArgumentException;
       DrainCommand.class,
       TokenCommand.class,
       LoadCommand.class,
-      LedgerCommand.class,
       GatewayCommand.class,
       AccountsCommand.class,
       SecretsCommand.class,

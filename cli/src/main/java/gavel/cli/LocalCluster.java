@@ -2,13 +2,14 @@ package gavel.cli;
 
 import gavel.cli.ClusterFile.Node;
 import gavel.cli.ClusterFile.Role;
+import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Starts nodes of a local cluster and keeps {@code cluster.json} current. Hold its lock. */
-final class LocalCluster {
+/** Starts nodes of a local cluster and keeps {@code cluster.json} current, under its lock. */
+public final class LocalCluster {
   private final ClusterFolder folder;
   private final NodeProcesses processes;
   private ClusterFile file;
@@ -17,6 +18,29 @@ final class LocalCluster {
     this.folder = folder;
     this.processes = new NodeProcesses(folder);
     this.file = file;
+  }
+
+  /** Starts one stopped node, and returns it once its process is running. */
+  public static Node start(ClusterFolder folder, String name)
+      throws IOException, InterruptedException {
+    folder.read().node(name); // Refuses a wrong folder or name before the lock creates anything.
+    try (Closeable _ = folder.lock()) {
+      var cluster = new LocalCluster(folder, folder.read());
+      Node node = cluster.file.node(name);
+      if (cluster.processes.isRunning(node)) {
+        throw new Failure(name + " is already running, as process " + node.pid());
+      }
+      requireFreePorts(List.of(node));
+      Node started = cluster.launch(List.of(node)).getFirst();
+      cluster.processes.awaitLaunched(started);
+      return started;
+    }
+  }
+
+  /** Stops one node gracefully, and returns once it has gone. */
+  public static void stop(ClusterFolder folder, String name)
+      throws IOException, InterruptedException {
+    new NodeProcesses(folder).stop(List.of(folder.read().node(name)));
   }
 
   ClusterFile file() {

@@ -17,6 +17,7 @@ import picocli.CommandLine.Option;
     description = "Starts, restarts or grows a cluster of separate processes on this machine.")
 final class UpCommand implements Callable<Integer> {
   private static final Duration LONGEST_START = Duration.ofMinutes(3);
+  private static final Duration USUAL_CATCH_UP = Duration.ofSeconds(15);
 
   @Mixin ClusterFolder folder;
   @Mixin ClusterPlan plan;
@@ -42,10 +43,10 @@ final class UpCommand implements Callable<Integer> {
     printLinks(cluster);
     if (detach) {
       owned = List.of();
-      System.out.println("\nStop it with: gavel down --dir " + folder.path());
+      System.out.println("Stop it with: gavel down --dir " + folder.path());
       return 0;
     }
-    System.out.println("\nCtrl-C stops it and keeps the data.");
+    System.out.println("Ctrl-C stops it and keeps the data.");
     // Other commands may restart nodes meanwhile, or stop them all.
     while (owned.stream().anyMatch(processes::isRunning)) {
       Thread.sleep(Duration.ofMillis(250));
@@ -74,10 +75,14 @@ final class UpCommand implements Callable<Integer> {
       processes.awaitLaunched(node);
     }
 
-    var readiness = new Readiness(cluster.file(), folder.secrets());
-    await(processes, "the ledgers to serve", readiness::ledgersServe);
-    cluster.markFormed();
-    await(processes, "the gateways and the accounts receiver", readiness::othersServe);
+    try (var readiness = new Readiness(folder, owned)) {
+      await(processes, "the ledgers to serve", readiness::ledgersServe);
+      cluster.markFormed();
+      await(processes, "the gateways and the accounts receiver", readiness::othersServe);
+      if (!Poll.until(USUAL_CATCH_UP, readiness::ledgersCaughtUp)) {
+        System.out.println("Some ledgers are still catching up; 'gavel status' shows which.");
+      }
+    }
     if (planned.demo()) {
       var demo = new Demo(new Api(planned.gateways().getFirst(), token));
       await(processes, "the demo sales", demo::install);
@@ -121,7 +126,8 @@ final class UpCommand implements Callable<Integer> {
       link("Its clerk", first + "/sales/demo-live/clerk");
       link("Its room display", first + "/sales/demo-live/room");
     }
-    link("Staff", first + "/staff  (sign in with staff_token from cluster.json)");
+    link("Staff", first + "/staff");
+    System.out.println("\nStaff pages ask for the staff_token in that folder's cluster.json.");
   }
 
   private static void link(String label, String url) {

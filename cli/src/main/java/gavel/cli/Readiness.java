@@ -1,0 +1,53 @@
+package gavel.cli;
+
+import gavel.cli.ClusterFile.Node;
+import gavel.cli.ClusterFile.Role;
+import gavel.cli.operator.Ledgers;
+import gavel.cli.operator.Survey;
+import gavel.protocol.directory.ClusterStatus.NodeView;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Predicate;
+
+/** Asks nodes that were just started how far they have got. */
+final class Readiness implements AutoCloseable {
+  private final Ledgers ledgers;
+  private final List<Node> started;
+  private final Queue<Node> unready = new ArrayDeque<>();
+
+  Readiness(ClusterFolder folder, List<Node> started) throws IOException {
+    this.ledgers = Ledgers.of(folder);
+    this.started = started;
+    started.stream().filter(node -> node.role() != Role.LEDGER).forEach(unready::add);
+  }
+
+  boolean ledgersServe() {
+    return ledgersAre(NodeView::getUp);
+  }
+
+  boolean ledgersCaughtUp() {
+    return ledgersAre(NodeView::getCaughtUp);
+  }
+
+  boolean othersServe() throws InterruptedException {
+    while (!unready.isEmpty() && new Api(unready.element().url(), "").get("/readyz").ok()) {
+      unready.remove();
+    }
+    return unready.isEmpty();
+  }
+
+  private boolean ledgersAre(Predicate<NodeView> wanted) {
+    Survey survey = ledgers.survey();
+    return survey.serving()
+        && started.stream()
+            .filter(node -> node.role() == Role.LEDGER)
+            .allMatch(node -> survey.node(node.name()).filter(wanted).isPresent());
+  }
+
+  @Override
+  public void close() {
+    ledgers.close();
+  }
+}
