@@ -153,13 +153,13 @@ final class Placement {
 
   /** Adds shards on nodes that have room, until the cluster has its share for each node. */
   private void addShards() {
-    int size = shards.getFirst().record.getWantedCount();
+    // Never fewer replicas than the directory has, just because some founders are slow to report.
+    int least = shards.getFirst().record.getWantedCount();
+    int size = Math.min(policy.getReplicas(), Math.max(least, available.size()));
     int quota = size * policy.getShardsPerNode();
-    int room = available.size() * quota;
-    for (Slot slot : slots.values()) {
-      room -= slot.replicas;
-    }
-    for (int id = shards.size(); room >= size && changes.size() < MAX_CHANGES; id++) {
+    long live = shards.stream().skip(1).filter(s -> s.record.getState() != State.ABANDONED).count();
+    long room = (long) available.size() * policy.getShardsPerNode() - live;
+    for (int id = shards.size(); room > 0 && changes.size() < MAX_CHANGES; id++, room--) {
       List<String> founders = new ArrayList<>();
       while (founders.size() < size) {
         Slot slot = best(founders, null);
@@ -169,7 +169,6 @@ final class Placement {
         founders.add(slot.member.name);
       }
       founders.forEach(name -> slot(name).replicas++);
-      room -= size;
       changes.put(id, Change.newBuilder().setCreate(assign(id, founders)).build());
     }
   }

@@ -1,0 +1,178 @@
+package gavel.directory;
+
+import static gavel.directory.ToyCluster.REPLACE_AFTER_MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.directory.ToyCluster.Group;
+import gavel.ports.Link;
+import gavel.protocol.directory.Answer;
+import gavel.protocol.directory.Ask;
+import gavel.protocol.directory.Drain;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class OperatingTest {
+  private static ToyCluster serving(int nodes, int replicas, int zones) {
+    ToyCluster cluster = new ToyCluster(nodes, replicas, zones);
+    cluster.run(20_000);
+    for (int sale = 0; sale < cluster.saleGroups().size(); sale++) {
+      cluster.locate(0, "s" + sale, true);
+    }
+    cluster.run(2 * Planner.QUIET_MILLIS);
+    cluster.transfers = 0;
+    cluster.learnersAdded = 0;
+    return cluster;
+  }
+
+  private static IntSummaryStatistics perNode(ToyCluster cluster, ToLongFunction<String> count) {
+    return cluster.nodes.keySet().stream()
+        .mapToInt(name -> (int) count.applyAsLong(name))
+        .summaryStatistics();
+  }
+
+  private static long owned(ToyCluster cluster, String node) {
+    return cluster.saleGroups().stream().filter(group -> group.leader.equals(node)).count();
+  }
+
+  private static void assertAtRest(ToyCluster cluster) {
+    List<Integer> before = List.of(cluster.transfers, cluster.learnersAdded);
+    cluster.run(2 * Planner.QUIET_MILLIS);
+    assertThat(List.of(cluster.transfers, cluster.learnersAdded)).isEqualTo(before);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 3, 1", "3, 3, 1", "3, 3, 3", "5, 5, 3"})
+  void growingSpreadsOldShardsAndAddsNewOnes(int founders, int replicas, int zones) {
+    ToyCluster cluster = serving(founders, replicas, zones);
+    List<Group> old = cluster.saleGroups();
+    cluster.add(12 - founders);
+    cluster.run(300_000);
+
+    assertThat(cluster.saleGroups()).hasSizeBetween(46, 48);
+    for (Group group : cluster.groups.values()) {
+      assertThat(group.voters).hasSize(replicas);
+      assertThat(group.voters.stream().map(n -> cluster.node(n).settings.zone()).distinct())
+          .hasSize(zones);
+    }
+    var spread = perNode(cluster, n -> old.stream().filter(g -> g.voters.contains(n)).count());
+    assertThat(spread.getMax() - spread.getMin()).isLessThanOrEqualTo(1);
+    var owners = perNode(cluster, n -> owned(cluster, n));
+    assertThat(owners.getMin()).isGreaterThanOrEqualTo(2);
+    assertThat(owners.getMax()).isLessThanOrEqualTo(6);
+    assertThat(cluster.mostLearnersAtOnce).isLessThanOrEqualTo(3);
+    assertAtRest(cluster);
+  }
+
+  @Test
+  void aDeadNodeIsReplacedAfterTheDelayAndDropsItsReplicasIfItReturns() {
+    ToyCluster cluster = serving(4, 3, 1);
+    ToyNode dead = cluster.node(cluster.group(0).leader);
+    dead.kill();
+    cluster.run(REPLACE_AFTER_MILLIS - 1000);
+    assertThat(cluster.learnersAdded).isZero();
+
+    cluster.run(60_000);
+    assertThat(cluster.groups.values())
+        .allSatisfy(g -> assertThat(g.voters).hasSize(3).doesNotContain(dead.settings.name()));
+    dead.start();
+    cluster.runUntil(2000, dead.held::isEmpty);
+    cluster.runUntil(60_000, () -> dead.held.size() >= 11);
+  }
+
+  @Test
+  void losingAZoneCopiesNothingUntilAnOperatorDrains() {
+    ToyCluster cluster = serving(9, 3, 3);
+    List.of(2, 5, 8).forEach(index -> cluster.node(index).kill());
+    cluster.run(10 * REPLACE_AFTER_MILLIS);
+    assertThat(cluster.learnersAdded).isZero();
+
+    assertThat(drain(cluster, "n0005").getStatus()).isEqualTo(Answer.Status.OK);
+    cluster.run(60_000);
+    assertThat(cluster.groups.values()).noneMatch(group -> group.voters.contains("n0005"));
+  }
+
+  @Test
+  void drainingMovesEveryReplicaAndTheDirectoryToo() {
+    ToyCluster cluster = serving(3, 3, 1);
+    assertThat(drain(cluster, "n0000").getDetail()).contains("add one first");
+    assertThat(drain(cluster, "nobody").getDetail()).contains("no ledger node named nobody");
+
+    cluster.add(3);
+    cluster.run(1000);
+    IntStream.range(0, 3).forEach(index -> drain(cluster, ToyCluster.name(index)));
+    cluster.runUntil(
+        300_000, () -> IntStream.range(0, 3).allMatch(i -> cluster.node(i).held.isEmpty()));
+    IntStream.range(0, 3).forEach(index -> cluster.node(index).kill());
+    assertThat(cluster.locate(5, "after", true).getReplicasCount()).isEqualTo(3);
+  }
+
+  private static Answer drain(ToyCluster cluster, String node) {
+    return cluster.ask(
+        0, Link.Role.TOOL, Ask.newBuilder().setDrain(Drain.newBuilder().setNode(node)));
+  }
+
+  @Test
+  void aNodeThatReturnsGetsNoOwnersUntilTheQuietIsOver() {
+    ToyCluster cluster = serving(3, 3, 1);
+    cluster.node(1).kill();
+    cluster.run(2 * Planner.QUIET_MILLIS);
+    cluster.transfers = 0;
+    cluster.node(1).start();
+    cluster.run(Planner.QUIET_MILLIS - 1000);
+    assertThat(cluster.transfers).isZero();
+
+    cluster.run(Planner.QUIET_MILLIS);
+    assertThat(owned(cluster, "n0001")).isEqualTo(4);
+    assertAtRest(cluster);
+  }
+
+  @Test
+  void twoHotShardsArePartedButAStormMovesNothing() {
+    ToyCluster cluster = serving(3, 3, 1);
+    List<Group> hot =
+        cluster.saleGroups().stream().filter(g -> g.leader.equals("n0000")).limit(2).toList();
+    hot.forEach(group -> group.commandsPerSecond = 7000);
+    cluster.run(3000);
+    hot.forEach(group -> group.commandsPerSecond = 0);
+    assertAtRest(cluster);
+    assertThat(cluster.transfers).isZero();
+
+    hot.forEach(group -> group.commandsPerSecond = 7000);
+    cluster.run(20_000);
+    assertThat(hot.get(0).leader).isNotEqualTo(hot.get(1).leader);
+    cluster.run(2 * Planner.QUIET_MILLIS);
+    assertAtRest(cluster);
+  }
+
+  @Test
+  void aNodeHandsOverAllItOwnsAndIsGivenNothingBack() {
+    ToyCluster cluster = serving(3, 3, 1);
+    AtomicBoolean done = new AtomicBoolean();
+    cluster.node(1).agent.handOver(() -> done.set(true));
+    cluster.runUntil(1000, done::get);
+    cluster.run(2 * Planner.QUIET_MILLIS);
+    assertThat(cluster.groups.values()).noneMatch(group -> group.leader.equals("n0001"));
+  }
+
+  @Test
+  void aShardWhoseFounderDiesIsAbandonedAndTakesNoSale() {
+    ToyCluster cluster = serving(12, 3, 1);
+    cluster.add(3);
+    cluster.runUntil(2000, () -> cluster.node(0).agent.node("n0014") != null);
+    cluster.node(14).kill();
+    cluster.run(300_000);
+    assertThat(cluster.groups.values()).anyMatch(group -> group.token == 0);
+    for (int sale = 0; sale < 100; sale++) {
+      assertThat(cluster.group(cluster.locate(0, "t" + sale, true).getShard()).leader).isNotEmpty();
+    }
+    for (ToyNode node : cluster.nodes.values()) {
+      assertThat(node.held).allMatch(shard -> !node.up || cluster.group(shard).token > 0);
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package gavel.directory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.ports.MemoryStore;
+import gavel.protocol.directory.Fact;
+import gavel.protocol.directory.Facts;
+import gavel.protocol.directory.NodeRecord;
+import gavel.protocol.directory.SaleRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class RecordsTest {
+  @Test
+  void copiesOfCopiesConvergeThoughPagesComeLateTwiceAndOutOfOrder() {
+    Random random = new Random(1);
+    Records original = new Records(new MemoryStore());
+    List<MemoryStore> stores = List.of(new MemoryStore(), new MemoryStore(), new MemoryStore());
+    List<Records> copies = new ArrayList<>(stores.stream().map(Records::new).toList());
+    record Page(int to, Facts facts) {}
+    List<Page> inFlight = new ArrayList<>();
+
+    for (int round = 0; round < 100; round++) {
+      for (int i = random.nextInt(80); i > 0; i--) {
+        String name = "n" + random.nextInt(50);
+        original.write(
+            Fact.newBuilder().setNode(NodeRecord.newBuilder().setName(name).setZone("z" + i)));
+        original.write(Fact.newBuilder().setSale(SaleRecord.newBuilder().setSale(round + "/" + i)));
+      }
+      int to = random.nextInt(3);
+      Records source = random.nextBoolean() ? original : copies.get(random.nextInt(3));
+      inFlight.add(new Page(to, source.since(copies.get(to).revision())));
+      Page page = inFlight.get(random.nextInt(inFlight.size()));
+      copies.get(page.to).merge(page.facts);
+      copies.set(to, new Records(stores.get(to)));
+    }
+
+    for (Records copy : copies) {
+      while (copy.revision() < original.revision()) {
+        copy.merge(original.since(copy.revision()));
+      }
+      assertThat(all(copy)).isEqualTo(all(original));
+      assertThat(copy.nodes()).containsExactlyElementsOf(original.nodes());
+    }
+  }
+
+  private static List<Fact> all(Records records) {
+    List<Fact> facts = new ArrayList<>();
+    for (long at = 0; at < records.revision(); at = records.since(at).getThrough()) {
+      facts.addAll(records.since(at).getFactsList());
+    }
+    return facts;
+  }
+}

@@ -1,0 +1,202 @@
+package gavel.directory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.ports.Link;
+import gavel.ports.MemoryStore;
+import gavel.protocol.directory.Answer;
+import gavel.protocol.directory.Ask;
+import gavel.protocol.directory.Control;
+import gavel.protocol.wire.Locate;
+import gavel.protocol.wire.Located;
+import gavel.protocol.wire.Message;
+import gavel.protocol.wire.Node;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Random;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Real agents over an ideal log, in virtual time: a shard has an owner whenever most of its voters
+ * are up. That leaves the control plane alone under test, and makes a thousand nodes cheap.
+ */
+final class ToyCluster {
+  static final long REPLACE_AFTER_MILLIS = 30_000;
+
+  /** One shard's Raft group. */
+  static final class Group {
+    final SortedSet<String> voters = new TreeSet<>();
+    final Map<String, Long> learnersCurrentAt = new TreeMap<>();
+    String leader = "";
+    long token;
+    long commit = 1;
+    long commands;
+    long commandsPerSecond;
+  }
+
+  private record Event(long at, long order, Runnable task) {}
+
+  final Map<String, ToyNode> nodes = new TreeMap<>();
+  final Map<Integer, Group> groups = new TreeMap<>();
+  final DirectoryMachine directory = new DirectoryMachine(new MemoryStore());
+  final Random random = new Random(1);
+  long now;
+  int transfers;
+  int learnersAdded;
+  int mostLearnersAtOnce;
+
+  private final PriorityQueue<Event> events =
+      new PriorityQueue<>(Comparator.comparingLong(Event::at).thenComparingLong(Event::order));
+  private final int replicas;
+  private final int zones;
+  private final List<Node> founders;
+  private long order;
+
+  /** Nodes are n0000, n0001 and so on, and take the zones in turn. */
+  ToyCluster(int founders, int replicas, int zones) {
+    this.replicas = replicas;
+    this.zones = zones;
+    this.founders =
+        IntStream.range(0, founders)
+            .mapToObj(i -> Node.newBuilder().setName(name(i)).setAddress(name(i) + ":1").build())
+            .toList();
+    add(founders);
+    elect();
+  }
+
+  static String name(int index) {
+    return "n%04d".formatted(index);
+  }
+
+  void add(int count) {
+    for (int i = 0; i < count; i++) {
+      int index = nodes.size();
+      String name = name(index);
+      Settings settings =
+          new Settings(
+              name,
+              name + ":1",
+              "z" + index % zones,
+              List.of(Node.newBuilder().setAddress(name(0) + ":1").build()),
+              index < founders.size() ? founders : List.of(),
+              replicas,
+              Settings.DEFAULT_SHARDS_PER_NODE,
+              REPLACE_AFTER_MILLIS);
+      ToyNode node = new ToyNode(this, settings);
+      nodes.put(name, node);
+      node.start();
+    }
+  }
+
+  ToyNode node(String name) {
+    return Objects.requireNonNull(nodes.get(name));
+  }
+
+  ToyNode node(int index) {
+    return node(name(index));
+  }
+
+  Group group(int shard) {
+    return Objects.requireNonNull(groups.get(shard));
+  }
+
+  List<Group> saleGroups() {
+    return groups.values().stream().skip(1).toList();
+  }
+
+  private void elect() {
+    int learners = 0;
+    for (var entry : groups.entrySet()) {
+      Group group = entry.getValue();
+      List<String> up = group.voters.stream().filter(name -> node(name).up).toList();
+      boolean formed =
+          group.token > 0
+              || group.voters.stream().allMatch(name -> node(name).held.contains(entry.getKey()));
+      if (!formed || up.size() <= group.voters.size() / 2) {
+        group.leader = "";
+      } else if (!up.contains(group.leader)) {
+        group.leader = up.get(random.nextInt(up.size()));
+        group.token++;
+      }
+      group.commands += group.commandsPerSecond / 4;
+      learners += group.learnersCurrentAt.size();
+    }
+    mostLearnersAtOnce = Math.max(mostLearnersAtOnce, learners);
+    after(250, this::elect);
+  }
+
+  void after(long millis, Runnable task) {
+    events.add(new Event(now + millis, order++, task));
+  }
+
+  void run(long millis) {
+    long end = now + millis;
+    while (events.element().at <= end) {
+      Event event = events.remove();
+      now = event.at;
+      event.task.run();
+    }
+    now = end;
+  }
+
+  void runUntil(long limitMillis, BooleanSupplier done) {
+    for (long end = now + limitMillis; !done.getAsBoolean(); run(50)) {
+      assertThat(now).as("virtual time").isLessThan(end);
+    }
+  }
+
+  Located locate(int via, String sale, boolean place) {
+    Locate locate = Locate.newBuilder().setSale(sale).setHouse("house").setPlace(place).build();
+    return call(Link.Role.GATEWAY, link -> node(via).agent.locate(link, locate)).getLocated();
+  }
+
+  Answer ask(int via, Link.Role role, Ask.Builder ask) {
+    Control control = Control.newBuilder().setAsk(ask).build();
+    return call(role, link -> node(via).agent.received(link, control)).getControl().getAnswer();
+  }
+
+  private Message call(Link.Role role, Consumer<Link> request) {
+    List<Message> replies = new ArrayList<>();
+    request.accept(new Wire(role, replies::add));
+    runUntil(1400, () -> !replies.isEmpty());
+    return replies.getFirst();
+  }
+
+  /** The near end of a link: only where replies go matters. */
+  record Wire(Link.Role peerRole, Consumer<Message> out) implements Link {
+    @Override
+    public String peer() {
+      return "";
+    }
+
+    @Override
+    public String peerAddress() {
+      return "";
+    }
+
+    @Override
+    public void send(Message message) {
+      out.accept(message);
+    }
+
+    @Override
+    public void flush() {}
+
+    @Override
+    public boolean isWritable() {
+      return true;
+    }
+
+    @Override
+    public void close() {}
+  }
+}

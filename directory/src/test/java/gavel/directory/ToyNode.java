@@ -1,0 +1,230 @@
+package gavel.directory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import gavel.directory.ToyCluster.Group;
+import gavel.ports.Link;
+import gavel.ports.Loop;
+import gavel.ports.MemoryStore;
+import gavel.protocol.directory.Control;
+import gavel.protocol.directory.ReplicaStatus;
+import gavel.protocol.wire.Node;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A node of a {@link ToyCluster}. It fails the test on any request that would do harm. */
+final class ToyNode implements Host {
+  private static final long CATCH_UP_MILLIS = 500;
+
+  final Settings settings;
+  final SortedSet<Integer> held = new TreeSet<>();
+  Agent agent;
+  boolean up;
+  long asksReceived;
+
+  private final ToyCluster cluster;
+  private final String name;
+  private final MemoryStore saved = new MemoryStore();
+  private int life;
+
+  ToyNode(ToyCluster cluster, Settings settings) {
+    this.cluster = cluster;
+    this.settings = settings;
+    name = settings.name();
+    agent = new Agent(new Life(life), cluster.random, settings, saved, this);
+  }
+
+  void start() {
+    up = true;
+    agent.start();
+  }
+
+  void kill() {
+    up = false;
+    agent = new Agent(new Life(++life), cluster.random, settings, saved, this);
+  }
+
+  private final class Life implements Loop {
+    private final int number;
+
+    Life(int number) {
+      this.number = number;
+    }
+
+    @Override
+    public long nanos() {
+      return cluster.now * 1_000_000;
+    }
+
+    @Override
+    public long wallMillis() {
+      return cluster.now;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      schedule(0, task);
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {
+      cluster.after(
+          delayNanos / 1_000_000,
+          () -> {
+            if (life == number) {
+              task.run();
+            }
+          });
+    }
+  }
+
+  @Override
+  public void send(Node to, Control control) {
+    cluster.node(to.getAddress().replace(":1", "")).deliver(this, control);
+  }
+
+  private void deliver(ToyNode from, Control control) {
+    cluster.after(
+        2,
+        () -> {
+          if (up) {
+            asksReceived += control.hasAsk() ? 1 : 0;
+            agent.received(
+                new ToyCluster.Wire(Link.Role.LEDGER, m -> from.deliver(this, m.getControl())),
+                control);
+          }
+        });
+  }
+
+  @Override
+  public List<ReplicaStatus> replicas() {
+    return held.stream().map(this::status).toList();
+  }
+
+  private ReplicaStatus status(int shard) {
+    Group group = cluster.group(shard);
+    ReplicaStatus.Builder status =
+        ReplicaStatus.newBuilder()
+            .setShard(shard)
+            .setOwner(owns(shard))
+            .setToken(group.token)
+            .setLeader(member(group) ? group.leader : "")
+            .setProven(group.token > 0)
+            .setCommit(group.commit)
+            .setCommands(group.commands);
+    if (owns(shard)) {
+      status.addAllVoters(group.voters).addAllLearners(group.learnersCurrentAt.keySet());
+      Stream.concat(group.voters.stream(), group.learnersCurrentAt.keySet().stream())
+          .filter(peer -> !peer.equals(name))
+          .forEach(
+              peer ->
+                  status.addPeers(
+                      ReplicaStatus.Peer.newBuilder()
+                          .setName(peer)
+                          .setActive(cluster.node(peer).up)
+                          .setProven(true)
+                          .setLag(current(group, peer) ? 0 : 1000)));
+    }
+    return status.build();
+  }
+
+  private boolean current(Group group, String peer) {
+    return cluster.now >= group.learnersCurrentAt.getOrDefault(peer, 0L);
+  }
+
+  private boolean member(Group group) {
+    return group.voters.contains(name) || group.learnersCurrentAt.containsKey(name);
+  }
+
+  private boolean owns(int shard) {
+    return cluster.group(shard).leader.equals(name);
+  }
+
+  @Override
+  public void propose(ByteString command, Consumer<@Nullable ByteString> done) {
+    byQuorum(() -> cluster.directory.apply(0, 0, List.of(command)).getFirst(), done);
+  }
+
+  @Override
+  public void read(ByteString query, Consumer<@Nullable ByteString> done) {
+    byQuorum(() -> cluster.directory.query(query), done);
+  }
+
+  private void byQuorum(Supplier<ByteString> work, Consumer<@Nullable ByteString> done) {
+    new Life(life).schedule(4_000_000, () -> done.accept(owns(0) ? work.get() : null));
+  }
+
+  @Override
+  public @Nullable ByteString readLocal(ByteString query) {
+    return held.contains(0) && member(cluster.group(0)) ? cluster.directory.query(query) : null;
+  }
+
+  @Override
+  public void found(int shard, List<String> voters) {
+    Group group = cluster.groups.computeIfAbsent(shard, id -> new Group());
+    if (held.add(shard)) {
+      assertThat(group.token).as("a formed shard was founded again").isZero();
+      group.voters.addAll(voters);
+      assertThat(group.voters).as("founders").hasSameElementsAs(voters);
+    }
+  }
+
+  @Override
+  public void addLearner(int shard, String node) {
+    change(shard).learnersCurrentAt.put(node, cluster.now + CATCH_UP_MILLIS);
+    cluster.node(node).held.add(shard);
+    cluster.learnersAdded++;
+  }
+
+  @Override
+  public void promote(int shard, String node) {
+    Group group = change(shard);
+    assertThat(current(group, node)).as("a learner was promoted early").isTrue();
+    group.learnersCurrentAt.remove(node);
+    group.voters.add(node);
+  }
+
+  @Override
+  public void remove(int shard, String node) {
+    Group group = change(shard);
+    assertThat(node).isNotEqualTo(name);
+    group.learnersCurrentAt.remove(node);
+    if (group.voters.remove(node)) {
+      assertThat(group.voters).hasSizeGreaterThanOrEqualTo(settings.replicas());
+    }
+  }
+
+  private Group change(int shard) {
+    assertThat(owns(shard)).isTrue();
+    cluster.group(shard).commit++;
+    return cluster.group(shard);
+  }
+
+  @Override
+  public void transfer(int shard, String node) {
+    Group group = cluster.group(shard);
+    if (owns(shard) && group.voters.contains(node) && cluster.node(node).up) {
+      group.leader = node;
+      group.token++;
+      cluster.transfers++;
+    }
+  }
+
+  @Override
+  public void drop(int shard) {
+    Group group = cluster.group(shard);
+    assertThat(group.token > 0 && member(group)).as("a member was dropped").isFalse();
+    held.remove(shard);
+  }
+
+  @Override
+  public void vouch(int shard) {
+    throw new AssertionError("only an operator vouches");
+  }
+}
