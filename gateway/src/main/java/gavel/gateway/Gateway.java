@@ -1,19 +1,102 @@
 package gavel.gateway;
 
+import gavel.gateway.api.Api;
+import gavel.gateway.auth.Tokens;
+import gavel.gateway.stream.Streams;
+import gavel.ports.Link;
+import gavel.routing.Router;
+import gavel.transport.Identity;
+import gavel.transport.NettyLoop;
+import gavel.transport.NettyNetwork;
+import gavel.transport.Sockets;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
-/** A running gateway. */
+/** A running gateway: a listening socket, and the lanes among which its clients are dealt. */
 public final class Gateway implements AutoCloseable {
+  /** With the size of a read, these bound what newcomers or one client add to a lane's turn. */
+  private static final int ACCEPTS_A_TURN = 8;
+
+  private static final int READ_BYTES = 16 << 10;
+
+  private static final int BACKLOG = 16_384;
+  private static final Duration SHED_GAP = Duration.ofNanos(400_000);
+
+  /** Long enough for the last bid to be answered, and its stream to close. */
+  private static final Duration SHED_GRACE = Duration.ofSeconds(5);
+
+  private final Limits limits;
+  private final @Nullable SslContext tls;
+  private final Api api;
+  private final EventLoopGroup loops;
+  private final Map<EventExecutor, Lane> lanes = new HashMap<>();
+  private final AtomicInteger connections = new AtomicInteger();
+  private final Channel listener;
   private final InetSocketAddress address;
 
-  private Gateway(InetSocketAddress address) {
-    this.address = address;
+  private Gateway(GatewayConfig config) throws IOException {
+    limits = config.limits();
+    tls = config.tls() == null ? null : serverContext(config.tls());
+    var tokens = new Tokens(config.tokenSecrets());
+    var self = new Identity(config.name(), Link.Role.GATEWAY, "", config.clusterSecrets());
+    var metrics = new Metrics(connections::get);
+    api = new Api(config, tokens);
+    loops = Sockets.loops("lane", config.lanes());
+    for (EventExecutor executor : loops) {
+      var loop = new NettyLoop((EventLoop) executor);
+      var lane =
+          executor.submit(
+              () -> {
+                var router = new Router(loop, new NettyNetwork(loop, self), config.ledgers());
+                var streams = new Streams(loop, router, tokens, limits, metrics.stream);
+                return new Lane(limits, api.lane(router, loop), streams, metrics);
+              });
+      if (!lane.awaitUninterruptibly().isSuccess()) {
+        release();
+        throw new IOException("cannot start: " + lane.cause().getMessage(), lane.cause());
+      }
+      lanes.put(executor, lane.getNow());
+    }
+    ChannelFuture bound = bootstrap().bind(config.listen()).awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      release();
+      throw new IOException(
+          "cannot listen on " + config.listen() + ": " + bound.cause().getMessage(), bound.cause());
+    }
+    listener = bound.channel();
+    address = (InetSocketAddress) listener.localAddress();
   }
 
   /** Returns once the gateway is warm and listening. */
   public static Gateway start(GatewayConfig config) throws IOException {
-    return new Gateway(config.listen());
+    if (config.warmUp()) {
+      Rehearsal.run();
+    }
+    return new Gateway(config);
   }
 
   public InetSocketAddress address() {
@@ -22,5 +105,68 @@ public final class Gateway implements AutoCloseable {
 
   /** Stops listening, sheds clients gradually as their bids are answered, and returns when done. */
   @Override
-  public void close() {}
+  public void close() {
+    if (loops.isShuttingDown()) {
+      return;
+    }
+    listener.close().awaitUninterruptibly();
+    Duration shedding = SHED_GAP.multipliedBy(connections.get());
+    lanes.forEach((executor, lane) -> executor.execute(() -> lane.shed(shedding.toNanos())));
+    long deadline = System.nanoTime() + shedding.plus(SHED_GRACE).toNanos();
+    while (connections.get() > 0 && System.nanoTime() - deadline < 0) {
+      LockSupport.parkNanos(5_000_000);
+    }
+    release();
+  }
+
+  private void release() {
+    loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    api.close();
+  }
+
+  /** A lane does the accepting, so newcomers are admitted no faster than lanes take turns. */
+  private ServerBootstrap bootstrap() {
+    return new ServerBootstrap()
+        .group(loops)
+        .channelFactory(Sockets.servers(loops))
+        .option(ChannelOption.SO_REUSEADDR, true)
+        .option(ChannelOption.SO_BACKLOG, BACKLOG)
+        .option(
+            ChannelOption.RECVBUF_ALLOCATOR,
+            new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_A_TURN))
+        .childOption(ChannelOption.TCP_NODELAY, true)
+        .childOption(
+            ChannelOption.RECVBUF_ALLOCATOR,
+            new AdaptiveRecvByteBufAllocator(512, 2048, READ_BYTES).maxMessagesPerRead(1))
+        .childHandler(
+            new ChannelInitializer<SocketChannel>() {
+              @Override
+              protected void initChannel(SocketChannel channel) {
+                admit(channel);
+              }
+            });
+  }
+
+  private void admit(SocketChannel channel) {
+    boolean admitted = connections.incrementAndGet() <= limits.connections();
+    channel.closeFuture().addListener(_ -> connections.decrementAndGet());
+    if (tls != null) {
+      channel.pipeline().addLast("tls", tls.newHandler(channel.alloc()));
+    }
+    Lane lane = Objects.requireNonNull(lanes.get(channel.eventLoop()));
+    channel
+        .pipeline()
+        .addLast("codec", new HttpServerCodec(new HttpDecoderConfig().setMaxHeaderSize(16 << 10)))
+        .addLast("http", new HttpConnection(lane, channel, admitted));
+  }
+
+  private static SslContext serverContext(GatewayConfig.Tls files) throws IOException {
+    try {
+      return SslContextBuilder.forServer(files.certificate().toFile(), files.key().toFile())
+          .sslProvider(SslProvider.OPENSSL)
+          .build();
+    } catch (IllegalArgumentException e) {
+      throw new IOException("cannot use the TLS certificate and key: " + e.getMessage(), e);
+    }
+  }
 }

@@ -1,0 +1,225 @@
+package gavel.gateway;
+
+import gavel.gateway.api.Api;
+import gavel.gateway.json.Problem;
+import gavel.gateway.stream.Faults;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.ReferenceCountUtil;
+import java.util.ArrayDeque;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gathers one connection's requests and answers them one at a time. A request that arrives early
+ * waits, and stops the socket being read, so at most one read's worth is ever held.
+ */
+final class HttpConnection extends ChannelInboundHandlerAdapter {
+  /** How long a closing connection is still read, so that unread input cannot reset it. */
+  private static final long LINGER_MILLIS = 2_000;
+
+  private final Lane lane;
+  private final SocketChannel channel;
+  private final boolean admitted;
+  private final ArrayDeque<HttpObject> early = new ArrayDeque<>(1);
+
+  private @Nullable HttpRequest head;
+  private ByteBuf body = Unpooled.EMPTY_BUFFER;
+  private boolean answering;
+  private boolean closing;
+  private boolean lastRequest;
+  private @Nullable Future<?> deadline;
+
+  HttpConnection(Lane lane, SocketChannel channel, boolean admitted) {
+    this.admitted = admitted;
+    this.lane = lane;
+    this.channel = channel;
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    lane.opened(this);
+    expectProgress();
+  }
+
+  /** Runs when the connection closes, and when it becomes a stream. */
+  @Override
+  public void handlerRemoved(ChannelHandlerContext context) {
+    lane.closed(this);
+    closing = true;
+    cancelDeadline();
+    early.forEach(ReferenceCountUtil::release);
+    early.clear();
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    if (closing || !(message instanceof HttpObject part)) {
+      ReferenceCountUtil.release(message);
+    } else if (answering) {
+      early.add(part);
+      channel.config().setAutoRead(false);
+    } else {
+      take(part);
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    Faults.drop(channel, cause);
+  }
+
+  /** Closes the connection once the request in hand, if any, is answered. */
+  void finish() {
+    lastRequest = true;
+    if (!answering && head == null) {
+      channel.close();
+    }
+  }
+
+  private void take(HttpObject part) {
+    try {
+      if (part.decoderResult().isFailure()) {
+        throw Problem.invalid(
+            "this is not valid HTTP: " + part.decoderResult().cause().getMessage());
+      }
+      if (part instanceof HttpRequest request) {
+        begin(request);
+      }
+      if (part instanceof HttpContent content && head != null) {
+        gather(head, content);
+      }
+    } catch (Problem problem) {
+      answering = true;
+      respond(Api.response(problem), false);
+    } finally {
+      ReferenceCountUtil.release(part);
+    }
+  }
+
+  private void begin(HttpRequest request) {
+    if (!admitted) {
+      throw new Problem(503, "overloaded", "this gateway has no room for another connection");
+    }
+    requireFit(request, HttpUtil.getContentLength(request, 0L));
+    head = request;
+    body = Unpooled.buffer(0);
+    if (HttpUtil.is100ContinueExpected(request)) {
+      channel.writeAndFlush(
+          new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+    }
+  }
+
+  private void gather(HttpRequest request, HttpContent content) {
+    requireFit(request, (long) body.readableBytes() + content.content().readableBytes());
+    body.writeBytes(content.content());
+    if (!(content instanceof LastHttpContent)) {
+      expectProgress();
+      return;
+    }
+    var whole =
+        new DefaultFullHttpRequest(
+            request.protocolVersion(),
+            request.method(),
+            request.uri(),
+            body,
+            request.headers(),
+            EmptyHttpHeaders.INSTANCE);
+    head = null;
+    body = Unpooled.EMPTY_BUFFER;
+    answering = true;
+    cancelDeadline();
+    boolean keepAlive = HttpUtil.isKeepAlive(request);
+    try {
+      lane.handle(channel, whole, response -> respond(response, keepAlive));
+    } finally {
+      whole.release();
+    }
+  }
+
+  private static void requireFit(HttpRequest request, long bytes) {
+    if (bytes > 0 && bytes > Api.maxBody(request)) {
+      throw Problem.tooLarge("the body is over this request's " + Api.maxBody(request) + " bytes");
+    }
+  }
+
+  private void respond(FullHttpResponse response, boolean keepAlive) {
+    boolean stay = keepAlive && !lastRequest;
+    HttpUtil.setKeepAlive(response, stay);
+    expectProgress();
+    if (!stay) {
+      closing = true;
+    }
+    channel
+        .writeAndFlush(response)
+        .addListener(
+            written -> {
+              if (!written.isSuccess()) {
+                channel.close();
+              } else if (!stay || lastRequest) {
+                linger();
+              } else if (early.isEmpty()) {
+                answering = false;
+              } else {
+                // A later turn, so that a run of pipelined requests shares the lane.
+                channel.eventLoop().schedule(this::resume, 0, TimeUnit.NANOSECONDS);
+              }
+            });
+  }
+
+  private void resume() {
+    answering = false;
+    while (!answering && !early.isEmpty()) {
+      take(early.remove());
+    }
+    if (early.isEmpty()) {
+      channel.config().setAutoRead(true);
+    }
+  }
+
+  private void linger() {
+    closing = true;
+    channel.config().setAutoRead(true);
+    closeAfter(LINGER_MILLIS);
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    if (tls != null) {
+      tls.closeOutbound();
+    } else {
+      channel.shutdownOutput();
+    }
+  }
+
+  private void expectProgress() {
+    closeAfter(admitted ? lane.limits().requestTimeout().toMillis() : LINGER_MILLIS);
+  }
+
+  private void closeAfter(long millis) {
+    cancelDeadline();
+    if (channel.isOpen()) {
+      deadline = channel.eventLoop().schedule(() -> channel.close(), millis, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void cancelDeadline() {
+    if (deadline != null) {
+      deadline.cancel(false);
+      deadline = null;
+    }
+  }
+}

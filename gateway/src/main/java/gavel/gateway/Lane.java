@@ -1,0 +1,62 @@
+package gavel.gateway;
+
+import gavel.gateway.api.Api;
+import gavel.gateway.json.Problem;
+import gavel.gateway.stream.Streams;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** One thread's share of the clients. Used only on that thread. */
+final class Lane {
+  private final Limits limits;
+  private final Api.Lane api;
+  private final Streams streams;
+  private final Metrics metrics;
+  private final Set<HttpConnection> connections = new HashSet<>();
+  private boolean stopping;
+
+  Lane(Limits limits, Api.Lane api, Streams streams, Metrics metrics) {
+    this.limits = limits;
+    this.api = api;
+    this.streams = streams;
+    this.metrics = metrics;
+  }
+
+  Limits limits() {
+    return limits;
+  }
+
+  /** May throw a {@link Problem} in place of replying. A stream's handshake gets no reply. */
+  void handle(Channel channel, FullHttpRequest request, Consumer<FullHttpResponse> reply) {
+    switch (new QueryStringDecoder(request.uri()).rawPath()) {
+      case Streams.PATH -> {
+        if (stopping) {
+          throw new Problem(503, "overloaded", "this gateway is stopping; use another");
+        }
+        streams.upgrade(channel, request);
+      }
+      case "/metrics" -> reply.accept(metrics.scrape());
+      default -> api.handle(request, metrics.timed(reply));
+    }
+  }
+
+  void opened(HttpConnection connection) {
+    connections.add(connection);
+  }
+
+  void closed(HttpConnection connection) {
+    connections.remove(connection);
+  }
+
+  void shed(long overNanos) {
+    stopping = true;
+    List.copyOf(connections).forEach(HttpConnection::finish);
+    streams.shed(overNanos);
+  }
+}

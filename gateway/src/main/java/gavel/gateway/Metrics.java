@@ -1,0 +1,65 @@
+package gavel.gateway;
+
+import gavel.gateway.stream.StreamMetrics;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+
+/** One gateway's Prometheus registry. It names no sale, lot or bidder. */
+final class Metrics {
+  private final PrometheusRegistry registry = new PrometheusRegistry();
+  private final PrometheusTextFormatWriter format = PrometheusTextFormatWriter.create();
+  private final Histogram requestSeconds =
+      StreamMetrics.answerSeconds(registry, "http_request_seconds", "an HTTP request");
+
+  final StreamMetrics stream = new StreamMetrics(registry);
+
+  Metrics(IntSupplier connections) {
+    GaugeWithCallback.builder()
+        .name("gavel_gateway_connections")
+        .help("Open client sockets, streams included")
+        .callback(gauge -> gauge.call(connections.getAsInt()))
+        .register(registry);
+  }
+
+  Consumer<FullHttpResponse> timed(Consumer<FullHttpResponse> reply) {
+    long start = System.nanoTime();
+    return response -> {
+      requestSeconds
+          .labelValues(response.status().codeAsText().toString())
+          .observe((System.nanoTime() - start) / 1e9);
+      reply.accept(response);
+    };
+  }
+
+  FullHttpResponse scrape() {
+    var text = new ByteArrayOutputStream();
+    try {
+      format.write(text, registry.scrape());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    var response =
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1,
+            HttpResponseStatus.OK,
+            Unpooled.wrappedBuffer(text.toByteArray()));
+    response
+        .headers()
+        .set(HttpHeaderNames.CONTENT_TYPE, format.getContentType())
+        .setInt(HttpHeaderNames.CONTENT_LENGTH, text.size());
+    return response;
+  }
+}

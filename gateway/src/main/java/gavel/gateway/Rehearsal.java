@@ -1,0 +1,128 @@
+package gavel.gateway;
+
+import gavel.gateway.auth.Role;
+import gavel.gateway.auth.Tokens;
+import gavel.protocol.auction.LotView;
+import gavel.protocol.wire.Topic;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a small storm through a second, private gateway, so that the JVM has loaded and compiled the
+ * path of a bid before a real one arrives. It has its own secret and its own owner, and knows no
+ * real ledger's address.
+ */
+final class Rehearsal {
+  private static final Duration LENGTH = Duration.ofMillis(Long.getLong("rehearse", 700));
+  private static final String HOUSE = "rehearsal";
+  private static final int CLIENTS = 16;
+  private static final int BIDS_A_ROUND = 4;
+
+  private final InetSocketAddress gateway;
+  private final Tokens tokens;
+  private final List<BlockingStream> clients = new ArrayList<>();
+  private int joined;
+  private long bids;
+
+  private Rehearsal(InetSocketAddress gateway, Tokens tokens) {
+    this.gateway = gateway;
+    this.tokens = tokens;
+  }
+
+  /** Returns how many bids were answered. */
+  static long run() throws IOException {
+    String secret = UUID.randomUUID().toString();
+    try (var owner = new StandInOwner()) {
+      owner.lots.put(
+          Topic.newBuilder().setSale("s").setLot("1").build(),
+          LotView.newBuilder()
+              .setSale("s")
+              .setLot("1")
+              .setTitle("A rehearsal")
+              .setVersion(1)
+              .setReserveMet(true)
+              .setEndsAt(System.currentTimeMillis())
+              .build());
+      try (var gateway = Gateway.start(config(owner.listen(secret), secret, 1, Limits.DEFAULT))) {
+        long bids = new Rehearsal(gateway.address(), new Tokens(List.of(secret))).storm();
+        LoggerFactory.getLogger(Rehearsal.class).debug("Rehearsed {} bids", bids);
+        return bids;
+      }
+    }
+  }
+
+  /** A plain gateway on a free loopback port. */
+  static GatewayConfig config(String owner, String secret, int lanes, Limits limits) {
+    return new GatewayConfig(
+        HOUSE,
+        new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+        List.of(owner),
+        List.of(secret),
+        List.of(secret),
+        null,
+        lanes,
+        null,
+        false,
+        List.of(),
+        limits,
+        false);
+  }
+
+  private long storm() throws IOException {
+    try {
+      while (clients.size() < CLIENTS) {
+        join();
+      }
+      round();
+      long end = System.nanoTime() + LENGTH.toNanos();
+      while (System.nanoTime() - end < 0) {
+        round();
+        clients.removeFirst().close();
+        join();
+      }
+      return bids;
+    } finally {
+      for (BlockingStream client : clients) {
+        client.close();
+      }
+    }
+  }
+
+  private void join() throws IOException {
+    var client = BlockingStream.open(gateway);
+    clients.add(client);
+    String token = tokens.issue(HOUSE, "b" + joined++, Role.BIDDER, Duration.ofHours(1));
+    client.send(
+        "{\"type\":\"auth\",\"token\":\"" + token + "\"}",
+        "{\"type\":\"watch\",\"sale\":\"s\",\"lot\":\"1\"}",
+        "{\"type\":\"ping\",\"id\":1}");
+  }
+
+  /** Everyone bids a few times, some too low, and reads until all are answered. */
+  private void round() throws IOException {
+    for (BlockingStream client : clients) {
+      String[] messages = new String[BIDS_A_ROUND];
+      for (int i = 0; i < BIDS_A_ROUND; i++) {
+        bids++;
+        messages[i] =
+            "{\"type\":\"bid\",\"sale\":\"s\",\"lot\":\"1\",\"key\":\"k"
+                + bids
+                + "\",\"amount\":"
+                + (bids % 3 == 0 ? 1 : bids)
+                + (bids % 2 == 0 ? ",\"kind\":\"max\"}" : "}");
+      }
+      client.send(messages);
+    }
+    for (BlockingStream client : clients) {
+      for (int answers = 0; answers < BIDS_A_ROUND; ) {
+        answers += client.receive().contains("\"key\"") ? 1 : 0;
+      }
+    }
+  }
+}

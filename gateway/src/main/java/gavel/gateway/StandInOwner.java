@@ -1,0 +1,187 @@
+package gavel.gateway;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import gavel.ports.Link;
+import gavel.protocol.auction.Command;
+import gavel.protocol.auction.LotView;
+import gavel.protocol.auction.Receipt;
+import gavel.protocol.auction.Refusal;
+import gavel.protocol.auction.Result;
+import gavel.protocol.wire.Beat;
+import gavel.protocol.wire.Located;
+import gavel.protocol.wire.Message;
+import gavel.protocol.wire.Node;
+import gavel.protocol.wire.Reply;
+import gavel.protocol.wire.Request;
+import gavel.protocol.wire.Topic;
+import gavel.protocol.wire.Update;
+import gavel.transport.Identity;
+import gavel.transport.NettyLoop;
+import gavel.transport.NettyNetwork;
+import gavel.transport.Sockets;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Plays a shard's owner for the {@link Rehearsal}: a real link on loopback, and lots that live in
+ * memory and go to the highest bid.
+ */
+class StandInOwner implements Link.Listener, AutoCloseable {
+  private static final String NAME = "stand-in";
+
+  final NettyLoop loop;
+  final Map<Topic, LotView> lots = new HashMap<>();
+
+  private final EventLoopGroup thread = Sockets.loops(NAME, 1);
+  private final Map<Link, Set<Topic>> links = new HashMap<>();
+  private final Set<Topic> changed = new HashSet<>();
+  private volatile Node node = Node.getDefaultInstance();
+
+  StandInOwner() {
+    loop = new NettyLoop(thread.next());
+  }
+
+  /** Returns the host:port. */
+  String listen(String secret) throws IOException {
+    var network = new NettyNetwork(loop, new Identity(NAME, Link.Role.LEDGER, "", List.of(secret)));
+    InetSocketAddress bound =
+        network.listen(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), this);
+    node = Node.newBuilder().setName(NAME).setAddress("127.0.0.1:" + bound.getPort()).build();
+    loop.execute(() -> loop.every(200, () -> links.keySet().forEach(this::beat)));
+    return node.getAddress();
+  }
+
+  @Override
+  public void opened(Link link) {
+    links.put(link, new HashSet<>());
+    beat(link);
+  }
+
+  @Override
+  public void received(Link link, Message message) {
+    switch (message.getBodyCase()) {
+      case LOCATE -> {
+        var found = Located.newBuilder().setId(message.getLocate().getId()).setShard(1);
+        link.send(Message.newBuilder().setLocated(found.addReplicas(node)).build());
+      }
+      case REQUEST -> answer(link, message.getRequest());
+      case UNWATCH -> topics(link).remove(message.getUnwatch().getTopic());
+      default -> {}
+    }
+  }
+
+  @Override
+  public void closed(Link link) {
+    links.remove(link);
+  }
+
+  @Override
+  public void close() {
+    thread.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  void beat(Link link) {
+    long now = loop.wallMillis();
+    var owned = Beat.Owned.newBuilder().setShard(1).setToken(1).setTime(now).addReplicas(node);
+    var beat = Beat.newBuilder().setNode(NAME).setTime(now).addOwned(owned);
+    link.send(Message.newBuilder().setBeat(beat).build());
+  }
+
+  void answer(Link link, Request request) {
+    ByteString result;
+    if (request.hasWatch()) {
+      topics(link).add(request.getWatch());
+      result = lots.getOrDefault(request.getWatch(), LotView.getDefaultInstance()).toByteString();
+    } else {
+      try {
+        result = bid(Command.parseFrom(request.getCommand())).toByteString();
+      } catch (InvalidProtocolBufferException e) {
+        throw new IllegalStateException(e);
+      }
+    }
+    var reply = Reply.newBuilder().setId(request.getId()).setToken(1).setResult(result);
+    link.send(Message.newBuilder().setReply(reply).build());
+  }
+
+  void publish(Topic topic, LotView view) {
+    var update = Update.newBuilder().setShard(1).setToken(1).setTopic(topic);
+    var message = Message.newBuilder().setUpdate(update.setView(view.toByteString())).build();
+    links.forEach(
+        (link, topics) -> {
+          if (topics.contains(topic)) {
+            link.send(message);
+          }
+        });
+  }
+
+  void publishChanges() {
+    changed.forEach(
+        topic -> publish(topic, lots.getOrDefault(topic, LotView.getDefaultInstance())));
+    changed.clear();
+  }
+
+  private Set<Topic> topics(Link link) {
+    return links.getOrDefault(link, new HashSet<>());
+  }
+
+  private Result bid(Command command) {
+    var topic =
+        Topic.newBuilder().setSale(command.getSale()).setLot(command.getBid().getLot()).build();
+    LotView lot = lots.getOrDefault(topic, LotView.getDefaultInstance());
+    long amount = command.getBid().getAmount();
+    if (amount < lot.getAsk()) {
+      return Result.newBuilder()
+          .setRefusal(
+              Refusal.newBuilder()
+                  .setStatus(409)
+                  .setCode("too_low")
+                  .setDetail("the bid is under the ask")
+                  .setSale(topic.getSale())
+                  .setLot(topic.getLot())
+                  .setKey(command.getKey())
+                  .setAmount(amount)
+                  .setAt(loop.wallMillis())
+                  .setVersion(lot.getVersion())
+                  .setAsk(lot.getAsk())
+                  .setEndsAt(lot.getEndsAt()))
+          .build();
+    }
+    long version = lot.getVersion() + 1;
+    lots.put(
+        topic,
+        lot.toBuilder()
+            .setVersion(version)
+            .setPrice(amount)
+            .setAsk(amount + 1)
+            .setBids(lot.getBids() + 1)
+            .setLeader(command.getActor().getSubject())
+            .build());
+    if (changed.isEmpty()) {
+      loop.execute(this::publishChanges);
+    }
+    changed.add(topic);
+    return Result.newBuilder()
+        .setReceipt(
+            Receipt.newBuilder()
+                .setReceipt(topic.getLot() + "-" + version)
+                .setSale(topic.getSale())
+                .setLot(topic.getLot())
+                .setKey(command.getKey())
+                .setAmount(amount)
+                .setLeading(true)
+                .setPrice(amount)
+                .setVersion(version)
+                .setEndsAt(lot.getEndsAt())
+                .setAt(loop.wallMillis()))
+        .build();
+  }
+}

@@ -1,0 +1,204 @@
+package gavel.gateway.stream;
+
+import com.google.protobuf.ByteString;
+import gavel.gateway.json.LotJson;
+import gavel.gateway.json.Problem;
+import gavel.gateway.stream.Sweeper.Turn;
+import gavel.protocol.auction.LotView;
+import gavel.protocol.wire.Topic;
+import gavel.routing.Failure;
+import gavel.routing.Outcome;
+import gavel.routing.Watcher;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A lane's newest state of one topic, and the watches that wait for a newer one. Only watches that
+ * were up to date are touched by an update, so its cost is paid once for each write, however fast
+ * the lot changes.
+ */
+final class Feed implements Watcher {
+  private static final long RETRY_NANOS = 250_000_000;
+
+  final Topic topic;
+  private final Streams lane;
+  private final Watch.Parked onlookers = new Watch.Parked();
+  private final Watch.Parked bidders = new Watch.Parked();
+  private final Watch.Parked unconfirmed = new Watch.Parked();
+
+  private @Nullable LotView view;
+  private Bidders.@Nullable Id leader;
+  private byte @Nullable [] frame;
+  private long states;
+  private boolean stale;
+
+  // Confirmations are numbered, and one is out at a time.
+  private long wanted;
+  private long asked;
+  private long confirmed;
+  private long missing;
+  private boolean asking;
+  private boolean unreachable;
+
+  int watches;
+  long unusedSince;
+
+  Feed(Streams lane, Topic topic) {
+    this.lane = lane;
+    this.topic = topic;
+  }
+
+  boolean followsSale() {
+    return topic.getLot().isEmpty();
+  }
+
+  @Nullable LotView view() {
+    return view;
+  }
+
+  /** How many states this feed has held. */
+  long states() {
+    return states;
+  }
+
+  boolean isLedBy(Bidders.Id bidder) {
+    return bidder.equals(leader);
+  }
+
+  /** The current state's message, encoded when first needed: most states are never sent. */
+  byte[] frame(LotView current) {
+    if (frame == null) {
+      frame = Messages.lot(current);
+    }
+    return frame;
+  }
+
+  boolean isConfirmedFor(Watch watch) {
+    return confirmed >= watch.confirmation;
+  }
+
+  boolean isStaleFor(Watch watch) {
+    return stale || (unreachable && !isConfirmedFor(watch));
+  }
+
+  /** Why the watch's confirmation found nothing to follow, if so. */
+  @Nullable Problem absenceFor(Watch watch) {
+    if (view != null || !watch.visible || missing < watch.confirmation) {
+      return null;
+    }
+    return followsSale()
+        ? new Problem(404, "no_such_sale", "there is no sale " + topic.getSale())
+        : new Problem(
+            404,
+            "no_such_lot",
+            "there is no lot " + topic.getLot() + " in the sale " + topic.getSale());
+  }
+
+  /** Returns the number of a confirmation that will be asked for after this call began. */
+  long confirmAfresh() {
+    long number = asked + 1;
+    wanted = number;
+    if (!asking) {
+      ask();
+    }
+    return number;
+  }
+
+  void park(Watch watch) {
+    if (!isConfirmedFor(watch)) {
+      unconfirmed.add(watch);
+    } else if (watch.leading || watch.expectant) {
+      bidders.add(watch);
+    } else {
+      onlookers.add(watch);
+    }
+  }
+
+  @Override
+  public void updated(ByteString bytes) {
+    LotView next = LotJson.view(bytes);
+    if (view != null && !isNewer(next, view)) {
+      return;
+    }
+    view = next;
+    frame = null;
+    states++;
+    lane.metrics.updates.inc();
+    bidders.wake(Turn.FIRST);
+    changeLeader(next);
+    onlookers.wake(Turn.IN_ORDER);
+  }
+
+  @Override
+  public void stale() {
+    setStale(true);
+  }
+
+  @Override
+  public void fresh() {
+    setStale(false);
+  }
+
+  private void setStale(boolean now) {
+    if (stale != now) {
+      stale = now;
+      lane.metrics.staleFeeds.inc(now ? 1 : -1);
+      bidders.wake(Turn.FIRST);
+      onlookers.wake(Turn.IN_ORDER);
+      unconfirmed.wake(Turn.IN_ORDER);
+    }
+  }
+
+  private static boolean isNewer(LotView next, LotView held) {
+    return next.getTurn() != held.getTurn()
+        ? next.getTurn() > held.getTurn()
+        : next.getVersion() > held.getVersion();
+  }
+
+  /** The new leader may have bid over HTTP, or on another device. */
+  private void changeLeader(LotView next) {
+    if (leader != null && leader.name().equals(next.getLeader())) {
+      return;
+    }
+    leader = new Bidders.Id("", next.getLeader());
+    List<Screen> screens = lane.bidders.screensOf(leader);
+    for (Screen screen : screens) {
+      screen.hurry(topic);
+    }
+  }
+
+  private void ask() {
+    asking = wanted > confirmed && watches > 0;
+    if (asking) {
+      asked++;
+      lane.router.confirm(topic, this::answered);
+    }
+  }
+
+  private void answered(Outcome<ByteString> outcome) {
+    switch (outcome) {
+      case Outcome.Done<ByteString>(ByteString found) when !found.isEmpty() -> {
+        updated(found);
+        settle(false);
+      }
+      // A sale may have no current lot yet, and is still worth following.
+      case Outcome.Done<ByteString> _ -> settle(!followsSale());
+      case Outcome.Failed<ByteString>(Failure why) when why == Failure.NO_SUCH_SALE -> settle(true);
+      case Outcome.Failed<ByteString> _ -> {
+        unreachable = true;
+        unconfirmed.wake(Turn.IN_ORDER);
+        lane.loop.schedule(RETRY_NANOS, this::ask);
+      }
+    }
+  }
+
+  private void settle(boolean absent) {
+    confirmed = asked;
+    if (absent) {
+      missing = asked;
+    }
+    unreachable = false;
+    unconfirmed.wake(Turn.IN_ORDER);
+    ask();
+  }
+}

@@ -1,0 +1,78 @@
+package gavel.gateway.stream;
+
+import gavel.gateway.json.Answer;
+import gavel.gateway.json.Bids;
+import gavel.gateway.json.Fields;
+import gavel.gateway.json.Json;
+import gavel.gateway.json.LotJson;
+import gavel.gateway.json.Problem;
+import gavel.gateway.json.Times;
+import gavel.protocol.auction.LotView;
+import gavel.protocol.wire.Topic;
+import java.nio.charset.StandardCharsets;
+
+/** What the stream says, framed and ready to write. */
+final class Messages {
+  private Messages() {}
+
+  static Topic topic(String sale, String lot) {
+    return Topic.newBuilder().setSale(sale).setLot(lot).build();
+  }
+
+  static byte[] lot(LotView view) {
+    return Frames.text(LotJson.message(view));
+  }
+
+  static byte[] notice(String type, LotView view) {
+    return Frames.text(
+        Json.object(
+            out ->
+                out.text("type", type)
+                    .text("sale", view.getSale())
+                    .text("lot", view.getLot())
+                    .number("version", view.getVersion())
+                    .numberOrNull("price", view.getPrice())));
+  }
+
+  static byte[] stale(Topic topic) {
+    return Frames.text(
+        Json.object(
+            out ->
+                out.text("type", "stale")
+                    .text("sale", topic.getSale())
+                    .textOrNull("lot", topic.getLot())));
+  }
+
+  static byte[] pong(String idAsJson, long serverTime) {
+    String json =
+        "{\"type\":\"pong\",\"id\":"
+            + idAsJson
+            + ",\"server_time\":\""
+            + Times.format(serverTime)
+            + "\"}";
+    return Frames.text(json.getBytes(StandardCharsets.UTF_8));
+  }
+
+  static byte[] error(Problem problem) {
+    return Frames.text(Answer.of(problem).message());
+  }
+
+  static byte[] error(Problem problem, Topic topic) {
+    return Frames.text(Answer.of(problem).message(topic.getSale(), topic.getLot(), ""));
+  }
+
+  /** Names as much of the refused message as can be read, so that the client can match it. */
+  static byte[] error(Problem problem, Fields refused) {
+    return Frames.text(
+        Answer.of(problem)
+            .message(echo(refused, "sale"), echo(refused, "lot"), echo(refused, "key")));
+  }
+
+  private static String echo(Fields message, String name) {
+    try {
+      return message.optionalText(name, Bids.MAX_KEY_CHARS);
+    } catch (Problem unreadable) {
+      return "";
+    }
+  }
+}

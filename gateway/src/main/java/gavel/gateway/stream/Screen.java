@@ -1,0 +1,332 @@
+package gavel.gateway.stream;
+
+import gavel.gateway.auth.Caller;
+import gavel.gateway.json.Problem;
+import gavel.gateway.stream.Sweeper.Turn;
+import gavel.protocol.auction.LotStatus;
+import gavel.protocol.auction.LotView;
+import gavel.protocol.auction.Receipt;
+import gavel.protocol.wire.Topic;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one client is looking at, and what it has yet to be told. States and notices are never
+ * queued: they are worked out from each feed's newest state at the moment of writing. This is where
+ * versions are kept from going back on a connection.
+ */
+final class Screen {
+  /** Past this, the rest of a screen's lots wait for the next lap. */
+  private static final int BYTES_A_WRITE = 32 << 10;
+
+  /** Lots with a floor, for each sale whose current lot is followed. */
+  private static final int MAX_FLOORS = 256;
+
+  private final Streams lane;
+  private final Outbox outbox;
+  private final Map<Topic, Watch> watches = new HashMap<>(2);
+
+  /** A current-lot watch may come to show any lot of its sale, so it has a floor for each. */
+  private @Nullable Map<Watch, Map<String, Long>> saleFloors;
+
+  private @Nullable Watch firstDue;
+  private @Nullable Watch lastDue;
+  private int visible;
+  private Bidders.@Nullable Id bidder;
+  private @Nullable Caller caller;
+
+  boolean queuedFirst;
+  boolean queuedInOrder;
+
+  Screen(Streams lane, Outbox outbox) {
+    this.lane = lane;
+    this.outbox = outbox;
+  }
+
+  /** Queues a frame ahead of any state. */
+  void send(byte[] frame, Turn turn) {
+    outbox.add(frame);
+    lane.sweeper.add(this, turn);
+  }
+
+  /** Sets whose notices this screen gets, and under what token. */
+  void signIn(Bidders.@Nullable Id id, @Nullable Caller token) {
+    boolean same = id != null && id.equals(bidder);
+    bidder = id;
+    caller = token;
+    for (Watch watch : watches.values()) {
+      if (!same) {
+        watch.leading = false;
+        watch.standingVersion = 0;
+      }
+      wake(watch, Turn.IN_ORDER);
+    }
+  }
+
+  void watch(Topic topic, long since) {
+    Watch watch = watches.get(topic);
+    if (watch == null || !watch.visible) {
+      if (visible == lane.limits.watches()) {
+        throw new Problem(
+            429, "too_many_watches", "a stream may watch " + visible + " lots at once");
+      }
+      visible++;
+    }
+    if (watch == null) {
+      watch = start(topic);
+    }
+    watch.visible = true;
+    watch.shown = 0;
+    watch.floor = Math.max(watch.floor, since);
+    watch.confirmation = watch.feed.confirmAfresh();
+    wake(watch, Turn.IN_ORDER);
+  }
+
+  void unwatch(Topic topic) {
+    Watch watch = watches.get(topic);
+    if (watch != null && watch.visible) {
+      visible--;
+      watch.visible = false;
+      if (!watch.leading) {
+        end(watch);
+      }
+    }
+  }
+
+  /** Notes that an answer showed this version, and has the lot follow it without waiting. */
+  void answered(Topic lot, long version) {
+    Watch watch = watches.get(lot);
+    if (watch != null) {
+      watch.floor = Math.max(watch.floor, version);
+      expect(watch);
+    }
+    Watch current = raiseSaleFloor(lot.getSale(), lot.getLot(), version);
+    if (current != null) {
+      wake(current, Turn.FIRST);
+    }
+  }
+
+  /** Takes the standing from a receipt, unless the client has heard something later. */
+  void stands(Topic lot, Receipt receipt) {
+    Watch watch = receipt.getLeading() ? follow(lot, receipt.getVersion()) : watches.get(lot);
+    if (watch != null && receipt.getVersion() >= watch.standingVersion) {
+      watch.leading = receipt.getLeading();
+      watch.standingVersion = receipt.getVersion();
+    }
+  }
+
+  void hurry(Topic topic) {
+    Watch watch = watches.get(topic);
+    if (watch != null) {
+      wake(watch, Turn.FIRST);
+    }
+  }
+
+  /** Takes a watch that is no longer parked. */
+  void due(Watch watch, Turn turn) {
+    if (lastDue == null) {
+      firstDue = watch;
+    } else {
+      lastDue.nextDue = watch;
+    }
+    lastDue = watch;
+    lane.sweeper.add(this, turn);
+  }
+
+  /** Brings the client up to date in one write, unless its socket is full. */
+  boolean write() {
+    if (outbox.isBlocked()) {
+      return false;
+    }
+    int room = outbox.size() + BYTES_A_WRITE;
+    while (firstDue != null && outbox.size() < room) {
+      Watch watch = firstDue;
+      firstDue = watch.nextDue;
+      watch.nextDue = null;
+      if (firstDue == null) {
+        lastDue = null;
+      }
+      if (!watch.ended) {
+        catchUp(watch);
+      }
+    }
+    if (firstDue != null) {
+      lane.sweeper.add(this, Turn.IN_ORDER);
+    }
+    return outbox.flush();
+  }
+
+  boolean isWatching() {
+    return !watches.isEmpty();
+  }
+
+  void clear() {
+    List.copyOf(watches.values()).forEach(this::end);
+    visible = 0;
+  }
+
+  private void catchUp(Watch watch) {
+    Feed feed = watch.feed;
+    Problem absence = feed.absenceFor(watch);
+    if (absence != null) {
+      outbox.add(Messages.error(absence, feed.topic));
+      watch.leading = false;
+      unwatch(feed.topic);
+      return;
+    }
+    boolean stale = feed.isStaleFor(watch);
+    if (watch.toldStale && !stale) {
+      watch.toldStale = false;
+      watch.shown = 0;
+    }
+    LotView view = feed.view();
+    if (view != null && feed.isConfirmedFor(watch) && view.getVersion() >= floor(watch, view)) {
+      watch.expectant = false;
+      if (watch.visible && watch.shown != feed.states()) {
+        show(watch, view);
+      }
+      if (bidder != null) {
+        notice(watch, view, feed.isLedBy(bidder));
+      }
+    }
+    if (stale && watch.visible && !watch.toldStale) {
+      outbox.add(Messages.stale(feed.topic));
+      watch.toldStale = true;
+    }
+    if (watch.visible || watch.leading || watch.expectant) {
+      feed.park(watch);
+    } else {
+      end(watch);
+    }
+  }
+
+  private void show(Watch watch, LotView view) {
+    outbox.add(watch.feed.frame(view));
+    watch.shown = watch.feed.states();
+    watch.toldStale = false;
+    if (saleFloors == null) {
+      return;
+    }
+    // The same lot may be on this screen twice, by feeds that are not in step.
+    if (watch.feed.followsSale()) {
+      Watch twin = watches.get(Messages.topic(view.getSale(), view.getLot()));
+      if (twin != null) {
+        twin.floor = Math.max(twin.floor, view.getVersion());
+      }
+    } else {
+      raiseSaleFloor(view.getSale(), view.getLot(), view.getVersion());
+    }
+  }
+
+  private void notice(Watch watch, LotView view, boolean leads) {
+    if (!leads && !watch.leading) {
+      return;
+    }
+    if (caller == null
+        || lane.loop.wallMillis() >= caller.expiresAt()
+        || (caller.sale() != null && !caller.sale().equals(view.getSale()))) {
+      watch.leading = false;
+      return;
+    }
+    if (watch.feed.followsSale()) {
+      // The lot's own feed will still tell the outcome when the sale has moved on.
+      Watch own = follow(Messages.topic(view.getSale(), view.getLot()), view.getVersion());
+      if (own != null && own.standingVersion == 0) {
+        expect(own);
+      }
+      return;
+    }
+    boolean closed = isClosed(view.getStatus());
+    if (!leads) {
+      tell(watch, "outbid", view);
+    } else if (closed && view.getVersion() > watch.standingVersion) {
+      LotStatus status = view.getStatus();
+      tell(watch, status == LotStatus.SOLD ? "won" : status.name().toLowerCase(Locale.ROOT), view);
+    } else if (!closed && !watch.leading) {
+      tell(watch, "leading", view);
+    }
+    watch.leading = leads && !closed;
+  }
+
+  private void tell(Watch watch, String type, LotView view) {
+    outbox.add(Messages.notice(type, view));
+    watch.standingVersion = view.getVersion();
+  }
+
+  private static boolean isClosed(LotStatus status) {
+    return switch (status) {
+      case SOLD, PASSED, WITHDRAWN, VOID -> true;
+      case OPEN, UPCOMING, HAMMERED, UNRECOGNIZED -> false;
+    };
+  }
+
+  private long floor(Watch watch, LotView view) {
+    Map<String, Long> floors = saleFloors == null ? null : saleFloors.get(watch);
+    return floors == null ? watch.floor : floors.getOrDefault(view.getLot(), 0L);
+  }
+
+  /** Returns the watch of the sale's current lot, if there is one. */
+  private @Nullable Watch raiseSaleFloor(String sale, String lot, long version) {
+    Watch current = saleFloors == null ? null : watches.get(Messages.topic(sale, ""));
+    Map<String, Long> floors = saleFloors == null ? null : saleFloors.get(current);
+    if (current != null && floors != null) {
+      floors.merge(lot, version, Math::max);
+      if (floors.size() > MAX_FLOORS) {
+        // A fresh confirmation is at least as high as all of them.
+        floors.clear();
+        current.confirmation = current.feed.confirmAfresh();
+        wake(current, Turn.IN_ORDER);
+      }
+    }
+    return current;
+  }
+
+  /** The lot's watch, started unseen if need be; null if too many lots are followed already. */
+  private @Nullable Watch follow(Topic lot, long version) {
+    Watch watch = watches.get(lot);
+    if (watch == null && watches.size() - visible < lane.limits.watches()) {
+      watch = start(lot);
+      watch.floor = version;
+    }
+    return watch;
+  }
+
+  private Watch start(Topic topic) {
+    var watch = new Watch(this, lane.feeds.acquire(topic));
+    watches.put(topic, watch);
+    if (watch.feed.followsSale()) {
+      if (saleFloors == null) {
+        saleFloors = new HashMap<>(2);
+      }
+      saleFloors.put(watch, new HashMap<>(2));
+    }
+    watch.feed.park(watch);
+    return watch;
+  }
+
+  private void end(Watch watch) {
+    watch.ended = true;
+    watch.unpark();
+    watches.remove(watch.feed.topic);
+    if (saleFloors != null) {
+      saleFloors.remove(watch);
+    }
+    lane.feeds.release(watch.feed);
+  }
+
+  private void expect(Watch watch) {
+    watch.expectant = true;
+    wake(watch, Turn.FIRST);
+  }
+
+  private void wake(Watch watch, Turn turn) {
+    if (watch.unpark()) {
+      due(watch, turn);
+    } else {
+      lane.sweeper.add(this, turn);
+    }
+  }
+}

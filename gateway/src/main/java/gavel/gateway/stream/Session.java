@@ -1,0 +1,163 @@
+package gavel.gateway.stream;
+
+import com.google.protobuf.ByteString;
+import gavel.gateway.auth.Caller;
+import gavel.gateway.auth.Role;
+import gavel.gateway.json.Answer;
+import gavel.gateway.json.Bids;
+import gavel.gateway.json.Fields;
+import gavel.gateway.json.Problem;
+import gavel.protocol.auction.Result;
+import gavel.protocol.wire.Topic;
+import gavel.routing.Outcome;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+import org.jspecify.annotations.Nullable;
+
+/** Acts on one client's messages. */
+final class Session {
+  // What each costs beyond a bid, roughly in proportion to the work that it causes.
+  private static final int AUTH_UNITS = 50;
+  private static final int WATCH_UNITS = 4;
+  private static final int MISTAKE_UNITS = 20;
+
+  /** A read is acted on whole, and one could hold thousands of tiny bad messages. */
+  private static final int MAX_UNREADABLE_A_READ = 32;
+
+  private final Streams lane;
+  private final Socket socket;
+  private final Screen screen;
+  private final Allowance anonymous;
+
+  private @Nullable Caller caller;
+  private Bidders.@Nullable Bidder bidder;
+  private int bidsInFlight;
+  private int unreadable;
+
+  Session(Streams lane, Socket socket, Screen screen) {
+    this.lane = lane;
+    this.socket = socket;
+    this.screen = screen;
+    anonymous = new Allowance(Allowance.ANONYMOUS, lane.loop.nanos());
+  }
+
+  Allowance allowance() {
+    return bidder == null ? anonymous : bidder.allowance();
+  }
+
+  int bidsInFlight() {
+    return bidsInFlight;
+  }
+
+  void receive(byte[] json) {
+    Fields message = null;
+    try {
+      message = Fields.parse(json);
+      act(message);
+    } catch (Problem problem) {
+      socket.charge(MISTAKE_UNITS);
+      if (message != null) {
+        socket.send(Messages.error(problem, message));
+      } else if (++unreadable < MAX_UNREADABLE_A_READ) {
+        socket.send(Messages.error(problem));
+      } else {
+        socket.refuse(problem, WebSocketCloseStatus.POLICY_VIOLATION);
+      }
+    }
+  }
+
+  void readEnded() {
+    unreadable = 0;
+  }
+
+  void end() {
+    screen.clear();
+    signIn(null);
+  }
+
+  private void act(Fields message) {
+    switch (message.text("type", 32)) {
+      case "bid" -> bid(message.only("type", "sale", "lot", "key", "amount", "kind"));
+      case "watch" -> {
+        socket.charge(WATCH_UNITS);
+        message.only("type", "sale", "lot", "since");
+        screen.watch(topic(message), message.optionalNumber("since", 0, Fields.MAX_MONEY, 0));
+      }
+      case "unwatch" -> screen.unwatch(topic(message.only("type", "sale", "lot")));
+      case "auth" -> authenticate(message.only("type", "token"));
+      case "ping" ->
+          socket.send(
+              Messages.pong(message.only("type", "id").raw("id"), lane.router.serverTime()));
+      default -> throw Problem.invalid("type must be one of auth, watch, unwatch, bid and ping");
+    }
+  }
+
+  private static Topic topic(Fields message) {
+    return Messages.topic(message.id("sale"), message.optionalId("lot"));
+  }
+
+  private void authenticate(Fields message) {
+    socket.charge(AUTH_UNITS);
+    Caller verified = null;
+    try {
+      verified = lane.tokens.verify(message.text("token", lane.limits.messageBytes()));
+    } finally {
+      // After a refused token, bids must not go on under the one before it.
+      signIn(verified);
+    }
+  }
+
+  private void signIn(@Nullable Caller who) {
+    Bidders.Bidder before = bidder;
+    caller = who;
+    if (who != null && who.role() == Role.BIDDER) {
+      bidder = lane.bidders.signIn(new Bidders.Id("", who.name()), screen, lane.loop.nanos());
+    } else {
+      bidder = null;
+    }
+    screen.signIn(bidder == null ? null : bidder.id(), who);
+    if (before != null) {
+      lane.bidders.signOut(before, screen);
+    }
+  }
+
+  private void bid(Fields message) {
+    if (caller == null) {
+      throw Problem.unauthorized("send auth with a bidder's token before bidding");
+    }
+    caller.requireCurrent(lane.loop.wallMillis());
+    Topic lot = Messages.topic(message.id("sale"), message.id("lot"));
+    String key = message.text("key", Bids.MAX_KEY_CHARS);
+    ByteString command =
+        Bids.command(caller, lot.getSale(), lot.getLot(), key, message).toByteString();
+    Bidders.Bidder by = bidder;
+    long start = lane.loop.nanos();
+    bidsInFlight++;
+    lane.router.command(
+        lot.getSale(),
+        command,
+        outcome -> {
+          bidsInFlight--;
+          Answer answer =
+              switch (outcome) {
+                case Outcome.Done<ByteString> done -> take(Bids.result(done.value()), lot, by);
+                case Outcome.Failed<ByteString> failed -> Answer.of(Problem.of(failed.why()));
+              };
+          socket.send(Frames.text(answer.message(lot.getSale(), lot.getLot(), key)));
+          socket.pace();
+          lane.metrics.answered(answer.status(), lane.loop.nanos() - start);
+        });
+  }
+
+  /** Tells the screen what the client is about to learn from a result. */
+  private Answer take(Result result, Topic lot, Bidders.@Nullable Bidder by) {
+    if (result.hasReceipt()) {
+      if (by != null && bidder != null && by.id().equals(bidder.id())) {
+        screen.stands(lot, result.getReceipt());
+      }
+      screen.answered(lot, result.getReceipt().getVersion());
+    } else {
+      screen.answered(lot, result.getRefusal().getVersion());
+    }
+    return Bids.answer(result);
+  }
+}

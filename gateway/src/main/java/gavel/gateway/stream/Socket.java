@@ -1,0 +1,211 @@
+package gavel.gateway.stream;
+
+import gavel.gateway.json.Problem;
+import gavel.gateway.stream.Sweeper.Turn;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import java.io.ByteArrayOutputStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One client's WebSocket: control frames, fragments, closing, and when it may be read. A client
+ * that is ahead of its allowance, its answers or its own reading is not refused, only not read.
+ */
+final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> {
+  private static final int MAX_BACKLOG_BYTES = 64 << 10;
+  private static final int BYTES_A_UNIT = 256;
+  private static final long CLOSE_WAIT_NANOS = 2_000_000_000L;
+
+  private enum State {
+    OPEN,
+    /** Taking no more messages, and waiting for the answers to bids. */
+    DRAINING,
+    /** The close frame has been queued. */
+    CLOSING
+  }
+
+  private final Streams lane;
+  private final Channel channel;
+  private final Outbox outbox;
+  private final Screen screen;
+  private final Session session;
+
+  private State state = State.OPEN;
+  private @Nullable ByteArrayOutputStream fragments;
+  private boolean throttled;
+  private boolean reading = true;
+  private int silentChecks;
+  private int blockedChecks;
+  private long writesAtCheck = -1;
+
+  Socket(Streams lane, Channel channel, ChannelFuture handshake) {
+    this.lane = lane;
+    this.channel = channel;
+    outbox = new Outbox(channel, this::unblocked);
+    screen = new Screen(lane, outbox);
+    session = new Session(lane, this, screen);
+    outbox.await(handshake);
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
+    if (frame instanceof CloseWebSocketFrame) {
+      close(WebSocketCloseStatus.NORMAL_CLOSURE);
+      screen.write();
+      channel.close();
+      return;
+    }
+    silentChecks = 0;
+    charge(1 + frame.content().readableBytes() / BYTES_A_UNIT);
+    if (state != State.OPEN) {
+      return;
+    }
+    switch (frame) {
+      case PingWebSocketFrame _ -> send(Frames.pong(frame.content()));
+      case PongWebSocketFrame _ -> {}
+      case BinaryWebSocketFrame _ ->
+          refuse(
+              Problem.invalid("messages must be text"), WebSocketCloseStatus.INVALID_MESSAGE_TYPE);
+      default -> gather(ByteBufUtil.getBytes(frame.content()), frame.isFinalFragment());
+    }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    session.readEnded();
+    pace();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (!(cause instanceof CorruptedWebSocketFrameException corrupt)) {
+      Faults.drop(channel, cause);
+    } else if (corrupt.closeStatus().equals(WebSocketCloseStatus.MESSAGE_TOO_BIG)) {
+      refuseSize();
+    } else {
+      close(corrupt.closeStatus());
+    }
+  }
+
+  @Override
+  public void handlerRemoved(ChannelHandlerContext context) {
+    state = State.CLOSING;
+    session.end();
+    outbox.discard();
+    lane.closed(this);
+  }
+
+  boolean isClosing() {
+    return state == State.CLOSING;
+  }
+
+  void send(byte[] frame) {
+    if (state != State.CLOSING) {
+      screen.send(frame, Turn.FIRST);
+    }
+  }
+
+  void charge(int units) {
+    long wait = session.allowance().spend(units, lane.loop.nanos());
+    if (wait > 0 && !throttled) {
+      throttled = true;
+      lane.metrics.throttled.inc();
+      lane.loop.schedule(wait, this::throttleEnded);
+    }
+  }
+
+  /** Starts or stops reading, and closes a draining stream that has had all its answers. */
+  void pace() {
+    if (state == State.DRAINING && session.bidsInFlight() == 0) {
+      close(WebSocketCloseStatus.SERVICE_RESTART);
+    }
+    boolean read =
+        !throttled
+            && session.bidsInFlight() < lane.limits.bidsInFlight()
+            && !(outbox.isBlocked() && outbox.size() > MAX_BACKLOG_BYTES);
+    if (read != reading) {
+      reading = read;
+      channel.config().setAutoRead(read);
+    }
+  }
+
+  void drain() {
+    if (state == State.OPEN) {
+      state = State.DRAINING;
+      pace();
+    }
+  }
+
+  /** Called {@link Streams#CHECKS_A_TIMEOUT} times in each idle timeout. */
+  void check() {
+    blockedChecks = outbox.isBlocked() ? blockedChecks + 1 : 0;
+    if (blockedChecks > Streams.CHECKS_A_TIMEOUT) {
+      channel.close();
+    } else if (++silentChecks > Streams.CHECKS_A_TIMEOUT && !screen.isWatching()) {
+      close(WebSocketCloseStatus.ENDPOINT_UNAVAILABLE);
+    } else if (outbox.writes() == writesAtCheck && state == State.OPEN) {
+      // Keeps proxies from dropping a quiet stream, and lets TCP find a peer that has gone.
+      screen.send(Frames.ping(), Turn.IN_ORDER);
+    }
+    writesAtCheck = outbox.writes();
+  }
+
+  void refuse(Problem problem, WebSocketCloseStatus status) {
+    send(Messages.error(problem));
+    close(status);
+  }
+
+  private void refuseSize() {
+    refuse(
+        Problem.tooLarge("a message may have " + lane.limits.messageBytes() + " bytes"),
+        WebSocketCloseStatus.MESSAGE_TOO_BIG);
+  }
+
+  /** The client closes in reply. Closing first, with input unread, could reset its last answers. */
+  private void close(WebSocketCloseStatus status) {
+    if (state != State.CLOSING) {
+      session.end();
+      send(Frames.close(status.code()));
+      state = State.CLOSING;
+      lane.loop.schedule(CLOSE_WAIT_NANOS, channel::close);
+    }
+  }
+
+  /** Netty's aggregator would keep reading a paused socket for as long as a message lasted. */
+  private void gather(byte[] part, boolean last) {
+    if (fragments == null && last) {
+      session.receive(part);
+      return;
+    }
+    ByteArrayOutputStream whole = fragments == null ? new ByteArrayOutputStream() : fragments;
+    whole.writeBytes(part);
+    fragments = last ? null : whole;
+    if (whole.size() > lane.limits.messageBytes()) {
+      refuseSize();
+    } else if (last) {
+      session.receive(whole.toByteArray());
+    }
+  }
+
+  private void throttleEnded() {
+    throttled = false;
+    charge(0);
+    pace();
+  }
+
+  private void unblocked() {
+    blockedChecks = 0;
+    lane.sweeper.add(screen, outbox.size() > 0 ? Turn.FIRST : Turn.IN_ORDER);
+    pace();
+  }
+}

@@ -1,0 +1,64 @@
+package gavel.gateway.stream;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.Gauge;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+
+/** The stream's Prometheus metrics, shared by all lanes. */
+public final class StreamMetrics {
+  final Gauge streams;
+  final Gauge feeds;
+  final Gauge staleFeeds;
+  final Counter updates;
+  final Counter writes;
+  final Counter sweepSeconds;
+  final Counter throttled;
+  private final Histogram bidSeconds;
+
+  public StreamMetrics(PrometheusRegistry registry) {
+    streams = gauge(registry, "streams", "Open WebSockets");
+    feeds = gauge(registry, "feeds", "Topics followed, counted once for each lane");
+    staleFeeds = gauge(registry, "stale_feeds", "Followed topics whose owner is out of touch");
+    updates = counter(registry, "updates", "Newer states received from owners");
+    writes = counter(registry, "socket_writes", "Writes to WebSockets");
+    sweepSeconds = counter(registry, "sweep_seconds", "Lane time spent writing to watchers");
+    throttled = counter(registry, "throttled", "Times that a stream was paused for its rate");
+    bidSeconds = answerSeconds(registry, "stream_bid_seconds", "a bid on a stream");
+  }
+
+  void answered(int status, long nanos) {
+    bidSeconds
+        .labelValues(HttpResponseStatus.valueOf(status).codeAsText().toString())
+        .observe(nanos / 1e9);
+  }
+
+  /** A histogram of the time taken to answer, labelled with the answer's HTTP status. */
+  public static Histogram answerSeconds(PrometheusRegistry registry, String name, String what) {
+    return Histogram.builder()
+        .name("gavel_gateway_" + name)
+        .help("From reading " + what + " to having its answer")
+        .labelNames("status")
+        .classicOnly()
+        .classicExponentialUpperBounds(0.0005, 2, 14)
+        .withoutExemplars()
+        .register(registry);
+  }
+
+  private static Gauge gauge(PrometheusRegistry registry, String name, String help) {
+    return Gauge.builder()
+        .name("gavel_gateway_" + name)
+        .help(help)
+        .withoutExemplars()
+        .register(registry);
+  }
+
+  private static Counter counter(PrometheusRegistry registry, String name, String help) {
+    return Counter.builder()
+        .name("gavel_gateway_" + name)
+        .help(help)
+        .withoutExemplars()
+        .register(registry);
+  }
+}

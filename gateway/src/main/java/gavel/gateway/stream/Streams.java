@@ -1,0 +1,115 @@
+package gavel.gateway.stream;
+
+import gavel.gateway.Limits;
+import gavel.gateway.auth.Tokens;
+import gavel.gateway.json.Problem;
+import gavel.ports.Loop;
+import gavel.routing.Router;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelOption;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameEncoder;
+import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
+import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+
+/** One lane's WebSockets, and all that they share. Used only on the lane's loop. */
+public final class Streams {
+  public static final String PATH = "/v1/stream";
+
+  static final int CHECKS_A_TIMEOUT = 12;
+
+  private static final long TICK_MILLIS = 50;
+
+  /** The kernel cannot merge states, so whatever it holds for a slow reader is out of date. */
+  private static final int SEND_BUFFER_BYTES = 32 << 10;
+
+  final Loop loop;
+  final Router router;
+  final Tokens tokens;
+  final Limits limits;
+  final StreamMetrics metrics;
+  final Sweeper sweeper;
+  final Feeds feeds = new Feeds(this);
+  final Bidders bidders = new Bidders();
+
+  private final WebSocketDecoderConfig decoding;
+
+  /** The one checked longest ago comes first. */
+  private final SequencedSet<Socket> sockets = new LinkedHashSet<>();
+
+  private double checksOwed;
+
+  public Streams(Loop loop, Router router, Tokens tokens, Limits limits, StreamMetrics metrics) {
+    this.loop = loop;
+    this.router = router;
+    this.tokens = tokens;
+    this.limits = limits;
+    this.metrics = metrics;
+    sweeper = new Sweeper(loop, metrics);
+    decoding =
+        WebSocketDecoderConfig.newBuilder()
+            .maxFramePayloadLength(limits.messageBytes())
+            .closeOnProtocolViolation(false)
+            .build();
+    loop.every(TICK_MILLIS, this::tick);
+  }
+
+  /**
+   * Turns an HTTP connection into a stream, by replacing the last handler of its pipeline.
+   *
+   * @throws Problem if the request is not a WebSocket handshake
+   */
+  public void upgrade(Channel channel, FullHttpRequest request) {
+    if (!"13".equals(request.headers().get(HttpHeaderNames.SEC_WEBSOCKET_VERSION))) {
+      throw Problem.invalid(PATH + " takes only a WebSocket handshake, of version 13");
+    }
+    ChannelFuture handshake;
+    try {
+      handshake = new WebSocketServerHandshaker13(PATH, null, decoding).handshake(channel, request);
+    } catch (WebSocketHandshakeException e) {
+      throw Problem.invalid("bad WebSocket handshake: " + e.getMessage());
+    }
+    if (!channel.isActive()) {
+      return;
+    }
+    channel.config().setOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES);
+    channel.config().setAutoRead(true);
+    var socket = new Socket(this, channel, handshake);
+    sockets.add(socket);
+    metrics.streams.inc();
+    channel.pipeline().remove(WebSocketFrameEncoder.class);
+    channel.pipeline().removeLast();
+    channel.pipeline().addLast("stream", socket);
+  }
+
+  /** Asks every client to reconnect elsewhere, a few at a time, each once its bids are answered. */
+  public void shed(long overNanos) {
+    List<Socket> all = List.copyOf(sockets);
+    for (int i = 0; i < all.size(); i++) {
+      loop.schedule(overNanos / all.size() * i, all.get(i)::drain);
+    }
+  }
+
+  void closed(Socket socket) {
+    sockets.remove(socket);
+    metrics.streams.dec();
+  }
+
+  /** Checks a few sockets each time, so that there is no timer for each and no burst. */
+  private void tick() {
+    feeds.dropUnused();
+    checksOwed +=
+        (double) sockets.size() * CHECKS_A_TIMEOUT * TICK_MILLIS / limits.idleTimeout().toMillis();
+    for (; checksOwed >= 1 && !sockets.isEmpty(); checksOwed--) {
+      Socket socket = sockets.getFirst();
+      sockets.addLast(socket);
+      socket.check();
+    }
+  }
+}

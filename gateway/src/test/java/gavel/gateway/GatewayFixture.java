@@ -1,0 +1,146 @@
+package gavel.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.gateway.auth.Role;
+import gavel.gateway.auth.Tokens;
+import java.io.IOException;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Timeout;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** A gateway on real sockets, in front of a scripted owner of lots 1 and 2 in sale s. */
+@Timeout(120)
+abstract class GatewayFixture {
+  static final String SECRET = "a secret of more than thirty-two bytes";
+  static final Tokens TOKENS = new Tokens(List.of(SECRET));
+
+  final ScriptedOwner owner = new ScriptedOwner();
+  final List<AutoCloseable> opened = new ArrayList<>();
+  String ownerAddress;
+  Gateway gateway;
+
+  @BeforeEach
+  void start() throws IOException {
+    ownerAddress = owner.listen(SECRET);
+    owner.set(ScriptedOwner.lot("1", 1));
+    owner.set(ScriptedOwner.lot("2", 1));
+    gateway = Gateway.start(Rehearsal.config(ownerAddress, SECRET, 1, Limits.DEFAULT));
+  }
+
+  @AfterEach
+  void stop() throws Exception {
+    for (AutoCloseable client : opened) {
+      client.close();
+    }
+    gateway.close();
+    owner.close();
+  }
+
+  void restart(int lanes, Limits limits) throws IOException {
+    gateway.close();
+    gateway = Gateway.start(Rehearsal.config(ownerAddress, SECRET, lanes, limits));
+  }
+
+  /** A connected socket whose small buffer soon fills if it is not read. */
+  Socket socket() throws IOException {
+    var socket = new Socket();
+    opened.add(socket);
+    socket.setReceiveBufferSize(16 << 10);
+    socket.connect(gateway.address());
+    return socket;
+  }
+
+  BlockingStream stream() throws IOException {
+    return new BlockingStream(socket());
+  }
+
+  BlockingStream bidder(String name) throws IOException {
+    return bidder("h", name);
+  }
+
+  BlockingStream bidder(String house, String name) throws IOException {
+    BlockingStream stream = stream();
+    stream.send(auth(TOKENS.issue(house, name, Role.BIDDER, Duration.ofHours(1))));
+    return stream;
+  }
+
+  /** Has the stream watch a lot, and takes its first snapshot. */
+  static BlockingStream watching(BlockingStream stream, String lot) throws IOException {
+    stream.send(watch(lot));
+    assertThat(next(stream)).startsWith("lot ");
+    return stream;
+  }
+
+  static String json(String withSingleQuotes) {
+    return withSingleQuotes.replace('\'', '"');
+  }
+
+  static String auth(String token) {
+    return json("{'type':'auth','token':'" + token + "'}");
+  }
+
+  static String watch(String lot) {
+    return json("{'type':'watch','sale':'s'" + (lot.isEmpty() ? "}" : ",'lot':'" + lot + "'}"));
+  }
+
+  static String bid(String lot, long amount) {
+    return json(
+        "{'type':'bid','sale':'s','lot':'"
+            + lot
+            + "','key':'k"
+            + amount
+            + "','amount':"
+            + amount
+            + "}");
+  }
+
+  /** Sends from another thread, since the gateway may wait for the answers to be read. */
+  static void sendInBackground(BlockingStream stream, List<String> messages) {
+    Thread.ofVirtual()
+        .start(
+            () -> {
+              try {
+                stream.send(messages.toArray(String[]::new));
+              } catch (IOException closed) {
+                // The reader's assertions fail if this mattered.
+              }
+            });
+  }
+
+  static JsonNode read(BlockingStream stream) throws IOException {
+    return JsonMapper.shared().readTree(stream.receive());
+  }
+
+  /** The next message in short, such as "lot 1 v5", "too_low 1 v5", "pong" or "close 1009". */
+  static String next(BlockingStream stream) throws IOException {
+    String text = stream.receive();
+    if (text.startsWith("close")) {
+      return text;
+    }
+    JsonNode message = JsonMapper.shared().readTree(text);
+    return message.path(message.has("code") ? "code" : "type").asString()
+        + (message.hasNonNull("lot") ? " " + message.get("lot").asString() : "")
+        + (message.has("version") ? " v" + message.get("version") : "");
+  }
+
+  static void expect(BlockingStream stream, String... messages) throws IOException {
+    for (String message : messages) {
+      assertThat(next(stream)).isEqualTo(message);
+    }
+  }
+
+  /** A pong's write carries whatever else is due, so two in a row show that nothing was. */
+  static void expectNothing(BlockingStream stream) throws IOException {
+    for (int i = 0; i < 2; i++) {
+      stream.send(json("{'type':'ping','id':1}"));
+      expect(stream, "pong");
+    }
+  }
+}

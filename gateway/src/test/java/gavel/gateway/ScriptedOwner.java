@@ -1,0 +1,101 @@
+package gavel.gateway;
+
+import gavel.ports.Link;
+import gavel.protocol.auction.LotView;
+import gavel.protocol.wire.Request;
+import gavel.protocol.wire.Topic;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+
+/**
+ * An owner that a test can make late, quiet or disorderly. Its methods are for the test's thread.
+ */
+final class ScriptedOwner extends StandInOwner {
+  /** A permit for each request that has been held back. */
+  final Semaphore heldRequests = new Semaphore(0);
+
+  private final List<Runnable> held = new ArrayList<>();
+  private boolean holding;
+  private boolean quiet;
+  private boolean publishing = true;
+
+  static Topic topic(String lot) {
+    return Topic.newBuilder().setSale("s").setLot(lot).build();
+  }
+
+  static LotView.Builder lot(String lot, long version) {
+    return LotView.newBuilder().setSale("s").setLot(lot).setVersion(version).setAsk(10);
+  }
+
+  /** Changes the truth, and tells nobody. */
+  void set(LotView.Builder view) {
+    run(() -> lots.put(topicOf(view), view.build()));
+  }
+
+  /** Sends an update, and leaves the truth alone. */
+  void push(LotView.Builder view) {
+    run(() -> publish(topicOf(view), view.build()));
+  }
+
+  void change(LotView.Builder view) {
+    set(view);
+    push(view);
+  }
+
+  void withholdUpdates() {
+    run(() -> publishing = false);
+  }
+
+  void hold() {
+    run(() -> holding = true);
+  }
+
+  void goQuiet() {
+    run(() -> quiet = true);
+    hold();
+  }
+
+  void resume() {
+    run(
+        () -> {
+          holding = false;
+          quiet = false;
+          held.forEach(Runnable::run);
+          held.clear();
+        });
+  }
+
+  @Override
+  void beat(Link link) {
+    if (!quiet) {
+      super.beat(link);
+    }
+  }
+
+  @Override
+  void answer(Link link, Request request) {
+    if (holding) {
+      held.add(() -> super.answer(link, request));
+      heldRequests.release();
+    } else {
+      super.answer(link, request);
+    }
+  }
+
+  @Override
+  void publishChanges() {
+    if (publishing) {
+      super.publishChanges();
+    }
+  }
+
+  /** A view with a turn is of the sale's current lot. */
+  private static Topic topicOf(LotView.Builder view) {
+    return topic(view.getTurn() > 0 ? "" : view.getLot());
+  }
+
+  private void run(Runnable task) {
+    loop.eventLoop().submit(task).syncUninterruptibly();
+  }
+}

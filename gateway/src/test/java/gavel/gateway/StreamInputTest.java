@@ -1,0 +1,171 @@
+package gavel.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import gavel.gateway.auth.Role;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** Bad, large and endless input gets a clear answer, and costs others nothing. */
+class StreamInputTest extends GatewayFixture {
+  private static final int FUZZ_RUNS = Integer.getInteger("gavel.fuzz.runs", 2_000);
+
+  @Test
+  void aPongEchoesAnyIdWithTheServersTime() throws IOException {
+    BlockingStream stream = stream();
+    Instant before = Instant.now().minusSeconds(30);
+    stream.send(json("{'type':'ping','id':'a\\'b'}"));
+    JsonNode pong = read(stream);
+    assertThat(pong.get("id").asString()).isEqualTo("a\"b");
+    assertThat(Instant.parse(pong.get("server_time").asString()))
+        .isBetween(before, Instant.now().plusSeconds(30));
+  }
+
+  @Test
+  void mistakesAreNamedAndTheStreamStaysOpen() throws IOException {
+    BlockingStream stream = stream();
+    stream.send("{", json("{'type':'shout'}"), bid("1", 20), watch("9"));
+    expect(stream, "invalid", "invalid", "unauthorized 1", "no_such_lot 9");
+    stream.send(auth(TOKENS.issue("h", "clerk", Role.CLERK, Duration.ofHours(1))), bid("1", 20));
+    expect(stream, "forbidden 1");
+    stream.send(json("{'type':'bid','sale':'s','lot':'1','key':'mine','amuont':5}"));
+    JsonNode error = read(stream);
+    assertThat(error.get("key").asString()).isEqualTo("mine");
+    assertThat(error.get("detail").asString()).contains("amuont");
+    expectNothing(stream);
+  }
+
+  @Test
+  void anOversizedMessageIsRefusedAndEndsTheStream() throws IOException {
+    BlockingStream stream = stream();
+    stream.send(" ".repeat(Limits.DEFAULT.messageBytes() + 1));
+    expect(stream, "too_large", "close 1009");
+  }
+
+  @Test
+  void fragmentsAreJoinedUpToTheSameLimit() throws IOException {
+    Socket socket = socket();
+    var stream = new BlockingStream(socket);
+    OutputStream out = socket.getOutputStream();
+    frame(out, 0x01, "{\"type\":");
+    frame(out, 0x89, "");
+    frame(out, 0x80, "\"ping\"}");
+    expect(stream, "pong");
+    frame(out, 0x01, "");
+    for (int i = 0; i < 200; i++) {
+      frame(out, 0x00, " ".repeat(100));
+    }
+    expect(stream, "too_large", "close 1009");
+  }
+
+  @Test
+  void aBurstOfBidsIsDecidedInTheOrderSent() throws IOException {
+    BlockingStream stream = bidder("a");
+    sendInBackground(stream, LongStream.range(10, 10_010).mapToObj(n -> bid("1", n)).toList());
+    long version = 2;
+    while (version < 10_002) {
+      String message = next(stream);
+      if (!message.startsWith("leading")) {
+        assertThat(message).isEqualTo("receipt 1 v" + version++);
+      }
+    }
+  }
+
+  @Test
+  void aStreamWithTooManyBidsInFlightIsNotReadWhileOthersAre() throws Exception {
+    restart(1, new Limits(100, 1024, 10, 50, Duration.ofMinutes(1), Duration.ofMinutes(5)));
+    BlockingStream flood = watching(bidder("a"), "2");
+    owner.hold();
+    sendInBackground(flood, Collections.nCopies(5_000, bid("1", 1)));
+    owner.heldRequests.acquire(50);
+    expectNothing(stream());
+    // At most one read's worth beyond the limit.
+    assertThat(owner.heldRequests.tryAcquire(300, 500, TimeUnit.MILLISECONDS)).isFalse();
+    owner.resume();
+    for (int i = 0; i < 5_000; i++) {
+      expect(flood, "too_low 1 v1");
+    }
+  }
+
+  @Test
+  void aFloodThatNeverReadsIsHeldBackAndThenDropped() throws Exception {
+    restart(1, new Limits(100, 1024, 10, 50, Duration.ofMinutes(1), Duration.ofSeconds(2)));
+    BlockingStream honest = watching(bidder("a"), "2");
+    BlockingStream flood = stream();
+    String[] pings = Collections.nCopies(1_000, json("{'type':'ping'}")).toArray(String[]::new);
+    assertThatThrownBy(
+            () -> {
+              // 21 MB, which is more than the kernel's buffers hold.
+              for (int i = 0; i < 1_000; i++) {
+                flood.send(pings);
+              }
+            })
+        .isInstanceOf(IOException.class);
+    honest.send(bid("1", 20));
+    expect(honest, "receipt 1 v2");
+  }
+
+  @Test
+  void aSilentStreamIsClosedUnlessItWatches() throws IOException {
+    restart(1, new Limits(100, 1024, 10, 50, Duration.ofMinutes(1), Duration.ofSeconds(2)));
+    BlockingStream watcher = watching(stream(), "1");
+    expect(stream(), "close 1001");
+    expectNothing(watcher);
+  }
+
+  @Test
+  void everyMangledMessageIsAnsweredOrObeyed() throws IOException {
+    BlockingStream stream = bidder("a");
+    var random = new Random(7);
+    List<String> samples = List.of(bid("1", 1), watch("1"), watch(""), json("{'type':'ping'}"));
+    String pieces = "{}[]\",:\\0-9e.u \0\u00e9nul";
+    for (int run = 0; run < FUZZ_RUNS; run++) {
+      var text = new StringBuilder(samples.get(random.nextInt(samples.size())));
+      for (int edits = 1 + random.nextInt(3); edits > 0; edits--) {
+        int at = random.nextInt(text.length());
+        text.replace(
+            at, at + random.nextInt(2), "" + pieces.charAt(random.nextInt(pieces.length())));
+      }
+      stream.send(text.toString(), json("{'type':'ping','id':'end'}"));
+      JsonNode answer = read(stream);
+      for (; !answer.path("id").asString("").equals("end"); answer = read(stream)) {
+        assertThat(answer.path("status").asInt(0)).as("%s", text).isLessThan(500);
+      }
+    }
+  }
+
+  @Test
+  void randomFramesEndOnlyTheirOwnStream() throws IOException {
+    BlockingStream honest = watching(stream(), "1");
+    var random = new Random(11);
+    for (int run = 0; run < FUZZ_RUNS / 10; run++) {
+      try (Socket socket = socket();
+          var _ = new BlockingStream(socket)) {
+        byte[] noise = new byte[2 + random.nextInt(200)];
+        random.nextBytes(noise);
+        noise[0] &= (byte) 0x8B;
+        noise[1] |= (byte) 0x80;
+        socket.getOutputStream().write(noise);
+      }
+    }
+    owner.change(ScriptedOwner.lot("1", 2));
+    expect(honest, "lot 1 v2");
+  }
+
+  private static void frame(OutputStream out, int first, String text) throws IOException {
+    out.write(new byte[] {(byte) first, (byte) (0x80 | text.length()), 0, 0, 0, 0});
+    out.write(text.getBytes(StandardCharsets.US_ASCII));
+  }
+}
