@@ -12,6 +12,8 @@ final class Candidate implements Conduct {
   private final boolean preVote;
   private final boolean byTransfer;
   private final Set<String> granted = new HashSet<>();
+  // Others who stand in this same term.
+  private final Set<String> rivals = new HashSet<>();
   private long deadline;
   private long nextAsk;
 
@@ -43,6 +45,12 @@ final class Candidate implements Conduct {
       replica.voteForSelfInNextTerm();
     }
     count(replica.self);
+  }
+
+  /** A candidate may be about to win, so it lets only a rival in a split vote try again. */
+  @Override
+  public boolean objectsTo(String preCandidate) {
+    return !preVote && !rivals.contains(preCandidate);
   }
 
   @Override
@@ -93,19 +101,21 @@ final class Candidate implements Conduct {
           && reply.getAskedTerm() == replica.term()) {
         count(from);
       }
-    } else if (message.hasVoteRequest() && isWeakerRival(from, message)) {
-      // The vote may be split. The stronger of the two tries again early, and the other waits.
-      deadline = Math.min(deadline, replica.now() + replica.settings.heartbeatTicks());
+    } else if (message.hasVoteRequest() && !preVote && message.getTerm() == replica.term()) {
+      noteRival(from, message.getVoteRequest());
     }
   }
 
-  private boolean isWeakerRival(String from, RaftMessage message) {
-    VoteRequest request = message.getVoteRequest();
+  /** The vote may be split. The stronger of the two tries again early, and the other waits. */
+  private void noteRival(String rival, VoteRequest request) {
+    if (request.getPreVote()) {
+      return;
+    }
+    rivals.add(rival);
     int order = replica.compareWithOwnLog(request);
-    return !preVote
-        && !request.getPreVote()
-        && message.getTerm() == replica.term()
-        && (order < 0 || (order == 0 && replica.self.compareTo(from) < 0));
+    if (order < 0 || (order == 0 && replica.self.compareTo(rival) < 0)) {
+      deadline = Math.min(deadline, replica.now() + replica.settings.heartbeatTicks());
+    }
   }
 
   private void count(String voter) {

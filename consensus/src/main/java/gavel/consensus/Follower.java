@@ -138,8 +138,12 @@ final class Follower implements Conduct {
   }
 
   private void afterRefusing(String from, RaftMessage request) {
+    if (!request.getVoteRequest().getPreVote()) {
+      // That candidate may be about to win. Standing now could start a duel.
+      return;
+    }
     if (objectsTo(from)) {
-      refused = request.getVoteRequest().getPreVote() ? new Refused(from, request) : null;
+      refused = new Refused(from, request);
     } else if (replica.now() >= leaseEnd
         && replica.mayStand()
         && replica.compareWithOwnLog(request.getVoteRequest()) < 0) {

@@ -1,0 +1,203 @@
+package gavel.consensus;
+
+import static gavel.consensus.Machine.ELECTION_TICKS;
+import static gavel.consensus.Machine.HEARTBEAT_TICKS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import gavel.consensus.Group.Packet;
+import gavel.protocol.raft.RaftMessage;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class ElectionTest {
+  private final Group group = Group.of("ABC");
+
+  @Test
+  void aSilentLeaderIsReplacedInOneTimeoutAndOneTerm() {
+    long term = group.raft("A").term();
+    group.machine("A").crash();
+
+    int ticks = group.await(() -> group.leaders().equals("B"));
+
+    assertThat(ticks).isBetween(ELECTION_TICKS - HEARTBEAT_TICKS, ELECTION_TICKS);
+    assertThat(group.raft("B").term()).isEqualTo(term + 1);
+    assertThat(group.raft("B").ledByTransfer()).isFalse();
+  }
+
+  @Test
+  void brokenLinksReplaceAKilledLeaderWithoutATick() {
+    group.machine("A").crash();
+
+    group.raft("B").peerLost("A");
+    group.settle();
+    assertThat(group.leaders()).as("C still believes in A").isEmpty();
+    group.raft("C").peerLost("A");
+    group.settle();
+
+    assertThat(group.leaders()).isEqualTo("B");
+  }
+
+  @Test
+  void theLongerLogStandsOutOfTurn() {
+    group.cut("A", "B");
+    group.propose("A", "bid");
+    group.machine("A").crash();
+
+    group.raft("B").peerLost("A");
+    group.raft("C").peerLost("A");
+    group.settle();
+
+    assertThat(group.leaders()).isEqualTo("C");
+  }
+
+  @Test
+  void oneBrokenLinkDeposesNobody() {
+    long term = group.raft("A").term();
+    group.cut("A", "B");
+    group.raft("B").peerLost("A");
+    group.run(5 * ELECTION_TICKS);
+    group.heal();
+    group.await(group::isLevel);
+
+    assertThat(group.leaders()).isEqualTo("A");
+    assertThat(group.raft("B").term()).isEqualTo(term);
+  }
+
+  @Test
+  void healingAPartitionCausesNoSecondElection() {
+    group.cut("A", "BC");
+    group.run(5 * ELECTION_TICKS);
+    assertThat(group.leaders()).isEqualTo("B");
+    long term = group.raft("B").term();
+
+    group.heal();
+    group.run(5 * ELECTION_TICKS);
+
+    assertThat(group.raft("A").leader()).isEqualTo("B");
+    assertThat(group.raft("A").term()).isEqualTo(term);
+  }
+
+  @Test
+  void aLeaderThatCanSendButNotHearLosesItsPlaceForGood() {
+    group.cutOneWay("BC", "A");
+
+    assertThat(group.await(() -> group.leaders().equals("B"))).isLessThanOrEqualTo(ELECTION_TICKS);
+    group.run(5 * ELECTION_TICKS);
+
+    assertThat(group.leaders()).isEqualTo("B");
+    assertThat(group.history.elections()).isEqualTo(2);
+  }
+
+  @Test
+  void aLeaderWithAStalledDiskResignsAndDoesNotStand() {
+    group.slowDisks = "A";
+    group.propose("A", "bid");
+    group.raft("A").setStalled(true);
+    group.settle();
+    assertThat(group.leaders()).isEqualTo("B");
+
+    group.machine("B").crash();
+    group.run(3 * ELECTION_TICKS);
+
+    assertThat(group.raft("A").role()).isEqualTo(Role.FOLLOWER);
+    assertThat(group.history.commands()).containsExactly("bid");
+  }
+
+  @Test
+  void aSplitVoteIsRetriedByOneSideWithinAHeartbeat() {
+    group.machine("A").crash();
+    group.delayed = _ -> true;
+    group.run(ELECTION_TICKS + HEARTBEAT_TICKS);
+    group.delayed = packet -> isVote(packet.message());
+    group.settle();
+    assertThat(List.of(group.raft("B").role(), group.raft("C").role()))
+        .containsOnly(Role.CANDIDATE);
+
+    group.delayed = _ -> false;
+
+    assertThat(group.await(() -> group.leaders().equals("B"))).isEqualTo(HEARTBEAT_TICKS);
+  }
+
+  @Test
+  void aHigherTermInAPreVoteRefusalIsAdopted() {
+    // B has the higher term and C the longer log, so C must learn the term from B's refusal.
+    group.delayed = packet -> packet.message().hasTakeOver();
+    group.raft("A").transfer("B");
+    group.settle();
+    Packet takeOver = group.network.removeFirst();
+    group.network.clear();
+    group.delayed = _ -> false;
+    group.cutOneWay("A", "B");
+    group.run(ELECTION_TICKS, "AC");
+    group.propose("A", "bid");
+    group.machine("A").crash();
+    group.cut("B", "C");
+    group.raft("B").step("A", takeOver.message());
+    group.run(2 * ELECTION_TICKS);
+    assertThat(group.raft("B").term()).isGreaterThan(group.raft("C").term());
+
+    group.heal();
+    group.await(group::isLevel);
+
+    assertThat(group.leaders()).isEqualTo("C");
+    assertThat(group.history.commands()).containsExactly("bid");
+  }
+
+  @Test
+  void aVoteLeavesOnlyOnceItIsSynced() {
+    group.machine("A").crash();
+    group.slowDisks = "C";
+    group.run(ELECTION_TICKS);
+    assertThat(group.raft("B").role()).isEqualTo(Role.CANDIDATE);
+
+    group.slowDisks = "";
+    group.settle();
+
+    assertThat(group.leaders()).isEqualTo("B");
+  }
+
+  @Test
+  void aTransferFinishesWhatWasProposedAndRefusesMore() {
+    group.raft("A").propose(ByteString.copyFromUtf8("bid"));
+
+    assertThat(group.raft("A").transfer("C")).isEqualTo(Change.STARTED);
+    assertThat(group.propose("A", "too late")).isZero();
+
+    assertThat(group.leaders()).isEqualTo("C");
+    assertThat(group.raft("C").ledByTransfer()).isTrue();
+    assertThat(group.history.commands()).containsExactly("bid");
+  }
+
+  @Test
+  void aTransferToADeadReplicaIsGivenUp() {
+    group.machine("C").crash();
+    group.raft("A").transfer("C");
+    assertThat(group.raft("A").remove("C")).isEqualTo(Change.BUSY);
+
+    group.run(ELECTION_TICKS);
+
+    assertThat(group.raft("A").canPropose()).isTrue();
+    assertThat(group.raft("A").transfer("C")).isEqualTo(Change.NOT_READY);
+    assertThat(group.raft("A").remove("C")).isEqualTo(Change.STARTED);
+    assertThat(group.raft("A").transfer("C")).isEqualTo(Change.INVALID);
+  }
+
+  @Test
+  void aLoneVoterLeadsAtOnceAndSurvivesAPowerCut() {
+    Group lone = new Group("A", new SplittableRandom(1));
+    assertThat(lone.await(lone::isLevel)).isLessThanOrEqualTo(2);
+    long index = lone.propose("A", "bid");
+
+    lone.machine("A").powerOff();
+    lone.machine("A").start();
+
+    assertThat(lone.await(lone::isLevel)).isLessThanOrEqualTo(2);
+    assertThat(lone.raft("A").appliedIndex()).isEqualTo(index + 1);
+  }
+
+  private static boolean isVote(RaftMessage message) {
+    return message.hasVoteRequest() && !message.getVoteRequest().getPreVote();
+  }
+}

@@ -1,0 +1,79 @@
+package gavel.consensus;
+
+import gavel.protocol.raft.Entry;
+import gavel.protocol.raft.Membership;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** Watches a whole group and fails at the first breach of safety. */
+final class History {
+  private final NavigableMap<Long, Entry> log = new TreeMap<>();
+  private final Map<Long, String> leaders = new HashMap<>();
+  private final List<Long> committedWhenRead = new ArrayList<>();
+  private final List<Long> answeredReads = new ArrayList<>();
+  private long highestCommit;
+  private long termOfHighestCommit;
+
+  void applied(String name, Entry entry) {
+    Entry first = log.putIfAbsent(entry.getIndex(), entry);
+    require(first == null || first.equals(entry), name + " applied another entry at one index");
+  }
+
+  void observe(String name, Raft raft) {
+    if (raft.commitIndex() > highestCommit) {
+      highestCommit = raft.commitIndex();
+      termOfHighestCommit = raft.term();
+    }
+    if (raft.role() == Role.LEADER) {
+      String first = leaders.putIfAbsent(raft.term(), name);
+      require(first == null || first.equals(name), "two leaders in one term");
+      require(raft.proven(), "an unproven leader");
+      require(
+          raft.term() < termOfHighestCommit || raft.lastIndex() >= highestCommit,
+          "a leader lacks a committed entry");
+    }
+  }
+
+  long readAsked() {
+    committedWhenRead.add(highestCommit);
+    return committedWhenRead.size() - 1L;
+  }
+
+  void readAnswered(long id, long applied) {
+    require(applied >= committedWhenRead.get((int) id), "a stale read");
+    answeredReads.add(id);
+  }
+
+  List<Long> answeredReads() {
+    return answeredReads;
+  }
+
+  long highestCommit() {
+    return highestCommit;
+  }
+
+  int elections() {
+    return leaders.size();
+  }
+
+  List<String> commands() {
+    return log.values().stream()
+        .filter(Entry::hasCommand)
+        .map(entry -> entry.getCommand().toStringUtf8())
+        .toList();
+  }
+
+  List<Membership> memberships() {
+    return log.values().stream().filter(Entry::hasMembership).map(Entry::getMembership).toList();
+  }
+
+  private static void require(boolean holds, String breach) {
+    if (!holds) {
+      throw new AssertionError(breach);
+    }
+  }
+}

@@ -1,0 +1,147 @@
+package gavel.consensus;
+
+import static gavel.consensus.Machine.ELECTION_TICKS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import gavel.consensus.Group.Packet;
+import gavel.protocol.raft.Entry;
+import gavel.protocol.raft.Save;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ReplicationTest {
+  private final Group group = Group.of("ABC");
+
+  @Test
+  void aCommitCostsOneMessageEachWayForEachFollower() {
+    int before = group.packetsSent;
+
+    long index = group.propose("A", "bid");
+
+    assertThat(group.raft("A").appliedIndex()).isEqualTo(index);
+    assertThat(group.packetsSent - before).isEqualTo(4);
+  }
+
+  @Test
+  void aLeaderSendsBeforeItsOwnSyncButAppliesOnlyAfter() {
+    group.slowDisks = "A";
+
+    long index = group.propose("A", "bid");
+
+    assertThat(group.raft("A").commitIndex()).isEqualTo(index);
+    assertThat(group.raft("A").appliedIndex()).isEqualTo(index - 1);
+  }
+
+  @Test
+  void anUnsyncedCopyDoesNotCount() {
+    for (String slowDisks : List.of("AB", "BC")) {
+      group.slowDisks = slowDisks;
+      long index = group.propose("A", "bid");
+      assertThat(group.raft("A").commitIndex()).isEqualTo(index - 1);
+
+      group.slowDisks = "";
+      group.settle();
+      assertThat(group.raft("A").commitIndex()).isEqualTo(index);
+    }
+  }
+
+  @Test
+  void appendsArePipelinedUpToTheLimit() {
+    group.delayed = packet -> packet.to().equals("C");
+    for (int i = 0; i < 10; i++) {
+      group.propose("A", "bid " + i);
+    }
+    assertThat(group.network).hasSize(4);
+
+    group.delayed = _ -> false;
+    group.settle();
+
+    assertThat(group.raft("C").lastIndex()).isEqualTo(group.raft("A").lastIndex());
+  }
+
+  @Test
+  void aDeposedLeadersUncommittedEntriesAreReplaced() {
+    group.cut("A", "BC");
+    group.propose("A", "lost");
+    group.await(() -> group.leaders().equals("B"));
+    group.propose("B", "kept");
+
+    group.heal();
+    group.await(group::isLevel);
+
+    assertThat(group.history.commands()).containsExactly("kept");
+  }
+
+  @Test
+  void readsShareARoundAndDoNotWaitForUnrelatedSyncs() {
+    group.slowDisks = "ABC";
+    group.propose("A", "bid");
+    int before = group.packetsSent;
+
+    List<Long> reads = List.of(group.read("A"), group.read("A"));
+    group.settle();
+
+    assertThat(group.history.answeredReads()).isEqualTo(reads);
+    assertThat(group.packetsSent - before).isEqualTo(4);
+  }
+
+  @Test
+  void aLeaderThatWakesFromAPauseAnswersNoRead() {
+    group.cut("A", "BC");
+    group.run(2 * ELECTION_TICKS, "BC");
+    group.propose("B", "bid");
+    group.heal();
+    assertThat(group.leaders()).isEqualTo("AB");
+
+    group.read("A");
+    group.settle();
+
+    assertThat(group.history.answeredReads()).isEmpty();
+    assertThat(group.leaders()).isEqualTo("B");
+  }
+
+  @Test
+  void aFollowerBehindTheCompactedLogGetsASnapshotEvenIfTheFirstIsLost() {
+    group.machine("C").crash();
+    for (int i = 0; i < 10; i++) {
+      group.propose("A", "bid " + i);
+    }
+    group.raft("A").compact(group.raft("A").appliedIndex());
+    assertThat(group.raft("A").logBytes()).isZero();
+    group.machine("C").start();
+    group.delayed = packet -> packet.message().hasSnapshot();
+    group.await(() -> !group.network.isEmpty());
+    Packet lost = group.network.removeFirst();
+
+    group.delayed = _ -> false;
+    group.await(group::isLevel);
+
+    assertThat(group.snapshotsInstalled).isEqualTo(1);
+    assertThat(group.raft("C").install("A", lost.message())).isFalse();
+  }
+
+  @Test
+  void aCheckpointStandsAloneAndKeepsOlderEntriesWhenFoldedOnTop() {
+    long applied = group.propose("A", "applied");
+    group.cut("A", "BC");
+    long last = group.propose("A", "pending");
+    Save checkpoint = group.raft("A").checkpoint(applied);
+
+    SavedState alone = SavedState.empty();
+    alone.fold(checkpoint);
+    SavedState onTop = group.machine("A").saved();
+    onTop.fold(checkpoint);
+
+    assertThat(List.of(alone.baseIndex(), alone.lastIndex())).containsExactly(applied, last);
+    assertThat(alone.proven()).isTrue();
+    assertThat(List.of(onTop.baseIndex(), onTop.lastIndex())).containsExactly(0L, last);
+  }
+
+  @Test
+  void aMissingSaveIsNoticed() {
+    Save afterAGap = Save.newBuilder().addEntries(Entry.newBuilder().setIndex(5)).build();
+
+    assertThatThrownBy(() -> SavedState.empty().fold(afterAGap)).hasMessageContaining("no gaps");
+  }
+}

@@ -1,0 +1,213 @@
+package gavel.consensus;
+
+import com.google.protobuf.ByteString;
+import gavel.consensus.Group.Packet;
+import gavel.protocol.raft.Membership;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/**
+ * One seeded run: a random schedule of work and faults under {@link History}'s eye, then a calm in
+ * which the group must recover. Each seed also draws how common each fault is, and some not at all.
+ */
+final class Storm {
+  private static final int STEPS = 20_000;
+  private static final int MAX_PACKETS = 400;
+
+  private record Action(int weight, Consumer<Machine> act) {}
+
+  private final SplittableRandom random;
+  private final int size;
+  private final List<String> names;
+  private final List<String> founders;
+  private final Group group;
+  private final List<Action> actions = new ArrayList<>();
+  // Packets that turn up much later.
+  private final List<Packet> strays = new ArrayList<>();
+  // Disks that have lost data and not yet made up for it: never more than a minority.
+  private final Set<String> damaged = new TreeSet<>();
+  private int commands;
+  private int disksDamaged;
+
+  /** What a run got to exercise. */
+  record Tally(
+      long commits, long elections, long reads, long snapshots, long changes, long disksDamaged) {
+    Tally plus(Tally other) {
+      return new Tally(
+          commits + other.commits,
+          elections + other.elections,
+          reads + other.reads,
+          snapshots + other.snapshots,
+          changes + other.changes,
+          disksDamaged + other.disksDamaged);
+    }
+  }
+
+  Storm(long seed, int size) {
+    this.size = size;
+    random = new SplittableRandom(seed);
+    names = Group.names("ABCDEFG".substring(0, size + 2));
+    founders = names.subList(0, size);
+    group = new Group(String.join("", founders), random);
+    names.subList(size, names.size()).forEach(group::add);
+
+    always(3000, _ -> deliver());
+    always(1200, Machine::poll);
+    always(200 << random.nextInt(3), this::sync);
+    always(100 << random.nextInt(3), machine -> machine.raft().tick());
+    always(100, this::propose);
+    always(40, machine -> group.read(machine.name));
+    always(8, _ -> group.heal());
+    always(20, machine -> machine.raft().setStalled(false));
+    sometimes(40, _ -> takePacket(_ -> {}));
+    sometimes(40, _ -> takePacket(packet -> group.network.addAll(List.of(packet, packet))));
+    sometimes(40, _ -> takePacket(strays::add));
+    sometimes(20, _ -> releaseStray());
+    sometimes(10, machine -> group.cutOneWay(machine.name, anyName()));
+    sometimes(3, machine -> group.cut(machine.name, String.join("", names)));
+    sometimes(3, Machine::crash);
+    sometimes(2, Machine::powerOff);
+    sometimes(10, this::damage);
+    sometimes(10, machine -> machine.raft().peerLost(anyName()));
+    sometimes(2, machine -> machine.raft().setStalled(true));
+    sometimes(20, machine -> machine.raft().transfer(anyName()));
+    sometimes(100, this::changeMembers);
+    sometimes(20, machine -> machine.raft().compact(machine.raft().appliedIndex()));
+    sometimes(10, Machine::checkpoint);
+  }
+
+  private void always(int weight, Consumer<Machine> act) {
+    actions.add(new Action(weight, act));
+  }
+
+  private void sometimes(int weight, Consumer<Machine> act) {
+    always(weight * random.nextInt(4), act);
+  }
+
+  Tally run() {
+    int total = actions.stream().mapToInt(Action::weight).sum();
+    for (int step = 0; step < STEPS; step++) {
+      Machine machine = group.machine(anyName());
+      if (machine.isUp()) {
+        draw(random.nextInt(total)).accept(machine);
+      } else if (random.nextInt(20) == 0) {
+        start(machine);
+      }
+    }
+    calm();
+    History history = group.history;
+    return new Tally(
+        history.highestCommit(),
+        history.elections(),
+        history.answeredReads().size(),
+        group.snapshotsInstalled,
+        history.memberships().size() - 1,
+        disksDamaged);
+  }
+
+  private Consumer<Machine> draw(int ticket) {
+    int passed = 0;
+    for (Action action : actions) {
+      passed += action.weight();
+      if (ticket < passed) {
+        return action.act();
+      }
+    }
+    throw new AssertionError("the ticket is below the total weight");
+  }
+
+  private void calm() {
+    group.heal();
+    for (String name : names) {
+      Machine machine = group.machine(name);
+      if (!machine.isUp()) {
+        start(machine);
+      }
+      machine.raft().setStalled(false);
+      foundIfNew(machine);
+    }
+    group.run(4 * Machine.ELECTION_TICKS);
+    group.await(group::isLevel);
+    group.propose(group.leaders(), "after the storm");
+    group.await(() -> group.isLevel() && group.history.commands().contains("after the storm"));
+  }
+
+  private void start(Machine machine) {
+    machine.start();
+    if (random.nextBoolean()) {
+      foundIfNew(machine);
+    }
+  }
+
+  /** A founder may be told to found the group again at any start, however old the group is. */
+  private void foundIfNew(Machine machine) {
+    if (founders.contains(machine.name)) {
+      machine.raft().found(founders);
+    }
+  }
+
+  private String anyName() {
+    return names.get(random.nextInt(names.size()));
+  }
+
+  private void deliver() {
+    while (group.network.size() > MAX_PACKETS) {
+      takePacket(_ -> {});
+    }
+    takePacket(group::deliver);
+  }
+
+  private void takePacket(Consumer<Packet> use) {
+    if (!group.network.isEmpty()) {
+      int window = random.nextInt(8) == 0 ? group.network.size() : 1;
+      use.accept(group.network.remove(random.nextInt(window)));
+    }
+  }
+
+  private void releaseStray() {
+    if (!strays.isEmpty()) {
+      group.deliver(strays.remove(random.nextInt(strays.size())));
+    }
+  }
+
+  private void sync(Machine machine) {
+    machine.sync(random.nextInt(machine.savesUnsynced() + 1));
+  }
+
+  private void propose(Machine machine) {
+    machine.raft().propose(ByteString.copyFromUtf8("command " + commands++));
+  }
+
+  private void damage(Machine machine) {
+    damaged.removeIf(name -> group.machine(name).isProvenOnDisk());
+    if (damaged.contains(machine.name) || damaged.size() < size / 2) {
+      damaged.add(machine.name);
+      disksDamaged++;
+      int saves = machine.savesOnDisk();
+      machine.rollBack(
+          switch (random.nextInt(3)) {
+            case 0 -> 0;
+            case 1 -> random.nextInt(saves + 1);
+            default -> Math.max(0, saves - random.nextInt(4));
+          });
+    }
+  }
+
+  /** Keeps at least the founding number of voters, so that the damaged stay a minority. */
+  private void changeMembers(Machine machine) {
+    Raft raft = machine.raft();
+    Membership members = raft.membership();
+    String name = anyName();
+    if (!Members.includes(members, name)) {
+      raft.addLearner(name);
+    } else if (!Members.isVoter(members, name) && random.nextInt(8) != 0) {
+      raft.promote(name);
+    } else if (!Members.isVoter(members, name) || members.getVotersCount() > size) {
+      raft.remove(name);
+    }
+  }
+}

@@ -1,0 +1,46 @@
+package gavel.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.consensus.Storm.Tally;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs {@code -Dstorm.runs} seeds for each group size, starting at {@code -Dstorm.seed}. */
+class StormTest {
+  private static final long FIRST_SEED = Long.getLong("storm.seed", 0);
+  private static final long RUNS = Long.getLong("storm.runs", 1000);
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void staysSafeAndThenRecovers(int size) {
+    Tally tally =
+        LongStream.range(FIRST_SEED, FIRST_SEED + RUNS)
+            .parallel()
+            .mapToObj(seed -> run(seed, size))
+            .reduce(Tally::plus)
+            .orElseThrow();
+
+    System.out.printf("%d runs of %d replicas: %s%n", RUNS, size, tally);
+    // A storm in which nothing gets done would prove nothing.
+    assertThat(
+            new long[] {
+              tally.commits(),
+              tally.elections(),
+              tally.reads(),
+              tally.snapshots(),
+              tally.changes(),
+              tally.disksDamaged()
+            })
+        .matches(counts -> LongStream.of(counts).allMatch(count -> count >= RUNS / 2));
+  }
+
+  private static Tally run(long seed, int size) {
+    try {
+      return new Storm(seed, size).run();
+    } catch (AssertionError | RuntimeException failure) {
+      throw new AssertionError("seed " + seed + " with " + size + " replicas", failure);
+    }
+  }
+}
