@@ -20,7 +20,8 @@ class LargeClusterTest {
     ToyCluster cluster = new ToyCluster(3, 3, 3);
     cluster.add(NODES - 3);
     cluster.runUntil(
-        120_000, () -> cluster.saleGroups().stream().filter(g -> g.token > 0).count() == NODES * 4);
+        120_000,
+        () -> cluster.saleGroups().stream().filter(g -> g.token > 0).count() == NODES * 4L);
     long formedAt = cluster.now;
     Located placed = cluster.locate(NODES - 1, "spring", true);
 

@@ -15,10 +15,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Random;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
@@ -34,7 +34,7 @@ final class ToyCluster {
 
   /** One shard's Raft group. */
   static final class Group {
-    final SortedSet<String> voters = new TreeSet<>();
+    final NavigableSet<String> voters = new TreeSet<>();
     final Map<String, Long> learnersCurrentAt = new TreeMap<>();
     String leader = "";
     long token;

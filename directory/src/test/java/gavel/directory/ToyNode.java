@@ -11,7 +11,7 @@ import gavel.protocol.directory.Control;
 import gavel.protocol.directory.ReplicaStatus;
 import gavel.protocol.wire.Node;
 import java.util.List;
-import java.util.SortedSet;
+import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -23,7 +23,7 @@ final class ToyNode implements Host {
   private static final long CATCH_UP_MILLIS = 500;
 
   final Settings settings;
-  final SortedSet<Integer> held = new TreeSet<>();
+  final NavigableSet<Integer> held = new TreeSet<>();
   Agent agent;
   boolean up;
   long asksReceived;
