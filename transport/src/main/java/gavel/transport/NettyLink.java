@@ -189,7 +189,7 @@ final class NettyLink implements Link {
 
   /** Encodes the queued messages, if any, straight into the socket's buffer as one Envelope. */
   private void writeEnvelope() {
-    if (channel().bytesBeforeWritable() > MAX_BACKLOG_BYTES) {
+    if (channel().isActive() && channel().bytesBeforeWritable() > MAX_BACKLOG_BYTES) {
       abandon("it is not reading what it is sent");
       return;
     }
