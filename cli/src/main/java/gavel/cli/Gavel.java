@@ -1,7 +1,9 @@
 package gavel.cli;
 
 import gavel.cli.operator.DrainCommand;
+import gavel.cli.operator.RestartCommand;
 import gavel.cli.operator.StatusCommand;
+import gavel.cli.operator.VouchCommand;
 import gavel.load.LoadCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -33,6 +35,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       StartCommand.class,
       StatusCommand.class,
       DrainCommand.class,
+      RestartCommand.class,
+      VouchCommand.class,
       TokenCommand.class,
       LoadCommand.class,
       GatewayCommand.class,

@@ -3,17 +3,18 @@ package gavel.cli;
 import java.time.Duration;
 
 /** Waits for something that can only be asked about. */
-final class Poll {
+public final class Poll {
   private static final Duration INTERVAL = Duration.ofMillis(50);
 
-  interface Condition {
+  /** What is waited for. */
+  public interface Condition {
     boolean holds() throws InterruptedException;
   }
 
   private Poll() {}
 
   /** Whether the condition came to hold within the limit. */
-  static boolean until(Duration limit, Condition condition) throws InterruptedException {
+  public static boolean until(Duration limit, Condition condition) throws InterruptedException {
     long deadline = System.nanoTime() + limit.toNanos();
     while (!condition.holds()) {
       if (System.nanoTime() - deadline > 0) {

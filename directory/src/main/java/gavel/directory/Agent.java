@@ -234,6 +234,20 @@ public final class Agent {
         .build();
   }
 
+  /** Whether it has joined, is not leaving, and is proven and led wherever it votes. */
+  public boolean ready() {
+    List<Integer> following =
+        host.replicas().stream()
+            .filter(replica -> replica.getProven() && !replica.getLeader().isEmpty())
+            .map(ReplicaStatus::getShard)
+            .toList();
+    return !leaving
+        && copy.node(settings.name()) != null
+        && copy.shardsOn(settings.name()).stream()
+            .filter(shard -> shard.getVotersList().contains(settings.name()))
+            .allMatch(shard -> following.contains(shard.getShard()));
+  }
+
   /** Gives away every shard that this node owns. Calls back then, or after three seconds. */
   public void handOver(Runnable done) {
     leaving = true;

@@ -60,7 +60,7 @@ public final class StatusCommand implements Callable<Integer> {
       long openLots,
       long unsettledLots) {}
 
-  record Status(boolean serving, List<Node> nodes, List<Shard> shards) {}
+  record Status(boolean serving, boolean healthy, List<Node> nodes, List<Shard> shards) {}
 
   @Override
   public Integer call() throws IOException {
@@ -83,6 +83,7 @@ public final class StatusCommand implements Callable<Integer> {
       status =
           new Status(
               survey.serving(),
+              survey.healthy(),
               nodes,
               survey.cluster().getShardsList().stream().map(StatusCommand::shard).toList());
     }
@@ -100,7 +101,7 @@ public final class StatusCommand implements Callable<Integer> {
   }
 
   /** Gateways and the accounts receiver are up if they answer, and caught up if they are ready. */
-  private static List<Node> probe(List<ClusterFile.Node> local) {
+  static List<Node> probe(List<ClusterFile.Node> local) {
     try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
       List<CompletableFuture<Node>> probes = new ArrayList<>();
       for (ClusterFile.Node node : local) {

@@ -1,0 +1,147 @@
+package gavel.cli.operator;
+
+import com.sun.net.httpserver.HttpExchange;
+import gavel.directory.Agent;
+import gavel.protocol.directory.NodeStatus;
+import gavel.protocol.directory.ReplicaStatus;
+import io.prometheus.metrics.exporter.httpserver.HTTPServer;
+import io.prometheus.metrics.model.registry.MultiCollector;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+
+/** A ledger node's {@code /metrics}, {@code /healthz} and {@code /readyz}. */
+public final class LedgerMonitor implements AutoCloseable {
+  private static final long PATIENCE_SECONDS = 2;
+
+  /** One look at the node. */
+  public record Sample(NodeStatus status, boolean ready) {}
+
+  /** Takes a sample on the node's own thread. */
+  public interface Source {
+    CompletableFuture<Sample> ask(Function<Agent, Sample> question);
+  }
+
+  private final Source source;
+  private final HTTPServer server;
+
+  public LedgerMonitor(InetSocketAddress address, Source source) throws IOException {
+    this.source = source;
+    PrometheusRegistry registry = new PrometheusRegistry();
+    registry.register((MultiCollector) () -> metrics(sample().orElseThrow()));
+    try {
+      server =
+          HTTPServer.builder()
+              .inetAddress(address.getAddress())
+              .port(address.getPort())
+              .executorService(Executors.newVirtualThreadPerTaskExecutor())
+              .registry(registry)
+              .defaultHandler(this::check)
+              .buildAndStart();
+    } catch (IOException e) {
+      throw new IOException("cannot serve metrics on " + address + ": " + e.getMessage(), e);
+    }
+  }
+
+  int port() {
+    return server.getPort();
+  }
+
+  /** Empty if the node's loop is stuck. */
+  private Optional<Sample> sample() {
+    return source
+        .ask(agent -> new Sample(agent.status(), agent.ready()))
+        .thenApply(Optional::of)
+        .completeOnTimeout(Optional.empty(), PATIENCE_SECONDS, TimeUnit.SECONDS)
+        .join();
+  }
+
+  private void check(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      int status =
+          switch (exchange.getRequestURI().getPath()) {
+            case "/healthz" -> sample().isPresent() ? 200 : 503;
+            case "/readyz" -> sample().filter(Sample::ready).isPresent() ? 200 : 503;
+            default -> 404;
+          };
+      exchange.sendResponseHeaders(status, -1);
+    }
+  }
+
+  private static MetricSnapshots metrics(Sample sample) {
+    List<ReplicaStatus> all = sample.status.getReplicasList();
+    List<ReplicaStatus> owned = all.stream().filter(ReplicaStatus::getOwner).toList();
+    var commands =
+        CounterSnapshot.builder().name("gavel_shard_commands").help("Commands applied here");
+    for (ReplicaStatus replica : all) {
+      commands.dataPoint(
+          CounterDataPointSnapshot.builder()
+              .labels(shard(replica))
+              .value((double) replica.getCommands())
+              .build());
+    }
+    return MetricSnapshots.of(
+        commands.build(),
+        gauge("ledger_ready", "Whether /readyz succeeds", sample.ready ? 1 : 0),
+        gauge("directory_revision", "Of this node's copy", sample.status.getRevision()),
+        gauge("owner", "Whether this node owns the shard", all, r -> r.getOwner() ? 1 : 0),
+        gauge("proven", "Whether this replica is proven", all, r -> r.getProven() ? 1 : 0),
+        gauge("token", "The highest fencing token seen", all, ReplicaStatus::getToken),
+        gauge("applied_index", "The last log entry applied", all, ReplicaStatus::getApplied),
+        gauge("open_lots", "Lots not yet closed", owned, ReplicaStatus::getOpenLots),
+        gauge("unsettled_lots", "Closes not yet booked", owned, ReplicaStatus::getUnsettledLots),
+        gauge(
+            "lag_entries",
+            "Committed entries that the slowest member lacks",
+            owned,
+            r -> r.getPeersList().stream().mapToLong(ReplicaStatus.Peer::getLag).max().orElse(0)),
+        gauge(
+            "members_missing",
+            "Members that are silent or unproven",
+            owned,
+            r -> r.getPeersList().stream().filter(p -> !p.getActive() || !p.getProven()).count()));
+  }
+
+  private static GaugeSnapshot gauge(String name, String help, long value) {
+    return GaugeSnapshot.builder()
+        .name("gavel_" + name)
+        .help(help)
+        .dataPoint(GaugeDataPointSnapshot.builder().value((double) value).build())
+        .build();
+  }
+
+  private static GaugeSnapshot gauge(
+      String name, String help, List<ReplicaStatus> replicas, ToLongFunction<ReplicaStatus> value) {
+    var gauge = GaugeSnapshot.builder().name("gavel_shard_" + name).help(help);
+    for (ReplicaStatus replica : replicas) {
+      gauge.dataPoint(
+          GaugeDataPointSnapshot.builder()
+              .labels(shard(replica))
+              .value((double) value.applyAsLong(replica))
+              .build());
+    }
+    return gauge.build();
+  }
+
+  private static Labels shard(ReplicaStatus replica) {
+    return Labels.of("shard", Integer.toString(replica.getShard()));
+  }
+
+  @Override
+  public void close() {
+    server.close();
+  }
+}
