@@ -8,4 +8,13 @@
   </parent>
   <artifactId>web</artifactId>
   <description>The pages and the JavaScript client</description>
+
+  <build>
+    <resources>
+      <resource>
+        <directory>src</directory>
+        <targetPath>gavel/web</targetPath>
+      </resource>
+    </resources>
+  </build>
 </project>

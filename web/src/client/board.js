@@ -1,0 +1,99 @@
+/** @import { LotState, MyBid, Notice, Receipt, Standing, Status } from "./types.js" */
+
+/** @param {Status} status */
+export function isClosed(status) {
+  return !["upcoming", "open", "hammered"].includes(status);
+}
+
+/**
+ * What a device knows of one sale. States, receipts and notices may arrive late, twice and in any
+ * order; what the board shows only moves forward.
+ */
+export class Board {
+  /** @type {Map<string, LotState>} */
+  #lots = new Map();
+  /** @type {Map<string, {leading: boolean, version: number, amount: number}>} */
+  #mine = new Map();
+  #turn = 0;
+
+  /** The sale's current lot. @type {string | null} */
+  current = null;
+
+  /** Called after anything has changed. */
+  onchange = () => {};
+
+  /** @param {string} lot */
+  state(lot) {
+    return this.#lots.get(lot);
+  }
+
+  /** The lots on which this bidder has a saved bid. */
+  get bidOn() {
+    return [...this.#mine.keys()];
+  }
+
+  /**
+   * The most that this bidder is known to have bid.
+   * @param {string} lot
+   */
+  highest(lot) {
+    return this.#mine.get(lot)?.amount;
+  }
+
+  /**
+   * @param {string} lot
+   * @returns {Standing | null}
+   */
+  standing(lot) {
+    const mine = this.#mine.get(lot);
+    const state = this.#lots.get(lot);
+    if (!mine || !state) return null;
+    // A leader is overtaken exactly when the price passes their bid, so no notice is needed to know.
+    const overtaken = state.version > mine.version && (state.price ?? 0) > mine.amount;
+    const leading = mine.leading && !overtaken;
+    if (isClosed(state.status)) return leading && state.status === "sold" ? "won" : "lost";
+    return leading ? "leading" : "outbid";
+  }
+
+  /** @param {LotState} state */
+  takeState(state) {
+    if (state.turn && state.turn > this.#turn) {
+      this.#turn = state.turn;
+      this.current = state.lot;
+    }
+    if (state.version > (this.#lots.get(state.lot)?.version ?? 0)) this.#lots.set(state.lot, state);
+    this.onchange();
+  }
+
+  /**
+   * A receipt is history: it never sets the lot's state.
+   * @param {Receipt} receipt
+   */
+  takeReceipt({ lot, standing, version, amount }) {
+    this.#stand(lot, standing === "leading", version, amount);
+  }
+
+  /** @param {Notice} notice */
+  takeNotice({ type, lot, version, price }) {
+    this.#stand(lot, type !== "outbid", version, type === "outbid" ? 0 : price);
+  }
+
+  /** @param {MyBid} bid */
+  takeMyBid({ standing, amount, lot }) {
+    this.takeState(lot);
+    this.#stand(lot.lot, standing === "leading" || standing === "won", lot.version, amount);
+  }
+
+  /**
+   * @param {string} lot
+   * @param {boolean} leading
+   * @param {number} version
+   * @param {number} amount
+   */
+  #stand(lot, leading, version, amount) {
+    const known = this.#mine.get(lot);
+    const latest = known && known.version > version ? known : { leading, version };
+    this.#mine.set(lot, { ...latest, amount: Math.max(amount, known?.amount ?? 0) });
+    this.onchange();
+  }
+}

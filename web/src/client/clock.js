@@ -1,0 +1,37 @@
+const KEEP_MS = 60_000;
+
+/** The server's time, whatever this device's clock says. */
+export class Clock {
+  /** @type {{offset: number, error: number, at: number} | null} */
+  #best = null;
+
+  get known() {
+    return this.#best !== null;
+  }
+
+  /** Unix milliseconds. Meaningful once `known`. */
+  now() {
+    return performance.now() + (this.#best?.offset ?? 0);
+  }
+
+  /**
+   * Takes one round trip's reading. The quickest recent trip wins, unless the new one contradicts
+   * it, as it does after the device has slept.
+   * @param {number} sent by `performance.now()`
+   * @param {number} serverTime
+   * @param {number} received
+   */
+  sample(sent, serverTime, received) {
+    const error = (received - sent) / 2;
+    const offset = serverTime - (sent + error);
+    const best = this.#best;
+    if (
+      !best ||
+      error <= best.error ||
+      received - best.at > KEEP_MS ||
+      Math.abs(offset - best.offset) > error + best.error
+    ) {
+      this.#best = { offset, error, at: received };
+    }
+  }
+}

@@ -1,0 +1,78 @@
+// The interface's shapes, as far as the pages use them. Money is in minor units.
+
+/**
+ * @typedef {"upcoming" | "open" | "hammered" | "sold" | "passed" | "withdrawn" | "void"} Status
+ *
+ * @typedef {object} LotState
+ * @property {string} sale
+ * @property {string} lot
+ * @property {string} title
+ * @property {number} version
+ * @property {Status} status
+ * @property {number | null} price
+ * @property {number} ask
+ * @property {number} bids
+ * @property {boolean} reserve_met
+ * @property {string | null} ends_at
+ * @property {string} [paused_at]
+ * @property {string} [fair_warning_ends_at]
+ * @property {string} [reoffered_as]
+ * @property {number} [turn] Only when this is sent as the sale's current lot.
+ *
+ * @typedef {object} Details
+ * @property {number} opening
+ * @property {string} [description]
+ * @property {string} [condition]
+ * @property {number} [low_estimate]
+ * @property {number} [high_estimate]
+ * @property {string[]} [images]
+ * @property {string} [tax_code]
+ * @property {number} [reserve] This and the rest are for staff only.
+ * @property {string} [leader]
+ * @property {Settlement} [settlement]
+ *
+ * @typedef {LotState & Details} LotEntry
+ *
+ * @typedef {object} Sale
+ * @property {string} sale
+ * @property {string} house
+ * @property {string} title
+ * @property {string} [description]
+ * @property {string} currency
+ * @property {number} minor_digits
+ * @property {"timed" | "live"} kind
+ * @property {"approval" | "open"} registration
+ * @property {"saleroom" | {from: number, step: number}[]} increments
+ * @property {number} soft_close_ms
+ * @property {{from: number, bps: number}[]} premium
+ * @property {number} tax_bps
+ * @property {{code: string, hammer_bps: number, premium_bps: number}[]} tax_codes
+ * @property {number} [default_limit]
+ * @property {number} max_keys_per_bidder
+ * @property {number} fair_warning_ms
+ * @property {string} [time_zone]
+ * @property {boolean} paused
+ * @property {string | null} current_lot
+ * @property {number} lots
+ * @property {number} open_lots
+ *
+ * @typedef {{sale: string, lot: string, amount: number, kind: "exact" | "max"}} Bid
+ * @typedef {Bid & {key: string}} KeyedBid
+ * @typedef {KeyedBid & {receipt: string, standing: "leading" | "outbid", price: number,
+ *   version: number, at: string}} Receipt
+ * @typedef {"leading" | "outbid" | "won" | "lost"} Standing
+ * @typedef {{standing: Standing, amount: number, kind: Bid["kind"], lot: LotState}} MyBid
+ * @typedef {{type: string, sale: string, lot: string, version: number, price: number}} Notice
+ *
+ * @typedef {{hammer: number, premium: number, tax: number, total: number}} Amounts
+ * @typedef {Amounts & {buyer: string | null, paddle: number | null}} Debt
+ * @typedef {Debt & {id: string, status: "pending" | "settled", adjustments: Debt[]}} Settlement
+ * @typedef {{bidder: string, name: string | null, email: string | null, paddle: number | null,
+ *   status: "unregistered" | "pending" | "approved" | "declined", limit?: number,
+ *   committed: number}} Registration
+ * @typedef {{buyer: Registration, totals: Amounts,
+ *   lines: (Amounts & {lot: string, title: string, adjusted: boolean})[]}} Invoice
+ * @typedef {{house: string, name: string, role: "bidder" | "viewer" | "clerk" | "admin"}} Me
+ */
+
+export {};
