@@ -1,0 +1,135 @@
+package gavel.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gavel's HTTP API. A request that fails, or gets a temporary answer, is sent again unchanged
+ * through the next gateway. Safe for use by many threads.
+ */
+public final class GavelClient implements AutoCloseable {
+  private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(10);
+
+  private final HttpClient http =
+      HttpClient.newBuilder()
+          .version(HttpClient.Version.HTTP_1_1)
+          .connectTimeout(Duration.ofSeconds(2))
+          .build();
+  private final List<URI> gateways;
+  private final Duration patience;
+  private final AtomicInteger preferred;
+
+  /** {@code patience} is how long a request keeps being retried. */
+  public GavelClient(List<URI> gateways, Duration patience) {
+    if (gateways.isEmpty()) {
+      throw new IllegalArgumentException("at least one gateway is needed");
+    }
+    this.gateways = List.copyOf(gateways);
+    this.patience = patience;
+    this.preferred = new AtomicInteger(ThreadLocalRandom.current().nextInt(gateways.size()));
+  }
+
+  /** The path of a sale. */
+  public static String path(String sale) {
+    return "/v1/sales/" + escape(sale);
+  }
+
+  /** The path of a lot. */
+  public static String path(String sale, String lot) {
+    return path(sale) + "/lots/" + escape(lot);
+  }
+
+  /** Makes text safe as a path segment or a query value. */
+  public static String escape(String text) {
+    return URLEncoder.encode(text, UTF_8).replace("+", "%20");
+  }
+
+  /**
+   * Places a bid. Unless the answer {@linkplain Answer#settles settles} it, an earlier copy may
+   * have won: send the same bid again to find out.
+   *
+   * @throws IOException if patience ran out with no answer, which leaves the outcome unknown
+   */
+  public Answer bid(String token, Bid bid) throws IOException, InterruptedException {
+    return send(
+        "POST",
+        path(bid.sale(), bid.lot()) + "/bids",
+        Map.of("Authorization", "Bearer " + token, "Idempotency-Key", bid.key()),
+        Map.of("amount", bid.amount(), "kind", bid.kind().label()));
+  }
+
+  /** A lot's state, never older than any already shown to anyone. */
+  public LotState lot(String sale, String lot) throws IOException, InterruptedException {
+    Answer answer = send("GET", path(sale, lot), Map.of(), null);
+    if (answer.status() != 200) {
+      throw new IOException("cannot read lot " + lot + ": " + answer.body());
+    }
+    return Json.MAPPER.readValue(answer.body(), LotState.class);
+  }
+
+  /** Any other request that is safe to repeat. The body, if any, is sent as JSON. */
+  public Answer call(String token, String method, String path, @Nullable Object body)
+      throws IOException, InterruptedException {
+    return send(method, path, Map.of("Authorization", "Bearer " + token), body);
+  }
+
+  /** Opens a stream, which reconnects by itself until it is closed. */
+  public LotStream stream(@Nullable String token, LotStream.Listener listener) {
+    return LotStream.open(http, gateways, token, listener);
+  }
+
+  private Answer send(
+      String method, String path, Map<String, String> headers, @Nullable Object body)
+      throws IOException, InterruptedException {
+    HttpRequest.Builder request = HttpRequest.newBuilder().timeout(ATTEMPT_TIMEOUT);
+    headers.forEach(request::header);
+    if (body == null) {
+      request.method(method, BodyPublishers.noBody());
+    } else {
+      request.header("Content-Type", "application/json");
+      request.method(method, BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(body)));
+    }
+    long began = System.nanoTime();
+    for (int attempt = 1; ; attempt++) {
+      boolean last = System.nanoTime() - began >= patience.toNanos();
+      int index = preferred.get();
+      URI uri = gateways.get(index).resolve(path);
+      Duration wait = Backoff.DEFAULT.after(attempt, ThreadLocalRandom.current());
+      try {
+        HttpResponse<String> response =
+            http.send(request.uri(uri).build(), BodyHandlers.ofString());
+        if (last || !Answer.isTemporary(response.statusCode())) {
+          return new Answer(response.statusCode(), response.body());
+        }
+        if (response.statusCode() == 429) {
+          wait = wait.plusSeconds(response.headers().firstValueAsLong("Retry-After").orElse(0));
+        }
+      } catch (IOException e) {
+        if (last) {
+          throw new IOException("no answer to " + method + " " + uri + ": " + e, e);
+        }
+      }
+      preferred.compareAndSet(index, (index + 1) % gateways.size());
+      Thread.sleep(wait);
+    }
+  }
+
+  @Override
+  public void close() {
+    http.shutdownNow();
+  }
+}

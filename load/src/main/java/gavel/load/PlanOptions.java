@@ -1,0 +1,90 @@
+package gavel.load;
+
+import static java.util.Objects.requireNonNullElse;
+
+import gavel.load.fault.Fault;
+import gavel.load.plan.Plan;
+import gavel.load.plan.Scenario;
+import java.time.Instant;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The options that decide a run's traffic. All parts of one run must be given the same. */
+final class PlanOptions {
+  @Parameters(paramLabel = "SCENARIO", description = "One of ${COMPLETION-CANDIDATES}.")
+  private Scenario scenario;
+
+  @Option(names = "--watchers", paramLabel = "N", description = "Connections that only watch.")
+  private int watchers = 2_000;
+
+  @Option(names = "--bids", paramLabel = "N", description = "Bids to send, retries included.")
+  private @Nullable Integer bids;
+
+  @Option(names = "--seconds", paramLabel = "S", description = "How long the bids go on.")
+  private @Nullable Double seconds;
+
+  @Option(
+      names = "--bidders",
+      paramLabel = "N",
+      description = "Default: one for ten bids, to 2,000.")
+  private @Nullable Integer bidders;
+
+  @Option(
+      names = "--retries",
+      paramLabel = "SHARE",
+      description = "The share of bids that repeat an earlier one, from 0 to 0.5.")
+  private double retries = 0.333;
+
+  @Option(names = "--sales", paramLabel = "N", description = "Live sales, the hot lot's included.")
+  private @Nullable Integer sales;
+
+  @Option(
+      names = "--closing",
+      paramLabel = "N",
+      description = "More lots, all due half-way through.")
+  private @Nullable Integer closing;
+
+  @Option(
+      names = "--approval",
+      description = "Register bidders, with approval and spending limits.")
+  private boolean approval;
+
+  @Option(names = "--seed", paramLabel = "N", description = "Default: a fresh one.")
+  private @Nullable Long seed;
+
+  /** With a start time, the run's name and default seed follow from it, so that all parts agree. */
+  Plan plan(@Nullable Instant startAt, @Nullable Fault fault) {
+    long millis = requireNonNullElse(startAt, Instant.now()).toEpochMilli();
+    int bidCount = requireNonNullElse(bids, scenario.bids);
+    Plan plan =
+        new Plan(
+            scenario,
+            requireNonNullElse(seed, new SplittableRandom(millis).nextLong(1_000_000_000)),
+            Long.toString(millis, 36),
+            watchers,
+            requireNonNullElse(bidders, Math.clamp(bidCount / 10, 10, 2_000)),
+            bidCount,
+            requireNonNullElse(seconds, (double) scenario.seconds),
+            retries,
+            requireNonNullElse(sales, scenario.sales),
+            requireNonNullElse(
+                closing, Math.max(scenario.closing, fault == null ? 0 : fault.closing)),
+            fault == Fault.RESTART ? 2 : 0,
+            approval);
+    require(plan.watchers() >= 0 && plan.closing() >= 0, "a count cannot be negative");
+    require(plan.bids() >= 2 && plan.bidders() >= 2, "--bids and --bidders must be at least 2");
+    require(plan.seconds() >= 0.1 && plan.seconds() <= 3_600, "--seconds must be from 0.1 to 3600");
+    require(plan.retries() >= 0 && plan.retries() <= 0.5, "--retries must be from 0 to 0.5");
+    require(plan.sales() >= 1, "--sales must be at least 1");
+    require(startAt == null || startAt.getNano() % 1_000_000 == 0, "--start-at is finer than 1 ms");
+    return plan;
+  }
+
+  static void require(boolean condition, String otherwise) {
+    if (!condition) {
+      throw new IllegalArgumentException(otherwise);
+    }
+  }
+}

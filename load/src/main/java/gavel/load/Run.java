@@ -1,0 +1,198 @@
+package gavel.load;
+
+import gavel.client.GavelClient;
+import gavel.client.LotStream;
+import gavel.client.ServerClock;
+import gavel.load.check.Books;
+import gavel.load.check.Checker;
+import gavel.load.check.Checker.Verdict;
+import gavel.load.fault.Injection;
+import gavel.load.plan.Plan;
+import gavel.load.plan.Target;
+import gavel.load.plan.Workload;
+import gavel.load.report.Figures;
+import gavel.load.report.Report;
+import gavel.load.staff.Audit;
+import gavel.load.staff.Bookings;
+import gavel.load.staff.Catalogue;
+import gavel.load.staff.Staff;
+import gavel.load.trace.Recording;
+import gavel.load.trace.Trace.Share;
+import gavel.load.wire.RunClock;
+import gavel.load.worker.Assignment;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The steps of a run: prepare the cluster, let the workers loose, then check and report. */
+final class Run implements AutoCloseable {
+  private static final Duration CONNECT_LIMIT = Duration.ofMinutes(2);
+  private static final int CLOCK_PINGS = 100;
+  private static final long SETTLED_POLL_MICROS = 50_000;
+
+  private final Plan plan;
+  private final Workload workload;
+  private final Target target;
+  private final Path folder;
+  private final Duration patience;
+  private final Console console;
+  private final Staff staff;
+  private final Workers workers = new Workers();
+
+  Run(Plan plan, Target target, Path folder, Duration patience, Console console) {
+    this.plan = plan;
+    this.workload = new Workload(plan);
+    this.target = target;
+    this.folder = folder;
+    this.patience = patience;
+    this.console = console;
+    this.staff = new Staff(target);
+    console.note(plan.scenario() + " with seed " + plan.seed() + "; traces in " + folder);
+  }
+
+  /** All steps on this machine, whose clock is the reference. Returns the exit code. */
+  int whole(int timers, @Nullable Injection fault) throws IOException, InterruptedException {
+    RunClock clock = new RunClock(Duration.ZERO);
+    createSales(timers);
+    long start;
+    double settled;
+    try (fault) {
+      if (fault != null) {
+        fault.prepare(staff, workload, clock);
+      }
+      launch(0, 1, new ServerClock());
+      workers.awaitReady(CONNECT_LIMIT);
+      // Time for the lots to be created and for every watcher to get a first state.
+      long lead = 1_500_000 + 15L * workload.watchers() + 150L * workload.lots().size();
+      start = (clock.now() + lead) / 1000 * 1000;
+      new Catalogue(staff).createLots(workload, start);
+      workers.begin(start);
+      console.note("everyone is connected; the bids start at " + RunClock.instant(start));
+      FutureTask<Double> settling = new FutureTask<>(() -> timeSettling(clock, start));
+      Thread.ofVirtual().start(settling);
+      if (fault != null) {
+        fault.strike(start);
+      }
+      workers.awaitDone();
+      settled = settling.get();
+      workers.finish();
+    } catch (ExecutionException e) {
+      throw new IOException("cannot follow the settlements: " + e.getCause(), e);
+    }
+    return judge(
+        start,
+        (recording, report) -> {
+          if (plan.closing() > 0) {
+            report.figures().micros("all_settled", settled);
+          }
+          if (fault != null) {
+            fault.judge(recording, report);
+          }
+        });
+  }
+
+  void prepare(int timers, Instant startAt) throws IOException, InterruptedException {
+    createSales(timers);
+    new Catalogue(staff).createLots(workload, RunClock.micros(startAt));
+    requireFuture(startAt);
+  }
+
+  /** One machine's share, counting from zero. The first gateway's clock is the reference. */
+  void part(int part, int parts, Instant startAt) throws IOException, InterruptedException {
+    requireFuture(startAt);
+    ServerClock reference = measureClock();
+    console.note(
+        "clock offset " + reference.offset() + ", give or take " + reference.uncertainty());
+    launch(part, parts, reference);
+    workers.begin(RunClock.micros(startAt));
+    workers.awaitReady(CONNECT_LIMIT);
+    workers.awaitDone();
+    workers.finish();
+  }
+
+  int merge(Instant startAt) throws IOException, InterruptedException {
+    return judge(RunClock.micros(startAt), (_, _) -> {});
+  }
+
+  private static void requireFuture(Instant startAt) {
+    PlanOptions.require(Instant.now().isBefore(startAt), "--start-at has already passed");
+  }
+
+  private void createSales(int timers) throws IOException, InterruptedException {
+    Catalogue catalogue = new Catalogue(staff);
+    catalogue.createTimers(timers);
+    catalogue.createSales(workload);
+  }
+
+  private ServerClock measureClock() throws IOException, InterruptedException {
+    try (GavelClient client = new GavelClient(List.of(target.gateways().getFirst()), patience);
+        LotStream stream = client.stream(null, _ -> {})) {
+      for (int i = 0; i < CLOCK_PINGS; i++) {
+        stream.ping().get();
+      }
+      return stream.clock();
+    } catch (ExecutionException e) {
+      throw new IOException("cannot read the first gateway's clock: " + e.getCause(), e);
+    }
+  }
+
+  private void launch(int part, int parts, ServerClock reference) throws IOException {
+    Files.createDirectories(folder);
+    for (Share share : Workers.shares(workload, part, parts)) {
+      workers.launch(
+          new Assignment(
+              plan,
+              target,
+              share,
+              reference.offset(),
+              reference.uncertainty(),
+              patience,
+              folder.toAbsolutePath().toString()));
+    }
+  }
+
+  /** Microseconds from the closing lots falling due until the receiver has booked them all. */
+  private double timeSettling(RunClock clock, long start) throws IOException, InterruptedException {
+    if (plan.closing() == 0) {
+      return 0;
+    }
+    Bookings bookings = new Bookings(staff, workload.rooms().getLast().sale().id());
+    long due = start + plan.peak();
+    clock.sleepUntil(due);
+    while (bookings.read().size() < plan.closing()) {
+      if (clock.now() - due > patience.toNanos() / 1000) {
+        return Double.POSITIVE_INFINITY;
+      }
+      clock.sleepUntil(clock.now() + SETTLED_POLL_MICROS);
+    }
+    return clock.now() - due;
+  }
+
+  private int judge(long start, BiConsumer<Recording, Report> more)
+      throws IOException, InterruptedException {
+    Recording recording = Recording.read(workload, start, folder);
+    Books books = new Audit(staff, workload).read(recording.bids(), Instant.now().plus(patience));
+    Verdict verdict = Checker.check(recording, books);
+    Report report = Report.of(recording, verdict);
+    more.accept(recording, report);
+    Figures figures = report.figures();
+    figures.put("violations", verdict.findings().count());
+    report.timeline().write(folder.resolve("timeline.csv"));
+    verdict.findings().examples().forEach(found -> console.note("VIOLATION of " + found));
+    console.result(figures);
+    return verdict.findings().count() == 0 && report.unanswered() == 0 ? 0 : 1;
+  }
+
+  @Override
+  public void close() {
+    workers.close();
+    staff.close();
+  }
+}

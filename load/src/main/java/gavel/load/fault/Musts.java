@@ -1,0 +1,109 @@
+package gavel.load.fault;
+
+import static gavel.load.trace.Violation.Promise.HONEST_REFUSAL;
+import static gavel.load.trace.Violation.Promise.RIGHT_ANSWERS;
+
+import gavel.client.Answer;
+import gavel.load.check.Replay;
+import gavel.load.plan.Lot.Sale;
+import gavel.load.report.Report;
+import gavel.load.trace.Recording;
+import gavel.load.trace.Request;
+import gavel.load.trace.Request.Attempt;
+import gavel.load.trace.Trace;
+import gavel.load.trace.Trace.Placed;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+
+/** What a fault demands beyond the promises, and its own figures, kept until the run is over. */
+final class Musts {
+  private final List<BiConsumer<Recording, Report>> checks = new ArrayList<>();
+
+  void judge(Recording recording, Report report) {
+    checks.forEach(check -> check.accept(recording, report));
+  }
+
+  void figure(String name, Object value) {
+    checks.add((_, report) -> report.figures().put(name, value));
+  }
+
+  void require(boolean held, String otherwise) {
+    if (!held) {
+      checks.add((_, report) -> report.verdict().findings().add(RIGHT_ANSWERS, otherwise));
+    }
+  }
+
+  /** Bidders see no error but those with these codes. */
+  void errorsOnly(String... codes) {
+    Set<String> allowed = Set.of(codes);
+    checks.add(
+        (recording, report) ->
+            recording.bids().stream()
+                .flatMap(Musts::attempts)
+                .filter(Attempt::failed)
+                .filter(attempt -> !allowed.contains(attempt.code()))
+                .forEach(
+                    attempt ->
+                        report.verdict().findings().add(RIGHT_ANSWERS, "a bidder got " + attempt)));
+  }
+
+  /** No bid that is first sent in this time is decided in it, and no lot that falls due closes. */
+  void nothingDecided(Sale sale, long from, long to) {
+    checks.add(
+        (recording, report) -> {
+          var lots = recording.workload().lots();
+          for (Placed placed : recording.bids()) {
+            if (lots.get(placed.bid().lot()).sale().equals(sale)
+                && attempts(placed).allMatch(attempt -> attempt.sent() > from)
+                && attempts(placed).anyMatch(a -> Answer.settles(a.status()) && a.ended() < to)) {
+              report.verdict().findings().add(HONEST_REFUSAL, "decided with no quorum: " + placed);
+            }
+          }
+          for (Trace.Sighting seen : recording.all(Trace::sightings)) {
+            if (lots.get(seen.lot()).sale().equals(sale)
+                && seen.state().closed()
+                && recording.sinceStart(seen.state().endsAt()) > from
+                && seen.at() < to) {
+              report.verdict().findings().add(HONEST_REFUSAL, "closed with no quorum: " + seen);
+            }
+          }
+        });
+  }
+
+  /** No lot of the sale ends in this time: those that were due in it get the time back. */
+  void timeGivenBack(Sale sale, long from, long to) {
+    checks.add(
+        (recording, report) -> {
+          for (Replay replay : report.verdict().replays()) {
+            long end = recording.sinceStart(replay.endsAt());
+            if (replay.lot().sale().equals(sale) && end > from && end < to) {
+              report.verdict().findings().add(RIGHT_ANSWERS, replay.lot() + " ended in the outage");
+            }
+          }
+        });
+  }
+
+  /** Reports how long after this time the first bid was answered. */
+  void firstAnswerAfter(String name, long time) {
+    checks.add(
+        (recording, report) ->
+            report
+                .figures()
+                .micros(
+                    name,
+                    recording.bids().stream()
+                        .flatMap(Musts::attempts)
+                        .filter(
+                            attempt -> Answer.settles(attempt.status()) && attempt.ended() > time)
+                        .mapToDouble(attempt -> attempt.ended() - time)
+                        .min()
+                        .orElse(Double.POSITIVE_INFINITY)));
+  }
+
+  private static Stream<Attempt> attempts(Placed placed) {
+    return placed.requests().stream().map(Request::attempts).flatMap(List::stream);
+  }
+}

@@ -1,0 +1,24 @@
+package gavel.load.plan;
+
+/**
+ * A lot that a run creates.
+ *
+ * @param reserve zero for none
+ * @param endsAt the first closing time, in microseconds from the run's start
+ * @param measured whether it counts in the run's latencies, or is only background and checked
+ */
+public record Lot(
+    int index, Sale sale, String id, long opening, long reserve, long endsAt, boolean measured) {
+
+  /** A sale's terms. Its increments are a table of one step. */
+  public record Sale(String id, long softCloseMillis) {
+    public static final long STEP = 100;
+    public static final int PREMIUM_BPS = 2_450;
+    public static final int TAX_BPS = 2_000;
+  }
+
+  @Override
+  public String toString() {
+    return sale.id() + "/" + id;
+  }
+}

@@ -1,0 +1,176 @@
+package gavel.load.plan;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** The sales, lots, watchers and bids that follow from a {@link Plan}. */
+public final class Workload {
+  private static final long OPENING = 10_000;
+  private static final int LOTS_A_SALE = 5;
+  private static final int LOTS_A_CLOSING_WATCHER = 25;
+  private static final int BACKGROUND_WATCHERS_A_SALE = 25;
+  private static final int BACKGROUND_BIDDERS_A_SALE = 10;
+  private static final int BACKGROUND_BIDS_A_SECOND_A_SALE = 20;
+
+  /** Some watchers who all follow the same lots. */
+  private record Audience(int firstWatcher, int[] lots) {}
+
+  /** A sale and the range of bidders who take part in it. */
+  public record Room(Lot.Sale sale, int firstBidder, int bidders) {}
+
+  private final Plan plan;
+  private final List<Lot> lots = new ArrayList<>();
+  private final List<Room> rooms = new ArrayList<>();
+  private final List<Audience> audiences = new ArrayList<>();
+  private final List<Consumer<Bidding>> contests = new ArrayList<>();
+  private int watchers;
+  private int bidders;
+
+  public Workload(Plan plan) {
+    this.plan = plan;
+    if (plan.scenario() == Scenario.EVENING) {
+      addEvening(plan.sales(), plan.watchers(), plan.bidders(), plan.bids(), true);
+    } else {
+      addHotLot();
+      int others = plan.sales() - 1;
+      addEvening(
+          others,
+          others * BACKGROUND_WATCHERS_A_SALE,
+          others * BACKGROUND_BIDDERS_A_SALE,
+          (int) (others * BACKGROUND_BIDS_A_SECOND_A_SALE * plan.seconds()),
+          false);
+    }
+    addClosingLots();
+  }
+
+  private void addHotLot() {
+    Room room = addRoom("hot", 500, plan.bidders());
+    // Due just before the bids end, so that the last of them hold it open.
+    Lot lot = addLot(room, "1", 0, plan.micros() * 9 / 10, true);
+    addAudience(plan.watchers(), lot.index());
+    contests.add(
+        plan.scenario() == Scenario.ALL_ACCEPTED
+            ? bidding -> bidding.turns(room, lot, plan.bids())
+            : bidding -> bidding.storm(room, lot, plan.bids()));
+  }
+
+  /** Sales whose shares of the crowd fall off as 1, 1/2, 1/3 and so on. */
+  private void addEvening(int sales, int watching, int bidding, int bids, boolean measured) {
+    double whole = IntStream.rangeClosed(1, sales).mapToDouble(rank -> 1.0 / rank).sum();
+    SplittableRandom random = new SplittableRandom(plan.seed());
+    double before = 0;
+    for (int rank = 1; rank <= sales; rank++) {
+      double after = before + 1 / whole / rank;
+      Room room = addRoom("s" + rank, 1_000, Math.max(4, share(bidding, before, after)));
+      int saleBids = share(bids, before, after);
+      int[] indexes = new int[LOTS_A_SALE];
+      for (int i = 0; i < LOTS_A_SALE; i++) {
+        long endsAt = (long) (plan.micros() * (i + random.nextDouble(0.5, 1)) / LOTS_A_SALE);
+        long reserve = random.nextInt(3) == 0 ? OPENING + random.nextLong(1, 40_000) : 0;
+        Lot lot = addLot(room, Integer.toString(i + 1), reserve, endsAt, measured);
+        int lotBids = share(saleBids, (double) i / LOTS_A_SALE, (i + 1.0) / LOTS_A_SALE);
+        contests.add(each -> each.contest(room, lot, lotBids));
+        indexes[i] = lot.index();
+      }
+      addAudience(share(watching, before, after), indexes);
+      before = after;
+    }
+  }
+
+  private void addClosingLots() {
+    if (plan.closing() == 0) {
+      return;
+    }
+    Room room = addRoom("closing", 0, 0);
+    for (int first = 0; first < plan.closing(); first += LOTS_A_CLOSING_WATCHER) {
+      int[] indexes = new int[Math.min(LOTS_A_CLOSING_WATCHER, plan.closing() - first)];
+      for (int i = 0; i < indexes.length; i++) {
+        double delay = Math.max(0, 2.0 * (first + i) / plan.closing() - 1) * plan.closingSeconds();
+        long endsAt = plan.peak() + (long) (delay * 1e6);
+        indexes[i] = addLot(room, "" + (first + i + 1), 0, endsAt, false).index();
+      }
+      addAudience(1, indexes);
+    }
+  }
+
+  private static int share(int total, double from, double to) {
+    return (int) (Math.round(total * to) - Math.round(total * from));
+  }
+
+  private Room addRoom(String name, long softCloseMillis, int size) {
+    Room room =
+        new Room(new Lot.Sale("load-" + plan.run() + "-" + name, softCloseMillis), bidders, size);
+    rooms.add(room);
+    bidders += size;
+    return room;
+  }
+
+  private Lot addLot(Room room, String id, long reserve, long endsAt, boolean measured) {
+    Lot lot =
+        new Lot(lots.size(), room.sale(), id, OPENING, reserve, endsAt / 1000 * 1000, measured);
+    lots.add(lot);
+    return lot;
+  }
+
+  private void addAudience(int size, int... watched) {
+    if (size > 0) {
+      audiences.add(new Audience(watchers, watched));
+      watchers += size;
+    }
+  }
+
+  public Plan plan() {
+    return plan;
+  }
+
+  public List<Lot> lots() {
+    return Collections.unmodifiableList(lots);
+  }
+
+  public List<Room> rooms() {
+    return Collections.unmodifiableList(rooms);
+  }
+
+  /** All watchers, those of background and closing lots included. */
+  public int watchers() {
+    return watchers;
+  }
+
+  /** All bidders, those of background sales included. */
+  public int bidders() {
+    return bidders;
+  }
+
+  public static String bidderName(int bidder) {
+    return "b" + bidder;
+  }
+
+  /** One bidder in 19 uses HTTP, except where bids must keep their order. */
+  public boolean bidsOverHttp(int bidder) {
+    return bidder % 19 == 5 && plan.scenario() != Scenario.ALL_ACCEPTED;
+  }
+
+  /** Another one in 19 falls back on HTTP for retries. */
+  public boolean retriesOverHttp(int bidder) {
+    return bidder % 19 == 11;
+  }
+
+  /** The indexes of the lots that a watcher follows. The array is shared: do not change it. */
+  public int[] lotsWatchedBy(int watcher) {
+    return audiences.reversed().stream()
+        .filter(audience -> audience.firstWatcher() <= watcher)
+        .findFirst()
+        .orElseThrow()
+        .lots();
+  }
+
+  /** Generates every bid in the order of their ids, the same each time. */
+  public void forEachBid(Consumer<PlannedBid> action) {
+    Bidding bidding = new Bidding(plan, action);
+    contests.forEach(contest -> contest.accept(bidding));
+  }
+}

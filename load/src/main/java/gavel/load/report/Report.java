@@ -1,0 +1,75 @@
+package gavel.load.report;
+
+import gavel.load.check.Books.Event;
+import gavel.load.check.Checker.Verdict;
+import gavel.load.check.Replay;
+import gavel.load.plan.Plan;
+import gavel.load.trace.Recording;
+import gavel.load.trace.Trace;
+import gavel.load.trace.Trace.Links;
+import gavel.load.trace.Trace.Sighting;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The figures of one run. */
+public record Report(Verdict verdict, Figures figures, Timeline timeline, int unanswered) {
+  public static Report of(Recording recording, Verdict verdict) {
+    Plan plan = recording.workload().plan();
+    Figures figures = new Figures();
+    Timeline timeline = new Timeline();
+    figures.put("scenario", plan.scenario().toString());
+    figures.put("seed", plan.seed());
+    figures.put("watchers", plan.watchers());
+    BidFigures bids = new BidFigures(recording, timeline);
+    bids.addCounts(figures);
+    ScreenFigures.add(figures, recording, verdict.replays(), timeline);
+    bids.addTimes(figures);
+    OutbidFigures.add(figures, recording, verdict.replays());
+    addCloses(figures, recording, verdict.replays());
+    addLinks(figures, recording);
+    return new Report(verdict, figures, timeline, bids.unanswered());
+  }
+
+  /** Lateness runs from a lot's last end to the owner's stamp, and to the first screen. */
+  private static void addCloses(Figures figures, Recording recording, List<Replay> replays) {
+    Map<Integer, Long> firstSeen = new HashMap<>();
+    for (Sighting sighting : recording.all(Trace::sightings)) {
+      if (sighting.state().closed()) {
+        firstSeen.merge(sighting.lot(), sighting.at(), Math::min);
+      }
+    }
+    Times stamped = new Times();
+    Times seen = new Times();
+    for (Replay replay : replays) {
+      Event close = replay.close();
+      Long at = firstSeen.get(replay.lot().index());
+      if (close == null) {
+        stamped.addInfinite(1);
+        seen.addInfinite(1);
+        continue;
+      }
+      stamped.add((close.at() - replay.endsAt()) * 1000, 1);
+      if (at != null) {
+        seen.add(at - recording.sinceStart(replay.endsAt()), 1);
+      }
+    }
+    figures.put("lots", replays.size());
+    figures.spread("close_lateness", seen);
+    figures.millis("close_stamp_lateness_max", stamped.millis(100));
+    figures.put("clock_extensions", replays.stream().mapToInt(Replay::clockExtensions).sum());
+  }
+
+  private static void addLinks(Figures figures, Recording recording) {
+    Links links = recording.traces().stream().map(Trace::links).reduce(Links.NONE, Links::plus);
+    figures.put("watchers_cut_off", links.lost());
+    figures.micros(
+        "current_again_max",
+        links.unrecovered() > 0 ? Double.POSITIVE_INFINITY : links.longestRecovery());
+    figures.put("stale_notices", links.staleNotices());
+    figures.micros(
+        "worker_stall_max",
+        recording.traces().stream().mapToLong(Trace::longestPass).max().orElse(0));
+    figures.micros("clock_uncertainty", recording.clockUncertainty());
+  }
+}

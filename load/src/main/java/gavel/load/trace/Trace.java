@@ -1,0 +1,110 @@
+package gavel.load.trace;
+
+import gavel.client.Json;
+import gavel.load.plan.Cohort;
+import gavel.load.plan.Plan;
+import gavel.load.plan.PlannedBid;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+
+/**
+ * What one worker process sent and received. Times are microseconds from the run's start.
+ *
+ * @param longestPass the longest time that the worker left its sockets unread
+ */
+public record Trace(
+    Plan plan,
+    Share share,
+    long clockUncertainty,
+    long longestPass,
+    List<Placed> bids,
+    List<Notice> notices,
+    List<Sighting> sightings,
+    List<Moves> moves,
+    Links links,
+    List<Violation> violations) {
+
+  public static final String SUFFIX = ".json.gz";
+
+  /** A worker's slice of the bidders or of the watchers. */
+  public record Share(boolean bidders, int index, int count) {
+    public String name() {
+      return (bidders ? "bidders-" : "watchers-") + index;
+    }
+  }
+
+  /** A bid and every request that was made under its key. */
+  public record Placed(PlannedBid bid, List<Request> requests) {
+    /** Whether every attempt was told that it left no record. */
+    public boolean unrecorded() {
+      return requests.stream()
+          .flatMap(request -> request.attempts().stream())
+          .allMatch(Request.Attempt::unrecorded);
+    }
+
+    /**
+     * Whether the bidder takes {@code no_quorum} at its word and gives up. One in ten does, so that
+     * the checker can look for bids that were recorded all the same.
+     */
+    public boolean abandoned() {
+      List<Request.Attempt> attempts = requests.getFirst().attempts();
+      return bid.id() % 10 == 0
+          && bid.requests() == 1
+          && !attempts.isEmpty()
+          && attempts.getLast().code().equals("no_quorum")
+          && unrecorded();
+    }
+  }
+
+  /** An {@code outbid} or {@code won} notice, as a bidder got it. */
+  public record Notice(String type, int bidder, int lot, long version, long at) {}
+
+  /** A state of a lot that some connection was shown, and the first time that one was. */
+  public record Sighting(int lot, State state, long at) {}
+
+  /**
+   * How one cohort's watchers moved from version to version of one lot.
+   *
+   * @param rows groups of four: microseconds since the previous group (or since the start), the
+   *     version left (-1 for none), the rise in version, and how many watchers made that move
+   */
+  public record Moves(int lot, Cohort cohort, int watchers, long[] rows) {}
+
+  /**
+   * What befell the watchers' connections.
+   *
+   * @param lost connections that the server or the network ended
+   * @param longestRecovery the longest time from such a loss to holding every lot's state again
+   * @param unrecovered watchers who were still waiting for a state at the end
+   */
+  public record Links(int lost, long longestRecovery, int unrecovered, int staleNotices) {
+    public static final Links NONE = new Links(0, 0, 0, 0);
+
+    public Links plus(Links other) {
+      return new Links(
+          lost + other.lost,
+          Math.max(longestRecovery, other.longestRecovery),
+          unrecovered + other.unrecovered,
+          staleNotices + other.staleNotices);
+    }
+  }
+
+  public void write(Path folder) throws IOException {
+    Path file = folder.resolve(share.name() + SUFFIX);
+    try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(file), 1 << 16)) {
+      Json.MAPPER.writeValue(out, this);
+    }
+  }
+
+  public static Trace read(Path file) throws IOException {
+    try (InputStream in = new GZIPInputStream(Files.newInputStream(file), 1 << 16)) {
+      return Json.MAPPER.readValue(in, Trace.class);
+    }
+  }
+}

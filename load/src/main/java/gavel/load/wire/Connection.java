@@ -1,0 +1,166 @@
+package gavel.load.wire;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.SocketChannel;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** A non-blocking TCP connection that holds no buffer while it is idle. */
+public abstract class Connection {
+  private static final byte[] NOTHING = {};
+  private static final byte[] END_OF_HEAD = {'\r', '\n', '\r', '\n'};
+
+  private final Reactor reactor;
+  private final SocketChannel channel;
+  private final SelectionKey key;
+  private byte[] unconsumed = NOTHING;
+  private @Nullable ByteBuffer unsent;
+  private boolean connected;
+  private boolean reading = true;
+  private boolean closed;
+
+  Connection(Reactor reactor) {
+    this.reactor = reactor;
+    try {
+      channel = SocketChannel.open();
+      channel.configureBlocking(false);
+      channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
+      // A reset leaves no TIME_WAIT behind to use up the next run's ports.
+      channel.setOption(StandardSocketOptions.SO_LINGER, 0);
+      key = channel.register(reactor.selector, SelectionKey.OP_CONNECT);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot open another socket", e);
+    }
+  }
+
+  /** Handles the whole messages in {@code data[from, to)}, and returns where the rest begins. */
+  abstract int consume(byte[] data, int from, int to) throws IOException;
+
+  /** Called once if the connection ends other than by {@link #close}. */
+  abstract void lost();
+
+  /** Starts connecting. A {@code receiveBuffer} of zero leaves its size to the kernel. */
+  final void connect(InetSocketAddress address, int receiveBuffer) {
+    key.attach(this);
+    try {
+      if (receiveBuffer > 0) {
+        channel.setOption(StandardSocketOptions.SO_RCVBUF, receiveBuffer);
+      }
+      if (channel.connect(address)) {
+        connected = true;
+        reactor.unflushed.add(this);
+      }
+    } catch (IOException e) {
+      reactor.at(0, this::fail);
+    }
+  }
+
+  /** Stops or resumes reading, so that the server meets a full socket. */
+  public final void setReading(boolean reading) {
+    this.reading = reading;
+    flush();
+  }
+
+  /** Room for {@code size} more bytes, which are sent at the end of the reactor's pass. */
+  final ByteBuffer output(int size) {
+    if (unsent == null) {
+      unsent = ByteBuffer.allocate(size);
+      reactor.unflushed.add(this);
+    } else if (unsent.remaining() < size) {
+      unsent = ByteBuffer.allocate(2 * unsent.position() + size).put(unsent.flip());
+    }
+    return unsent;
+  }
+
+  final void flush() {
+    if (closed || !connected) {
+      return;
+    }
+    try {
+      if (unsent != null) {
+        channel.write(unsent.flip());
+        unsent = unsent.hasRemaining() ? unsent.compact() : null;
+      }
+      key.interestOps(
+          (reading ? SelectionKey.OP_READ : 0) | (unsent != null ? SelectionKey.OP_WRITE : 0));
+    } catch (IOException e) {
+      fail();
+    }
+  }
+
+  final void ready() {
+    if (closed) {
+      return;
+    }
+    try {
+      if (!connected) {
+        connected = channel.finishConnect();
+        flush();
+        return;
+      }
+      if (reading) {
+        read();
+      }
+      if (unsent != null) {
+        flush();
+      }
+    } catch (IOException e) {
+      fail();
+    }
+  }
+
+  private void read() throws IOException {
+    int size = channel.read(reactor.direct.clear());
+    if (size < 0) {
+      throw new IOException("closed by the server");
+    }
+    byte[] data = reactor.scratch;
+    int end = unconsumed.length + size;
+    System.arraycopy(unconsumed, 0, data, 0, unconsumed.length);
+    reactor.direct.get(0, data, unconsumed.length, size);
+    int rest = consume(data, 0, end);
+    if (end - rest > Reactor.READ_SIZE) {
+      throw new IllegalStateException("the server sent a message of over 64 KiB");
+    }
+    if (rest < end || unconsumed.length > 0) {
+      unconsumed = rest == end ? NOTHING : Arrays.copyOfRange(data, rest, end);
+    }
+  }
+
+  /** Where the body of an HTTP message begins, or -1 if its head is not all there. */
+  static int endOfHead(byte[] data, int from, int to) {
+    for (int end = from + END_OF_HEAD.length; end <= to; end++) {
+      if (data[end - 1] == '\n'
+          && Arrays.equals(data, end - END_OF_HEAD.length, end, END_OF_HEAD, 0, 4)) {
+        return end;
+      }
+    }
+    return -1;
+  }
+
+  final boolean isClosed() {
+    return closed;
+  }
+
+  /** Ends the connection as if the network had. */
+  public final void fail() {
+    if (!closed) {
+      close();
+      lost();
+    }
+  }
+
+  public final void close() {
+    closed = true;
+    try {
+      channel.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package gavel.load.wire;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/**
+ * One thread's sockets and timers.
+ *
+ * <p>It polls and naps instead of blocking: on loopback the sender pays for waking a blocked
+ * reader, which would charge the load tool's work to the server.
+ */
+public final class Reactor {
+  static final int READ_SIZE = 64 * 1024;
+
+  /** With fewer sockets ready than this, a nap lets more gather. */
+  private static final int BUSY = 64;
+
+  private record Timer(long due, long order, Runnable task) {}
+
+  final Selector selector = Selector.open();
+  final ByteBuffer direct = ByteBuffer.allocateDirect(READ_SIZE);
+  final byte[] scratch = new byte[2 * READ_SIZE];
+  final ArrayDeque<Connection> unflushed = new ArrayDeque<>();
+
+  private final PriorityQueue<Timer> timers =
+      new PriorityQueue<>(Comparator.comparingLong(Timer::due).thenComparingLong(Timer::order));
+  private final Consumer<SelectionKey> dispatch = key -> ((Connection) key.attachment()).ready();
+  private final RunClock clock;
+  private final long napMicros;
+  private long timersMade;
+  private long longestPass;
+
+  public Reactor(RunClock clock, long napMicros) throws IOException {
+    this.clock = clock;
+    this.napMicros = napMicros;
+  }
+
+  public long now() {
+    return clock.now();
+  }
+
+  /** Runs a task at a time by the run's clock. Tasks with equal times keep their order. */
+  public void at(long due, Runnable task) {
+    timers.add(new Timer(due, timersMade++, task));
+  }
+
+  /** The longest time that input went unpolled since the last call. */
+  public long takeLongestPass() {
+    long longest = longestPass;
+    longestPass = 0;
+    return longest;
+  }
+
+  public void runUntil(BooleanSupplier done) throws IOException {
+    for (long began = now(); !done.getAsBoolean(); ) {
+      while (!timers.isEmpty() && timers.element().due() <= began) {
+        timers.remove().task().run();
+      }
+      while (!unflushed.isEmpty()) {
+        unflushed.remove().flush();
+      }
+      if (selector.selectNow(dispatch) < BUSY && unflushed.isEmpty()) {
+        long untilTimer = timers.isEmpty() ? napMicros : timers.element().due() - now();
+        LockSupport.parkNanos(1000 * Math.min(napMicros, untilTimer));
+      }
+      long ended = now();
+      longestPass = Math.max(longestPass, ended - began);
+      began = ended;
+    }
+  }
+}

@@ -1,0 +1,31 @@
+package gavel.load.worker;
+
+import gavel.load.plan.Plan;
+import gavel.load.plan.Target;
+import gavel.load.trace.Trace.Share;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * What a worker process is told on its standard input.
+ *
+ * @param clockOffset what to add to this machine's clock to get the run's reference clock
+ * @param patience how long after the last bid is due the worker waits for answers and closes
+ * @param folder where it writes its trace
+ */
+public record Assignment(
+    Plan plan,
+    Target target,
+    Share share,
+    Duration clockOffset,
+    Duration clockUncertainty,
+    Duration patience,
+    String folder) {
+
+  List<InetSocketAddress> addresses() {
+    return target.gateways().stream()
+        .map(uri -> new InetSocketAddress(uri.getHost(), uri.getPort() < 0 ? 80 : uri.getPort()))
+        .toList();
+  }
+}

@@ -1,0 +1,220 @@
+package gavel.load.worker;
+
+import gavel.client.Answer;
+import gavel.load.plan.Lot;
+import gavel.load.plan.PlannedBid;
+import gavel.load.plan.PlannedBid.Mishap;
+import gavel.load.plan.Workload;
+import gavel.load.staff.Staff;
+import gavel.load.trace.Request;
+import gavel.load.trace.Request.Attempt;
+import gavel.load.trace.Request.Purpose;
+import gavel.load.trace.Trace;
+import gavel.load.trace.Trace.Notice;
+import gavel.load.trace.Trace.Placed;
+import gavel.load.wire.Reactor;
+import gavel.load.worker.Messages.Message;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+
+/** A worker's bidders. Each has two lines, to different gateways, and sends every bid when due. */
+final class Bidders implements Crowd {
+  /** Longer than the 3 s in which a gateway must answer. */
+  private static final long GIVE_UP_MICROS = 5_000_000;
+
+  private static final long EXPIRY_SWEEP_MICROS = 500_000;
+  private static final long REUSE_WAIT_MICROS = 20_000;
+  private static final int MOST_WATCHING = 4;
+  private static final int REHEARSALS = 2_000;
+
+  private final Workload workload;
+  private final Reactor reactor;
+  private final Device.Network network;
+  private final List<Placed> placed = new ArrayList<>();
+  private final List<Sending> schedule = new ArrayList<>();
+  private final Map<Integer, List<Line>> lines = new LinkedHashMap<>();
+  private final List<Notice> notices = new ArrayList<>();
+  private long start;
+  private int nextDue;
+  private int ended;
+
+  Bidders(Assignment assignment, Workload workload, Reactor reactor, Messages messages)
+      throws IOException, InterruptedException {
+    this.workload = workload;
+    this.reactor = reactor;
+    Trace.Share share = assignment.share();
+    this.network =
+        new Device.Network(
+            reactor,
+            assignment.addresses(),
+            messages,
+            new SplittableRandom(~workload.plan().seed() + share.index()));
+    workload.forEachBid(
+        bid -> {
+          if (bid.bidder() % share.count() == share.index()) {
+            plan(bid);
+          }
+        });
+    schedule.sort(Comparator.comparingLong(sending -> sending.request.due()));
+    List<Integer> bidders = placed.stream().map(each -> each.bid().bidder()).distinct().toList();
+    try (Staff staff = new Staff(assignment.target())) {
+      List<String> tokens = staff.each(bidders, staff::token);
+      for (int i = 0; i < bidders.size(); i++) {
+        connect(bidders.get(i), tokens.get(i));
+      }
+    }
+    // Has the code that writes a bid linked and compiled, without troubling the server.
+    for (int i = 0; i < REHEARSALS && !schedule.isEmpty(); i++) {
+      Sending sample = schedule.get(i % schedule.size());
+      sample.message();
+      sample.httpRequest("", "");
+    }
+  }
+
+  private void plan(PlannedBid bid) {
+    Placed record = new Placed(bid, new ArrayList<>(2));
+    placed.add(record);
+    plan(record, Purpose.FIRST, bid.due(), bid.mishap() == Mishap.LOST_REQUEST ? 1 : 0);
+    if (bid.requests() > 1) {
+      plan(record, bid.mishap() == Mishap.KEY_REUSE ? Purpose.REUSE : Purpose.COPY, bid.again(), 1);
+    }
+  }
+
+  private void plan(Placed record, Purpose purpose, long due, int line) {
+    Request request = new Request(purpose, due, new ArrayList<>(1));
+    record.requests().add(request);
+    schedule.add(new Sending(record, request, workload.lots().get(record.bid().lot()), line));
+  }
+
+  private void connect(int bidder, String token) {
+    // Drawn, since any rule by the bidder's number would fall in step with the split over workers.
+    int home = network.random().nextInt(network.gateways().size());
+    int spare = network.another(home);
+    lines.put(
+        bidder,
+        List.of(
+            line(bidder, home, token, workload.bidsOverHttp(bidder)),
+            line(bidder, spare, token, workload.retriesOverHttp(bidder))));
+  }
+
+  private Line line(int bidder, int gateway, String token, boolean http) {
+    return http
+        ? new HttpLine(network, gateway, token, this::ended)
+        : new StreamLine(network, gateway, token, this::ended, notice -> noticed(bidder, notice));
+  }
+
+  private void noticed(int bidder, Message notice) {
+    notices.add(
+        new Notice(notice.type(), bidder, notice.lot(), notice.version(), reactor.now() - start));
+  }
+
+  @Override
+  public boolean connected() {
+    return lines.values().stream().flatMap(List::stream).allMatch(Line::ready);
+  }
+
+  @Override
+  public void begin(long start) {
+    this.start = start;
+    // A few also watch, to check that no state older than a receipt follows it.
+    int watching = 0;
+    for (Placed each : placed) {
+      Lot lot = workload.lots().get(each.bid().lot());
+      if (watching < MOST_WATCHING && linesOf(each.bid()).getFirst() instanceof StreamLine line) {
+        line.watchAll(List.of(lot));
+        watching++;
+      }
+    }
+    for (List<Line> pair : lines.values()) {
+      for (Line line : pair) {
+        if (line instanceof HttpLine http) {
+          http.connect();
+        }
+      }
+    }
+    sendDue();
+    expire();
+  }
+
+  private List<Line> linesOf(PlannedBid bid) {
+    return Objects.requireNonNull(lines.get(bid.bidder()));
+  }
+
+  private void sendDue() {
+    for (long now = reactor.now(); nextDue < schedule.size(); nextDue++) {
+      Sending sending = schedule.get(nextDue);
+      if (start + sending.request.due() > now) {
+        reactor.at(start + sending.request.due(), this::sendDue);
+        return;
+      }
+      send(sending);
+    }
+  }
+
+  private void expire() {
+    long sentBefore = reactor.now() - GIVE_UP_MICROS;
+    lines.values().forEach(pair -> pair.forEach(line -> line.expire(sentBefore)));
+    reactor.at(reactor.now() + EXPIRY_SWEEP_MICROS, this::expire);
+  }
+
+  private void send(Sending sending) {
+    if (sending.request.purpose() == Purpose.REUSE
+        && !sending.placed.requests().getFirst().answered()) {
+      // Sent any sooner, the other amount might be the one that is recorded.
+      reactor.at(reactor.now() + REUSE_WAIT_MICROS, () -> send(sending));
+      return;
+    }
+    List<Line> pair = linesOf(sending.bid());
+    if (!pair.get(sending.line).ready()) {
+      sending.line ^= 1;
+    }
+    if (pair.get(sending.line).ready()) {
+      sending.sentAt = reactor.now();
+      pair.get(sending.line).send(sending);
+    } else {
+      retry(sending);
+    }
+  }
+
+  private void retry(Sending sending) {
+    sending.line ^= 1;
+    reactor.at(network.backoff(++sending.failures), () -> send(sending));
+  }
+
+  private void ended(
+      Sending sending, int gateway, boolean http, int status, String code, String body) {
+    long now = reactor.now() - start;
+    sending
+        .request
+        .attempts()
+        .add(new Attempt(sending.sentAt - start, gateway, http, now, status, code, body));
+    if ((status == 0 || Answer.isTemporary(status)) && !sending.placed.abandoned()) {
+      retry(sending);
+    } else {
+      ended++;
+    }
+  }
+
+  @Override
+  public boolean finished() {
+    return ended == schedule.size();
+  }
+
+  @Override
+  public List<Placed> bids() {
+    // What is still in flight goes into the trace as an attempt with no answer.
+    lines.values().forEach(pair -> pair.forEach(line -> line.expire(Long.MAX_VALUE)));
+    return placed;
+  }
+
+  @Override
+  public List<Notice> notices() {
+    return notices;
+  }
+}

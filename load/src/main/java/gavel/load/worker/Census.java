@@ -1,0 +1,56 @@
+package gavel.load.worker;
+
+import gavel.load.plan.Cohort;
+import gavel.load.trace.Trace.Moves;
+import java.util.Arrays;
+
+/**
+ * Counts one cohort's moves between the versions of one lot. Watchers who make the same move in the
+ * same tick share a row, so its size follows the run's length and not the number of watchers.
+ */
+final class Census {
+  /** How many rows back a match is looked for: gateways' threads sweep side by side. */
+  private static final int LOOK_BACK = 4;
+
+  private final int lot;
+  private final Cohort cohort;
+  private final long tick;
+  private long[] rows = new long[16];
+  private int size;
+  private int watchers;
+
+  Census(int lot, Cohort cohort, long tick) {
+    this.lot = lot;
+    this.cohort = cohort;
+    this.tick = tick;
+  }
+
+  void addWatcher() {
+    watchers++;
+  }
+
+  void move(long time, long from, long to) {
+    long end = Math.ceilDiv(time, tick) * tick;
+    for (int row = size - 4; row >= Math.max(0, size - 4 * LOOK_BACK); row -= 4) {
+      if (rows[row] == end && rows[row + 1] == from && rows[row + 2] == to - from) {
+        rows[row + 3]++;
+        return;
+      }
+    }
+    if (size == rows.length) {
+      rows = Arrays.copyOf(rows, 2 * size);
+    }
+    rows[size++] = end;
+    rows[size++] = from;
+    rows[size++] = to - from;
+    rows[size++] = 1;
+  }
+
+  Moves moves() {
+    long[] relative = Arrays.copyOf(rows, size);
+    for (int row = 4; row < size; row += 4) {
+      relative[row] -= rows[row - 4];
+    }
+    return new Moves(lot, cohort, watchers, relative);
+  }
+}

@@ -1,0 +1,96 @@
+package gavel.load.worker;
+
+import gavel.client.Json;
+import gavel.load.wire.HttpSocket;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A bidder's HTTP connections. Like a browser, it opens another when all are busy. */
+final class HttpLine implements Line {
+  private static final int MOST_CONNECTIONS = 6;
+
+  private final Device.Network network;
+  private final String token;
+  private final Sending.Listener listener;
+  private final List<Slot> slots = new ArrayList<>();
+  private int gateway;
+
+  HttpLine(Device.Network network, int gateway, String token, Sending.Listener listener) {
+    this.network = network;
+    this.gateway = gateway;
+    this.token = token;
+    this.listener = listener;
+  }
+
+  /** Connects ahead of the first bid, as loading the lot's page would have. */
+  void connect() {
+    slots.add(new Slot());
+  }
+
+  private @Nullable Slot idle() {
+    for (Slot slot : slots) {
+      if (slot.sending == null) {
+        return slot;
+      }
+    }
+    return null;
+  }
+
+  @Override
+  public boolean ready() {
+    return slots.size() < MOST_CONNECTIONS || idle() != null;
+  }
+
+  @Override
+  public void send(Sending sending) {
+    Slot slot = idle();
+    if (slot == null) {
+      slot = new Slot();
+      slots.add(slot);
+    }
+    slot.sending = sending;
+    slot.socket.send(
+        sending.httpRequest(network.gateways().get(slot.through).getHostString(), token));
+  }
+
+  @Override
+  public void expire(long sentBefore) {
+    for (Slot slot : List.copyOf(slots)) {
+      if (slot.sending != null && slot.sending.sentAt < sentBefore) {
+        slot.socket.fail();
+      }
+    }
+  }
+
+  private final class Slot implements HttpSocket.Listener {
+    final int through = gateway;
+    final HttpSocket socket =
+        HttpSocket.open(network.reactor(), network.gateways().get(through), this);
+    @Nullable Sending sending;
+
+    @Override
+    public void answered(int status, String body) {
+      String code =
+          status == 201 ? "receipt" : Json.MAPPER.readTree(body).path("code").asString("");
+      end(status, code, body);
+    }
+
+    @Override
+    public void lost() {
+      slots.remove(this);
+      if (sending != null && gateway == through) {
+        gateway = network.another(gateway);
+      }
+      end(0, DISCONNECTED, "");
+    }
+
+    private void end(int status, String code, String body) {
+      Sending ended = sending;
+      sending = null;
+      if (ended != null) {
+        listener.ended(ended, through, true, status, code, body);
+      }
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package gavel.load.worker;
+
+import gavel.load.plan.Lot;
+import gavel.load.plan.PlannedBid;
+import gavel.load.trace.Request;
+import gavel.load.trace.Request.Attempt;
+import gavel.load.trace.Trace.Placed;
+import gavel.load.wire.Say;
+
+/** A request on its way: sent now, or waiting to be sent again. */
+final class Sending {
+  final Placed placed;
+  final Request request;
+  final Lot lot;
+  final String key;
+
+  /** When the attempt in flight was sent, by the run's clock. */
+  long sentAt;
+
+  /** Which of its bidder's two lines carries the next attempt. */
+  int line;
+
+  int failures;
+
+  Sending(Placed placed, Request request, Lot lot, int line) {
+    this.placed = placed;
+    this.request = request;
+    this.lot = lot;
+    this.key = placed.bid().key();
+    this.line = line;
+  }
+
+  /** Told how each attempt ends. */
+  interface Listener {
+    /** The arguments are those of {@link Attempt}. */
+    void ended(Sending sending, int gateway, boolean http, int status, String code, String body);
+  }
+
+  PlannedBid bid() {
+    return placed.bid();
+  }
+
+  String message() {
+    return Say.bid(lot, key, amount(), bid().max());
+  }
+
+  String httpRequest(String host, String token) {
+    return Say.httpBid(host, token, lot, key, amount(), bid().max());
+  }
+
+  private long amount() {
+    return bid().amount() + (request.purpose() == Request.Purpose.REUSE ? Lot.Sale.STEP : 0);
+  }
+}

@@ -1,0 +1,112 @@
+package gavel.load.worker;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import gavel.load.plan.Lot;
+import gavel.load.trace.Violation.Promise;
+import gavel.load.wire.Say;
+import gavel.load.worker.Messages.Message;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** A bidder's signed-in WebSocket. */
+final class StreamLine extends Device implements Line {
+  private final String token;
+  private final Sending.Listener listener;
+  private final Consumer<Message> notices;
+  private final ArrayDeque<Sending> inFlight = new ArrayDeque<>();
+  private final Map<Integer, Long> newest = new HashMap<>();
+  private List<Lot> watched = List.of();
+  private boolean signedIn;
+
+  StreamLine(
+      Network network,
+      int gateway,
+      String token,
+      Sending.Listener listener,
+      Consumer<Message> notices) {
+    super(network, gateway, 0);
+    this.token = token;
+    this.listener = listener;
+    this.notices = notices;
+    connect();
+  }
+
+  /** Follows these lots as well, now and after every reconnect. */
+  void watchAll(List<Lot> lots) {
+    watched = lots;
+    if (isOpen()) {
+      lots.forEach(lot -> send(Say.watch(lot, -1)));
+    }
+  }
+
+  @Override
+  public boolean ready() {
+    return signedIn;
+  }
+
+  @Override
+  public void send(Sending sending) {
+    inFlight.add(sending);
+    send(sending.message());
+  }
+
+  @Override
+  public void expire(long sentBefore) {
+    if (!inFlight.isEmpty() && inFlight.element().sentAt < sentBefore) {
+      drop();
+    }
+  }
+
+  @Override
+  void onOpen() {
+    send(Say.auth(token));
+    send(Say.PING);
+    watchAll(watched);
+  }
+
+  @Override
+  void onMessage(Message message) {
+    switch (message.type()) {
+      case "pong" -> signedIn = true;
+      case "receipt" -> {
+        newest.merge(message.lot(), message.version(), Math::max);
+        answer(message, 201, "receipt");
+      }
+      case "error" -> answer(message, message.status(), message.code());
+      case "lot" -> {
+        long floor = newest.merge(message.lot(), message.version(), Math::max);
+        if (message.version() < floor) {
+          network.messages().reject(Promise.ORDER, "a bidder who had seen " + floor, message);
+        }
+      }
+      case "outbid", "won" -> notices.accept(message);
+      default -> {}
+    }
+  }
+
+  private void answer(Message message, int status, String code) {
+    for (Iterator<Sending> each = inFlight.iterator(); each.hasNext(); ) {
+      Sending sending = each.next();
+      if (sending.key.equals(message.key())) {
+        each.remove();
+        listener.ended(sending, gateway, false, status, code, new String(message.bytes(), UTF_8));
+        return;
+      }
+    }
+    network.messages().reject(Promise.RIGHT_ANSWERS, "an answer to no request", message);
+  }
+
+  @Override
+  void onLoss() {
+    signedIn = false;
+    List<Sending> cutOff = new ArrayList<>(inFlight);
+    inFlight.clear();
+    cutOff.forEach(sending -> listener.ended(sending, gateway, false, 0, DISCONNECTED, ""));
+  }
+}
