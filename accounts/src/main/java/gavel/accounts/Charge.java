@@ -1,11 +1,13 @@
 package gavel.accounts;
 
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
+import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.Settlement;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.util.Locale;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,6 +71,26 @@ record Charge(
         settlement.getTax(),
         settlement.getTotal(),
         MILLISECONDS.format(Instant.ofEpochMilli(settlement.getClosedAt())));
+  }
+
+  Settlement toSettlement() {
+    return Settlement.newBuilder()
+        .setId(id)
+        .setAdjusts(Objects.requireNonNullElse(adjusts, ""))
+        .setSequence(sequence)
+        .setHouse(house)
+        .setSale(sale)
+        .setLot(lot)
+        .setOutcome(LotStatus.valueOf(outcome.toUpperCase(Locale.ROOT)))
+        .setCurrency(currency)
+        .setBuyer(Objects.requireNonNullElse(buyer, ""))
+        .setPaddle(Objects.requireNonNullElse(paddle, 0))
+        .setHammer(hammer)
+        .setPremium(premium)
+        .setTax(tax)
+        .setTotal(total)
+        .setClosedAt(Instant.parse(at).toEpochMilli())
+        .build();
   }
 
   /** The id that a settlement shares with its adjustments. */

@@ -20,6 +20,8 @@ import org.sqlite.SQLiteConfig;
 
 /** One connection to the receiver's SQLite file, for one thread at a time. */
 final class Database implements AutoCloseable {
+  static final String FILE = "accounts.db";
+
   private static final int FORMAT = 1;
 
   private final Connection connection;
@@ -38,7 +40,7 @@ final class Database implements AutoCloseable {
   }
 
   static Database open(Path folder) throws IOException {
-    Path file = Files.createDirectories(folder).resolve("accounts.db");
+    Path file = Files.createDirectories(folder).resolve(FILE);
     var config = new SQLiteConfig();
     config.setJournalMode(SQLiteConfig.JournalMode.WAL);
     config.setSynchronous(SQLiteConfig.SynchronousMode.FULL);

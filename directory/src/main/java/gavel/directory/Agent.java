@@ -9,6 +9,7 @@ import gavel.protocol.directory.Control;
 import gavel.protocol.directory.FindSale;
 import gavel.protocol.directory.NodeRecord;
 import gavel.protocol.directory.NodeStatus;
+import gavel.protocol.directory.Policy;
 import gavel.protocol.directory.ReplicaStatus;
 import gavel.protocol.directory.SaleRecord;
 import gavel.protocol.directory.ShardRecord;
@@ -17,6 +18,7 @@ import gavel.protocol.wire.Located;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Node;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -175,6 +177,7 @@ public final class Agent {
         .setInspection(
             Answer.Inspection.newBuilder()
                 .setStatus(status())
+                .setPolicy(Objects.requireNonNullElse(copy.policy(), Policy.getDefaultInstance()))
                 .addAllNodes(copy.nodes())
                 .addAllShards(copy.shards()))
         .build();

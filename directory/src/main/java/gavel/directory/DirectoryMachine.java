@@ -39,6 +39,7 @@ public final class DirectoryMachine implements StateMachine {
         case MEMBERSHIP -> membership(change.getMembership());
         case ABANDON -> abandon(change.getAbandon());
         case PLACE -> place(change.getPlace());
+        case EPOCH -> records.enterEpoch(change.getEpoch());
         case BODY_NOT_SET -> {}
       }
     }

@@ -14,6 +14,7 @@ import gavel.protocol.directory.SaleRecord;
 import gavel.protocol.directory.ShardRecord;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -103,10 +104,30 @@ final class Records {
 
   /** Adds facts to a copy. They may come late, twice, and from any other copy. */
   void merge(Facts facts) {
-    facts.getFactsList().forEach(this::put);
+    for (Fact fact : facts.getFactsList()) {
+      enterEpoch(Epochs.of(fact.getRevision()));
+      if (Epochs.of(fact.getRevision()) == Epochs.of(revision)) {
+        put(fact);
+      }
+    }
     if (facts.getThrough() > revision) {
       advance(facts.getThrough());
     }
+  }
+
+  /** Forgets everything from before a restore, which may have lost any of it. */
+  void enterEpoch(long epoch) {
+    if (epoch <= Epochs.of(revision)) {
+      return;
+    }
+    List<byte[]> keys = new ArrayList<>();
+    store.scan(new byte[] {POLICY}, new byte[] {BY_HOUSE + 1}, (key, _) -> keys.add(key));
+    keys.forEach(store::delete);
+    nodes.clear();
+    shards.clear();
+    shardsByHolder.clear();
+    policy = null;
+    advance(Epochs.start(epoch));
   }
 
   /** One page of the facts that changed after a revision. */

@@ -17,6 +17,7 @@ public final class Survey {
   private final Map<String, NodeStatus> statuses = new TreeMap<>();
   private final List<NodeRecord> records;
   private final ClusterStatus cluster;
+  private final long replicas;
 
   Survey(Collection<Answer> answers) {
     Answer.Inspection newest = Answer.Inspection.getDefaultInstance();
@@ -30,6 +31,8 @@ public final class Survey {
       }
     }
     records = newest.getNodesList();
+    long active = records.stream().filter(node -> !node.getDraining()).count();
+    replicas = Math.min(newest.getPolicy().getReplicas(), active);
     cluster = Overview.of(records, newest.getShardsList(), statuses);
   }
 
@@ -50,11 +53,15 @@ public final class Survey {
             .allMatch(shard -> !shard.getOwner().isEmpty() && shard.getRecord().getIndex() > 0);
   }
 
-  /** Whether any one node could stop now, and every shard keep a current quorum. */
+  /** Whether every shard has all the replicas that it can have, and they are all current. */
   boolean healthy() {
     return serving()
         && cluster.getShardsList().stream()
-            .allMatch(shard -> shard.getBehindCount() == 0 && !Shards.moving(shard.getRecord()));
+            .allMatch(
+                shard ->
+                    shard.getBehindCount() == 0
+                        && shard.getRecord().getVotersCount() >= replicas
+                        && !Shards.moving(shard.getRecord()));
   }
 
   Map<String, NodeStatus> statuses() {

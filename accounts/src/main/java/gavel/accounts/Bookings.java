@@ -1,0 +1,61 @@
+package gavel.accounts;
+
+import gavel.protocol.auction.Settlement;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.DateTimeException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import tools.jackson.core.JacksonException;
+
+/** What an accounts system has booked, for reconciling a restored cluster with it. */
+public final class Bookings {
+  private Bookings() {}
+
+  /**
+   * Reads the bundled receiver's data folder, or a file with one webhook body on each line. An
+   * adjustment comes after the settlement that it corrects.
+   */
+  public static List<Settlement> read(Path source) throws IOException {
+    List<Settlement> bookings = Files.isDirectory(source) ? fromFolder(source) : fromLines(source);
+    bookings.sort(Comparator.comparingLong(Settlement::getSequence));
+    return bookings;
+  }
+
+  private static List<Settlement> fromFolder(Path folder) throws IOException {
+    if (!Files.exists(folder.resolve(Database.FILE))) {
+      throw new NoSuchFileException(folder.resolve(Database.FILE).toString());
+    }
+    try (Database database = Database.open(folder)) {
+      return database.rows("SELECT body FROM bookings", row -> parse(row.getString(1)));
+    } catch (SQLException e) {
+      throw new IOException("cannot read the bookings in " + folder + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static List<Settlement> fromLines(Path file) throws IOException {
+    List<Settlement> bookings = new ArrayList<>();
+    try (BufferedReader lines = Files.newBufferedReader(file)) {
+      int number = 1;
+      for (String line; (line = lines.readLine()) != null; number++) {
+        try {
+          if (!line.isBlank()) {
+            bookings.add(parse(line));
+          }
+        } catch (JacksonException | IllegalArgumentException | DateTimeException e) {
+          throw new IOException("line %d of %s is not a settlement".formatted(number, file), e);
+        }
+      }
+    }
+    return bookings;
+  }
+
+  private static Settlement parse(String body) {
+    return Json.MAPPER.readValue(body, Charge.class).toSettlement();
+  }
+}

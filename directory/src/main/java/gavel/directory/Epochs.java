@@ -1,0 +1,75 @@
+package gavel.directory;
+
+import gavel.protocol.directory.Change;
+import gavel.protocol.directory.Fact;
+import gavel.protocol.directory.ShardRecord;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+
+/**
+ * A restore from backup starts a new epoch. Tokens, log indexes, revisions and lots' versions all
+ * carry it in their high bits, so each outranks any that the lost cluster reached.
+ */
+public final class Epochs {
+  private static final int SHIFT = 32;
+  private static final Instant ORIGIN = Instant.parse("2026-01-01T00:00:00Z");
+
+  /** Twenty years of these fit in the bits that JSON's numbers leave. */
+  private static final Duration STEP = Duration.ofMinutes(5);
+
+  private Epochs() {}
+
+  /** The epoch of a token, an index or a revision. */
+  public static long of(long count) {
+    return count >>> SHIFT;
+  }
+
+  /** Where an epoch's counts begin. */
+  public static long start(long epoch) {
+    return epoch << SHIFT;
+  }
+
+  /** A backup cannot know of restores made since, so the clock is what tells them apart. */
+  public static long next(long backedUp, Instant now) {
+    return Math.max(backedUp + 1, Duration.between(ORIGIN, now).dividedBy(STEP));
+  }
+
+  /** The changes that give an empty directory these sales and shards, all on one node. */
+  public static List<Change> rebuild(long epoch, List<Fact> facts, String node) {
+    List<Change> changes = new ArrayList<>();
+    changes.add(Change.newBuilder().setEpoch(epoch).build());
+    facts.stream()
+        .filter(Fact::hasPolicy)
+        .forEach(fact -> changes.add(Change.newBuilder().setPolicy(fact.getPolicy()).build()));
+    for (ShardRecord shard : shards(facts)) {
+      int id = shard.getShard();
+      changes.add(
+          Change.newBuilder()
+              .setCreate(Change.Assign.newBuilder().setShard(id).addWanted(node))
+              .build());
+      changes.add(
+          shard.getState() == ShardRecord.State.ABANDONED
+              ? Change.newBuilder().setAbandon(id).build()
+              : Change.newBuilder()
+                  .setMembership(
+                      Change.Membership.newBuilder().setShard(id).setIndex(1).addVoters(node))
+                  .build());
+    }
+    facts.stream()
+        .filter(Fact::hasSale)
+        .forEach(fact -> changes.add(Change.newBuilder().setPlace(fact.getSale()).build()));
+    return changes;
+  }
+
+  /** Each shard's newest record, in shard order. One that changed while being read is in twice. */
+  public static List<ShardRecord> shards(List<Fact> facts) {
+    var newest = new TreeMap<Integer, ShardRecord>();
+    facts.stream()
+        .filter(Fact::hasShard)
+        .forEach(fact -> newest.put(fact.getShard().getShard(), fact.getShard()));
+    return List.copyOf(newest.values());
+  }
+}
