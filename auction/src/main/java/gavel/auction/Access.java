@@ -1,0 +1,47 @@
+package gavel.auction;
+
+import gavel.protocol.auction.Actor;
+import gavel.protocol.auction.Actor.Role;
+import gavel.protocol.auction.Result;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Who may do what, and in which house. */
+final class Access {
+  private Access() {}
+
+  /** Staff roles include the ones below them. Staff are not bidders. */
+  static boolean hasRole(Actor actor, Role needed) {
+    Role role = actor.getRole();
+    if (role == Role.UNRECOGNIZED || !Limits.isId(actor.getSubject())) {
+      return false;
+    }
+    return needed == Role.BIDDER ? role == Role.BIDDER : role.getNumber() >= needed.getNumber();
+  }
+
+  static boolean isOfHouse(Actor actor, Sale sale) {
+    return actor.getHouse().equals(sale.record().getHouse());
+  }
+
+  /** The refusal, or null if the actor has the role in this sale's house. */
+  static @Nullable Result check(Actor actor, Role needed, Sale sale) {
+    if (!hasRole(actor, needed)) {
+      return forbidden(needed);
+    }
+    return isOfHouse(actor, sale) ? null : otherHouse(needed, sale);
+  }
+
+  static Result otherHouse(Role needed, Sale sale) {
+    return needed == Role.BIDDER
+        ? Code.FORBIDDEN.result("the bidder belongs to another house")
+        : noSuchSale(sale.id);
+  }
+
+  static Result forbidden(Role needed) {
+    return Code.FORBIDDEN.result("this needs the role " + needed.name().toLowerCase(Locale.ROOT));
+  }
+
+  static Result noSuchSale(String sale) {
+    return Code.NO_SUCH_SALE.result("there is no sale " + Limits.quote(sale));
+  }
+}

@@ -1,0 +1,211 @@
+package gavel.auction;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import gavel.ports.StateMachine;
+import gavel.ports.Store;
+import gavel.protocol.auction.Command;
+import gavel.protocol.auction.OwnerCommand;
+import gavel.protocol.auction.Query;
+import gavel.protocol.auction.Result;
+import gavel.protocol.auction.Settlement;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The auction rules for one shard's sales. Creating one reads a single record. If the store is
+ * replaced, as by a snapshot, create a new one.
+ */
+public final class AuctionMachine implements StateMachine {
+  /** Told what an entry changed, at the end of {@link #apply}. It may read from the machine. */
+  public interface Listener {
+    Listener NONE = new Listener() {};
+
+    /** A topic's view has changed. An empty lot is the sale's current lot. */
+    default void lotChanged(String sale, String lot) {}
+
+    /** The view of any of the sale's topics may have changed. */
+    default void saleChanged(String sale) {}
+
+    /** Any view may have changed. */
+    default void everythingChanged() {}
+
+    /** The entry closed or adjusted one lot or more. */
+    default void settlementCreated() {}
+  }
+
+  private final Listener listener;
+  private final Books books;
+  private final Shard shard;
+  private final Timers timers;
+  private final Settlements settlements;
+  private final Views views;
+  private final Commands commands;
+  private final Queries queries;
+
+  public AuctionMachine(Store store, Listener listener) {
+    this(store, listener, Books.Capacity.DEFAULT);
+  }
+
+  AuctionMachine(Store store, Listener listener, Books.Capacity capacity) {
+    this.listener = listener;
+    books = new Books(new Records(store), capacity);
+    shard = books.shard;
+    timers = new Timers(books);
+    var registry = new Registry(books);
+    settlements = new Settlements(books, timers, registry);
+    views = new Views(books, settlements);
+    commands = new Commands(books, timers, registry, settlements, views);
+    queries = new Queries(books, settlements, views);
+  }
+
+  /** A new owner's first command. Unless planned, the time since the last entry is a gap. */
+  public static ByteString takeOver(boolean planned) {
+    return command(OwnerCommand.newBuilder().setTakeOver(planned));
+  }
+
+  /**
+   * Closes up to {@code max} lots whose time was up at the previous entry's stamp. Propose it once
+   * an entry stamped at or after {@link #nextDeadline} has committed.
+   */
+  public static ByteString closeDue(int max) {
+    return command(OwnerCommand.newBuilder().setCloseDue(max));
+  }
+
+  /** Records that the accounts system has taken the settlements with these sequences. */
+  public static ByteString settled(List<Long> sequences) {
+    return command(
+        OwnerCommand.newBuilder()
+            .setSettled(OwnerCommand.Settled.newBuilder().addAllSequences(sequences)));
+  }
+
+  /**
+   * After a restore from backup: pauses every sale, and lifts every version above those of earlier
+   * epochs. It does nothing unless the epoch is above the stored one.
+   *
+   * @param epoch below 2^21, and above any that this shard has had, in the backup or since
+   */
+  public static ByteString restored(long epoch) {
+    if (epoch < 1 || epoch > Shard.MAX_EPOCH) {
+      throw new IllegalArgumentException("an epoch is from 1 to " + Shard.MAX_EPOCH);
+    }
+    return command(OwnerCommand.newBuilder().setRestored(epoch));
+  }
+
+  /** An entry with no commands is a tick. */
+  @Override
+  public List<ByteString> apply(long token, long stamp, List<ByteString> entry) {
+    long outages = shard.state.getOutages();
+    long closes = shard.state.getSettlements();
+    shard.beginEntry(stamp);
+    List<ByteString> results = new ArrayList<>(entry.size());
+    for (ByteString command : entry) {
+      results.add(apply(command));
+    }
+    List<Runnable> news = books.save(listener);
+    shard.endEntry();
+    books.trim();
+    news.forEach(Runnable::run);
+    if (shard.state.getOutages() != outages) {
+      listener.everythingChanged();
+    }
+    if (shard.state.getSettlements() != closes) {
+      listener.settlementCreated();
+    }
+    return results;
+  }
+
+  @Override
+  public ByteString query(ByteString query) {
+    Result result;
+    try {
+      result = queries.answer(Query.parseFrom(query));
+    } catch (InvalidProtocolBufferException _) {
+      result = Code.INVALID.result("the query cannot be decoded");
+    }
+    books.trim();
+    return result.toByteString();
+  }
+
+  /** A topic's LotView, with its leader, or null if there is no such lot. */
+  public @Nullable ByteString view(String saleId, String lotId) {
+    Sale sale = books.findSale(saleId);
+    Lot lot = sale == null ? null : views.topic(sale, lotId);
+    books.trim();
+    return sale == null || lot == null
+        ? null
+        : views.lotWithLeader(sale, lot).setTurn(views.turn(sale, lotId)).build().toByteString();
+  }
+
+  /**
+   * No lot is due before this; {@code Long.MAX_VALUE} if there are no timers. It may be early, in
+   * which case {@link #closeDue} closes nothing and moves it on.
+   */
+  public long nextDeadline() {
+    return timers.nextDeadline();
+  }
+
+  /** Whether the owner must log an entry each second, so that a gap can be measured. */
+  public boolean needsTicks() {
+    return shard.state.getOpenTimedLots() > 0;
+  }
+
+  /** Up to {@code max} settlements that are still to be delivered, in the order of their closes. */
+  public List<Settlement> pendingSettlements(long afterSequence, int max) {
+    return settlements.pending(afterSequence, max);
+  }
+
+  public long openLots() {
+    return shard.state.getOpenLots();
+  }
+
+  public long unsettledLots() {
+    return shard.state.getUnsettled();
+  }
+
+  /** The last entry's stamp, or 0. */
+  public long lastStamp() {
+    return shard.now();
+  }
+
+  private ByteString apply(ByteString bytes) {
+    Command command;
+    try {
+      command = Command.parseFrom(bytes);
+    } catch (InvalidProtocolBufferException _) {
+      return Code.INVALID.result("the command cannot be decoded").toByteString();
+    }
+    if (!command.hasOwner()) {
+      return commands.apply(command);
+    }
+    if (command.hasActor()) {
+      return Code.FORBIDDEN.result("only the shard's owner may send this").toByteString();
+    }
+    apply(command.getOwner());
+    return ByteString.EMPTY;
+  }
+
+  private void apply(OwnerCommand command) {
+    switch (command.getBodyCase()) {
+      case TAKE_OVER -> {
+        if (!command.getTakeOver()) {
+          shard.recordGap();
+        }
+      }
+      case CLOSE_DUE -> timers.closeDue(command.getCloseDue(), settlements::closeOnTime);
+      case SETTLED -> settlements.settled(command.getSettled().getSequencesList());
+      case RESTORED -> {
+        long epoch = command.getRestored();
+        if (epoch > shard.state.getEpoch() && epoch <= Shard.MAX_EPOCH) {
+          shard.recordRestore(epoch);
+        }
+      }
+      case BODY_NOT_SET -> {}
+    }
+  }
+
+  private static ByteString command(OwnerCommand.Builder owner) {
+    return Command.newBuilder().setOwner(owner).build().toByteString();
+  }
+}

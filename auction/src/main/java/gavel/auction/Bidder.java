@@ -1,0 +1,37 @@
+package gavel.auction;
+
+import gavel.protocol.auction.RegistrationStatus;
+import gavel.protocol.auction.store.BidderRecord;
+
+/** A bidder in one sale, in memory. One who is not registered has only a count of keys. */
+final class Bidder {
+  final String id;
+  final BidderRecord.Builder state;
+  boolean changed;
+
+  Bidder(String id, BidderRecord.Builder state) {
+    this.id = id;
+    this.state = state;
+  }
+
+  boolean isRegistered() {
+    return state.getStatus() != RegistrationStatus.UNREGISTERED;
+  }
+
+  boolean isApproved() {
+    return state.getStatus() == RegistrationStatus.APPROVED;
+  }
+
+  long limit(Sale sale) {
+    if (state.hasLimit()) {
+      return state.getLimit();
+    }
+    return sale.terms().hasDefaultLimit() ? sale.terms().getDefaultLimit() : Limits.MAX_COMMITTED;
+  }
+
+  /** Changes the sum that the spending limit covers. */
+  void commit(Sale sale, long more) {
+    state.setCommitted(state.getCommitted() + more);
+    sale.changed(this);
+  }
+}

@@ -1,0 +1,203 @@
+package gavel.auction;
+
+import gavel.protocol.auction.BidKind;
+import gavel.protocol.auction.Event;
+import gavel.protocol.auction.LotStatus;
+import gavel.protocol.auction.Refusal;
+import gavel.protocol.auction.store.OwnBid;
+import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Decides one bid, from the internet or from the room, in one step. */
+final class Bidding {
+  private static final DateTimeFormatter RFC_3339 =
+      new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
+
+  private final Books books;
+
+  Bidding(Books books) {
+    this.books = books;
+  }
+
+  /**
+   * Accepts or refuses a bid, and records either in the lot's history.
+   *
+   * @param bidder null for a hand in the room whose paddle the clerk does not know
+   * @param event the history's event, with the bid's amount, kind and key
+   * @return the refusal, or null if the bid is accepted
+   */
+  Refusal.@Nullable Builder place(
+      Sale sale, Lot lot, @Nullable Bidder bidder, Event.Builder event) {
+    long amount = event.getAmount();
+    BidKind kind = event.getKind();
+    boolean leading = leads(bidder, lot);
+    var refusal = checkLot(sale, lot, kind);
+    if (refusal == null && bidder != null) {
+      refusal = checkBidder(sale, bidder, amount - (leading ? lot.state.getMaximum() : 0));
+    }
+    if (refusal == null) {
+      refusal = leading ? checkRaise(sale, lot, amount, kind) : checkAmount(sale, lot, amount);
+    }
+    if (refusal == null) {
+      event.setType(Event.Type.BID_ACCEPTED).setLeading(accept(sale, lot, bidder, amount, kind));
+    } else {
+      event.setType(Event.Type.BID_REFUSED).setCode(refusal.getCode());
+    }
+    books.history.add(sale, lot, event.setBidder(bidder == null ? "" : bidder.id));
+    return refusal;
+  }
+
+  /** Refuses a lot that has closed, or whose time is up. */
+  Refusal.@Nullable Builder checkNotOver(Sale sale, Lot lot) {
+    long now = books.shard.now();
+    if (!lot.isOver(sale, now)) {
+      return null;
+    }
+    long end = lot.isClosed() ? lot.state.getSettlement().getClosedAt() : Long.MAX_VALUE;
+    if (sale.isTimed()) {
+      end = Math.min(end, lot.state.getEndsAt());
+    }
+    return Code.CLOSED.refusal("this arrived at " + time(now) + "; the lot ended at " + time(end));
+  }
+
+  /** Refuses a bidder who may not commit this much more. */
+  static Refusal.@Nullable Builder checkBidder(Sale sale, Bidder bidder, long more) {
+    if (!bidder.isApproved()) {
+      return Code.NOT_APPROVED.refusal(
+          switch (bidder.state.getStatus()) {
+            case PENDING -> "the registration for this sale is waiting for approval";
+            case DECLINED -> "the registration for this sale was declined";
+            default -> "this sale needs an approved registration";
+          });
+    }
+    long total = bidder.state.getCommitted() + more;
+    if (total > bidder.limit(sale)) {
+      return Code.OVER_LIMIT.refusal(
+          "lots won and led would come to "
+              + sale.money(total)
+              + "; the limit is "
+              + sale.money(bidder.limit(sale)));
+    }
+    return null;
+  }
+
+  private Refusal.@Nullable Builder checkLot(Sale sale, Lot lot, BidKind kind) {
+    var over = checkNotOver(sale, lot);
+    if (over != null) {
+      return over;
+    }
+    if (lot.is(LotStatus.HAMMERED)) {
+      return Code.HAMMERED.refusal("the hammer has fallen");
+    }
+    if (lot.is(LotStatus.UPCOMING) && kind == BidKind.EXACT) {
+      return Code.NOT_ON_BLOCK.refusal("a lot takes only maximums until it is on the block");
+    }
+    return sale.isPaused() ? Code.PAUSED.refusal("the sale is paused") : null;
+  }
+
+  private static Refusal.@Nullable Builder checkAmount(Sale sale, Lot lot, long amount) {
+    long ask = lot.ask(sale);
+    return amount < ask
+        ? Code.TOO_LOW.refusal("the ask is " + sale.money(ask))
+        : checkRung(sale, lot, amount);
+  }
+
+  private static Refusal.@Nullable Builder checkRaise(
+      Sale sale, Lot lot, long amount, BidKind kind) {
+    var offLadder = checkRung(sale, lot, amount);
+    if (offLadder != null) {
+      return offLadder;
+    }
+    boolean meetsReserve = !lot.reserveMet() && amount >= lot.state.getReserve();
+    return amount > lot.state.getMaximum() && (kind == BidKind.MAX || meetsReserve)
+        ? null
+        : Code.ALREADY_LEADING.refusal("the leader may only raise their maximum");
+  }
+
+  /** The opening price and the clerk's ask are valid bids wherever they lie. */
+  private static Refusal.@Nullable Builder checkRung(Sale sale, Lot lot, long amount) {
+    long below = sale.increments().floor(amount);
+    if (below == amount || amount == lot.state.getOpening() || amount == lot.ask(sale)) {
+      return null;
+    }
+    long above = sale.increments().next(amount);
+    long ask = lot.ask(sale);
+    if (ask < amount) {
+      below = Math.max(below, ask);
+    } else {
+      above = Math.min(above, ask);
+    }
+    String rungs = (below == 0 ? "" : sale.money(below) + " or ") + sale.money(above);
+    return Code.OFF_INCREMENT
+        .refusal(sale.money(amount) + " is not on the ladder; bid " + rungs)
+        .setRungBelow(below)
+        .setRungAbove(above);
+  }
+
+  /** Returns whether the bidder now leads. */
+  private boolean accept(Sale sale, Lot lot, @Nullable Bidder bidder, long amount, BidKind kind) {
+    var state = lot.state;
+    long before = state.getPrice();
+    long maximum = state.getMaximum();
+    if (amount <= maximum) {
+      state.setPrice(Math.min(maximum, sale.increments().next(amount)));
+    } else {
+      if (kind == BidKind.EXACT) {
+        state.setPrice(amount);
+      } else if (!lot.hasBids()) {
+        state.setPrice(lot.ask(sale));
+      } else if (!leads(bidder, lot)) {
+        long needed = Math.max(sale.increments().next(maximum), state.getClerkAsk());
+        state.setPrice(Math.min(amount, needed));
+      }
+      lead(sale, lot, bidder, amount);
+    }
+    lot.meetReserve();
+    // A new lead always moves the price, so this covers all that watchers can see.
+    if (state.getPrice() != before) {
+      state.setBids(state.getBids() + 1).clearClerkAsk().clearFairWarningEndsAt();
+      if (sale.isTimed()) {
+        long softClose = books.shard.now() + sale.terms().getSoftCloseMs();
+        state.setEndsAt(Math.max(state.getEndsAt(), softClose));
+      }
+      lot.newVersion();
+    }
+    sale.state.setHasBids(true);
+    if (bidder != null) {
+      remember(sale, lot, bidder, amount, kind);
+    }
+    return amount > maximum;
+  }
+
+  /** Moves the lead, and with it the sum that counts against a spending limit. */
+  void lead(Sale sale, Lot lot, @Nullable Bidder bidder, long maximum) {
+    if (!lot.state.getLeader().isEmpty()) {
+      books.bidder(sale, lot.state.getLeader()).commit(sale, -lot.state.getMaximum());
+    }
+    lot.state.setLeader(bidder == null ? "" : bidder.id).setMaximum(maximum);
+    if (bidder != null) {
+      bidder.commit(sale, maximum);
+    }
+  }
+
+  /** Notes a bid for the bidder's own list. */
+  void remember(Sale sale, Lot lot, Bidder bidder, long amount, BidKind kind) {
+    OwnBid last = bidder.state.getLastBid();
+    if (bidder.state.hasLastBid() && !last.getLot().equals(lot.id())) {
+      books.records.put(Keys.ownBids(sale.id, bidder.id).lot(last.getLot()), last);
+    }
+    bidder.state.setLastBid(OwnBid.newBuilder().setLot(lot.id()).setAmount(amount).setKind(kind));
+    sale.changed(bidder);
+  }
+
+  private static boolean leads(@Nullable Bidder bidder, Lot lot) {
+    return bidder != null && bidder.id.equals(lot.state.getLeader());
+  }
+
+  static String time(long millis) {
+    return RFC_3339.format(Instant.ofEpochMilli(millis));
+  }
+}

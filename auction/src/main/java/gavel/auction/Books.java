@@ -1,0 +1,198 @@
+package gavel.auction;
+
+import gavel.protocol.auction.store.BidderRecord;
+import gavel.protocol.auction.store.LotRecord;
+import gavel.protocol.auction.store.SaleRecord;
+import gavel.protocol.auction.store.SaleState;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sales, lots and bidders, decoded and with lost time folded in. Each that an entry changes is
+ * written once, at the entry's end. What is written depends only on the log, never on what happened
+ * to be in memory.
+ */
+final class Books {
+  /** How many of each to keep between entries. */
+  record Capacity(int sales, int lots, int bidders) {
+    static final Capacity DEFAULT = new Capacity(1_024, 8_192, 65_536);
+  }
+
+  private record InSale(String sale, String id) {}
+
+  final Records records;
+  final Shard shard;
+  final Clocks clocks;
+  final History history;
+
+  private final Capacity capacity;
+  private final SequencedMap<String, Sale> sales = leastRecentlyUsedFirst();
+  private final SequencedMap<InSale, Lot> lots = leastRecentlyUsedFirst();
+  private final SequencedMap<InSale, Bidder> bidders = leastRecentlyUsedFirst();
+  private final List<Sale> salesInEntry = new ArrayList<>();
+
+  Books(Records records, Capacity capacity) {
+    this.records = records;
+    this.capacity = capacity;
+    shard = new Shard(records);
+    clocks = new Clocks(records, shard, this::lot);
+    history = new History(records, shard);
+  }
+
+  /** A sale to read. */
+  @Nullable Sale findSale(String id) {
+    Sale sale = sales.get(id);
+    if (sale == null) {
+      SaleRecord record = Limits.isId(id) ? records.find(Keys.sale(id), SaleRecord.parser()) : null;
+      if (record == null) {
+        return null;
+      }
+      sale = new Sale(id, record, records.get(Keys.saleState(id), SaleState.parser()));
+      sales.put(id, sale);
+    }
+    clocks.fold(sale);
+    return sale;
+  }
+
+  /** A sale that the entry being applied may change. */
+  @Nullable Sale findSaleToChange(String id) {
+    Sale sale = findSale(id);
+    if (sale != null && !sale.inEntry) {
+      sale.inEntry = true;
+      salesInEntry.add(sale);
+    }
+    return sale;
+  }
+
+  /** As {@link #findSaleToChange}, for a sale that another record names. */
+  Sale saleToChange(String id) {
+    return named(findSaleToChange(id), id);
+  }
+
+  Sale createSale(String id, SaleRecord record) {
+    records.put(Keys.sale(id), record);
+    records.put(
+        Keys.saleState(id), SaleState.newBuilder().setOutages(shard.state.getOutages()).build());
+    return saleToChange(id);
+  }
+
+  @Nullable Lot findLot(Sale sale, String id) {
+    var name = new InSale(sale.id, id);
+    Lot lot = lots.get(name);
+    if (lot == null) {
+      LotRecord record =
+          Limits.isId(id) ? records.find(Keys.lots(sale.id).lot(id), LotRecord.parser()) : null;
+      if (record == null) {
+        return null;
+      }
+      lot = new Lot(record.toBuilder());
+      lots.put(name, lot);
+    }
+    clocks.fold(sale, lot);
+    return lot;
+  }
+
+  /** A lot that another record names. */
+  Lot lot(Sale sale, String id) {
+    return named(findLot(sale, id), id);
+  }
+
+  Lot createLot(Sale sale, LotRecord.Builder record) {
+    var lot = new Lot(record.setClockChanges(sale.state.getClockChanges()));
+    lots.put(new InSale(sale.id, lot.id()), lot);
+    sale.changed(lot);
+    return lot;
+  }
+
+  /** A bidder, who is blank if the sale has not met them. The id must be valid. */
+  Bidder bidder(Sale sale, String id) {
+    var name = new InSale(sale.id, id);
+    Bidder bidder = bidders.get(name);
+    if (bidder == null) {
+      BidderRecord record = records.find(Keys.bidder(sale.id, id), BidderRecord.parser());
+      bidder = new Bidder(id, record == null ? BidderRecord.newBuilder() : record.toBuilder());
+      bidders.put(name, bidder);
+    }
+    return bidder;
+  }
+
+  /** Writes what the entry changed, and returns the news for the listener. */
+  List<Runnable> save(AuctionMachine.Listener listener) {
+    List<Runnable> news = new ArrayList<>();
+    for (Sale sale : salesInEntry) {
+      // A later command in the entry may have been an outage.
+      clocks.fold(sale);
+      saveLots(sale, listener, news);
+      for (Bidder bidder : sale.changedBidders) {
+        records.put(Keys.bidder(sale.id, bidder.id), bidder.state.build());
+        bidder.changed = false;
+      }
+      sale.changedBidders.clear();
+      saveState(sale);
+      sale.inEntry = false;
+    }
+    salesInEntry.clear();
+    return news;
+  }
+
+  /** Forgets what has gone longest unused. Not for use in the middle of an entry. */
+  void trim() {
+    trim(sales, capacity.sales());
+    trim(lots, capacity.lots());
+    trim(bidders, capacity.bidders());
+  }
+
+  private void saveLots(Sale sale, AuctionMachine.Listener listener, List<Runnable> news) {
+    boolean currentChanged = sale.state.getTurn() != sale.saved.getTurn();
+    for (Lot lot : sale.changedLots) {
+      clocks.fold(sale, lot);
+      records.put(Keys.lots(sale.id).lot(lot.id()), lot.state.build());
+      history.save(sale.id, lot.id(), lot.newEvents);
+      if (lot.changedVisibly) {
+        news.add(() -> listener.lotChanged(sale.id, lot.id()));
+        currentChanged |= lot.id().equals(sale.state.getCurrentLot());
+      }
+      lot.changed = false;
+      lot.changedVisibly = false;
+    }
+    sale.changedLots.clear();
+    if (currentChanged) {
+      news.add(() -> listener.lotChanged(sale.id, ""));
+    }
+    if (sale.state.getClockChanges() != sale.saved.getClockChanges()) {
+      news.add(() -> listener.saleChanged(sale.id));
+    }
+  }
+
+  private void saveState(Sale sale) {
+    history.save(sale.id, "", sale.newEvents);
+    SaleState state = sale.state.build();
+    for (long n = sale.saved.getClockChanges() + 1; n <= state.getClockChanges(); n++) {
+      records.put(Keys.clockChange(sale.id, n), named(sale.clockChanges.get(n), sale.id));
+    }
+    if (!state.equals(sale.saved)) {
+      records.put(Keys.saleState(sale.id), state);
+      sale.saved = state;
+    }
+  }
+
+  private static <T> T named(@Nullable T record, String id) {
+    if (record == null) {
+      throw new IllegalStateException("the store lacks a record for " + id);
+    }
+    return record;
+  }
+
+  private static <K, V> SequencedMap<K, V> leastRecentlyUsedFirst() {
+    return new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
+  }
+
+  private static void trim(SequencedMap<?, ?> cache, int size) {
+    while (cache.size() > size) {
+      cache.pollFirstEntry();
+    }
+  }
+}

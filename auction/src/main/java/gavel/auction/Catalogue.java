@@ -1,0 +1,206 @@
+package gavel.auction;
+
+import gavel.protocol.auction.Command;
+import gavel.protocol.auction.Event;
+import gavel.protocol.auction.Imported;
+import gavel.protocol.auction.LotSpec;
+import gavel.protocol.auction.LotStatus;
+import gavel.protocol.auction.Result;
+import gavel.protocol.auction.store.LotRecord;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Creates and updates lots, all or none. A lot is compared with what staff last gave, not with its
+ * live state, so importing again undoes neither an extension nor a lowered reserve.
+ */
+final class Catalogue {
+  private static final int MAX_IMAGES = 50;
+
+  private record Update(LotSpec before, LotSpec after) {}
+
+  private final Books books;
+  private final Timers timers;
+  private final Views views;
+
+  Catalogue(Books books, Timers timers, Views views) {
+    this.books = books;
+    this.timers = timers;
+    this.views = views;
+  }
+
+  Result putLot(Sale sale, Command command) {
+    LotSpec spec = command.getPutLot();
+    Result result = putLots(sale, command, List.of(spec), false);
+    if (result.hasRefusal()) {
+      return result;
+    }
+    return views.forStaff(sale, books.lot(sale, spec.getLot())).toBuilder()
+        .setCreated(result.getImported().getCreated() > 0)
+        .build();
+  }
+
+  Result putLots(Sale sale, Command command, List<LotSpec> specs, boolean dryRun) {
+    if (specs.size() > Limits.MAX_LIST) {
+      return Code.TOO_LARGE.result("a list may have " + Limits.MAX_LIST + " lots");
+    }
+    var problems = new Problems();
+    Set<String> ids = new HashSet<>();
+    List<LotSpec> created = new ArrayList<>();
+    List<Update> updated = new ArrayList<>();
+    for (int i = 0; i < specs.size(); i++) {
+      LotSpec spec = specs.get(i);
+      problems.at(i, spec.getLot());
+      problems.require(ids.add(spec.getLot()), "lot", "is listed twice");
+      LotSpec before =
+          Limits.isId(spec.getLot())
+              ? books.records.find(Keys.spec(sale.id, spec.getLot()), LotSpec.parser())
+              : null;
+      if (before == null) {
+        checkNew(sale, spec, problems);
+        created.add(spec);
+      } else if (!before.equals(spec)) {
+        checkFields(sale, spec, problems);
+        checkUpdate(sale, before, spec, problems);
+        updated.add(new Update(before, spec));
+      }
+    }
+    if (problems.any()) {
+      return problems.refusal();
+    }
+    if (!dryRun) {
+      created.forEach(spec -> create(sale, spec, command, blankLot(sale)));
+      updated.forEach(update -> update(sale, update.before(), update.after(), command));
+    }
+    return Result.newBuilder()
+        .setImported(
+            Imported.newBuilder()
+                .setCreated(created.size())
+                .setUpdated(updated.size())
+                .setUnchanged(specs.size() - created.size() - updated.size())
+                .setDryRun(dryRun))
+        .build();
+  }
+
+  void checkNew(Sale sale, LotSpec spec, Problems problems) {
+    checkFields(sale, spec, problems);
+    // A mistyped date would close the lot for good.
+    if (sale.isTimed() && spec.getEndsAt() != 0 && spec.getEndsAt() <= books.shard.now()) {
+      problems.require(false, "ends_at", "must be after " + Bidding.time(books.shard.now()));
+    }
+  }
+
+  /** Creates a lot that has passed {@link #checkNew}, on a record that has its first status. */
+  Lot create(Sale sale, LotSpec spec, Command command, LotRecord.Builder record) {
+    Lot lot =
+        books.createLot(
+            sale,
+            record
+                .setLot(spec.getLot())
+                .setTitle(spec.getTitle())
+                .setOpening(spec.getOpening())
+                .setReserve(spec.getReserve())
+                .setTaxCode(spec.getTaxCode())
+                .setEndsAt(spec.getEndsAt()));
+    lot.newVersion();
+    books.records.put(Keys.spec(sale.id, lot.id()), spec);
+    sale.state.setLots(sale.state.getLots() + 1);
+    books.shard.countOpenLots(sale, 1);
+    if (sale.isTimed()) {
+      timers.file(sale, lot);
+    } else if (!sale.state.getStarted() && comesFirst(sale, lot)) {
+      sale.setCurrentLot(lot.id());
+    }
+    books.history.add(
+        sale, lot, History.byStaff(Event.Type.LOT_CREATED, command).setAmount(spec.getOpening()));
+    return lot;
+  }
+
+  static LotRecord.Builder blankLot(Sale sale) {
+    return LotRecord.newBuilder().setStatus(sale.isTimed() ? LotStatus.OPEN : LotStatus.UPCOMING);
+  }
+
+  private void update(Sale sale, LotSpec before, LotSpec spec, Command command) {
+    Lot lot = books.lot(sale, spec.getLot());
+    var seen = views.lot(sale, lot).build();
+    lot.state.setTitle(spec.getTitle()).setOpening(spec.getOpening()).setTaxCode(spec.getTaxCode());
+    if (spec.getReserve() != before.getReserve()) {
+      lot.state.setReserve(spec.getReserve());
+    }
+    if (spec.getEndsAt() != before.getEndsAt()) {
+      lot.state.setEndsAt(spec.getEndsAt());
+      timers.refile(sale, lot);
+    }
+    if (!seen.equals(views.lot(sale, lot).build())) {
+      lot.newVersion();
+    }
+    books.records.put(Keys.spec(sale.id, lot.id()), spec);
+    books.history.add(sale, lot, History.byStaff(Event.Type.LOT_CHANGED, command));
+  }
+
+  private static void checkFields(Sale sale, LotSpec spec, Problems problems) {
+    problems.require(Limits.isId(spec.getLot()), "lot", Limits.ID_RULE);
+    problems.title(spec.getTitle());
+    problems.amount("opening", spec.getOpening());
+    problems.amountOrZero("reserve", spec.getReserve());
+    problems.amountOrZero("low_estimate", spec.getLowEstimate());
+    problems.amountOrZero("high_estimate", spec.getHighEstimate());
+    problems.require(
+        spec.getHighEstimate() == 0 || spec.getLowEstimate() <= spec.getHighEstimate(),
+        "low_estimate",
+        "is above the high estimate");
+    problems.text("description", spec.getDescription());
+    problems.text("condition", spec.getCondition());
+    problems.line("consignor", spec.getConsignor());
+    problems.require(spec.getImagesCount() <= MAX_IMAGES, "images", "may list " + MAX_IMAGES);
+    problems.require(
+        spec.getImagesList().stream().allMatch(image -> Limits.fits(image, Limits.MAX_LINE)),
+        "images",
+        "has one over " + Limits.MAX_LINE + " characters");
+    problems.require(
+        spec.getTaxCode().isEmpty() || Sales.hasCode(sale.terms(), spec.getTaxCode()),
+        "tax_code",
+        "is not one of the sale's tax codes");
+    if (sale.isTimed()) {
+      problems.require(spec.getEndsAt() != 0, "ends_at", "is required in a timed sale");
+      problems.require(spec.getEndsAt() <= Limits.MAX_TIME, "ends_at", "is after the year 9999");
+    } else {
+      problems.require(spec.getEndsAt() == 0, "ends_at", "does not apply in a live sale");
+    }
+  }
+
+  private void checkUpdate(Sale sale, LotSpec before, LotSpec spec, Problems problems) {
+    Lot lot = books.lot(sale, spec.getLot());
+    if (lot.isOver(sale, books.shard.now())) {
+      problems.conflict(Code.LOT_CONFLICT, "lot", "has closed, and cannot change");
+      return;
+    }
+    if (lot.hasBids()) {
+      String reason = "cannot change once the lot has a bid";
+      if (spec.getOpening() != before.getOpening()) {
+        problems.conflict(Code.LOT_CONFLICT, "opening", reason);
+      }
+      if (spec.getReserve() != before.getReserve() && spec.getReserve() != lot.state.getReserve()) {
+        problems.conflict(Code.LOT_CONFLICT, "reserve", reason);
+      }
+      if (!spec.getTaxCode().equals(before.getTaxCode())) {
+        problems.conflict(Code.LOT_CONFLICT, "tax_code", reason);
+      }
+    }
+    long end = lot.state.getEndsAt();
+    if (spec.getEndsAt() != before.getEndsAt() && spec.getEndsAt() < end) {
+      problems.conflict(Code.LOT_CONFLICT, "ends_at", "cannot move before " + Bidding.time(end));
+    }
+  }
+
+  private static boolean comesFirst(Sale sale, Lot lot) {
+    String current = sale.state.getCurrentLot();
+    return current.isEmpty()
+        || Arrays.compareUnsigned(
+                Keys.lots(sale.id).lot(lot.id()).bytes(), Keys.lots(sale.id).lot(current).bytes())
+            < 0;
+  }
+}

@@ -1,0 +1,174 @@
+package gavel.auction;
+
+import com.google.protobuf.ByteString;
+import gavel.protocol.auction.Actor;
+import gavel.protocol.auction.Actor.Role;
+import gavel.protocol.auction.Command;
+import gavel.protocol.auction.Result;
+import gavel.protocol.auction.store.CommandRecord;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Checks who sent a client's command and whether its key is known, then hands it to its rule. */
+final class Commands {
+  private final Books books;
+  private final Timers timers;
+  private final Registry registry;
+  private final Settlements settlements;
+  private final OnlineBids onlineBids;
+  private final Sales sales;
+  private final Catalogue catalogue;
+  private final Clerk clerk;
+  private final Corrections corrections;
+
+  Commands(Books books, Timers timers, Registry registry, Settlements settlements, Views views) {
+    this.books = books;
+    this.timers = timers;
+    this.registry = registry;
+    this.settlements = settlements;
+    var bidding = new Bidding(books);
+    onlineBids = new OnlineBids(books, bidding, registry);
+    sales = new Sales(books);
+    catalogue = new Catalogue(books, timers, views);
+    clerk = new Clerk(books, bidding, registry, settlements, views);
+    corrections = new Corrections(books, bidding, catalogue, settlements, views);
+  }
+
+  ByteString apply(Command command) {
+    Result refusal = check(command);
+    if (refusal != null) {
+      return refusal.toByteString();
+    }
+    Sale sale = books.findSaleToChange(command.getSale());
+    if (sale == null) {
+      return createSale(command);
+    }
+    if (!Access.isOfHouse(command.getActor(), sale)) {
+      return (command.hasPutSale()
+              ? Code.SALE_ID_TAKEN.result("another house has a sale with this id")
+              : Access.otherHouse(role(command), sale))
+          .toByteString();
+    }
+    return command.hasBid() ? onlineBids.bid(sale, command) : once(sale, command);
+  }
+
+  private static @Nullable Result check(Command command) {
+    if (command.getBodyCase() == Command.BodyCase.BODY_NOT_SET) {
+      return Code.INVALID.result("the command is unknown");
+    }
+    Actor actor = command.getActor();
+    if (!Access.hasRole(actor, role(command))) {
+      return Access.forbidden(role(command));
+    }
+    if (command.getKey().isEmpty() || !Limits.fits(command.getKey(), Limits.MAX_KEY)) {
+      return Code.INVALID.result("key must be 1 to " + Limits.MAX_KEY + " characters");
+    }
+    if (!Limits.fits(actor.getReason(), Limits.MAX_LINE)) {
+      return Code.INVALID.result("reason is over " + Limits.MAX_LINE + " characters");
+    }
+    return null;
+  }
+
+  private static Role role(Command command) {
+    return switch (command.getBodyCase()) {
+      case BID, REGISTER -> Role.BIDDER;
+      case PUT_BIDDER, PUT_BIDDERS, ROSTRUM, PAUSE, RESUME -> Role.CLERK;
+      case WITHDRAW, REOFFER, LOWER_RESERVE -> Role.CLERK;
+      case PUT_SALE, PUT_LOT, PUT_LOTS, ADJUST, OWNER, BODY_NOT_SET -> Role.ADMIN;
+    };
+  }
+
+  private ByteString createSale(Command command) {
+    if (!command.hasPutSale()) {
+      return Access.noSuchSale(command.getSale()).toByteString();
+    }
+    Result result = sales.create(command);
+    return result.hasRefusal() ? result.toByteString() : remember(command, result);
+  }
+
+  /** Refusals are remembered too, or a late copy could succeed after its sender gave up. */
+  private ByteString once(Sale sale, Command command) {
+    if (command.getPutLots().getDryRun() || command.getPutBidders().getDryRun()) {
+      return run(sale, command).toByteString();
+    }
+    CommandRecord known = books.records.find(key(command), CommandRecord.parser());
+    if (known != null) {
+      return known.getDigest().equals(digest(command))
+          ? known.getResult()
+          : Code.KEY_REUSED.result("the key was used for another request").toByteString();
+    }
+    if (command.hasRegister()) {
+      Result capped = registry.spendKey(sale, books.bidder(sale, command.getActor().getSubject()));
+      if (capped != null) {
+        return capped.toByteString();
+      }
+    }
+    Result result = run(sale, command);
+    timers.reindex(sale);
+    return remember(command, result);
+  }
+
+  private Result run(Sale sale, Command command) {
+    return switch (command.getBodyCase()) {
+      case REGISTER ->
+          registry.register(sale, command.getActor().getSubject(), command.getRegister());
+      case PUT_SALE -> sales.update(sale, command);
+      case PAUSE -> sales.pause(sale, command);
+      case RESUME -> sales.resume(sale, command);
+      case PUT_LOT -> catalogue.putLot(sale, command);
+      case PUT_LOTS -> {
+        var list = command.getPutLots();
+        yield catalogue.putLots(sale, command, list.getLotsList(), list.getDryRun());
+      }
+      case PUT_BIDDER -> registry.putBidder(sale, command);
+      case PUT_BIDDERS -> {
+        var list = command.getPutBidders();
+        yield registry.putBidders(sale, command, list.getBiddersList(), list.getDryRun());
+      }
+      case ROSTRUM ->
+          onLot(sale, command.getRostrum().getLot(), lot -> clerk.act(sale, lot, command));
+      case WITHDRAW ->
+          onLot(
+              sale,
+              command.getWithdraw().getLot(),
+              lot -> corrections.withdraw(sale, lot, command));
+      case REOFFER ->
+          onLot(
+              sale, command.getReoffer().getLot(), lot -> corrections.reoffer(sale, lot, command));
+      case LOWER_RESERVE ->
+          onLot(
+              sale,
+              command.getLowerReserve().getLot(),
+              lot -> corrections.lowerReserve(sale, lot, command));
+      case ADJUST ->
+          onLot(sale, command.getAdjust().getLot(), lot -> settlements.adjust(sale, lot, command));
+      case BID, OWNER, BODY_NOT_SET -> throw new IllegalStateException("handled elsewhere");
+    };
+  }
+
+  private Result onLot(Sale sale, String id, Function<Lot, Result> rule) {
+    Lot lot = books.findLot(sale, id);
+    return lot == null ? Code.noSuchLot(id) : rule.apply(lot);
+  }
+
+  private ByteString remember(Command command, Result result) {
+    ByteString answer = result.toByteString();
+    books.records.put(
+        key(command),
+        CommandRecord.newBuilder().setDigest(digest(command)).setResult(answer).build());
+    return answer;
+  }
+
+  private static Keys key(Command command) {
+    return Keys.commandKey(
+        command.getSale(),
+        !command.hasRegister(),
+        command.getActor().getSubject(),
+        command.getKey());
+  }
+
+  private static ByteString digest(Command command) {
+    return ByteString.copyFrom(
+        Records.sha256(command.toBuilder().clearActor().build().toByteArray()));
+  }
+}

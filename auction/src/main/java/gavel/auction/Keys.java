@@ -1,0 +1,187 @@
+package gavel.auction;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * Where each record lives in the store. A key is a letter, then its parts: text ends with a zero
+ * byte, which no id contains, and numbers are big-endian, so keys sort as their parts do. A method
+ * that leaves out the last part gives a prefix, to which the caller adds it.
+ */
+final class Keys {
+  private byte[] bytes = new byte[96];
+  private int length;
+
+  private Keys(char table) {
+    bytes[length++] = (byte) table;
+  }
+
+  /** The ShardRecord. */
+  static Keys shard() {
+    return new Keys('A');
+  }
+
+  /** An Outage. */
+  static Keys outage(long number) {
+    return new Keys('O').number(number);
+  }
+
+  /** By time and sale: the sale's id. The sale has no lot due before that time. */
+  static Keys wakes() {
+    return new Keys('W');
+  }
+
+  /** By sequence: a Settlement that is still to be delivered. */
+  static Keys pendingSettlements() {
+    return new Keys('P');
+  }
+
+  /** A SaleRecord. */
+  static Keys sale(String sale) {
+    return new Keys('S').text(sale);
+  }
+
+  /** A SaleState. */
+  static Keys saleState(String sale) {
+    return new Keys('s').text(sale);
+  }
+
+  /** A ClockChange. */
+  static Keys clockChange(String sale, long number) {
+    return new Keys('C').text(sale).number(number);
+  }
+
+  /** By sale time and lot: the lot's id. */
+  static Keys timers(String sale) {
+    return new Keys('T').text(sale);
+  }
+
+  /** By lot: a LotRecord. */
+  static Keys lots(String sale) {
+    return new Keys('L').text(sale);
+  }
+
+  /** The LotSpec that staff last gave. */
+  static Keys spec(String sale, String lot) {
+    return new Keys('D').text(sale).lot(lot);
+  }
+
+  /** By the sequence of its last event: an EventPage. The sale's own history has no lot. */
+  static Keys history(String sale, String lot) {
+    return new Keys('H').text(sale).text(lot);
+  }
+
+  /** A BidderRecord. */
+  static Keys bidder(String sale, String bidder) {
+    return new Keys('B').text(sale).text(bidder);
+  }
+
+  /** By paddle: the bidder's id. */
+  static Keys paddles(String sale) {
+    return new Keys('N').text(sale);
+  }
+
+  /** By lot: an OwnBid. */
+  static Keys ownBids(String sale, String bidder) {
+    return new Keys('M').text(sale).text(bidder);
+  }
+
+  /** By buyer and lot: the lot's id. */
+  static Keys purchases(String sale) {
+    return new Keys('I').text(sale);
+  }
+
+  /** A bid's Result. */
+  static Keys bidKey(String sale, String bidder, String key) {
+    return new Keys('K').text(sale).text(bidder).text(key);
+  }
+
+  /** A CommandRecord. A bidder and a member of staff may have the same id. */
+  static Keys commandKey(String sale, boolean staff, String subject, String key) {
+    return new Keys(staff ? 'Q' : 'R').text(sale).text(subject).text(key);
+  }
+
+  Keys text(String text) {
+    byte[] utf8 = text.getBytes(UTF_8);
+    makeRoom(utf8.length + 1);
+    System.arraycopy(utf8, 0, bytes, length, utf8.length);
+    length += utf8.length;
+    bytes[length++] = 0;
+    return this;
+  }
+
+  Keys number(long number) {
+    makeRoom(Long.BYTES);
+    ByteBuffer.wrap(bytes).putLong(length, number ^ Long.MIN_VALUE);
+    length += Long.BYTES;
+    return this;
+  }
+
+  /**
+   * Adds a lot's id so that it sorts as 2, 10, 27, 27A. A run of digits is led by its length, and
+   * letters lose their case. The id itself follows, to tell 7 from 007.
+   */
+  Keys lot(String id) {
+    byte[] utf8 = id.getBytes(UTF_8);
+    makeRoom(3 * utf8.length + 1);
+    int at = 0;
+    while (at < utf8.length) {
+      if (isDigit(utf8[at])) {
+        at = digits(utf8, at);
+      } else {
+        byte next = utf8[at++];
+        bytes[length++] = next >= 'A' && next <= 'Z' ? (byte) (next + 'a' - 'A') : next;
+      }
+    }
+    bytes[length++] = 0;
+    return text(id);
+  }
+
+  byte[] bytes() {
+    return Arrays.copyOf(bytes, length);
+  }
+
+  /** The least key above every key that starts with this one. */
+  byte[] end() {
+    int last = length - 1;
+    while (bytes[last] == (byte) 0xff) {
+      last--;
+    }
+    byte[] end = Arrays.copyOf(bytes, last + 1);
+    end[last]++;
+    return end;
+  }
+
+  /** The number that follows this prefix in a whole key. */
+  long numberIn(byte[] key) {
+    return ByteBuffer.wrap(key).getLong(length) ^ Long.MIN_VALUE;
+  }
+
+  private int digits(byte[] utf8, int from) {
+    int end = from;
+    while (end < utf8.length && isDigit(utf8[end])) {
+      end++;
+    }
+    int start = from;
+    while (start < end && utf8[start] == '0') {
+      start++;
+    }
+    bytes[length++] = 1;
+    bytes[length++] = (byte) (end - start + 1);
+    System.arraycopy(utf8, start, bytes, length, end - start);
+    length += end - start;
+    return end;
+  }
+
+  private static boolean isDigit(byte character) {
+    return character >= '0' && character <= '9';
+  }
+
+  private void makeRoom(int more) {
+    if (length + more > bytes.length) {
+      bytes = Arrays.copyOf(bytes, 2 * (length + more));
+    }
+  }
+}

@@ -1,0 +1,72 @@
+package gavel.auction;
+
+import gavel.protocol.auction.Event;
+import gavel.protocol.auction.LotStatus;
+import gavel.protocol.auction.store.LotRecord;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A lot in memory. */
+final class Lot {
+  final LotRecord.Builder state;
+  final List<Event> newEvents = new ArrayList<>();
+
+  /** Whether the entry being applied has changed it, and whether watchers can tell. */
+  boolean changed;
+
+  boolean changedVisibly;
+
+  Lot(LotRecord.Builder state) {
+    this.state = state;
+  }
+
+  String id() {
+    return state.getLot();
+  }
+
+  boolean is(LotStatus status) {
+    return state.getStatus() == status;
+  }
+
+  boolean isClosed() {
+    return state.hasSettlement();
+  }
+
+  /** Whether its time was up, even if the close is not in the log yet. A pause stops the clock. */
+  boolean isOver(Sale sale, long now) {
+    long clock = sale.isPaused() ? sale.state.getPausedAt() : now;
+    return isClosed() || (sale.isTimed() && clock >= state.getEndsAt());
+  }
+
+  boolean hasBids() {
+    return state.getPrice() > 0;
+  }
+
+  boolean reserveMet() {
+    return state.getPrice() >= state.getReserve();
+  }
+
+  boolean wouldSell() {
+    return hasBids() && reserveMet();
+  }
+
+  long ask(Sale sale) {
+    if (state.getClerkAsk() > 0) {
+      return state.getClerkAsk();
+    }
+    return hasBids() ? sale.increments().next(state.getPrice()) : state.getOpening();
+  }
+
+  /** Raises the price to a reserve that the leader's maximum covers. */
+  void meetReserve() {
+    if (!reserveMet() && state.getReserve() <= state.getMaximum()) {
+      state.setPrice(state.getReserve());
+    }
+  }
+
+  /** Gives a change that watchers can see its own version. */
+  void newVersion() {
+    state.setRevision(state.getRevision() + 1);
+    changedVisibly = true;
+  }
+}

@@ -1,0 +1,103 @@
+package gavel.auction;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import gavel.protocol.auction.Bid;
+import gavel.protocol.auction.BidKind;
+import gavel.protocol.auction.Command;
+import gavel.protocol.auction.Event;
+import gavel.protocol.auction.Receipt;
+import gavel.protocol.auction.Refusal;
+import gavel.protocol.auction.Result;
+
+/** A bidder's keyed bid: the hot path. It costs one look-up and one write of its own. */
+final class OnlineBids {
+  private final Books books;
+  private final Bidding bidding;
+  private final Registry registry;
+
+  OnlineBids(Books books, Bidding bidding, Registry registry) {
+    this.books = books;
+    this.bidding = bidding;
+    this.registry = registry;
+  }
+
+  ByteString bid(Sale sale, Command command) {
+    Bid bid = command.getBid();
+    String subject = command.getActor().getSubject();
+    byte[] key = Keys.bidKey(sale.id, subject, command.getKey()).bytes();
+    byte[] known = books.records.store().get(key);
+    if (known != null) {
+      return bidOf(Records.parse(known, Result.parser())).equals(bid)
+          ? UnsafeByteOperations.unsafeWrap(known)
+          : Code.KEY_REUSED
+              .result("the key was used for another amount, kind or lot")
+              .toByteString();
+    }
+    if (!Limits.isAmount(bid.getAmount())) {
+      return Code.INVALID.result("amount " + Limits.AMOUNT_RULE).toByteString();
+    }
+    if (bid.getKind() == BidKind.UNRECOGNIZED || !bid.getUnknownFields().isEmpty()) {
+      return Code.INVALID.result("a bid has a lot and an amount, exact or max").toByteString();
+    }
+    Lot lot = books.findLot(sale, bid.getLot());
+    if (lot == null) {
+      return Code.noSuchLot(bid.getLot()).toByteString();
+    }
+    Bidder bidder = books.bidder(sale, subject);
+    Result capped = registry.spendKey(sale, bidder);
+    if (capped != null) {
+      return capped.toByteString();
+    }
+    registry.admitIfOpen(sale, bidder);
+    byte[] answer = decide(sale, lot, bidder, command.getKey(), bid).toByteArray();
+    books.records.store().put(key, answer);
+    return UnsafeByteOperations.unsafeWrap(answer);
+  }
+
+  private Result decide(Sale sale, Lot lot, Bidder bidder, String key, Bid bid) {
+    var event = Event.newBuilder().setKey(key).setAmount(bid.getAmount()).setKind(bid.getKind());
+    Refusal.Builder refusal = bidding.place(sale, lot, bidder, event);
+    if (refusal != null) {
+      return Code.result(
+          refusal
+              .setSale(sale.id)
+              .setLot(lot.id())
+              .setKey(key)
+              .setAmount(bid.getAmount())
+              .setKind(bid.getKind())
+              .setAt(event.getAt())
+              .setVersion(event.getVersion())
+              .setAsk(lot.ask(sale))
+              .setEndsAt(event.getEndsAt()));
+    }
+    return Result.newBuilder()
+        .setReceipt(
+            Receipt.newBuilder()
+                .setReceipt(sale.id + "-" + bidder.state.getNumber() + "-" + bidder.state.getKeys())
+                .setSale(sale.id)
+                .setLot(lot.id())
+                .setKey(key)
+                .setAmount(bid.getAmount())
+                .setKind(bid.getKind())
+                .setLeading(event.getLeading())
+                .setPrice(event.getPrice())
+                .setVersion(event.getVersion())
+                .setEndsAt(event.getEndsAt())
+                .setAt(event.getAt()))
+        .build();
+  }
+
+  /** A stored answer repeats its bid, so the key needs no other record. */
+  private static Bid bidOf(Result answer) {
+    var bid = Bid.newBuilder();
+    if (answer.hasReceipt()) {
+      Receipt receipt = answer.getReceipt();
+      bid.setLot(receipt.getLot()).setAmount(receipt.getAmount()).setKind(receipt.getKind());
+    } else {
+      Refusal refusal = answer.getRefusal();
+      bid.setLot(refusal.getLot()).setAmount(refusal.getAmount()).setKind(refusal.getKind());
+    }
+    return bid.build();
+  }
+}

@@ -1,0 +1,40 @@
+package gavel.auction;
+
+import com.google.protobuf.MessageLite;
+import gavel.protocol.auction.Query;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One page of a list, bounded in items and in bytes. */
+final class Page<T extends MessageLite> {
+  private static final int DEFAULT_ITEMS = 100;
+  private static final int MAX_ITEMS = 1_000;
+  private static final int MAX_BYTES = 512 * 1024;
+
+  final List<T> items = new ArrayList<>();
+  final int limit;
+  private int bytes;
+  private String last = "";
+  private String next = "";
+
+  Page(Query query) {
+    long asked = Integer.toUnsignedLong(query.getLimit());
+    limit = asked == 0 ? DEFAULT_ITEMS : (int) Math.min(asked, MAX_ITEMS);
+  }
+
+  /** Returns false, and leaves the item for the next page, if this one is full. */
+  boolean add(String cursor, T item) {
+    if (items.size() == limit || bytes >= MAX_BYTES) {
+      next = last;
+      return false;
+    }
+    items.add(item);
+    bytes += item.getSerializedSize();
+    last = cursor;
+    return true;
+  }
+
+  String next() {
+    return next;
+  }
+}

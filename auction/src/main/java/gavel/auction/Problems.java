@@ -1,0 +1,87 @@
+package gavel.auction;
+
+import gavel.protocol.auction.Refusal;
+import gavel.protocol.auction.Result;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Collects everything that is wrong with a request, so that one refusal can list it all. */
+final class Problems {
+  private final List<Refusal.Problem> problems = new ArrayList<>();
+  private boolean invalid;
+  private Code conflict = Code.INVALID;
+  private int index;
+  private String id = "";
+
+  /** Moves on to an item of a list. */
+  void at(int index, String id) {
+    this.index = index;
+    this.id = Limits.isId(id) ? id : "";
+  }
+
+  void require(boolean condition, String field, String rule) {
+    if (!condition) {
+      invalid = true;
+      add(field, rule);
+    }
+  }
+
+  /** Notes a field that is well formed, but that the sale's state does not allow. */
+  void conflict(Code code, String field, String reason) {
+    conflict = code;
+    add(field, reason);
+  }
+
+  void title(String title) {
+    require(!title.isBlank(), "title", "is required");
+    line("title", title);
+  }
+
+  void line(String field, String text) {
+    require(
+        Limits.fits(text, Limits.MAX_LINE), field, "is over " + Limits.MAX_LINE + " characters");
+  }
+
+  void text(String field, String text) {
+    require(
+        Limits.fits(text, Limits.MAX_TEXT), field, "is over " + Limits.MAX_TEXT + " characters");
+  }
+
+  void amount(String field, long amount) {
+    require(Limits.isAmount(amount), field, Limits.AMOUNT_RULE);
+  }
+
+  void amountOrZero(String field, long amount) {
+    require(amount == 0 || Limits.isAmount(amount), field, Limits.AMOUNT_RULE);
+  }
+
+  void within(String field, long value, long least, long most) {
+    if (value < least || value > most) {
+      require(false, field, "must be from " + least + " to " + most);
+    }
+  }
+
+  boolean any() {
+    return !problems.isEmpty();
+  }
+
+  Result refusal() {
+    Refusal.Problem first = problems.getFirst();
+    String detail =
+        (first.getId().isEmpty() ? "" : Limits.quote(first.getId()) + ": ")
+            + first.getDetail()
+            + (problems.size() == 1 ? "" : ", and " + (problems.size() - 1) + " more");
+    return Code.result(
+        (invalid ? Code.INVALID : conflict).refusal(detail).addAllProblems(problems));
+  }
+
+  private void add(String field, String rule) {
+    problems.add(
+        Refusal.Problem.newBuilder()
+            .setIndex(index)
+            .setId(id)
+            .setField(field)
+            .setDetail(field + " " + rule)
+            .build());
+  }
+}

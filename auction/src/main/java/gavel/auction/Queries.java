@@ -1,0 +1,272 @@
+package gavel.auction;
+
+import gavel.protocol.auction.Actor;
+import gavel.protocol.auction.Actor.Role;
+import gavel.protocol.auction.Amounts;
+import gavel.protocol.auction.Event;
+import gavel.protocol.auction.EventPage;
+import gavel.protocol.auction.Invoice;
+import gavel.protocol.auction.InvoicePage;
+import gavel.protocol.auction.LotEntry;
+import gavel.protocol.auction.LotPage;
+import gavel.protocol.auction.LotStatus;
+import gavel.protocol.auction.MyBid;
+import gavel.protocol.auction.MyBidPage;
+import gavel.protocol.auction.Query;
+import gavel.protocol.auction.Registration;
+import gavel.protocol.auction.RegistrationPage;
+import gavel.protocol.auction.Result;
+import gavel.protocol.auction.SettlementView;
+import gavel.protocol.auction.store.LotRecord;
+import gavel.protocol.auction.store.OwnBid;
+import java.util.Arrays;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+
+/** Answers queries from the applied state. Nothing here writes. */
+final class Queries {
+  private static final Pattern NUMBER = Pattern.compile("[0-9]{0,18}");
+
+  private final Books books;
+  private final Records records;
+  private final Settlements settlements;
+  private final Views views;
+
+  Queries(Books books, Settlements settlements, Views views) {
+    this.books = books;
+    this.records = books.records;
+    this.settlements = settlements;
+    this.views = views;
+  }
+
+  Result answer(Query query) {
+    Sale sale = books.findSale(query.getSale());
+    if (sale == null) {
+      return Access.noSuchSale(query.getSale());
+    }
+    if (!query.getAfter().isEmpty() && !Limits.isId(query.getAfter())) {
+      return badCursor();
+    }
+    Actor actor = query.getActor();
+    boolean staff = Access.hasRole(actor, Role.VIEWER) && Access.isOfHouse(actor, sale);
+    return switch (query.getKind()) {
+      case SALE -> Result.newBuilder().setSale(Views.sale(sale)).build();
+      case LOT -> lot(sale, query.getLot(), staff);
+      case LOTS -> lots(sale, query, lot -> views.entry(sale, lot, staff));
+      case RESULTS -> asStaff(sale, query, () -> lots(sale, query, l -> views.outcome(sale, l)));
+      case HISTORY -> asStaff(sale, query, () -> byNumber(query, n -> history(sale, query, n)));
+      case SETTLEMENT -> asStaff(sale, query, () -> settlement(sale, query.getLot()));
+      case INVOICES -> asStaff(sale, query, () -> invoices(sale, query));
+      case REGISTRATIONS ->
+          asStaff(sale, query, () -> byNumber(query, n -> registrations(sale, query, n)));
+      case SUMMARY ->
+          asStaff(sale, query, () -> Result.newBuilder().setSummary(Views.summary(sale)).build());
+      case INVOICE -> asBidder(sale, query, bidder -> invoice(sale, bidder));
+      case REGISTRATION -> asBidder(sale, query, bidder -> registration(sale, bidder));
+      case MY_BIDS -> asBidder(sale, query, bidder -> myBids(sale, bidder, query));
+      case UNRECOGNIZED -> Code.INVALID.result("the kind of query is unknown");
+    };
+  }
+
+  private static Result asStaff(Sale sale, Query query, Supplier<Result> answer) {
+    Result refusal = Access.check(query.getActor(), Role.VIEWER, sale);
+    return refusal == null ? answer.get() : refusal;
+  }
+
+  /** Bidders may ask about themselves, and staff about anyone. */
+  private Result asBidder(Sale sale, Query query, Function<Bidder, Result> answer) {
+    Actor actor = query.getActor();
+    String id = query.getBidder().isEmpty() ? actor.getSubject() : query.getBidder();
+    boolean self = actor.getRole() == Role.BIDDER && id.equals(actor.getSubject());
+    Result refusal = Access.check(actor, self ? Role.BIDDER : Role.VIEWER, sale);
+    if (refusal != null) {
+      return refusal;
+    }
+    return Limits.isId(id) ? answer.apply(books.bidder(sale, id)) : Code.noSuchBidder();
+  }
+
+  private static Result byNumber(Query query, LongFunction<Result> pageAfter) {
+    String after = query.getAfter();
+    return NUMBER.matcher(after).matches()
+        ? pageAfter.apply(after.isEmpty() ? 0 : Long.parseLong(after))
+        : badCursor();
+  }
+
+  private static Result badCursor() {
+    return Code.INVALID.result("after is not a cursor of this list");
+  }
+
+  private Result lot(Sale sale, String id, boolean staff) {
+    Lot lot = views.topic(sale, id);
+    if (lot == null) {
+      return Code.noSuchLot(id);
+    }
+    LotEntry.Builder entry = views.entry(sale, lot, staff);
+    entry.getViewBuilder().setTurn(views.turn(sale, id));
+    return Result.newBuilder().setLot(entry).build();
+  }
+
+  private Result lots(Sale sale, Query query, Function<Lot, LotEntry.Builder> entry) {
+    var page = new Page<LotEntry>(query);
+    records.scanAfter(
+        Keys.lots(sale.id),
+        Keys.lots(sale.id).lot(query.getAfter()),
+        (_, value) -> {
+          // Read past the cache, so that an export does not push hot lots out of it.
+          var lot = new Lot(Records.parse(value, LotRecord.parser()).toBuilder());
+          books.clocks.fold(sale, lot);
+          return page.add(lot.id(), entry.apply(lot).build());
+        });
+    return Result.newBuilder()
+        .setLots(LotPage.newBuilder().addAllLots(page.items).setNext(page.next()))
+        .build();
+  }
+
+  private Result history(Sale sale, Query query, long after) {
+    String lot = query.getLot();
+    if (!lot.isEmpty() && books.findLot(sale, lot) == null) {
+      return Code.noSuchLot(lot);
+    }
+    var page = new Page<Event>(query);
+    books.history.read(sale.id, lot, after, page);
+    return Result.newBuilder()
+        .setHistory(EventPage.newBuilder().addAllEvents(page.items).setNext(page.next()))
+        .build();
+  }
+
+  private Result settlement(Sale sale, String id) {
+    Lot lot = books.findLot(sale, id);
+    if (lot == null) {
+      return Code.noSuchLot(id);
+    }
+    return lot.isClosed()
+        ? Result.newBuilder().setSettlement(settlements.view(lot)).build()
+        : Code.NOT_CLOSED.result("a lot has no settlement until it closes");
+  }
+
+  private Result invoice(Sale sale, Bidder buyer) {
+    Invoice invoice = gatherInvoice(sale, buyer);
+    return invoice.getLinesCount() == 0
+        ? Code.NO_INVOICE.result("the bidder has bought nothing in this sale")
+        : Result.newBuilder().setInvoice(invoice).build();
+  }
+
+  private Result invoices(Sale sale, Query query) {
+    var page = new Page<Invoice>(query);
+    String buyer = nextBuyer(sale, query.getAfter());
+    while (!buyer.isEmpty() && page.add(buyer, gatherInvoice(sale, books.bidder(sale, buyer)))) {
+      buyer = nextBuyer(sale, buyer);
+    }
+    return Result.newBuilder()
+        .setInvoices(InvoicePage.newBuilder().addAllInvoices(page.items).setNext(page.next()))
+        .build();
+  }
+
+  private String nextBuyer(Sale sale, String after) {
+    String[] buyer = {""};
+    records.scanAfter(
+        Keys.purchases(sale.id),
+        Keys.purchases(sale.id).text(after),
+        (_, lot) -> {
+          buyer[0] = settlements.view(books.lot(sale, Records.id(lot))).getBuyer();
+          return false;
+        });
+    return buyer[0];
+  }
+
+  private Invoice gatherInvoice(Sale sale, Bidder buyer) {
+    var invoice =
+        Invoice.newBuilder()
+            .setSale(sale.id)
+            .setCurrency(sale.terms().getCurrency())
+            .setBuyer(Views.registration(sale, buyer))
+            .setTotals(Amounts.getDefaultInstance());
+    records.scanAfter(
+        Keys.purchases(sale.id).text(buyer.id),
+        Keys.purchases(sale.id).text(buyer.id).lot(""),
+        (_, id) -> {
+          Lot lot = books.lot(sale, Records.id(id));
+          SettlementView owed = settlements.view(lot);
+          invoice
+              .setTotals(Money.add(invoice.getTotals(), 1, owed.getAmounts()))
+              .addLines(
+                  Invoice.Line.newBuilder()
+                      .setLot(lot.id())
+                      .setTitle(lot.state.getTitle())
+                      .setSettlement(owed.getSettlement().getId())
+                      .setAmounts(owed.getAmounts())
+                      .setSettled(owed.getSettled())
+                      .setAdjusted(owed.getAdjustmentsCount() > 0));
+          return true;
+        });
+    return invoice.build();
+  }
+
+  private static Result registration(Sale sale, Bidder bidder) {
+    return bidder.isRegistered()
+        ? Result.newBuilder().setRegistration(Views.registration(sale, bidder)).build()
+        : Code.noSuchBidder();
+  }
+
+  private Result registrations(Sale sale, Query query, long after) {
+    var page = new Page<Registration>(query);
+    records.scanAfter(
+        Keys.paddles(sale.id),
+        Keys.paddles(sale.id).number(after),
+        (_, id) -> {
+          Registration registration = Views.registration(sale, books.bidder(sale, Records.id(id)));
+          return page.add(Integer.toString(registration.getPaddle()), registration);
+        });
+    return Result.newBuilder()
+        .setRegistrations(
+            RegistrationPage.newBuilder().addAllRegistrations(page.items).setNext(page.next()))
+        .build();
+  }
+
+  private Result myBids(Sale sale, Bidder bidder, Query query) {
+    var page = new Page<MyBid>(query);
+    Keys after = Keys.ownBids(sale.id, bidder.id).lot(query.getAfter());
+    NavigableMap<byte[], OwnBid> bids = new TreeMap<>(Arrays::compareUnsigned);
+    records.scanAfter(
+        Keys.ownBids(sale.id, bidder.id),
+        after,
+        (key, value) -> {
+          bids.put(key, Records.parse(value, OwnBid.parser()));
+          return bids.size() <= page.limit;
+        });
+    if (bidder.state.hasLastBid()) {
+      OwnBid last = bidder.state.getLastBid();
+      bids.put(Keys.ownBids(sale.id, bidder.id).lot(last.getLot()).bytes(), last);
+    }
+    for (OwnBid bid : bids.tailMap(after.end()).values()) {
+      if (!page.add(bid.getLot(), myBid(sale, bidder, bid))) {
+        break;
+      }
+    }
+    return Result.newBuilder()
+        .setMyBids(MyBidPage.newBuilder().addAllBids(page.items).setNext(page.next()))
+        .build();
+  }
+
+  private MyBid myBid(Sale sale, Bidder bidder, OwnBid bid) {
+    Lot lot = books.lot(sale, bid.getLot());
+    MyBid.Standing standing;
+    if (lot.isClosed()) {
+      boolean won = lot.is(LotStatus.SOLD) && settlements.view(lot).getBuyer().equals(bidder.id);
+      standing = won ? MyBid.Standing.WON : MyBid.Standing.LOST;
+    } else {
+      boolean leads = lot.state.getLeader().equals(bidder.id);
+      standing = leads ? MyBid.Standing.LEADING : MyBid.Standing.OUTBID;
+    }
+    return MyBid.newBuilder()
+        .setView(views.lot(sale, lot))
+        .setStanding(standing)
+        .setAmount(bid.getAmount())
+        .setKind(bid.getKind())
+        .build();
+  }
+}

@@ -1,0 +1,246 @@
+package gavel.auction;
+
+import gavel.protocol.auction.BidderSpec;
+import gavel.protocol.auction.Command;
+import gavel.protocol.auction.Event;
+import gavel.protocol.auction.Imported;
+import gavel.protocol.auction.Register;
+import gavel.protocol.auction.RegistrationStatus;
+import gavel.protocol.auction.Result;
+import gavel.protocol.auction.SaleTerms;
+import gavel.protocol.auction.store.BidderRecord;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Who may bid in a sale: registrations, paddles and limits. */
+final class Registry {
+  private final Books books;
+
+  Registry(Books books) {
+    this.books = books;
+  }
+
+  /** A registered bidder, by id or else by paddle. If both are given they must agree. */
+  @Nullable Bidder find(Sale sale, String id, int paddle) {
+    String named = id.isEmpty() ? holder(sale, paddle) : id;
+    if (!Limits.isId(named)) {
+      return null;
+    }
+    Bidder bidder = books.bidder(sale, named);
+    return bidder.isRegistered() && (paddle == 0 || paddle == bidder.state.getPaddle())
+        ? bidder
+        : null;
+  }
+
+  /** Counts a new key, or returns the refusal if the bidder has used all of theirs. */
+  @Nullable Result spendKey(Sale sale, Bidder bidder) {
+    int max = sale.terms().getMaxKeysPerBidder();
+    if (bidder.state.getKeys() >= max) {
+      return Code.TOO_MANY_KEYS.result("a bidder may use " + max + " keys in this sale");
+    }
+    bidder.state.setKeys(bidder.state.getKeys() + 1);
+    sale.changed(bidder);
+    return null;
+  }
+
+  /** Where registration is open, a first bid is enough to register. */
+  void admitIfOpen(Sale sale, Bidder bidder) {
+    if (!bidder.isRegistered() && sale.terms().getRegistration() == SaleTerms.Admission.OPEN) {
+      enrol(sale, bidder, RegistrationStatus.APPROVED, 0);
+    }
+  }
+
+  /** A bidder's own request. It fills in what is missing, and never overrides staff. */
+  Result register(Sale sale, String id, Register request) {
+    var problems = new Problems();
+    problems.line("name", request.getName());
+    problems.line("email", request.getEmail());
+    if (problems.any()) {
+      return problems.refusal();
+    }
+    Bidder bidder = books.bidder(sale, id);
+    boolean created = !bidder.isRegistered();
+    admitIfOpen(sale, bidder);
+    if (!bidder.isRegistered()) {
+      enrol(sale, bidder, RegistrationStatus.PENDING, 0);
+    }
+    if (bidder.state.getName().isEmpty()) {
+      bidder.state.setName(request.getName());
+    }
+    if (bidder.state.getEmail().isEmpty()) {
+      bidder.state.setEmail(request.getEmail());
+    }
+    sale.changed(bidder);
+    return result(sale, bidder, created);
+  }
+
+  Result putBidder(Sale sale, Command command) {
+    BidderSpec spec = command.getPutBidder();
+    Result result = putBidders(sale, command, List.of(spec), false);
+    return result.hasRefusal()
+        ? result
+        : result(sale, books.bidder(sale, spec.getBidder()), result.getImported().getCreated() > 0);
+  }
+
+  Result putBidders(Sale sale, Command command, List<BidderSpec> specs, boolean dryRun) {
+    if (specs.size() > Limits.MAX_LIST) {
+      return Code.TOO_LARGE.result("a list may have " + Limits.MAX_LIST + " bidders");
+    }
+    Problems problems = check(sale, specs);
+    if (problems.any()) {
+      return problems.refusal();
+    }
+    var imported = Imported.newBuilder().setDryRun(dryRun);
+    // Paddles that the list names are given out before any that are numbered automatically.
+    List<BidderSpec> ordered = new ArrayList<>(specs);
+    ordered.sort((a, b) -> Boolean.compare(a.getPaddle() == 0, b.getPaddle() == 0));
+    for (BidderSpec spec : ordered) {
+      Bidder bidder = books.bidder(sale, spec.getBidder());
+      BidderRecord wanted = merge(bidder.state.build(), spec);
+      if (wanted.getStatus() == RegistrationStatus.APPROVED) {
+        imported.setApproved(imported.getApproved() + 1);
+      }
+      if (wanted.equals(bidder.state.build())) {
+        imported.setUnchanged(imported.getUnchanged() + 1);
+        continue;
+      }
+      if (bidder.isRegistered()) {
+        imported.setUpdated(imported.getUpdated() + 1);
+      } else {
+        imported.setCreated(imported.getCreated() + 1);
+      }
+      if (!dryRun) {
+        change(sale, bidder, wanted, command);
+      }
+    }
+    return Result.newBuilder().setImported(imported).build();
+  }
+
+  private Problems check(Sale sale, List<BidderSpec> specs) {
+    var problems = new Problems();
+    Set<String> ids = new HashSet<>();
+    Set<Integer> paddles = new HashSet<>();
+    for (int i = 0; i < specs.size(); i++) {
+      BidderSpec spec = specs.get(i);
+      problems.at(i, spec.getBidder());
+      problems.require(Limits.isId(spec.getBidder()), "bidder", Limits.ID_RULE);
+      problems.require(ids.add(spec.getBidder()), "bidder", "is listed twice");
+      problems.line("name", spec.getName());
+      problems.line("email", spec.getEmail());
+      problems.require(spec.getStatus() != RegistrationStatus.UNRECOGNIZED, "status", "is unknown");
+      problems.amountOrZero("limit", spec.getLimit());
+      problems.require(
+          !(spec.hasLimit() && spec.getClearLimit()), "limit", "cannot be both set and cleared");
+      int paddle = spec.getPaddle();
+      if (paddle != 0) {
+        problems.require(
+            paddle > 0 && paddle <= Limits.MAX_PADDLE,
+            "paddle",
+            "must be from 1 to " + Limits.MAX_PADDLE);
+        problems.require(paddles.add(paddle), "paddle", "is listed twice");
+        String holder = holder(sale, paddle);
+        if (!holder.isEmpty() && !holder.equals(spec.getBidder())) {
+          problems.conflict(Code.PADDLE_TAKEN, "paddle", "belongs to " + Limits.quote(holder));
+        }
+      }
+    }
+    return problems;
+  }
+
+  private static BidderRecord merge(BidderRecord present, BidderSpec spec) {
+    var wanted = present.toBuilder();
+    if (!spec.getName().isEmpty()) {
+      wanted.setName(spec.getName());
+    }
+    if (!spec.getEmail().isEmpty()) {
+      wanted.setEmail(spec.getEmail());
+    }
+    if (spec.getStatus() != RegistrationStatus.UNREGISTERED) {
+      wanted.setStatus(spec.getStatus());
+    } else if (present.getStatus() == RegistrationStatus.UNREGISTERED) {
+      wanted.setStatus(RegistrationStatus.APPROVED);
+    }
+    if (spec.getPaddle() != 0) {
+      wanted.setPaddle(spec.getPaddle());
+    }
+    if (spec.hasLimit()) {
+      wanted.setLimit(spec.getLimit());
+    } else if (spec.getClearLimit()) {
+      wanted.clearLimit();
+    }
+    return wanted.build();
+  }
+
+  private void change(Sale sale, Bidder bidder, BidderRecord wanted, Command command) {
+    var state = bidder.state;
+    if (bidder.isRegistered()) {
+      setStatus(sale, bidder, wanted.getStatus());
+      if (wanted.getPaddle() != state.getPaddle()) {
+        books.records.delete(Keys.paddles(sale.id).number(state.getPaddle()));
+        givePaddle(sale, bidder, wanted.getPaddle());
+      }
+    } else {
+      enrol(sale, bidder, wanted.getStatus(), wanted.getPaddle());
+    }
+    state.setName(wanted.getName()).setEmail(wanted.getEmail()).clearLimit();
+    if (wanted.hasLimit()) {
+      state.setLimit(wanted.getLimit());
+    }
+    books.history.add(
+        sale,
+        History.byStaff(Event.Type.BIDDER_CHANGED, command)
+            .setBidder(bidder.id)
+            .setAmount(state.getLimit())
+            .setCode(state.getStatus().name().toLowerCase(Locale.ROOT)));
+  }
+
+  private void enrol(Sale sale, Bidder bidder, RegistrationStatus status, int paddle) {
+    sale.state.setBidders(sale.state.getBidders() + 1);
+    bidder.state.setNumber(sale.state.getBidders()).setRegisteredAt(books.shard.now());
+    setStatus(sale, bidder, status);
+    givePaddle(sale, bidder, paddle != 0 ? paddle : nextPaddle(sale));
+  }
+
+  private int nextPaddle(Sale sale) {
+    do {
+      sale.state.setLastPaddle(sale.state.getLastPaddle() + 1);
+    } while (!holder(sale, sale.state.getLastPaddle()).isEmpty());
+    return sale.state.getLastPaddle();
+  }
+
+  private void givePaddle(Sale sale, Bidder bidder, int paddle) {
+    bidder.state.setPaddle(paddle);
+    books.records.putId(Keys.paddles(sale.id).number(paddle), bidder.id);
+  }
+
+  private String holder(Sale sale, int paddle) {
+    byte[] id = books.records.store().get(Keys.paddles(sale.id).number(paddle).bytes());
+    return id == null ? "" : Records.id(id);
+  }
+
+  private static void setStatus(Sale sale, Bidder bidder, RegistrationStatus status) {
+    count(sale, bidder.state.getStatus(), -1);
+    count(sale, status, 1);
+    bidder.state.setStatus(status);
+    sale.changed(bidder);
+  }
+
+  private static void count(Sale sale, RegistrationStatus status, int more) {
+    if (status == RegistrationStatus.PENDING) {
+      sale.state.setPendingBidders(sale.state.getPendingBidders() + more);
+    } else if (status == RegistrationStatus.APPROVED) {
+      sale.state.setApprovedBidders(sale.state.getApprovedBidders() + more);
+    }
+  }
+
+  private static Result result(Sale sale, Bidder bidder, boolean created) {
+    return Result.newBuilder()
+        .setRegistration(Views.registration(sale, bidder))
+        .setCreated(created)
+        .build();
+  }
+}

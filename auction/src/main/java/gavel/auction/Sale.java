@@ -1,0 +1,97 @@
+package gavel.auction;
+
+import gavel.protocol.auction.Event;
+import gavel.protocol.auction.SaleTerms;
+import gavel.protocol.auction.store.ClockChange;
+import gavel.protocol.auction.store.SaleRecord;
+import gavel.protocol.auction.store.SaleState;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A sale in memory, with what the entry being applied has changed in it. */
+final class Sale {
+  final String id;
+  final SaleState.Builder state;
+
+  /** The state in the store. A read can fold outages into {@link #state} without saving them. */
+  SaleState saved;
+
+  /** By number: those that lots have needed, and those that are not yet saved. */
+  final Map<Long, ClockChange> clockChanges = new HashMap<>();
+
+  final List<Lot> changedLots = new ArrayList<>();
+  final List<Bidder> changedBidders = new ArrayList<>();
+  final List<Event> newEvents = new ArrayList<>();
+  boolean inEntry;
+
+  private SaleRecord record;
+  private Increments increments;
+
+  Sale(String id, SaleRecord record, SaleState saved) {
+    this.id = id;
+    this.record = record;
+    this.increments = Increments.of(record.getTerms());
+    this.saved = saved;
+    this.state = saved.toBuilder();
+  }
+
+  SaleRecord record() {
+    return record;
+  }
+
+  SaleTerms terms() {
+    return record.getTerms();
+  }
+
+  void setTerms(SaleTerms terms) {
+    record = record.toBuilder().setTerms(terms).build();
+    increments = Increments.of(terms);
+  }
+
+  Increments increments() {
+    return increments;
+  }
+
+  boolean isTimed() {
+    return terms().getKind() == SaleTerms.Kind.TIMED;
+  }
+
+  boolean isPaused() {
+    return state.hasPausedAt();
+  }
+
+  String money(long amount) {
+    return Money.format(amount, terms().getCurrency());
+  }
+
+  void setCurrentLot(String lot) {
+    if (!lot.equals(state.getCurrentLot())) {
+      state.setCurrentLot(lot).setTurn(state.getTurn() + 1);
+    }
+  }
+
+  void addClockChange(ClockChange.Kind kind, long from, long amount) {
+    state.setClockChanges(state.getClockChanges() + 1);
+    clockChanges.put(
+        state.getClockChanges(),
+        ClockChange.newBuilder().setKind(kind).setFrom(from).setAmount(amount).build());
+  }
+
+  /** Has the lot saved at the end of the entry. */
+  void changed(Lot lot) {
+    if (!lot.changed) {
+      lot.changed = true;
+      changedLots.add(lot);
+    }
+  }
+
+  /** Has the bidder saved at the end of the entry. */
+  void changed(Bidder bidder) {
+    if (!bidder.changed) {
+      bidder.changed = true;
+      changedBidders.add(bidder);
+    }
+  }
+}

@@ -1,0 +1,106 @@
+package gavel.auction;
+
+import gavel.protocol.auction.store.Outage;
+import gavel.protocol.auction.store.ShardRecord;
+
+/** What all of a shard's sales share: its time, its outages and its epoch. */
+final class Shard {
+  /** A gap this long counts as a pause. A shorter one is an ordinary failover. */
+  static final long LONG_GAP_MS = 2_000;
+
+  static final int REVISION_BITS = 32;
+  static final long MAX_EPOCH = (1L << (53 - REVISION_BITS)) - 1;
+
+  private static final int FORMAT = 1;
+
+  /** An owner whose last entry came this soon after its first has hardly served a bid. */
+  private static final long FLEETING_OWNER_MS = 100;
+
+  final ShardRecord.Builder state;
+  private final Records records;
+  private long previousStamp;
+  private boolean gapInEntry;
+
+  Shard(Records records) {
+    this.records = records;
+    ShardRecord saved = records.find(Keys.shard(), ShardRecord.parser());
+    state = saved == null ? ShardRecord.newBuilder().setFormat(FORMAT) : saved.toBuilder();
+    if (state.getFormat() != FORMAT) {
+      throw new IllegalStateException(
+          "the shard is stored in format " + state.getFormat() + ", not " + FORMAT);
+    }
+  }
+
+  /** The stamp of the entry being applied, or between entries, of the last one. */
+  long now() {
+    return state.getStamp();
+  }
+
+  long previousStamp() {
+    return previousStamp;
+  }
+
+  /** The public form of a count that must outrank every count from before a restore. */
+  long version(long revision) {
+    return (state.getEpoch() << REVISION_BITS) + revision;
+  }
+
+  long version(Lot lot) {
+    return version(lot.state.getRevision());
+  }
+
+  void countOpenLots(Sale sale, int more) {
+    state.setOpenLots(state.getOpenLots() + more);
+    if (sale.isTimed()) {
+      state.setOpenTimedLots(state.getOpenTimedLots() + more);
+    }
+  }
+
+  void beginEntry(long stamp) {
+    if (stamp < now()) {
+      throw new IllegalStateException("time went back from " + now() + " to " + stamp);
+    }
+    previousStamp = now();
+    state.setStamp(stamp);
+    gapInEntry = false;
+    // An owner ticks every second, so it was frozen or its time has jumped.
+    if (stamp - previousStamp >= LONG_GAP_MS) {
+      recordGap();
+    }
+  }
+
+  void endEntry() {
+    records.put(Keys.shard(), state.build());
+  }
+
+  /** Records that no bid could be taken between the last entry and this one. */
+  void recordGap() {
+    if (gapInEntry || state.getOpenTimedLots() == 0) {
+      return;
+    }
+    gapInEntry = true;
+    // Owners that fall one after another make one long outage, not many ordinary failovers.
+    Outage last = state.getLastGap();
+    boolean runsOn =
+        state.hasLastGap()
+            && last.getTo() - last.getSince() < LONG_GAP_MS
+            && previousStamp - last.getTo() < FLEETING_OWNER_MS;
+    long since = runsOn ? last.getSince() : previousStamp;
+    state.setLastGap(Outage.newBuilder().setFrom(previousStamp).setTo(now()).setSince(since));
+    record(state.getLastGap());
+  }
+
+  void recordRestore(long epoch) {
+    record(Outage.newBuilder().setTo(now()).setRestore(true).build());
+    state.setEpoch(epoch).setLastRestore(state.getOutages());
+  }
+
+  Outage outage(long number) {
+    return records.get(Keys.outage(number), Outage.parser());
+  }
+
+  private void record(Outage outage) {
+    state.setOutages(state.getOutages() + 1);
+    records.put(Keys.outage(state.getOutages()), outage);
+  }
+}

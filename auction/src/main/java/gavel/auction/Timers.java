@@ -1,0 +1,171 @@
+package gavel.auction;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/**
+ * The index of deadlines, in two levels. Each sale files its lots by sale time, so a pause moves
+ * them all without a write. The shard files each sale by the real time of its first timer. Both
+ * times are lower bounds: extensions and outages leave them alone, and a timer that fires early is
+ * filed again. Each level remembers its first key, so that scans start past the deleted ones.
+ */
+final class Timers {
+  private final Books books;
+  private final Records records;
+  private final Shard shard;
+
+  Timers(Books books) {
+    this.books = books;
+    this.records = books.records;
+    this.shard = books.shard;
+  }
+
+  long nextDeadline() {
+    ByteString first = shard.state.getFirstWake();
+    return first.isEmpty() ? Long.MAX_VALUE : Keys.wakes().numberIn(first.toByteArray());
+  }
+
+  /** Files a lot under its present end. {@link #reindex} must follow. */
+  void file(Sale sale, Lot lot) {
+    lot.state.setTimer(saleTime(sale, lot));
+    Keys key = key(sale, lot);
+    records.putId(key, lot.id());
+    sale.state.setFirstTimer(lower(sale.state.getFirstTimer(), key));
+    sale.changed(lot);
+  }
+
+  void unfile(Sale sale, Lot lot) {
+    records.delete(key(sale, lot));
+  }
+
+  void refile(Sale sale, Lot lot) {
+    unfile(sale, lot);
+    file(sale, lot);
+  }
+
+  /** Brings a sale's current lot and wake-up into line with its timers. */
+  void reindex(Sale sale) {
+    reindex(sale, 0);
+  }
+
+  /**
+   * Handles up to {@code max} timers, closing the lots whose time was up at the previous entry.
+   * That entry is committed, so no outage recorded later can give them their time back.
+   */
+  void closeDue(int max, BiConsumer<Sale, Lot> close) {
+    long cutoff = shard.previousStamp();
+    Keys wakes = Keys.wakes();
+    List<String> sales = new ArrayList<>();
+    records.scan(
+        wakes,
+        shard.state.getFirstWake(),
+        (key, sale) ->
+            sales.size() < max && wakes.numberIn(key) <= cutoff && sales.add(Records.id(sale)));
+    int left = max;
+    for (int i = 0; i < sales.size() && left > 0; i++) {
+      Sale sale = books.saleToChange(sales.get(i));
+      left -= sale.isPaused() ? 1 : Math.max(1, sweep(sale, cutoff, left, close));
+      // A sale with a backlog goes to the back of the queue, so that others close on time.
+      reindex(sale, cutoff);
+    }
+    var first = records.first(wakes, shard.state.getFirstWake());
+    shard.state.setFirstWake(
+        first == null ? ByteString.EMPTY : ByteString.copyFrom(first.getKey()));
+  }
+
+  private int sweep(Sale sale, long cutoff, int max, BiConsumer<Sale, Lot> close) {
+    var state = sale.state;
+    long due = cutoff - state.getShift();
+    long through = state.hasOverdueThrough() ? Math.max(due, state.getOverdueThrough()) : due;
+    Keys timers = Keys.timers(sale.id);
+    List<Lot> fired = new ArrayList<>();
+    records.scan(
+        timers,
+        state.getFirstTimer(),
+        (key, id) -> {
+          if (timers.numberIn(key) > through) {
+            return false;
+          }
+          Lot lot = books.lot(sale, Records.id(id));
+          if (lot.state.getEndsAt() <= cutoff || lot.state.getTimer() != saleTime(sale, lot)) {
+            fired.add(lot);
+          }
+          return fired.size() < max;
+        });
+    for (Lot lot : fired) {
+      if (lot.state.getEndsAt() <= cutoff) {
+        close.accept(sale, lot);
+      } else {
+        refile(sale, lot);
+      }
+    }
+    // A pause that began after the cutoff may hold overdue lots that this sweep could not close.
+    if (fired.size() < max && cutoff >= state.getOverdueAt()) {
+      state.clearOverdueThrough();
+    }
+    return fired.size();
+  }
+
+  private void reindex(Sale sale, long notBefore) {
+    var state = sale.state;
+    Keys timers = Keys.timers(sale.id);
+    var first = records.first(timers, state.getFirstTimer());
+    if (first == null) {
+      state.clearFirstTimer().clearOverdueThrough();
+      cancelWake(sale);
+      return;
+    }
+    state.setFirstTimer(ByteString.copyFrom(first.getKey()));
+    sale.setCurrentLot(Records.id(first.getValue()));
+    long time = timers.numberIn(first.getKey());
+    if (time > state.getOverdueThrough()) {
+      state.clearOverdueThrough();
+    }
+    long due = time + state.getShift();
+    if (sale.isPaused()) {
+      cancelWake(sale);
+    } else {
+      long soonest = state.hasOverdueThrough() ? Math.min(due, state.getOverdueAt()) : due;
+      wakeAt(sale, Math.max(soonest, notBefore));
+    }
+  }
+
+  private void wakeAt(Sale sale, long time) {
+    if (!sale.state.hasWakeAt() || sale.state.getWakeAt() != time) {
+      cancelWake(sale);
+      sale.state.setWakeAt(time);
+      Keys key = wakeKey(sale);
+      records.putId(key, sale.id);
+      shard.state.setFirstWake(lower(shard.state.getFirstWake(), key));
+    }
+  }
+
+  private void cancelWake(Sale sale) {
+    if (sale.state.hasWakeAt()) {
+      records.delete(wakeKey(sale));
+      sale.state.clearWakeAt();
+    }
+  }
+
+  private static long saleTime(Sale sale, Lot lot) {
+    return lot.state.getEndsAt() - sale.state.getShift();
+  }
+
+  private static Keys key(Sale sale, Lot lot) {
+    return Keys.timers(sale.id).number(lot.state.getTimer()).lot(lot.id());
+  }
+
+  private static Keys wakeKey(Sale sale) {
+    return Keys.wakes().number(sale.state.getWakeAt()).text(sale.id);
+  }
+
+  private static ByteString lower(ByteString floor, Keys key) {
+    byte[] bytes = key.bytes();
+    return floor.isEmpty() || Arrays.compareUnsigned(bytes, floor.toByteArray()) < 0
+        ? ByteString.copyFrom(bytes)
+        : floor;
+  }
+}

@@ -1,0 +1,138 @@
+package gavel.auction;
+
+import gavel.protocol.auction.LotEntry;
+import gavel.protocol.auction.LotSpec;
+import gavel.protocol.auction.LotView;
+import gavel.protocol.auction.Registration;
+import gavel.protocol.auction.Result;
+import gavel.protocol.auction.SaleSummary;
+import gavel.protocol.auction.SaleView;
+import org.jspecify.annotations.Nullable;
+
+/** Records as callers see them. A secret is in a view only if it is put there by name. */
+final class Views {
+  private final Books books;
+  private final Settlements settlements;
+
+  Views(Books books, Settlements settlements) {
+    this.books = books;
+    this.settlements = settlements;
+  }
+
+  /** A lot, or with no id, the sale's current one. */
+  @Nullable Lot topic(Sale sale, String lot) {
+    return books.findLot(sale, lot.isEmpty() ? sale.state.getCurrentLot() : lot);
+  }
+
+  /** What orders the views of a topic that moves from lot to lot. */
+  long turn(Sale sale, String lot) {
+    return lot.isEmpty() ? books.shard.version(sale.state.getTurn()) : 0;
+  }
+
+  /** The public state. */
+  LotView.Builder lot(Sale sale, Lot lot) {
+    var state = lot.state;
+    return LotView.newBuilder()
+        .setHouse(sale.record().getHouse())
+        .setSale(sale.id)
+        .setLot(lot.id())
+        .setTitle(state.getTitle())
+        .setVersion(books.shard.version(lot))
+        .setStatus(state.getStatus())
+        .setPrice(state.getPrice())
+        .setAsk(lot.ask(sale))
+        .setBids(state.getBids())
+        .setReserveMet(lot.reserveMet())
+        .setEndsAt(state.getEndsAt())
+        .setPausedAt(lot.isClosed() ? 0 : sale.state.getPausedAt())
+        .setFairWarningEndsAt(state.getFairWarningEndsAt())
+        .setReofferedAs(state.getReofferedAs())
+        .setReofferOf(state.getReofferOf());
+  }
+
+  LotView.Builder lotWithLeader(Sale sale, Lot lot) {
+    return lot(sale, lot).setLeader(lot.state.getLeader());
+  }
+
+  /** The whole catalogue entry, with the reserve that is now in force. */
+  LotSpec.Builder spec(Sale sale, Lot lot) {
+    return books.records.get(Keys.spec(sale.id, lot.id()), LotSpec.parser()).toBuilder()
+        .setReserve(lot.state.getReserve());
+  }
+
+  LotEntry.Builder entry(Sale sale, Lot lot, boolean staff) {
+    return staff
+        ? outcome(sale, lot).setSpec(spec(sale, lot))
+        : LotEntry.newBuilder()
+            .setView(lot(sale, lot))
+            .setSpec(spec(sale, lot).clearReserve().clearConsignor());
+  }
+
+  /** A row of results, for staff. It needs no read beyond the lot's own record. */
+  LotEntry.Builder outcome(Sale sale, Lot lot) {
+    var entry =
+        LotEntry.newBuilder()
+            .setView(lotWithLeader(sale, lot))
+            .setSpec(
+                LotSpec.newBuilder()
+                    .setLot(lot.id())
+                    .setTitle(lot.state.getTitle())
+                    .setOpening(lot.state.getOpening())
+                    .setReserve(lot.state.getReserve())
+                    .setTaxCode(lot.state.getTaxCode()));
+    return lot.isClosed() ? entry.setSettlement(settlements.view(lot)) : entry;
+  }
+
+  Result forStaff(Sale sale, Lot lot) {
+    return Result.newBuilder().setLot(entry(sale, lot, true)).build();
+  }
+
+  static SaleView sale(Sale sale) {
+    var state = sale.state;
+    long closed = state.getSold() + state.getPassed() + state.getWithdrawn() + state.getVoided();
+    return SaleView.newBuilder()
+        .setSale(sale.id)
+        .setHouse(sale.record().getHouse())
+        .setTerms(sale.terms())
+        .setMinorDigits(Money.minorDigits(sale.terms().getCurrency()))
+        .setPaused(sale.isPaused())
+        .setPausedAt(state.getPausedAt())
+        .setCurrentLot(state.getCurrentLot())
+        .setLots(state.getLots())
+        .setOpenLots(state.getLots() - closed)
+        .setCreatedAt(sale.record().getCreatedAt())
+        .build();
+  }
+
+  static SaleSummary summary(Sale sale) {
+    var state = sale.state;
+    var summary =
+        SaleSummary.newBuilder()
+            .setSale(sale(sale))
+            .setSold(state.getSold())
+            .setPassed(state.getPassed())
+            .setWithdrawn(state.getWithdrawn())
+            .setVoided(state.getVoided())
+            .setUnsettled(state.getUnsettled())
+            .setBidders(state.getBidders())
+            .setPendingBidders(state.getPendingBidders())
+            .setApprovedBidders(state.getApprovedBidders());
+    return (state.getTotalsOverflowed() ? summary : summary.setTotals(state.getTotals())).build();
+  }
+
+  static Registration registration(Sale sale, Bidder bidder) {
+    var state = bidder.state;
+    var registration =
+        Registration.newBuilder()
+            .setSale(sale.id)
+            .setBidder(bidder.id)
+            .setName(state.getName())
+            .setEmail(state.getEmail())
+            .setStatus(state.getStatus())
+            .setPaddle(state.getPaddle())
+            .setCommitted(state.getCommitted())
+            .setRegisteredAt(state.getRegisteredAt());
+    long limit = bidder.limit(sale);
+    return (limit == Limits.MAX_COMMITTED ? registration : registration.setLimit(limit)).build();
+  }
+}
