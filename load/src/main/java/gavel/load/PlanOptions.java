@@ -78,7 +78,9 @@ final class PlanOptions {
     require(plan.seconds() >= 0.1 && plan.seconds() <= 3_600, "--seconds must be from 0.1 to 3600");
     require(plan.retries() >= 0 && plan.retries() <= 0.5, "--retries must be from 0 to 0.5");
     require(plan.sales() >= 1, "--sales must be at least 1");
-    require(startAt == null || startAt.getNano() % 1_000_000 == 0, "--start-at is finer than 1 ms");
+    require(
+        startAt == null || startAt.equals(Instant.ofEpochMilli(millis)),
+        "--start-at is finer than 1 ms");
     return plan;
   }
 
