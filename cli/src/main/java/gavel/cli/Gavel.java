@@ -37,6 +37,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       DrainCommand.class,
       RestartCommand.class,
       VouchCommand.class,
+      ImportCommand.class,
       TokenCommand.class,
       LoadCommand.class,
       GatewayCommand.class,

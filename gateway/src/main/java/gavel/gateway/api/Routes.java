@@ -33,6 +33,9 @@ final class Routes {
           Route.of(POST, SALE + "/lots", ADMIN, LotRoutes::putMany)
               .withLargeBody()
               .withQuery("dry_run"),
+          Route.of(POST, SALE + "/catalogue", ADMIN, ImportRoutes::catalogue)
+              .withLargeBody()
+              .withQuery(ImportRoutes.QUERY),
           Route.of(GET, LOT + "/history", VIEWER, LotRoutes::history).paged(),
           Route.of(POST, LOT + "/rostrum", CLERK, ClerkRoutes::rostrum),
           Route.of(POST, LOT + "/withdraw", CLERK, ClerkRoutes::withdraw),
@@ -59,6 +62,9 @@ final class Routes {
           Route.of(POST, BIDDERS, CLERK, BidderRoutes::putMany)
               .withLargeBody()
               .withQuery("dry_run"),
+          Route.of(POST, BIDDERS + "/import", CLERK, ImportRoutes::bidders)
+              .withLargeBody()
+              .withQuery(ImportRoutes.QUERY),
           Route.of(PUT, BIDDERS + "/{bidder}", CLERK, BidderRoutes::put),
           Route.of(GET, BIDDERS + "/{bidder}", VIEWER, BidderRoutes::registration),
           Route.of(GET, BIDDERS + "/{bidder}/bids", VIEWER, BidderRoutes::bids).paged(),

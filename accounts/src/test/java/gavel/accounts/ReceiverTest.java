@@ -1,0 +1,238 @@
+package gavel.accounts;
+
+import static gavel.accounts.Samples.ANY_PORT;
+import static gavel.accounts.Samples.OTHER_SECRET;
+import static gavel.accounts.Samples.SECRET;
+import static gavel.accounts.Samples.deliver;
+import static gavel.accounts.Samples.sold;
+import static gavel.ports.SettlementSink.Outcome.BOOKED;
+import static gavel.ports.SettlementSink.Outcome.CONFLICT;
+import static gavel.ports.SettlementSink.Outcome.FAILED;
+import static gavel.ports.SettlementSink.Outcome.FENCED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.ports.SettlementSink.Outcome;
+import gavel.protocol.auction.LotStatus;
+import gavel.protocol.auction.Settlement;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/** The real sink against the real receiver. In these tests a staff token is its house's name. */
+@Timeout(120)
+class ReceiverTest {
+  private static final HttpClient HTTP =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  @TempDir Path data;
+  private Receiver receiver;
+  private WebhookSink sink;
+
+  @BeforeEach
+  void start() throws IOException {
+    receiver = Receiver.start(ANY_PORT, data, List.of(SECRET), (token, _) -> token);
+    sink = new WebhookSink(url("/v1/settlements"), List.of(SECRET));
+  }
+
+  @AfterEach
+  void stop() throws Exception {
+    sink.close();
+    receiver.close();
+  }
+
+  @Test
+  void booksByDoubleEntry() throws Exception {
+    assertThat(send(1, sold(1))).isEqualTo(BOOKED);
+    assertThat(send(1, sold(2).setBuyer("bob"))).isEqualTo(BOOKED);
+    assertThat(balances())
+        .isEqualTo(
+            Map.of(
+                "buyer:ann",
+                12_880L,
+                "buyer:bob",
+                12_880L,
+                "sellers",
+                -20_000L,
+                "premium",
+                -4_800L,
+                "tax",
+                -960L));
+  }
+
+  @Test
+  void booksAnUnsoldLotWithNoBuyerAndNoMoney() throws Exception {
+    var passed = sold(1).setOutcome(LotStatus.PASSED).clearBuyer().clearPaddle();
+    assertThat(send(1, passed.setHammer(0).setPremium(0).setTax(0).setTotal(0))).isEqualTo(BOOKED);
+    assertThat(report("settlements").get("settlements").get(0).get("buyer").isNull()).isTrue();
+    assertThat(balances()).isEmpty();
+  }
+
+  @Test
+  void aLowerTokenMayRepeatButNotAddEvenAfterARestart() throws Exception {
+    assertThat(send(5, sold(1))).isEqualTo(BOOKED);
+    assertThat(send(6, sold(1))).isEqualTo(BOOKED);
+    stop();
+    start();
+    assertThat(send(5, sold(1))).isEqualTo(BOOKED);
+    assertThat(send(5, sold(2))).isEqualTo(FENCED);
+    assertThat(deliver(sink, 2, 1, sold(3)).get()).as("another shard").isEqualTo(BOOKED);
+    assertThat(ids("settlements")).containsExactly("st_1", "st_3");
+  }
+
+  @Test
+  void aDifferentBodyUnderAKnownIdIsKeptForStaffAndNotBooked() throws Exception {
+    send(1, sold(1));
+    assertThat(send(2, sold(1).setBuyer("bob"))).isEqualTo(CONFLICT);
+    assertThat(send(2, sold(1).setBuyer("bob"))).isEqualTo(CONFLICT);
+    assertThat(balances()).containsKey("buyer:ann").doesNotContainKey("buyer:bob");
+    assertThat(report("conflicts").findValuesAsString("buyer")).containsExactly("bob");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"012", "021", "102", "120", "201", "210"})
+  void theLastAdjustmentStandsInWhateverOrderTheyArrive(String order) throws Exception {
+    var charges =
+        List.of(
+            sold(1),
+            sold(2).setAdjusts("st_1").setBuyer("bob"),
+            sold(3).setAdjusts("st_1").setBuyer("cy").setHammer(20_000).setTotal(22_880));
+    for (char index : (order + order).toCharArray()) {
+      assertThat(send(1, charges.get(index - '0'))).isEqualTo(BOOKED);
+    }
+    assertThat(balances())
+        .isEqualTo(
+            Map.of("buyer:cy", 22_880L, "sellers", -20_000L, "premium", -2_400L, "tax", -480L));
+    assertThat(ids("settlements")).containsExactly("st_1");
+    assertThat(ids("adjustments")).containsExactlyInAnyOrder("st_2", "st_3");
+  }
+
+  @Test
+  void racingCopiesAreEachBookedOnceAndListedInPages() throws Exception {
+    int lots = Reports.PAGE + 50;
+    var inFlight = new Semaphore(200);
+    var outcomes = new ArrayList<CompletableFuture<Outcome>>();
+    for (int i = 0; i < 2 * lots; i++) {
+      inFlight.acquire();
+      outcomes.add(deliver(sink, 1, 1, sold(i / 2)).whenComplete((_, _) -> inFlight.release()));
+    }
+    assertThat(outcomes.stream().map(CompletableFuture::join)).containsOnly(BOOKED);
+
+    JsonNode first = report("settlements");
+    JsonNode last =
+        read("/v1/settlements?sale=spring&after=" + first.get("next").asString(), "north");
+    var ids = new ArrayList<>(first.findValuesAsString("id"));
+    ids.addAll(last.findValuesAsString("id"));
+    assertThat(ids).hasSize(lots).doesNotHaveDuplicates();
+    assertThat(last.get("next").isNull()).isTrue();
+    assertThat(balances()).containsEntry("buyer:ann", lots * 12_880L);
+  }
+
+  @Test
+  void staffSeeOnlyTheirOwnHouse() throws Exception {
+    send(1, sold(1));
+    assertThat(read("/v1/settlements?sale=spring", "south").get("settlements")).isEmpty();
+    assertThat(read("/v1/balances?sale=spring", "south").get("balances")).isEmpty();
+    assertThat(call(HttpRequest.newBuilder(url("/v1/settlements?sale=spring"))).statusCode())
+        .isEqualTo(401);
+    assertThat(read("/v1/settlements?sael=spring", "north").get("code").asString())
+        .isEqualTo("invalid");
+  }
+
+  @Test
+  void acceptsANewSecretBesideTheOldButNotAlone() throws Exception {
+    try (var stranger = new WebhookSink(url("/v1/settlements"), List.of(OTHER_SECRET));
+        var rotating = new WebhookSink(url("/v1/settlements"), List.of(OTHER_SECRET, SECRET))) {
+      assertThat(deliver(stranger, 1, 99, sold(1)).get()).isEqualTo(FAILED);
+      assertThat(deliver(rotating, 1, 1, sold(2)).get()).isEqualTo(BOOKED);
+    }
+    assertThat(ids("settlements")).containsExactly("st_2");
+  }
+
+  @Test
+  void aTokenAlteredOnTheWayFencesNobody() throws Exception {
+    String body = Json.MAPPER.writeValueAsString(Charge.of(sold(1).build()));
+    assertThat(call(signed(body).setHeader(Fence.HEADER, "shard=1, token=999")).statusCode())
+        .isEqualTo(401);
+    assertThat(call(signed(body)).statusCode()).isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "null", "[]", "{", "{\"id\":\"st_1\"}"})
+  void refusesASignedBodyThatIsNoSettlement(String body) throws Exception {
+    assertThat(call(signed(body)).statusCode()).isEqualTo(400);
+  }
+
+  @Test
+  void refusesAChargeThatDoesNotAddUp() throws Exception {
+    assertThat(send(1, sold(1).setTotal(12_881))).isEqualTo(FAILED);
+    assertThat(send(1, sold(1).clearBuyer())).isEqualTo(FAILED);
+    assertThat(ids("settlements")).isEmpty();
+  }
+
+  private HttpRequest.Builder signed(String body) {
+    var signatures = new Signatures(List.of(SECRET));
+    long now = Instant.now().getEpochSecond();
+    String fence = new Fence(1, 1).header();
+    return HttpRequest.newBuilder(url("/v1/settlements"))
+        .header(Signatures.ID, "st_1")
+        .header(Signatures.TIMESTAMP, Long.toString(now))
+        .header(Signatures.OF_BODY, signatures.sign("st_1", now, body))
+        .header(Fence.HEADER, fence)
+        .header(Signatures.OF_FENCE, signatures.sign("st_1", now, fence))
+        .POST(BodyPublishers.ofString(body));
+  }
+
+  private Outcome send(long token, Settlement.Builder settlement) throws Exception {
+    return deliver(sink, 1, token, settlement).get();
+  }
+
+  private Map<String, Long> balances() throws Exception {
+    var balances = new TreeMap<String, Long>();
+    for (JsonNode each : report("balances").get("balances")) {
+      balances.put(each.get("account").asString(), each.get("balance").asLong());
+    }
+    balances.values().removeIf(balance -> balance == 0);
+    return balances;
+  }
+
+  private List<String> ids(String list) throws Exception {
+    return report(list).findValuesAsString("id");
+  }
+
+  private JsonNode report(String name) throws Exception {
+    return read("/v1/" + name + "?sale=spring", "north");
+  }
+
+  private JsonNode read(String path, String house) throws Exception {
+    var request = HttpRequest.newBuilder(url(path)).header("Authorization", "Bearer " + house);
+    return Json.MAPPER.readTree(call(request).body());
+  }
+
+  private static HttpResponse<String> call(HttpRequest.Builder request) throws Exception {
+    return HTTP.send(request.build(), BodyHandlers.ofString());
+  }
+
+  private URI url(String path) {
+    return Samples.url(receiver.address(), path);
+  }
+}

@@ -1,0 +1,135 @@
+package gavel.accounts;
+
+import static gavel.accounts.Samples.ANY_PORT;
+import static gavel.accounts.Samples.OTHER_SECRET;
+import static gavel.accounts.Samples.SECRET;
+import static gavel.accounts.Samples.deliver;
+import static gavel.accounts.Samples.sold;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import com.standardwebhooks.Webhook;
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
+import gavel.ports.SettlementSink.Outcome;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The sink against accounts systems other than the bundled one. */
+@Timeout(60)
+class WebhookSinkTest {
+  private final HttpServer server = HttpServer.create(ANY_PORT, 0);
+
+  WebhookSinkTest() throws IOException {}
+
+  @AfterEach
+  void stop() {
+    server.stop(0);
+  }
+
+  private URI serve(HttpHandler handler) {
+    server.createContext("/", handler);
+    server.start();
+    return Samples.url(server.getAddress(), "/hook");
+  }
+
+  @Test
+  void sendsFixedBytesThatAnyStandardVerifierAcceptsWithEitherSecret() throws Exception {
+    record Seen(Headers headers, String body) {}
+    var request = new CompletableFuture<Seen>();
+    URI url =
+        serve(
+            exchange -> {
+              String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+              request.complete(new Seen(exchange.getRequestHeaders(), body));
+              exchange.sendResponseHeaders(204, -1);
+            });
+    try (var sink = new WebhookSink(url, List.of(SECRET, OTHER_SECRET))) {
+      assertThat(deliver(sink, 3, 9, sold(1).setBuyer("Zoë \"Z\"")).get())
+          .isEqualTo(Outcome.BOOKED);
+    }
+
+    Seen seen = request.get();
+    assertThat(seen.body())
+        .isEqualTo(
+            """
+            {"id":"st_1","adjusts":null,"sequence":1,"house":"north","sale":"spring","lot":"1",\
+            "outcome":"sold","currency":"GBP","buyer":"Zoë \\"Z\\"","paddle":7,"hammer":10000,\
+            "premium":2400,"tax":480,"total":12880,"at":"2030-03-17T17:46:40.000Z"}\
+            """);
+    assertThat(seen.headers().get("Idempotency-Key")).containsExactly("st_1");
+    assertThat(seen.headers().get("Gavel-Fence")).containsExactly("shard=3, token=9");
+    var standard =
+        Map.of(
+            "webhook-id", List.of("st_1"),
+            "webhook-timestamp", seen.headers().getOrDefault("webhook-timestamp", List.of()),
+            "webhook-signature", seen.headers().getOrDefault("webhook-signature", List.of()));
+    new Webhook(SECRET).verify(seen.body(), standard);
+    new Webhook(OTHER_SECRET).verify(seen.body(), standard);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "200,BOOKED",
+    "201,BOOKED",
+    "302,FAILED",
+    "401,FAILED",
+    "409,FAILED",
+    "412,FENCED",
+    "422,CONFLICT",
+    "500,FAILED"
+  })
+  void onlySuccessMeansBooked(int status, Outcome expected) throws Exception {
+    URI url = serve(exchange -> exchange.sendResponseHeaders(status, -1));
+    try (var sink = new WebhookSink(url, List.of(SECRET))) {
+      assertThat(deliver(sink, 1, 1, sold(1)).get()).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void givesUpOnAReceiverThatNeverAnswers() throws Exception {
+    assertTimesOut(serve(_ -> {}));
+  }
+
+  @Test
+  void givesUpOnAnAnswerThatNeverEnds() throws Exception {
+    assertTimesOut(
+        serve(
+            exchange -> {
+              exchange.sendResponseHeaders(500, 0);
+              exchange.getResponseBody().flush();
+            }));
+  }
+
+  private static void assertTimesOut(URI url) throws Exception {
+    try (var sink = new WebhookSink(url, List.of(SECRET), Duration.ofMillis(300))) {
+      assertThat(deliver(sink, 1, 1, sold(1)).get()).isEqualTo(Outcome.FAILED);
+    }
+  }
+
+  @Test
+  void failsWhenTheConnectionDrops() throws Exception {
+    try (var sink = new WebhookSink(serve(exchange -> exchange.close()), List.of(SECRET))) {
+      assertThat(deliver(sink, 1, 1, sold(1)).get()).isEqualTo(Outcome.FAILED);
+    }
+  }
+
+  @Test
+  void refusesBadSettingsAtOnce() {
+    URI url = Samples.url(server.getAddress(), "/");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> new WebhookSink(URI.create("books"), List.of(SECRET)));
+    assertThatIllegalArgumentException().isThrownBy(() -> new WebhookSink(url, List.of("whsec_!")));
+  }
+}

@@ -1,0 +1,104 @@
+package gavel.catalogue;
+
+import static gavel.catalogue.Field.Use.GUARDED;
+import static gavel.catalogue.Field.Use.OPTIONAL;
+import static gavel.catalogue.Field.Use.REQUIRED;
+
+import gavel.protocol.auction.BidderSpec;
+import gavel.protocol.auction.RegistrationStatus;
+import gavel.protocol.auction.SaleView;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+
+/** Reads a sale's bidders from a house's spreadsheet. An empty cell keeps what the sale has. */
+public final class BidderList {
+  private static final Field BIDDER =
+      Field.of(
+          "bidder",
+          REQUIRED,
+          "Bidder, Bidder ID, ID, Username, User ID, Client ID, Client No, Client Number,"
+              + " Customer ID, Customer No, Customer Number, Account, Account No, Account Number");
+  private static final Field NAME =
+      Field.of("name", OPTIONAL, "Name, Full Name, Bidder Name, Client Name, Customer Name");
+  private static final Field FIRST_NAME =
+      Field.of("first_name", OPTIONAL, "First Name, Forename, Given Name");
+  private static final Field LAST_NAME =
+      Field.of("last_name", OPTIONAL, "Last Name, Surname, Family Name");
+  private static final Field EMAIL = Field.of("email", OPTIONAL, "Email, Email Address");
+  private static final Field PADDLE =
+      Field.of("paddle", OPTIONAL, "Paddle, Paddle No, Paddle Number, PaddleNum");
+  private static final Field STATUS =
+      Field.of("status", GUARDED, "Status, Approved, Approval, Approval Status, Registration");
+  private static final Field LIMIT =
+      Field.of("limit", GUARDED, "Limit, Spending Limit, Credit Limit, Bid Limit, Bidding Limit");
+
+  private static final Headings HEADINGS =
+      new Headings(BIDDER, NAME, FIRST_NAME, LAST_NAME, EMAIL, PADDLE, STATUS, LIMIT);
+  private static final Set<String> NO_LIMIT = Set.of("none", "no limit", "unlimited");
+
+  private final Table table;
+  private final Amounts amounts;
+  private final Ids ids;
+  private final Map<Integer, Integer> paddleRows = new HashMap<>();
+
+  private BidderList(Table table, SaleView sale, Hints hints) {
+    this.table = table;
+    amounts = new Amounts(table, List.of(LIMIT), sale, hints);
+    ids = new Ids(table, BIDDER, /* anyCase= */ false);
+  }
+
+  /** The file's bidders, in its order. */
+  public static Listing<BidderSpec> read(byte[] file, SaleView sale, Hints hints) throws BadFile {
+    Table table = Table.read(file, hints, HEADINGS);
+    var list = new BidderList(table, sale, hints);
+    return new Listing<>(table, table.rows().stream().map(list::bidder).toList());
+  }
+
+  private BidderSpec bidder(Row row) {
+    String name =
+        table.has(NAME)
+            ? table.text(row, NAME)
+            : (table.text(row, FIRST_NAME) + " " + table.text(row, LAST_NAME)).strip();
+    BidderSpec.Builder bidder =
+        BidderSpec.newBuilder()
+            .setBidder(ids.of(row))
+            .setName(name)
+            .setEmail(table.text(row, EMAIL));
+    table.value(row, PADDLE, cell -> bidder.setPaddle(paddle(cell, row)));
+    table.value(row, STATUS, cell -> bidder.setStatus(status(cell)));
+    table.value(
+        row,
+        LIMIT,
+        cell ->
+            NO_LIMIT.contains(cell.text().toLowerCase(Locale.ROOT))
+                ? bidder.setClearLimit(true)
+                : bidder.setLimit(amounts.read(cell)));
+    return bidder.build();
+  }
+
+  private int paddle(Cell cell, Row row) throws Unreadable {
+    String digits = cell.text().replaceFirst("\\.0$", "");
+    if (!digits.matches("0*[1-9]\\d{0,8}")) {
+      throw new Unreadable("is not a paddle number from 1 to 999999999");
+    }
+    int paddle = Integer.parseInt(digits);
+    Integer earlier = paddleRows.putIfAbsent(paddle, row.number());
+    if (earlier != null) {
+      throw new Unreadable("is already in row " + earlier);
+    }
+    return paddle;
+  }
+
+  private static RegistrationStatus status(Cell cell) throws Unreadable {
+    return switch (cell.text().toLowerCase(Locale.ROOT)) {
+      case "approved", "accepted", "yes", "y", "true", "1" -> RegistrationStatus.APPROVED;
+      case "pending", "waiting" -> RegistrationStatus.PENDING;
+      case "declined", "rejected", "blocked", "no", "n", "false", "0" ->
+          RegistrationStatus.DECLINED;
+      default -> throw new Unreadable("is not approved, pending or declined");
+    };
+  }
+}

@@ -1,0 +1,198 @@
+package gavel.catalogue;
+
+import static gavel.catalogue.Field.Use.GUARDED;
+import static gavel.catalogue.Field.Use.OPTIONAL;
+import static gavel.catalogue.Field.Use.REPEATED;
+import static gavel.catalogue.Field.Use.REQUIRED;
+
+import gavel.protocol.auction.LotSpec;
+import gavel.protocol.auction.SaleTerms;
+import gavel.protocol.auction.SaleView;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a sale's lots from a house's spreadsheet. */
+public final class Catalogue {
+  private static final Field LOT =
+      Field.of("lot", REQUIRED, "Lot, LotNum, Lot Number, Lot No, Lot Nr");
+  private static final Field TITLE =
+      Field.of("title", REQUIRED, "Title, Lead, Lot Title, Name, Item Name, Short Description");
+  private static final Field OPENING =
+      Field.of(
+          "opening",
+          REQUIRED,
+          "Opening, StartPrice, Starting Price, Starting Bid, Start Bid, Opening Bid, Opening Price");
+  private static final Field RESERVE = Field.of("reserve", GUARDED, "Reserve, Reserve Price");
+  private static final Field LOW =
+      Field.of(
+          "low_estimate",
+          OPTIONAL,
+          "Low Estimate, LowEst, Est. Min, Est. Low, Estimate Low, Estimate Min, Min Estimate,"
+              + " Lower Estimate, Presale Estimate Min");
+  private static final Field HIGH =
+      Field.of(
+          "high_estimate",
+          OPTIONAL,
+          "High Estimate, HighEst, Est. Max, Est. High, Estimate High, Estimate Max, Max Estimate,"
+              + " Upper Estimate, Presale Estimate Max");
+  private static final Field ESTIMATE = Field.of("estimate", OPTIONAL, "Estimate, Estimate Range");
+  private static final Field ENDS =
+      Field.of(
+          "ends_at",
+          OPTIONAL,
+          "Ends At, Ends, End, End Time, Closes, Closes At, Closing, Closing Time, Close Time");
+  private static final Field END_DATE =
+      Field.of("end_date", OPTIONAL, "End Date, Closing Date, Close Date");
+  private static final Field DESCRIPTION =
+      Field.of("description", OPTIONAL, "Description, Lot Description, Long Description");
+  private static final Field CONDITION =
+      Field.of("condition", OPTIONAL, "Condition, Condition Report");
+  private static final Field CONSIGNOR =
+      Field.of("consignor", OPTIONAL, "Consignor, Consigner, Seller, Vendor, Seller Code");
+  private static final Field TAX_CODE = Field.of("tax_code", OPTIONAL, "Tax Code, VAT Code");
+  private static final Field IMAGES =
+      Field.of("images", REPEATED, "Image, Images, ImageFile, Image URL, Photo, Picture");
+
+  private static final Headings HEADINGS =
+      new Headings(
+          LOT,
+          TITLE,
+          OPENING,
+          RESERVE,
+          LOW,
+          HIGH,
+          ESTIMATE,
+          ENDS,
+          END_DATE,
+          DESCRIPTION,
+          CONDITION,
+          CONSIGNOR,
+          TAX_CODE,
+          IMAGES);
+
+  private final Table table;
+  private final Amounts amounts;
+  private final ClosingTimes times;
+  private final Ids ids;
+
+  private Catalogue(Table table, SaleView sale, Hints hints) {
+    this.table = table;
+    amounts = new Amounts(table, List.of(OPENING, RESERVE, LOW, HIGH, ESTIMATE), sale, hints);
+    times = new ClosingTimes(table.cells(List.of(ENDS, END_DATE)), zone(sale, hints), hints);
+    ids = new Ids(table, LOT, /* anyCase= */ true);
+  }
+
+  /** The file's lots, in its order. */
+  public static Listing<LotSpec> read(byte[] file, SaleView sale, Hints hints) throws BadFile {
+    Table table = Table.read(file, hints, HEADINGS);
+    var catalogue = new Catalogue(table, sale, hints);
+    List<LotSpec.Builder> lots = table.rows().stream().map(catalogue::lot).toList();
+    if (sale.getTerms().getKind() == SaleTerms.Kind.TIMED) {
+      catalogue.schedule(lots, hints);
+    }
+    return new Listing<>(table, lots.stream().map(LotSpec.Builder::build).toList());
+  }
+
+  private static @Nullable ZoneId zone(SaleView sale, Hints hints) {
+    String ofSale = sale.getTerms().getTimeZone();
+    return hints.zone() != null || ofSale.isEmpty() ? hints.zone() : ZoneId.of(ofSale);
+  }
+
+  private LotSpec.Builder lot(Row row) {
+    LotSpec.Builder lot =
+        LotSpec.newBuilder()
+            .setLot(ids.of(row))
+            .setTitle(table.text(row, TITLE).replace('\n', ' ').replace('\t', ' '))
+            .setOpening(amount(row, OPENING, this::opening))
+            .setReserve(amount(row, RESERVE, amounts::optional))
+            .setDescription(table.text(row, DESCRIPTION))
+            .setCondition(table.text(row, CONDITION))
+            .setConsignor(table.text(row, CONSIGNOR))
+            .setTaxCode(table.text(row, TAX_CODE))
+            .addAllImages(table.texts(row, IMAGES));
+    if (table.has(LOW) || table.has(HIGH)) {
+      lot.setLowEstimate(amount(row, LOW, amounts::optional));
+      lot.setHighEstimate(amount(row, HIGH, amounts::optional));
+    } else {
+      table.value(row, ESTIMATE, cell -> withRange(lot, cell));
+    }
+    if (lot.getHighEstimate() != 0 && lot.getLowEstimate() > lot.getHighEstimate()) {
+      table.refuse(row, table.has(LOW) ? LOW : ESTIMATE, "is above the high estimate");
+    }
+    return lot;
+  }
+
+  private long amount(Row row, Field field, Table.Reader<Long> reader) {
+    return Objects.requireNonNullElse(table.value(row, field, reader), 0L);
+  }
+
+  private long opening(Cell cell) throws Unreadable {
+    long opening = amounts.read(cell);
+    if (opening == 0) {
+      throw new Unreadable("must be more than nothing");
+    }
+    return opening;
+  }
+
+  private LotSpec.Builder withRange(LotSpec.Builder lot, Cell cell) throws Unreadable {
+    List<Cell> ends = Amounts.ends(cell).toList();
+    if (ends.isEmpty() || ends.size() > 2) {
+      throw new Unreadable("is not a range such as 200-300");
+    }
+    return lot.setLowEstimate(Objects.requireNonNullElse(amounts.optional(ends.getFirst()), 0L))
+        .setHighEstimate(Objects.requireNonNullElse(amounts.optional(ends.getLast()), 0L));
+  }
+
+  /** A lot without a time of its own takes its turn, in the order of lot numbers. */
+  private void schedule(List<LotSpec.Builder> lots, Hints hints) {
+    Long first = firstClose(hints);
+    if (first == null && !table.has(ENDS) && !table.has(END_DATE)) {
+      table.add(Fault.ofRow(0, "a timed sale needs a first close, or a column headed Ends At"));
+      return;
+    }
+    var natural =
+        (com.ibm.icu.text.RuleBasedCollator)
+            com.ibm.icu.text.Collator.getInstance(java.util.Locale.ROOT);
+    natural.setNumericCollation(true);
+    record Turn(int index, byte[] order) {}
+    var turns = new ArrayList<Turn>();
+    for (int i = 0; i < lots.size(); i++) {
+      turns.add(new Turn(i, natural.getCollationKey(lots.get(i).getLot()).toByteArray()));
+    }
+    turns.sort(Comparator.comparing(Turn::order, Arrays::compareUnsigned));
+    for (int turn = 0; turn < turns.size(); turn++) {
+      int index = turns.get(turn).index();
+      Row row = table.rows().get(index);
+      if (!table.cell(row, ENDS).isEmpty() || !table.cell(row, END_DATE).isEmpty()) {
+        lots.get(index).setEndsAt(ownTime(row));
+      } else if (first != null) {
+        lots.get(index).setEndsAt(first + turn * hints.gap().toMillis());
+      } else {
+        table.refuse(row, table.has(ENDS) ? ENDS : END_DATE, "needs a time, or give a first close");
+      }
+    }
+  }
+
+  private @Nullable Long firstClose(Hints hints) {
+    String text = hints.firstClose();
+    try {
+      return text == null ? null : times.read(text);
+    } catch (Unreadable e) {
+      table.add(Fault.ofRow(0, "the first close \"" + text + "\" " + e.getMessage()));
+      return 0L;
+    }
+  }
+
+  /** The date and the time of day may be in one column or in two. */
+  private long ownTime(Row row) {
+    String written =
+        (table.cell(row, END_DATE).text() + " " + table.cell(row, ENDS).text()).strip();
+    Field blamed = table.cell(row, END_DATE).isEmpty() ? ENDS : END_DATE;
+    return Objects.requireNonNullElse(table.value(row, blamed, _ -> times.read(written)), 0L);
+  }
+}

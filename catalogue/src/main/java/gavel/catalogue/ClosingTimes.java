@@ -1,0 +1,155 @@
+package gavel.catalogue;
+
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.Month;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a date with a time of day, as people and spreadsheets write them. */
+final class ClosingTimes {
+  private static final int MAX_CHARS = 80;
+  private static final Pattern DATE_AND_TIME =
+      Pattern.compile(
+          "(?i)'?(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*\\.?,?\\h+)?(?<date>.+?)(?:,?\\h+(?:at\\h+)?|T)"
+              + "(?<hour>\\d\\d?)(?=[:.]\\d\\d|\\h*[ap]\\.?m)"
+              + "(?:[:.](?<minute>\\d\\d)(?::(?<second>\\d\\d)(?:[.,](?<fraction>\\d{1,9}))?)?)?"
+              + "\\h*(?:(?<half>[ap])\\.?m\\.?)?"
+              + "\\h*(?<utc>z|utc|gmt)?(?<offset>[+-]\\d\\d?(?::?\\d\\d)?)?");
+  private static final Pattern YEAR_FIRST = Pattern.compile("(\\d{4})[-/.](\\d\\d?)[-/.](\\d\\d?)");
+  private static final Pattern YEAR_LAST =
+      Pattern.compile("'?(\\d\\d?)[-/.](\\d\\d?)[-/.](\\d{4}|\\d\\d)\\b");
+  private static final Pattern DAY_AND_NAME =
+      Pattern.compile(
+          "(?i)(\\d\\d?)(?:st|nd|rd|th|\\.)?[-\\h]+([a-z]{3,})[-,.\\h]+(\\d{4}|\\d\\d)");
+  private static final Pattern NAME_AND_DAY =
+      Pattern.compile("(?i)([a-z]{3,})[-.\\h]+(\\d\\d?)(?:st|nd|rd|th)?[-,\\h]+(\\d{4})");
+
+  private final @Nullable ZoneId zone;
+  private final @Nullable Boolean dayFirst;
+
+  /** Takes the order of day and month from the hints, or else from any day after the twelfth. */
+  ClosingTimes(Stream<Cell> cells, @Nullable ZoneId zone, Hints hints) {
+    this.zone = zone;
+    List<Boolean> shown =
+        cells
+            .map(cell -> YEAR_LAST.matcher(cell.text()))
+            .filter(Matcher::lookingAt)
+            .map(date -> showsDayFirst(number(date, 1), number(date, 2)))
+            .filter(Objects::nonNull)
+            .distinct()
+            .toList();
+    dayFirst = hints.dayFirst() != null || shown.size() != 1 ? hints.dayFirst() : shown.getFirst();
+  }
+
+  /** Unix milliseconds. */
+  long read(String text) throws Unreadable {
+    Matcher parts = DATE_AND_TIME.matcher(text);
+    if (text.length() > MAX_CHARS || !parts.matches()) {
+      throw notATime();
+    }
+    LocalDateTime local;
+    ZoneId where;
+    try {
+      local = LocalDateTime.of(date(parts.group("date")), time(parts));
+      where = zone(parts);
+    } catch (DateTimeException e) {
+      throw notATime();
+    }
+    try {
+      return LocalTimes.resolve(local, where).toEpochMilli();
+    } catch (DateTimeException e) {
+      throw new Unreadable(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private ZoneId zone(Matcher parts) throws Unreadable {
+    if (parts.group("offset") != null) {
+      return ZoneOffset.of(parts.group("offset"));
+    }
+    if (parts.group("utc") != null) {
+      return ZoneOffset.UTC;
+    }
+    if (zone == null) {
+      throw new Unreadable("is a local time; give a zone such as Europe/London, or add an offset");
+    }
+    return zone;
+  }
+
+  private static LocalTime time(Matcher parts) throws Unreadable {
+    int hour = Integer.parseInt(parts.group("hour"));
+    String half = parts.group("half");
+    if (half != null) {
+      if (hour < 1 || hour > 12) {
+        throw notATime();
+      }
+      hour = hour % 12 + (half.equalsIgnoreCase("p") ? 12 : 0);
+    }
+    String fraction = Objects.requireNonNullElse(parts.group("fraction"), "") + "000000000";
+    return LocalTime.of(
+        hour,
+        Integer.parseInt(Objects.requireNonNullElse(parts.group("minute"), "0")),
+        Integer.parseInt(Objects.requireNonNullElse(parts.group("second"), "0")),
+        Integer.parseInt(fraction.substring(0, 9)));
+  }
+
+  private LocalDate date(String text) throws Unreadable {
+    Matcher date = YEAR_FIRST.matcher(text);
+    if (date.matches()) {
+      return LocalDate.of(number(date, 1), number(date, 2), number(date, 3));
+    }
+    if (date.usePattern(DAY_AND_NAME).matches()) {
+      return LocalDate.of(year(date), month(date.group(2)), number(date, 1));
+    }
+    if (date.usePattern(NAME_AND_DAY).matches()) {
+      return LocalDate.of(year(date), month(date.group(1)), number(date, 2));
+    }
+    if (!date.usePattern(YEAR_LAST).matches()) {
+      throw notATime();
+    }
+    int first = number(date, 1);
+    int second = number(date, 2);
+    Boolean order = dayFirst != null ? dayFirst : showsDayFirst(first, second);
+    // Nobody writes the month first with dots between.
+    if (order == null && first != second && !text.contains(".")) {
+      throw new Unreadable("could have its day or its month first; say that dates are dmy or mdy");
+    }
+    return Boolean.FALSE.equals(order)
+        ? LocalDate.of(year(date), first, second)
+        : LocalDate.of(year(date), second, first);
+  }
+
+  private static @Nullable Boolean showsDayFirst(int first, int second) {
+    return first > 12 || second > 12 ? Boolean.valueOf(first > 12) : null;
+  }
+
+  private static Month month(String name) throws Unreadable {
+    for (Month month : Month.values()) {
+      if (month.name().startsWith(name.toUpperCase(Locale.ROOT))) {
+        return month;
+      }
+    }
+    throw notATime();
+  }
+
+  private static int year(Matcher date) {
+    return number(date, 3) + (date.group(3).length() == 2 ? 2000 : 0);
+  }
+
+  private static int number(Matcher date, int group) {
+    return Integer.parseInt(date.group(group));
+  }
+
+  private static Unreadable notATime() {
+    return new Unreadable("is not a date with a time of day, such as 2030-07-01 19:00");
+  }
+}

@@ -1,0 +1,28 @@
+package gavel.catalogue;
+
+import java.util.List;
+
+/**
+ * Something that a column can hold.
+ *
+ * @param name its name in the schema, by which a ledger's refusal points at it
+ * @param headings what houses call it, the usual name first
+ */
+record Field(String name, Use use, List<String> headings) {
+  enum Use {
+    REQUIRED,
+    OPTIONAL,
+    /** Optional, but costly to overlook: a heading that merely resembles it is refused. */
+    GUARDED,
+    /** Any number of columns, numbered or not. */
+    REPEATED
+  }
+
+  static Field of(String name, Use use, String headings) {
+    return new Field(name, use, List.of(headings.split(", ", 0)));
+  }
+
+  String label() {
+    return headings.getFirst();
+  }
+}

@@ -1,0 +1,93 @@
+package gavel.catalogue;
+
+import java.nio.charset.Charset;
+import java.time.DateTimeException;
+import java.time.Duration;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the user says about a file that the file cannot say itself. Null is "not said".
+ *
+ * @param decimalComma whether 1,50 is one and a half
+ * @param dayFirst whether 01/07/2030 is in July
+ * @param firstClose as written, for it is read like a cell
+ */
+public record Hints(
+    @Nullable Charset encoding,
+    @Nullable String sheet,
+    @Nullable Boolean decimalComma,
+    @Nullable Boolean dayFirst,
+    @Nullable ZoneId zone,
+    @Nullable String firstClose,
+    Duration gap) {
+
+  /** The names that {@link #parse} asks for. */
+  public static final List<String> NAMES =
+      List.of("encoding", "sheet", "decimal", "dates", "zone", "first_close", "gap");
+
+  private static final Duration DEFAULT_GAP = Duration.ofSeconds(30);
+  private static final Pattern GAP = Pattern.compile("(\\d{1,6}) ?(ms|s|m|h)");
+
+  /**
+   * Reads hints by name. An empty value is one that was not given.
+   *
+   * @throws IllegalArgumentException saying which value is wrong
+   */
+  public static Hints parse(UnaryOperator<String> values) {
+    String sheet = values.apply("sheet");
+    String firstClose = values.apply("first_close");
+    String gap = values.apply("gap");
+    return new Hints(
+        encoding(values.apply("encoding")),
+        sheet.isEmpty() ? null : sheet,
+        choice("decimal", values.apply("decimal"), "comma", "point"),
+        choice("dates", values.apply("dates"), "dmy", "mdy"),
+        zone(values.apply("zone")),
+        firstClose.isEmpty() ? null : firstClose,
+        gap.isEmpty() ? DEFAULT_GAP : gap(gap));
+  }
+
+  private static @Nullable Boolean choice(String name, String value, String yes, String no) {
+    String word = value.toLowerCase(Locale.ROOT);
+    if (!List.of("", yes, no).contains(word)) {
+      throw new IllegalArgumentException(name + " must be " + yes + " or " + no);
+    }
+    return word.isEmpty() ? null : word.equals(yes);
+  }
+
+  private static @Nullable Charset encoding(String name) {
+    try {
+      return name.isEmpty() ? null : Charset.forName(name);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException("encoding must be a name such as windows-1252", e);
+    }
+  }
+
+  private static @Nullable ZoneId zone(String name) {
+    try {
+      return name.isEmpty() ? null : ZoneId.of(name);
+    } catch (DateTimeException e) {
+      throw new IllegalArgumentException("zone must be a name such as Europe/London", e);
+    }
+  }
+
+  private static Duration gap(String text) {
+    Matcher parts = GAP.matcher(text);
+    if (!parts.matches()) {
+      throw new IllegalArgumentException("gap must be a number and a unit, such as 30s or 2m");
+    }
+    long count = Long.parseLong(parts.group(1));
+    return switch (parts.group(2)) {
+      case "ms" -> Duration.ofMillis(count);
+      case "s" -> Duration.ofSeconds(count);
+      case "m" -> Duration.ofMinutes(count);
+      default -> Duration.ofHours(count);
+    };
+  }
+}

@@ -1,0 +1,63 @@
+package gavel.catalogue;
+
+import static gavel.catalogue.Samples.faults;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.protocol.auction.BidderSpec;
+import gavel.protocol.auction.RegistrationStatus;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class BidderListTest {
+  private static List<BidderSpec> read(String file) throws BadFile {
+    return BidderList.read(file.getBytes(UTF_8), Samples.LIVE, Samples.hints()).items();
+  }
+
+  @Test
+  void readsEveryColumn() throws BadFile {
+    String file =
+        """
+        Client No.;First name;Surname;E-mail;Paddle #;Approved?;Credit limit (£)
+        c1;Ann;Lee;ann@example.com;012;Yes;1.500,00
+        c2;;Roe;;;pending;unlimited
+        """;
+    assertThat(read(file))
+        .containsExactly(
+            BidderSpec.newBuilder()
+                .setBidder("c1")
+                .setName("Ann Lee")
+                .setEmail("ann@example.com")
+                .setPaddle(12)
+                .setStatus(RegistrationStatus.APPROVED)
+                .setLimit(150_000)
+                .build(),
+            BidderSpec.newBuilder()
+                .setBidder("c2")
+                .setName("Roe")
+                .setStatus(RegistrationStatus.PENDING)
+                .setClearLimit(true)
+                .build());
+  }
+
+  @Test
+  void aMissingOptionalColumnSetsNothing() throws BadFile {
+    assertThat(read("Bidder\nann\n"))
+        .containsExactly(BidderSpec.newBuilder().setBidder("ann").build());
+  }
+
+  @Test
+  void aLimitOfNothingIsALimit() throws BadFile {
+    assertThat(read("Bidder,Limit\nann,0").getFirst().hasLimit()).isTrue();
+  }
+
+  @Test
+  void listsEveryFault() {
+    assertThat(faults(() -> read("Bidder,Paddle,Status\nann,1,maybe\nann,1,\nbob,1.5,")))
+        .containsExactly(
+            "C2: \"maybe\" is not approved, pending or declined",
+            "A3: \"ann\" is already in row 2",
+            "B3: \"1\" is already in row 2",
+            "B4: \"1.5\" is not a paddle number from 1 to 999999999");
+  }
+}

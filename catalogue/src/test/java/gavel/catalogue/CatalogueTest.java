@@ -1,0 +1,183 @@
+package gavel.catalogue;
+
+import static gavel.catalogue.Samples.LIVE;
+import static gavel.catalogue.Samples.faults;
+import static gavel.catalogue.Samples.hints;
+import static gavel.catalogue.Samples.lots;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.argumentSet;
+
+import gavel.protocol.auction.LotSpec;
+import gavel.protocol.auction.Refusal;
+import java.nio.charset.Charset;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CatalogueTest {
+  private static final String CLEAN =
+      """
+      LotNum,Title,Description,LowEst,HighEst,StartPrice,Reserve Price,ImageFile.1,ImageFile.2
+      27A,Sèvres vase,"Artist’s proof, 12"" high",£800,"£1,200",£400,£750,a.jpg,b.jpg
+      007,Oak coffer,,100,150,50.50,,,
+      """;
+  private static final List<LotSpec> LOTS =
+      List.of(
+          LotSpec.newBuilder()
+              .setLot("27A")
+              .setTitle("Sèvres vase")
+              .setDescription("Artist’s proof, 12\" high")
+              .setLowEstimate(80_000)
+              .setHighEstimate(120_000)
+              .setOpening(40_000)
+              .setReserve(75_000)
+              .addAllImages(List.of("a.jpg", "b.jpg"))
+              .build(),
+          LotSpec.newBuilder()
+              .setLot("007")
+              .setTitle("Oak coffer")
+              .setLowEstimate(10_000)
+              .setHighEstimate(15_000)
+              .setOpening(5_050)
+              .build());
+
+  static Stream<Arguments> spellings() {
+    String header = CLEAN.lines().findFirst().orElseThrow();
+    return Stream.of(
+        argumentSet("clean", CLEAN),
+        argumentSet("tabs", separatedBy("\t")),
+        argumentSet("semicolons", separatedBy(";").replace("50.50", "50,50").replace("1,2", "1.2")),
+        argumentSet("bars", separatedBy("|")),
+        argumentSet("spaces after commas", separatedBy(", ")),
+        argumentSet("Excel's separator line", "sep=;\n" + separatedBy(";")),
+        argumentSet("Windows line ends", CLEAN.replace("\n", "\r\n")),
+        argumentSet("old Mac line ends", CLEAN.replace('\n', '\r')),
+        argumentSet("a title above", "Spring Sale; lots,,\nTitle\n\n" + CLEAN),
+        argumentSet("empty rows", CLEAN.replace("\n", "\n\n,,,,\n")),
+        argumentSet("trailing separators", CLEAN.replace("\n", ",,\n")),
+        argumentSet("short rows", CLEAN.replace(",,,\n", "\n")),
+        argumentSet("a repeated header", CLEAN.replace("007", header + "\n007")),
+        argumentSet("zeros guarded from Excel", CLEAN.replace("007", "=\"007\"")),
+        argumentSet("no reserve in words", CLEAN.replace("50.50,", "50.50,No reserve")),
+        argumentSet(
+            "other headings",
+            CLEAN.replace(
+                header,
+                "LOT #,lead, description ,Est. Min,est_max,Starting Bid (£),reserve_gbp,Photo,Photo")));
+  }
+
+  private static String separatedBy(String separator) {
+    return CLEAN.replaceAll(",(?! 12|200)", separator);
+  }
+
+  @ParameterizedTest
+  @MethodSource
+  void spellings(String file) throws BadFile {
+    assertThat(lots(file, LIVE)).isEqualTo(LOTS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"windows-1252", "UTF-8", "UTF-16", "x-UTF-16LE-BOM"})
+  void encodings(String encoding) throws BadFile {
+    byte[] file = CLEAN.getBytes(Charset.forName(encoding));
+    assertThat(Catalogue.read(file, LIVE, hints()).items()).isEqualTo(LOTS);
+  }
+
+  @Test
+  void aByteOrderMarkBeforeAQuotedHeading() throws BadFile {
+    assertThat(lots("\uFEFF" + CLEAN.replace("LotNum", "\"LotNum\""), LIVE)).isEqualTo(LOTS);
+  }
+
+  @Test
+  void aWrongEncodingNamesTheCell() {
+    byte[] file = "Lot,Title,Opening\n1,Sèvres,5".getBytes(ISO_8859_1);
+    assertThat(faults(() -> Catalogue.read(file, LIVE, hints("encoding=utf-8"))))
+        .singleElement()
+        .asString()
+        .startsWith("B2: \"S\uFFFDvres\" has a character that cannot be read");
+  }
+
+  @Test
+  void listsEveryFaultByItsCell() {
+    String file =
+        """
+        Spring sale
+
+        Lot,Title,LowEst,HighEst,Opening
+        1a,"A title
+        on two lines",300,200,100
+        1A,,,,ten
+        1.2E+11,Vase,#REF!,,0
+        3,Rug,,,1,200
+        """;
+    assertThat(faults(() -> lots(file, LIVE)))
+        .containsExactly(
+            "C4: \"300\" is above the high estimate",
+            "A5: \"1A\" is already in row 4",
+            "B5: this cell must be filled in",
+            "E5: \"ten\" is not an amount such as 1,200.50",
+            "A6: \"1.2E+11\" was changed by the spreadsheet; format the column as text and retype it",
+            "E6: \"0\" must be more than nothing",
+            "C6: \"#REF!\" is a formula without a result",
+            "F7: \"200\" is beyond the last heading; a cell with a separator needs quotes");
+  }
+
+  @Test
+  void refusesHeadersThatCouldMislead() {
+    assertThat(faults(() -> lots("Lot,Title,Lead,Seller's reserve\n1,a,b,5", LIVE)))
+        .satisfiesExactly(
+            fault -> assertThat(fault).startsWith("C1: \"Lead\" means the same as"),
+            fault -> assertThat(fault).startsWith("D1: \"Seller's reserve\" may be the Reserve"),
+            fault -> assertThat(fault).startsWith("1: a column must be headed one of [Opening"));
+    assertThat(faults(() -> lots("Lot,Title,Opening (USD)\n1,a,5", LIVE)))
+        .containsExactly("C1: \"Opening (USD)\" is not in the sale's currency, GBP");
+  }
+
+  @Test
+  void refusesAFileCutOffInsideACell() {
+    assertThat(faults(() -> lots("Lot,Opening,Title\n1,5,Vase\n2,5,\"Oak", LIVE)))
+        .singleElement()
+        .asString()
+        .startsWith("3: a cell that starts with a quote mark must end with one");
+  }
+
+  @Test
+  void readsAnEstimateWrittenAsARange() throws BadFile {
+    LotSpec lot = lots("Lot,Title,Opening,Estimate\n1,a,5,\"£800 – £1,200\"", LIVE).getFirst();
+    assertThat(List.of(lot.getLowEstimate(), lot.getHighEstimate()))
+        .containsExactly(80_000L, 120_000L);
+  }
+
+  @Test
+  void reportsUnknownColumnsAndLocatesALedgersObjection() throws BadFile {
+    byte[] file = "Lot,Shelf,Title,StartPrice\n1,x,a,5\n\n2,y,b,5".getBytes(UTF_8);
+    Listing<LotSpec> listing = Catalogue.read(file, LIVE, hints());
+    var problem = Refusal.Problem.newBuilder().setField("opening").setDetail("it has bids").build();
+    assertThat(listing.ignoredColumns()).containsExactly("Shelf");
+    assertThat(listing.locate(problem, 1))
+        .isEqualTo(new Fault(4, "StartPrice", "D4", "it has bids"));
+  }
+
+  @Test
+  void damagedFilesAreReadOrRefusedButNeverCrash() throws Exception {
+    var random = new Random(1);
+    byte[] noise = "\",;\t\n\r.-£=#0 :/T".getBytes(ISO_8859_1);
+    int refused = 0;
+    for (int round = 0; round < 3000; round++) {
+      byte[] file = round % 10 == 0 ? WorkbookTest.sample() : CLEAN.getBytes(UTF_8);
+      for (int changes = 1 + random.nextInt(4); changes > 0; changes--) {
+        file[random.nextInt(file.length)] =
+            random.nextBoolean() ? noise[random.nextInt(noise.length)] : (byte) random.nextInt();
+      }
+      refused += faults(() -> Catalogue.read(file, LIVE, hints())).isEmpty() ? 0 : 1;
+    }
+    assertThat(refused).isBetween(1, 2999);
+  }
+}

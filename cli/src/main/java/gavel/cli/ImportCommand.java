@@ -1,0 +1,180 @@
+package gavel.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import gavel.cli.Api.Answer;
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+@Command(
+    name = "import",
+    description = "Loads a catalogue or a list of bidders into an existing sale.")
+final class ImportCommand implements Callable<Integer> {
+  private static final int MAX_FILE_BYTES = 32 << 20;
+
+  @Parameters(paramLabel = "FILE", description = "CSV, TSV or xlsx.")
+  Path file;
+
+  @Option(names = "--sale", required = true, description = "The sale's id.")
+  String sale;
+
+  @Option(names = "--bidders", description = "The file lists bidders, not lots.")
+  boolean bidders;
+
+  @Option(names = "--dry-run", description = "Check everything, and save nothing.")
+  boolean dryRun;
+
+  @Option(names = "--first-close", paramLabel = "TIME", description = "When the first lot closes.")
+  @Nullable String firstClose;
+
+  @Option(names = "--gap", description = "The time between closes; 30s unless given.")
+  @Nullable String gap;
+
+  @Option(names = "--zone", description = "Of local times, if not the sale's: Europe/London.")
+  @Nullable String zone;
+
+  @Option(names = "--dates", paramLabel = "dmy|mdy", description = "How to read 01/07/2030.")
+  @Nullable String dates;
+
+  @Option(names = "--decimal", paramLabel = "point|comma", description = "How to read 1.200.")
+  @Nullable String decimal;
+
+  @Option(names = "--encoding", description = "If not UTF-8, UTF-16 or Windows-1252.")
+  @Nullable String encoding;
+
+  @Option(names = "--sheet", description = "The workbook's sheet, if several could be meant.")
+  @Nullable String sheet;
+
+  @Mixin ClusterFolder folder;
+
+  @Option(
+      names = "--gateway",
+      paramLabel = "URL",
+      description = "In place of --dir: any gateway, with a staff token in GAVEL_TOKEN.")
+  @Nullable String gateway;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (Files.isDirectory(file) || Files.size(file) > MAX_FILE_BYTES) {
+      throw new Failure(file + " must be a file of at most 32 MB");
+    }
+    byte[] content = Files.readAllBytes(file);
+    String salePath = "/v1/sales/" + encode(sale);
+    String path = salePath + (bidders ? "/bidders/import" : "/catalogue") + query();
+    Api api = connect();
+    Thread progress = Thread.ofVirtual().start(() -> showProgress(api, salePath));
+    Answer answer = api.sendBytes("POST", path, "application/octet-stream", content);
+    progress.interrupt();
+    progress.join();
+    if (!answer.ok()) {
+      answer.body().path("errors").forEach(this::printFault);
+      throw new Failure(answer.detail());
+    }
+    printSummary(answer.body());
+    return 0;
+  }
+
+  private Api connect() throws IOException, InterruptedException {
+    String token = System.getenv("GAVEL_TOKEN");
+    if (gateway != null) {
+      if (token == null) {
+        throw new Failure("--gateway needs a staff token in the variable GAVEL_TOKEN");
+      }
+      return new Api(gateway, token);
+    }
+    ClusterFile cluster = folder.read();
+    for (String url : cluster.gateways()) {
+      var api = new Api(url, token == null ? cluster.staffToken() : token);
+      if (api.get("/healthz").ok()) {
+        return api;
+      }
+    }
+    throw new Failure("no gateway answers; start the cluster with 'gavel up'");
+  }
+
+  private String query() {
+    var query = new StringJoiner("&", "?", "").add("dry_run=" + dryRun);
+    add(query, "first_close", firstClose);
+    add(query, "gap", gap);
+    add(query, "zone", zone);
+    add(query, "dates", dates);
+    add(query, "decimal", decimal);
+    add(query, "encoding", encoding);
+    add(query, "sheet", sheet);
+    return query.toString();
+  }
+
+  private static void add(StringJoiner query, String name, @Nullable String value) {
+    if (value != null) {
+      query.add(name + "=" + encode(value));
+    }
+  }
+
+  private static String encode(String text) {
+    return URLEncoder.encode(text, UTF_8).replace("+", "%20");
+  }
+
+  /** A long file is saved in parts, so the sale's own count shows how far it has got. */
+  private void showProgress(Api api, String salePath) {
+    try {
+      for (int seconds = 1; ; seconds++) {
+        Thread.sleep(Duration.ofSeconds(1));
+        JsonNode count = api.get(salePath + "/summary").body().findPath(noun());
+        System.err.printf(
+            "%d s: working; the sale has %,d %s so far%n", seconds, count.asLong(0), noun());
+      }
+    } catch (InterruptedException finished) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private String noun() {
+    return bidders ? "bidders" : "lots";
+  }
+
+  private void printFault(JsonNode fault) {
+    var line = new StringBuilder(file.toString());
+    if (fault.hasNonNull("row")) {
+      line.append(", row ").append(fault.get("row").asInt());
+    }
+    if (fault.hasNonNull("column")) {
+      line.append(", column ").append(fault.get("column").asString());
+    }
+    if (fault.hasNonNull("cell")) {
+      line.append(" (cell ").append(fault.get("cell").asString()).append(')');
+    }
+    System.err.println(line.append(": ").append(fault.get("message").asString()));
+  }
+
+  private void printSummary(JsonNode result) {
+    System.out.printf(
+        "%s %,d %s into %s: %,d new, %,d changed, %,d unchanged.%n",
+        dryRun ? "Dry run, nothing saved. Would import" : "Imported",
+        result.path("rows").asLong(),
+        noun(),
+        sale,
+        result.path("created").asLong(),
+        result.path("updated").asLong(),
+        result.path("unchanged").asLong());
+    if (bidders) {
+      System.out.printf("%,d of them can bid.%n", result.path("approved").asLong(0));
+    }
+    List<String> ignored =
+        result.path("ignored_columns").valueStream().map(JsonNode::asString).toList();
+    if (!ignored.isEmpty()) {
+      System.out.println("Columns not recognised, and left out: " + String.join(", ", ignored));
+    }
+  }
+}
