@@ -7,12 +7,17 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>storage</artifactId>
-  <description>A ledger node's log segments, state database and witness</description>
+  <description>A ledger node on real disks and sockets: log segments, state database and witness</description>
 
   <dependencies>
     <dependency>
       <groupId>gavel</groupId>
       <artifactId>ledger</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>gavel</groupId>
+      <artifactId>transport</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -1,0 +1,54 @@
+package gavel.ledger;
+
+import gavel.auction.AuctionMachine;
+import gavel.ports.Loop;
+
+/**
+ * An owner's timer. It proposes a close only after an entry stamped at or after the lot's end has
+ * committed, so an owner that is cut off can never log a close ahead of the outage's record.
+ */
+final class Closer {
+  /** One such batch is in flight at a time, so a backlog of closes shares the log with bids. */
+  private static final int CLOSES_PER_ENTRY = 200;
+
+  private static final long TICK_ENTRY_MILLIS = 1000;
+
+  private final AuctionMachine auction;
+  private final Replica replica;
+  private final Loop loop;
+  private boolean closing;
+  private boolean alarmSet;
+
+  Closer(AuctionMachine auction, Replica replica, Loop loop) {
+    this.auction = auction;
+    this.replica = replica;
+    this.loop = loop;
+  }
+
+  /**
+   * Proposes the closes that are due, and returns whether the log needs an entry stamped now.
+   *
+   * @param lastStamp the stamp of the last entry proposed
+   */
+  boolean drive(Owner owner, long lastStamp) {
+    long deadline = auction.nextDeadline();
+    long now = replica.clock().now();
+    if (deadline <= replica.state().stamp()) {
+      if (!closing) {
+        closing = true;
+        owner.enqueue(AuctionMachine.closeDue(CLOSES_PER_ENTRY), (_, _) -> closing = false);
+      }
+    } else if (deadline <= now) {
+      return lastStamp < deadline;
+    } else if (deadline - now <= Replicas.TICK_MILLIS && !alarmSet) {
+      alarmSet = true;
+      loop.schedule(
+          (deadline - now) * 1_000_000,
+          () -> {
+            alarmSet = false;
+            replica.wake();
+          });
+    }
+    return auction.needsTicks() && now - lastStamp >= TICK_ENTRY_MILLIS;
+  }
+}

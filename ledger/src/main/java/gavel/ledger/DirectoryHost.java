@@ -1,0 +1,142 @@
+package gavel.ledger;
+
+import com.google.protobuf.ByteString;
+import gavel.auction.AuctionMachine;
+import gavel.consensus.PeerStatus;
+import gavel.consensus.Raft;
+import gavel.directory.Host;
+import gavel.directory.Shards;
+import gavel.protocol.directory.Control;
+import gavel.protocol.directory.ReplicaStatus;
+import gavel.protocol.wire.Message;
+import gavel.protocol.wire.Node;
+import gavel.protocol.wire.Reply.Status;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Lets the control plane see and steer this node's replicas. */
+final class DirectoryHost implements Host {
+  private final Replicas replicas;
+  private final Peers peers;
+
+  DirectoryHost(Replicas replicas, Peers peers) {
+    this.replicas = replicas;
+    this.peers = peers;
+  }
+
+  @Override
+  public void send(Node to, Control control) {
+    peers.send(to, Message.newBuilder().setControl(control).build());
+  }
+
+  @Override
+  public List<ReplicaStatus> replicas() {
+    return replicas.all().stream()
+        .filter(replica -> !replica.raft().removed())
+        .map(DirectoryHost::status)
+        .toList();
+  }
+
+  private static ReplicaStatus status(Replica replica) {
+    Raft raft = replica.raft();
+    var status =
+        ReplicaStatus.newBuilder()
+            .setShard(replica.shard())
+            .setOwner(replica.owner() != null)
+            .setToken(raft.term())
+            .setLeader(Objects.requireNonNullElse(raft.leader(), ""))
+            .setProven(raft.proven())
+            .addAllVoters(raft.membership().getVotersList())
+            .addAllLearners(raft.membership().getLearnersList())
+            .setChanging(!raft.membership().equals(raft.committedMembership()))
+            .setCommit(raft.commitIndex())
+            .setApplied(replica.state().index())
+            .setCommands(replica.commands());
+    for (PeerStatus peer : raft.peers()) {
+      status.addPeers(
+          ReplicaStatus.Peer.newBuilder()
+              .setName(peer.name())
+              .setLag(Math.max(0, raft.commitIndex() - peer.match()))
+              .setProven(peer.proven())
+              .setActive(peer.active()));
+    }
+    if (replica.owner() != null && replica.state().machine() instanceof AuctionMachine auction) {
+      status.setOpenLots(auction.openLots()).setUnsettledLots(auction.unsettledLots());
+    }
+    return status.build();
+  }
+
+  @Override
+  public void propose(ByteString command, Consumer<@Nullable ByteString> done) {
+    Owner owner = directoryOwner();
+    if (owner == null) {
+      done.accept(null);
+    } else {
+      owner.submit(command, resultOrNull(done));
+    }
+  }
+
+  @Override
+  public void read(ByteString query, Consumer<@Nullable ByteString> done) {
+    Owner owner = directoryOwner();
+    if (owner == null) {
+      done.accept(null);
+    } else {
+      owner.read(() -> Objects.requireNonNull(readLocal(query)), resultOrNull(done));
+    }
+  }
+
+  @Override
+  public @Nullable ByteString readLocal(ByteString query) {
+    Replica replica = replicas.get(Shards.DIRECTORY);
+    return replica == null ? null : replica.state().machine().query(query);
+  }
+
+  private @Nullable Owner directoryOwner() {
+    Replica replica = replicas.get(Shards.DIRECTORY);
+    return replica == null ? null : replica.owner();
+  }
+
+  private static Answer resultOrNull(Consumer<@Nullable ByteString> done) {
+    return (status, result) -> done.accept(status == Status.OK ? result : null);
+  }
+
+  @Override
+  public void found(int shard, List<String> voters) {
+    replicas.getOrCreate(shard).drive(raft -> raft.found(voters));
+  }
+
+  @Override
+  public void addLearner(int shard, String node) {
+    drive(shard, raft -> raft.addLearner(node));
+  }
+
+  @Override
+  public void promote(int shard, String node) {
+    drive(shard, raft -> raft.promote(node));
+  }
+
+  @Override
+  public void remove(int shard, String node) {
+    drive(shard, raft -> raft.remove(node));
+  }
+
+  @Override
+  public void transfer(int shard, String node) {
+    drive(shard, raft -> raft.transfer(node));
+  }
+
+  @Override
+  public void vouch(int shard) {
+    drive(shard, Raft::vouch);
+  }
+
+  private void drive(int shard, Consumer<Raft> call) {
+    Replica replica = replicas.get(shard);
+    if (replica != null) {
+      replica.drive(call);
+    }
+  }
+}

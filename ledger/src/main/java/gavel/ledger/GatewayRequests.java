@@ -1,0 +1,75 @@
+package gavel.ledger;
+
+import com.google.protobuf.ByteString;
+import gavel.directory.Shards;
+import gavel.protocol.wire.Message;
+import gavel.protocol.wire.Reply;
+import gavel.protocol.wire.Reply.Status;
+import gavel.protocol.wire.Request;
+import gavel.protocol.wire.Unwatch;
+
+/** Passes gateways' requests to the owners on this node, and sends back the answers. */
+final class GatewayRequests {
+  private final Replicas replicas;
+  private final Peers peers;
+
+  GatewayRequests(Replicas replicas, Peers peers) {
+    this.replicas = replicas;
+    this.peers = peers;
+  }
+
+  void handle(Publisher.Gateway gateway, Request request) {
+    int shard = request.getShard();
+    long id = request.getId();
+    Replica replica = shard == Shards.DIRECTORY ? null : replicas.get(shard);
+    Owner owner = replica == null ? null : replica.owner();
+    if (replica == null || owner == null) {
+      refuse(gateway, shard, id, Status.NOT_OWNER);
+      return;
+    }
+    Answer answer =
+        (status, result) -> {
+          if (status == Status.OK) {
+            reply(gateway, Reply.newBuilder().setId(id).setToken(owner.token()).setResult(result));
+          } else {
+            refuse(gateway, shard, id, status);
+          }
+        };
+    switch (request.getBodyCase()) {
+      case COMMAND -> owner.submit(request.getCommand(), answer);
+      case QUERY, BODY_NOT_SET -> {
+        ByteString query = request.getQuery();
+        owner.read(() -> query.isEmpty() ? query : replica.state().machine().query(query), answer);
+      }
+      case WATCH -> {
+        if (gateway.mayWatchMore()) {
+          replica.watches().add(request.getWatch(), gateway);
+          owner.read(() -> replica.watches().view(request.getWatch()), answer);
+        } else {
+          answer.fail(Status.OVERLOADED);
+        }
+      }
+    }
+  }
+
+  void handle(Publisher.Gateway gateway, Unwatch unwatch) {
+    Replica replica = replicas.get(unwatch.getShard());
+    if (replica != null) {
+      replica.watches().remove(unwatch.getTopic(), gateway);
+    }
+  }
+
+  private void refuse(Publisher.Gateway gateway, int shard, long id, Status status) {
+    Reply.Builder reply = Reply.newBuilder().setId(id).setStatus(status);
+    Replica replica = replicas.get(shard);
+    String leader = replica == null ? null : replica.raft().leader();
+    if (leader != null) {
+      reply.setOwner(peers.node(leader));
+    }
+    reply(gateway, reply);
+  }
+
+  private static void reply(Publisher.Gateway gateway, Reply.Builder reply) {
+    gateway.reply(Message.newBuilder().setReply(reply).build());
+  }
+}

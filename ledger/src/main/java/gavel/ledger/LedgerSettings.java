@@ -1,0 +1,29 @@
+package gavel.ledger;
+
+import gavel.directory.Settings;
+
+/**
+ * How a ledger node runs.
+ *
+ * @param place its name and its place in the cluster
+ * @param electionMillis the silence after which a follower stands for owner
+ * @param segmentBytes how much log is written between checkpoints
+ * @param logMemoryBytes how much log is kept in memory for lagging replicas, over all shards
+ * @param snapshotChunkBytes the size of each piece of a streamed snapshot
+ */
+public record LedgerSettings(
+    Settings place,
+    int electionMillis,
+    long segmentBytes,
+    long logMemoryBytes,
+    int snapshotChunkBytes) {
+  public static final int DEFAULT_ELECTION_MILLIS = 350;
+
+  public static LedgerSettings of(Settings place, int electionMillis) {
+    return new LedgerSettings(place, electionMillis, 16L << 20, 64L << 20, 64 << 10);
+  }
+
+  public String name() {
+    return place.name();
+  }
+}

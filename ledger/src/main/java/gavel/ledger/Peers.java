@@ -1,0 +1,149 @@
+package gavel.ledger;
+
+import gavel.ports.Link;
+import gavel.ports.Loop;
+import gavel.ports.Network;
+import gavel.protocol.wire.Message;
+import gavel.protocol.wire.Node;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Links to other ledger nodes, dialled on demand and closed when idle. Any message may be lost. */
+final class Peers {
+  private static final long REDIAL_MILLIS = 100;
+  private static final long IDLE_MILLIS = 30_000;
+  private static final int MAX_HELD = 64;
+
+  /** Another node. Both ends may dial at once, so it can have several links; the newest is used. */
+  private static final class Peer {
+    final List<Link> links = new ArrayList<>();
+    String address = "";
+    long usedAt;
+  }
+
+  /** An attempt to reach an address, and the messages that wait for it. */
+  private record Dial(Link link, long startedAt, List<Message> held) {}
+
+  private final Loop loop;
+  private final Network network;
+  private final Link.Listener listener;
+  private final Function<String, @Nullable String> directory;
+  private final Map<String, Peer> peers = new LinkedHashMap<>();
+  private final Map<String, Dial> dials = new HashMap<>();
+  private final Map<Link, String> dialling = new HashMap<>();
+  private final Map<String, String> namesByAddress = new HashMap<>();
+
+  Peers(
+      Loop loop,
+      Network network,
+      Link.Listener listener,
+      Function<String, @Nullable String> directory) {
+    this.loop = loop;
+    this.network = network;
+    this.listener = listener;
+    this.directory = directory;
+  }
+
+  void send(String name, Message message) {
+    if (!sendIfLinked(name, message)) {
+      dial(node(name).getAddress(), message);
+    }
+  }
+
+  /** Sends to a node that may be known only by its address. */
+  void send(Node to, Message message) {
+    String name =
+        to.getName().isEmpty() ? namesByAddress.getOrDefault(to.getAddress(), "") : to.getName();
+    if (!sendIfLinked(name, message)) {
+      dial(to.getAddress().isEmpty() ? node(name).getAddress() : to.getAddress(), message);
+    }
+  }
+
+  /** A node with its address as the directory has it, or else as its last link gave it. */
+  Node node(String name) {
+    String address = directory.apply(name);
+    if (address == null) {
+      Peer peer = peers.get(name);
+      address = peer == null ? "" : peer.address;
+    }
+    return Node.newBuilder().setName(name).setAddress(address).build();
+  }
+
+  void opened(Link link) {
+    Peer peer = peers.computeIfAbsent(link.peer(), _ -> new Peer());
+    peer.links.add(link);
+    peer.address = link.peerAddress();
+    peer.usedAt = loop.millis();
+    String dialled = dialling.remove(link);
+    Dial dial = dialled == null ? null : dials.remove(dialled);
+    if (dial != null) {
+      namesByAddress.put(dialled, link.peer());
+
+      dial.held().forEach(link::send);
+    }
+  }
+
+  void heardFrom(String name) {
+    Peer peer = peers.get(name);
+    if (peer != null) {
+      peer.usedAt = loop.millis();
+    }
+  }
+
+  /** Returns whether that was an open link, and the last one to its node. */
+  boolean closed(Link link) {
+    if (dialling.remove(link) != null) {
+      return false;
+    }
+    Peer peer = peers.get(link.peer());
+    return peer != null && peer.links.remove(link) && peer.links.isEmpty();
+  }
+
+  void closeIdle() {
+    for (Peer peer : peers.values()) {
+      if (loop.millis() - peer.usedAt > IDLE_MILLIS) {
+        peer.links.forEach(Link::close);
+      }
+    }
+  }
+
+  /** Writes what is queued for a node without waiting for the end of the turn. */
+  void flush(String name) {
+    Peer peer = peers.get(name);
+    if (peer != null && !peer.links.isEmpty()) {
+      peer.links.getLast().flush();
+    }
+  }
+
+  private boolean sendIfLinked(String name, Message message) {
+    Peer peer = peers.get(name);
+    if (peer == null || peer.links.isEmpty()) {
+      return false;
+    }
+    peer.links.getLast().send(message);
+    return true;
+  }
+
+  private void dial(String address, Message message) {
+    if (address.isEmpty()) {
+      return;
+    }
+    Dial dial = dials.get(address);
+    if (dial == null
+        || (!dialling.containsKey(dial.link())
+            && loop.millis() - dial.startedAt() >= REDIAL_MILLIS)) {
+      dial = new Dial(network.dial(address, listener), loop.millis(), new ArrayList<>());
+      dials.put(address, dial);
+      dialling.put(dial.link(), address);
+    }
+    // Raft repeats itself soon enough.
+    if (message.hasControl() && dial.held().size() < MAX_HELD) {
+      dial.held().add(message);
+    }
+  }
+}

@@ -1,0 +1,151 @@
+package gavel.ledger;
+
+import gavel.ledger.Watches.Watch;
+import gavel.ports.Link;
+import gavel.ports.Loop;
+import gavel.protocol.wire.Message;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends gateways the newest state of the lots that they watch. Gateways take turns within a fixed
+ * budget of writes, so however many there are, publishing takes a bounded share of the node, and
+ * the versions that pass between a gateway's turns are merged.
+ */
+final class Publisher {
+  /** The budget: one write to one gateway in this time, on average. */
+  private static final long NANOS_PER_WRITE = 60_000;
+
+  private static final int BURST_WRITES = 32;
+  private static final int UPDATES_PER_WRITE = 128;
+
+  /** A link to a gateway, and what it is owed. */
+  static final class Gateway {
+    private static final int MAX_WATCHES = 1_000_000;
+
+    private final Link link;
+    private final Set<Watch> watches = new LinkedHashSet<>();
+    private final SequencedSet<Watch> owed = new LinkedHashSet<>();
+    private boolean queued;
+
+    private Gateway(Link link) {
+      this.link = link;
+    }
+
+    boolean mayWatchMore() {
+      return watches.size() < MAX_WATCHES;
+    }
+
+    void remember(Watch watch) {
+      watches.add(watch);
+    }
+
+    void forget(Watch watch) {
+      watches.remove(watch);
+      owed.remove(watch);
+    }
+
+    /** Sends a reply. Updates ride along, since they cost no further write. */
+    void reply(Message reply) {
+      link.send(reply);
+      pay();
+    }
+
+    private void pay() {
+      for (int i = 0; i < UPDATES_PER_WRITE && !owed.isEmpty() && link.isWritable(); i++) {
+        Message update = owed.removeFirst().update();
+        if (update != null) {
+          link.send(update);
+        }
+      }
+    }
+  }
+
+  private final Loop loop;
+  private final Supplier<Message> beat;
+  private final Map<Link, Gateway> gateways = new LinkedHashMap<>();
+  private final Deque<Gateway> turns = new ArrayDeque<>();
+
+  /** When the writes made so far will have been paid for. */
+  private long budgetSpentUntil;
+
+  private boolean running;
+
+  Publisher(Loop loop, Supplier<Message> beat) {
+    this.loop = loop;
+    this.beat = beat;
+    budgetSpentUntil = loop.nanos();
+  }
+
+  void opened(Link link) {
+    gateways.put(link, new Gateway(link));
+    link.send(beat.get());
+  }
+
+  void closed(Link link) {
+    Gateway gateway = gateways.remove(link);
+    if (gateway != null) {
+      List.copyOf(gateway.watches).forEach(watch -> watch.remove(gateway));
+    }
+  }
+
+  @Nullable Gateway gateway(Link link) {
+    return gateways.get(link);
+  }
+
+  /** Tells every gateway which shards this node owns, and resumes any whose link had backed up. */
+  void announce() {
+    if (gateways.isEmpty()) {
+      return;
+    }
+    Message message = beat.get();
+    for (Gateway gateway : gateways.values()) {
+      gateway.link.send(message);
+      requeue(gateway);
+    }
+  }
+
+  /** Notes that a gateway lacks a topic's newest state. */
+  void owe(Gateway gateway, Watch watch) {
+    gateway.owed.add(watch);
+    requeue(gateway);
+  }
+
+  private void requeue(Gateway gateway) {
+    if (gateway.queued || gateway.owed.isEmpty() || !gateway.link.isWritable()) {
+      return;
+    }
+    gateway.queued = true;
+    turns.add(gateway);
+    if (!running) {
+      running = true;
+      loop.execute(this::run);
+    }
+  }
+
+  private void run() {
+    long now = loop.nanos();
+    budgetSpentUntil = Math.max(budgetSpentUntil, now - BURST_WRITES * NANOS_PER_WRITE);
+    while (!turns.isEmpty() && budgetSpentUntil < now) {
+      Gateway gateway = turns.remove();
+      gateway.queued = false;
+      if (!gateway.owed.isEmpty()) {
+        gateway.pay();
+        budgetSpentUntil += NANOS_PER_WRITE;
+        requeue(gateway);
+      }
+    }
+    running = !turns.isEmpty();
+    if (running) {
+      loop.schedule(BURST_WRITES / 4 * NANOS_PER_WRITE, this::run);
+    }
+  }
+}

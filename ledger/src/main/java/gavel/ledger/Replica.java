@@ -1,0 +1,270 @@
+package gavel.ledger;
+
+import com.google.protobuf.ByteString;
+import gavel.consensus.Raft;
+import gavel.consensus.RaftSettings;
+import gavel.consensus.Ready;
+import gavel.consensus.Role;
+import gavel.ledger.disk.DamagedDiskException;
+import gavel.ledger.disk.Recovered;
+import gavel.ledger.disk.Space;
+import gavel.protocol.disk.ShardSave;
+import gavel.protocol.raft.Entry;
+import gavel.protocol.raft.RaftMessage;
+import gavel.protocol.raft.Save;
+import gavel.protocol.wire.Message;
+import gavel.protocol.wire.Replication;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One shard on one node: does the saving, sending and applying that its Raft core asks for. */
+final class Replica {
+  private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+  private static final int HEARTBEAT_TICKS = 2;
+  private static final int MAX_APPEND_BYTES = 256 << 10;
+  private static final int MAX_INFLIGHT = 64;
+
+  private final int shard;
+  private final Services services;
+  private final Consumer<Replica> scheduler;
+  private final Raft raft;
+  private final ShardClock clock;
+  private final Watches watches;
+  private final SnapshotSender sender;
+  private final SnapshotReceiver receiver;
+
+  /** Spaces that stay until a save that names their successor is synced. */
+  private final List<Space> replaced = new ArrayList<>();
+
+  private ShardState state;
+  private @Nullable Owner owner;
+  private long appliedTerm;
+  private long commands;
+  private boolean wasProven;
+
+  Replica(int shard, Recovered.Shard saved, Services services, Consumer<Replica> scheduler) {
+    this.shard = shard;
+    this.services = services;
+    this.scheduler = scheduler;
+    clock = new ShardClock(services.loop());
+    watches = new Watches(shard, services.publisher());
+    state = new ShardState(shard, services.spaces().open(saved.space()), watches);
+    if (state.index() < saved.state().baseIndex() || state.index() > saved.state().lastIndex()) {
+      throw new DamagedDiskException(
+          "shard %d has applied entry %d, but its log runs from %d to %d"
+              .formatted(
+                  shard, state.index(), saved.state().baseIndex(), saved.state().lastIndex()));
+    }
+    var settings =
+        new RaftSettings(
+            services.settings().name(),
+            services.random().nextLong() | 1,
+            services.settings().electionMillis() / Replicas.TICK_MILLIS,
+            HEARTBEAT_TICKS,
+            MAX_APPEND_BYTES,
+            MAX_INFLIGHT);
+    raft = new Raft(settings, saved.state(), state.index(), services.random());
+    wasProven = raft.proven();
+    sender = new SnapshotSender(shard, services);
+    receiver = new SnapshotReceiver(shard, services, this::install);
+  }
+
+  /** Asks for a turn. */
+  void wake() {
+    scheduler.accept(this);
+  }
+
+  /** Calls the core, and asks for the turn that must follow. */
+  void drive(Consumer<Raft> call) {
+    call.accept(raft);
+    forgetIfRemoved();
+    wake();
+  }
+
+  void tick(boolean diskStalled) {
+    raft.setStalled(diskStalled);
+    sender.tick();
+    receiver.tick();
+    drive(Raft::tick);
+  }
+
+  void adjustClock() {
+    List<String> voters = raft.membership().getVotersList();
+    clock.adjust(services.wallClocks().offsets(voters), voters.size());
+  }
+
+  /** The first half of a turn. */
+  Ready saveAndSend() {
+    if (owner != null) {
+      owner.propose();
+    }
+    Ready ready = raft.poll();
+    if (ready.save() != null) {
+      List<Space> unused = List.copyOf(replaced);
+      replaced.clear();
+      services
+          .journal()
+          .add(
+              describe(ready.save()),
+              () -> {
+                unused.forEach(services.spaces()::discard);
+                drive(core -> core.saved(ready.saveId()));
+              });
+    }
+    for (Ready.Outgoing outgoing : ready.messages()) {
+      var replication = Replication.newBuilder().setShard(shard).setRaft(outgoing.message());
+      services.peers().send(outgoing.to(), Message.newBuilder().setReplication(replication).build());
+    }
+    return ready;
+  }
+
+  /** The second half of a turn. */
+  void applyAndAnswer(Ready ready) {
+    for (Entry entry : ready.committed()) {
+      List<ByteString> results = state.apply(entry);
+      appliedTerm = entry.getTerm();
+      commands += results.size();
+      if (owner != null) {
+        owner.applied(entry, results);
+      }
+    }
+    followRole();
+    if (owner != null) {
+      owner.confirmed(ready.reads());
+    }
+    for (String peer : ready.snapshotsWanted()) {
+      sender.start(peer, state, raft.snapshotMessage());
+    }
+  }
+
+  /** A leader becomes the owner once it has applied all earlier terms and knows the time. */
+  private void followRole() {
+    boolean leads = raft.role() == Role.LEADER;
+    if (owner != null && !(leads && owner.token() == raft.term())) {
+      resign();
+    }
+    if (owner == null && leads && appliedTerm == raft.term()) {
+      adjustClock();
+      if (clock.isSet()) {
+        clock.continueFrom(state.stamp());
+        owner = new Owner(this, raft, state, services);
+        LOG.atInfo().addKeyValue("shard", shard).addKeyValue("token", raft.term()).log("owning");
+        services.publisher().announce();
+        wake();
+      }
+    }
+    if (raft.proven() != wasProven) {
+      wasProven = raft.proven();
+      LOG.atInfo().addKeyValue("shard", shard).log(wasProven ? "proven" : "unproven");
+    }
+  }
+
+  private void resign() {
+    Owner deposed = owner;
+    if (deposed != null) {
+      owner = null;
+      LOG.atInfo()
+          .addKeyValue("shard", shard)
+          .addKeyValue("token", deposed.token())
+          .log("no longer owning");
+      watches.clear();
+      deposed.depose();
+    }
+  }
+
+  private void install(String from, RaftMessage snapshot, Space data) {
+    if (raft.install(from, snapshot)) {
+      switchTo(data);
+      LOG.atInfo()
+          .addKeyValue("shard", shard)
+          .addKeyValue("index", state.index())
+          .addKeyValue("from", from)
+          .log("installed a snapshot");
+    } else {
+      services.spaces().discard(data);
+    }
+    drive(_ -> {});
+  }
+
+  private void forgetIfRemoved() {
+    if (raft.removed() && state.index() > 0) {
+      switchTo(services.spaces().open(services.spaces().newId()));
+      LOG.atInfo().addKeyValue("shard", shard).log("removed");
+    }
+  }
+
+  private void switchTo(Space space) {
+    resign();
+    replaced.add(state.space());
+    state = new ShardState(shard, space, watches);
+    if (state.index() != raft.appliedIndex()) {
+      throw new IllegalStateException(
+          "state at " + state.index() + " stands in for entry " + raft.appliedIndex());
+    }
+  }
+
+  ShardSave checkpoint() {
+    return describe(raft.checkpoint(state.index()));
+  }
+
+  private ShardSave describe(Save save) {
+    return ShardSave.newBuilder().setShard(shard).setSpace(state.space().id()).setSave(save).build();
+  }
+
+  /** Drops the oldest eighth of the applied entries from memory. */
+  void compact(boolean evenIfStreaming) {
+    long through = raft.baseIndex() + Math.ceilDiv(state.index() - raft.baseIndex(), 8);
+    if (!evenIfStreaming) {
+      through = Math.min(through, sender.oldestIndex());
+    }
+    if (through > raft.baseIndex()) {
+      raft.compact(through);
+    }
+  }
+
+  int shard() {
+    return shard;
+  }
+
+  /** For questions only; anything else goes through {@link #drive}. */
+  Raft raft() {
+    return raft;
+  }
+
+  long logBytes() {
+    return raft.logBytes();
+  }
+
+  ShardState state() {
+    return state;
+  }
+
+  ShardClock clock() {
+    return clock;
+  }
+
+  Watches watches() {
+    return watches;
+  }
+
+  SnapshotSender sender() {
+    return sender;
+  }
+
+  SnapshotReceiver receiver() {
+    return receiver;
+  }
+
+  @Nullable Owner owner() {
+    return owner;
+  }
+
+  /** The commands applied since the node started. */
+  long commands() {
+    return commands;
+  }
+}

@@ -1,0 +1,19 @@
+package gavel.ledger;
+
+import gavel.ledger.disk.Journal;
+import gavel.ledger.disk.Spaces;
+import gavel.ports.Loop;
+import gavel.ports.SettlementSink;
+import java.util.random.RandomGenerator;
+
+/** What all the replicas on a node share. */
+record Services(
+    LedgerSettings settings,
+    Loop loop,
+    RandomGenerator random,
+    Journal journal,
+    Spaces spaces,
+    Peers peers,
+    WallClocks wallClocks,
+    Publisher publisher,
+    SettlementSink accounts) {}

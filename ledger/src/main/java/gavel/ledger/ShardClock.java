@@ -1,0 +1,60 @@
+package gavel.ledger;
+
+import gavel.ports.Loop;
+
+/**
+ * A shard's time on one replica. It runs on the monotonic clock and never goes back. It steps
+ * forward only when a quorum of wall clocks says that it is behind, and runs slow only while a
+ * quorum says that it is ahead, so a minority of wrong clocks cannot move it.
+ */
+final class ShardClock {
+  private static final long TOLERANCE_MILLIS = 5;
+
+  /** A clock that is ahead loses one millisecond in this many. */
+  private static final long SLEW_DIVISOR = 20;
+
+  private final Loop loop;
+  private boolean set;
+  private long offset;
+  private long latest;
+  private long adjustedAt;
+
+  ShardClock(Loop loop) {
+    this.loop = loop;
+  }
+
+  /** Whether a quorum of wall clocks has been heard since this node started. */
+  boolean isSet() {
+    return set;
+  }
+
+  /** Unix milliseconds. */
+  long now() {
+    latest = Math.max(latest, loop.millis() + offset);
+    return latest;
+  }
+
+  /** Compares this clock with the voters' wall clocks, given as sorted {@link WallClocks} offsets. */
+  void adjust(long[] offsets, int voters) {
+    long now = loop.millis();
+    long elapsed = Math.min(now - adjustedAt, 1000);
+    adjustedAt = now;
+    int quorum = voters / 2 + 1;
+    if (offsets.length < quorum) {
+      return;
+    }
+    long atLeast = offsets[offsets.length - quorum];
+    long atMost = offsets[quorum - 1];
+    if (!set || offset < atLeast - TOLERANCE_MILLIS) {
+      offset = atLeast;
+      set = true;
+    } else if (offset > atMost + TOLERANCE_MILLIS) {
+      offset -= Math.min(offset - atMost, elapsed / SLEW_DIVISOR);
+    }
+  }
+
+  /** Carries on from an earlier owner's last stamp, if that is ahead of this clock. */
+  void continueFrom(long stamp) {
+    offset = Math.max(offset, stamp - loop.millis());
+  }
+}

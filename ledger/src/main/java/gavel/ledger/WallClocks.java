@@ -1,0 +1,48 @@
+package gavel.ledger;
+
+import gavel.ports.Loop;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.LongStream;
+
+/** What this node's and its peers' wall clocks say, as offsets from the local monotonic clock. */
+final class WallClocks {
+  private static final long FRESH_MILLIS = 1000;
+
+  private record Reading(long offset, long takenAt) {}
+
+  private final Loop loop;
+  private final String self;
+  private final Map<String, Reading> peers = new HashMap<>();
+
+  WallClocks(Loop loop, String self) {
+    this.loop = loop;
+    this.self = self;
+  }
+
+  /** Delay makes a peer's clock look slow, which can only make closes late. */
+  void heard(String peer, long wallMillis) {
+    long now = loop.millis();
+    peers.put(peer, new Reading(wallMillis - now, now));
+  }
+
+  void forget(String peer) {
+    peers.remove(peer);
+  }
+
+  /** The offsets of those nodes that were heard lately, lowest first. */
+  long[] offsets(Collection<String> nodes) {
+    long now = loop.millis();
+    var offsets = LongStream.builder();
+    for (String node : nodes) {
+      Reading reading = peers.get(node);
+      if (node.equals(self)) {
+        offsets.add(loop.wallMillis() - now);
+      } else if (reading != null && now - reading.takenAt() < FRESH_MILLIS) {
+        offsets.add(reading.offset());
+      }
+    }
+    return offsets.build().sorted().toArray();
+  }
+}

@@ -1,0 +1,50 @@
+package gavel.ledger.disk;
+
+import java.util.List;
+import java.util.NavigableMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The applied state of all of a node's shards, each in its own numbered space of keys. Writes take
+ * effect in order and in the background. A crash keeps some prefix of them that includes the last
+ * durable one. Any failure to read or write stops the node.
+ */
+public interface Database {
+  /** Stands for a deletion in a map of changes. Compared by identity. */
+  @SuppressWarnings("MutablePublicArray")
+  byte[] DELETED = new byte[0];
+
+  byte @Nullable [] get(long space, byte[] key);
+
+  /** The keys from {@code from} up to {@code to} (or the end), as they are at this moment. */
+  Cursor cursor(long space, byte[] from, byte @Nullable [] to);
+
+  /** The spaces that hold any key. */
+  List<Long> spaces();
+
+  /**
+   * Makes all the changes or none, then runs {@code done} on the node's loop.
+   *
+   * @param durable whether this and all earlier writes must be on disk before {@code done} runs.
+   *     Later writes do not wait for that.
+   */
+  void write(List<Changes> changes, boolean durable, Runnable done);
+
+  /** Deletes a whole space, after earlier writes. */
+  void clear(long space);
+
+  /** New values, or {@link #DELETED}, for keys of one space. */
+  record Changes(long space, NavigableMap<byte[], byte[]> pairs) {}
+
+  /** Walks pairs in key order. It starts before the first. */
+  interface Cursor extends AutoCloseable {
+    boolean next();
+
+    byte[] key();
+
+    byte[] value();
+
+    @Override
+    void close();
+  }
+}

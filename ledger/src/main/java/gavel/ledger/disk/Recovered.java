@@ -1,0 +1,88 @@
+package gavel.ledger.disk;
+
+import gavel.consensus.SavedState;
+import gavel.protocol.disk.Checkpoint;
+import gavel.protocol.disk.ShardSave;
+import gavel.protocol.disk.WalBatch;
+import java.util.Collections;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** What a node finds in its write-ahead log when it starts, and whether it may believe it. */
+public final class Recovered {
+  /** The data folder's format. */
+  public static final int FORMAT = 1;
+
+  /** One replica's log, and the space that holds what it has applied. */
+  public record Shard(SavedState state, long space) {}
+
+  private final String node;
+  private final long witnessed;
+  private final SortedMap<Integer, Shard> shards = new TreeMap<>();
+  private boolean trusted;
+  private boolean checkpointed;
+  private long bytesSinceCheckpoint;
+
+  /** Reads the log. Unless it holds the batch that the witness names, every replica is unproven. */
+  public Recovered(String node, Disk disk) {
+    this.node = node;
+    this.witnessed = disk.witness().read();
+    disk.wal().replay(this::read);
+    if (!checkpointed && bytesSinceCheckpoint > 0) {
+      throw new DamagedDiskException("the log has lost its first segment");
+    }
+    if (!trusted) {
+      shards.values().forEach(shard -> shard.state().distrust());
+    }
+  }
+
+  public SortedMap<Integer, Shard> shards() {
+    return Collections.unmodifiableSortedMap(shards);
+  }
+
+  /** Whether the witness shows that this disk has forgotten no sync. */
+  public boolean trusted() {
+    return trusted;
+  }
+
+  boolean checkpointed() {
+    return checkpointed;
+  }
+
+  long bytesSinceCheckpoint() {
+    return bytesSinceCheckpoint;
+  }
+
+  private void read(WalBatch batch) {
+    trusted |= batch.getMark() == witnessed;
+    bytesSinceCheckpoint += Journal.footprint(batch);
+    if (checkpointed) {
+      batch.getSavesList().forEach(this::fold);
+    }
+    if (batch.hasCheckpoint()) {
+      read(batch.getCheckpoint());
+    }
+  }
+
+  private void read(Checkpoint checkpoint) {
+    if (checkpoint.getFormat() > FORMAT) {
+      throw new IllegalStateException(
+          "the data folder has format %d, and this Gavel reads up to %d"
+              .formatted(checkpoint.getFormat(), FORMAT));
+    }
+    if (!checkpoint.getNode().equals(node)) {
+      throw new IllegalStateException(
+          "the data folder belongs to %s, not to %s".formatted(checkpoint.getNode(), node));
+    }
+    checkpoint.getReplicasList().forEach(this::fold);
+    checkpointed = true;
+    bytesSinceCheckpoint = 0;
+  }
+
+  private void fold(ShardSave save) {
+    Shard known = shards.get(save.getShard());
+    SavedState state = known == null ? SavedState.empty() : known.state();
+    state.fold(save.getSave());
+    shards.put(save.getShard(), new Shard(state, save.getSpace()));
+  }
+}

@@ -1,0 +1,81 @@
+package gavel.ledger.disk;
+
+import gavel.ports.Store;
+import java.util.Arrays;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** One space of the database, with the changes that have not reached it yet held in memory. */
+public final class Space implements Store {
+  private final long id;
+  private final Database database;
+  private final Spaces spaces;
+  private NavigableMap<byte[], byte[]> fresh = newChanges();
+  private NavigableMap<byte[], byte[]> writing = newChanges();
+
+  Space(long id, Database database, Spaces spaces) {
+    this.id = id;
+    this.database = database;
+    this.spaces = spaces;
+  }
+
+  public long id() {
+    return id;
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    byte[] value = fresh.get(key);
+    if (value == null) {
+      value = writing.get(key);
+    }
+    if (value == null) {
+      return database.get(id, key);
+    }
+    return value == Database.DELETED ? null : value;
+  }
+
+  @Override
+  public void put(byte[] key, byte[] value) {
+    spaces.changed(this, fresh.isEmpty(), key.length + value.length);
+    fresh.put(key, value);
+  }
+
+  @Override
+  public void delete(byte[] key) {
+    put(key, Database.DELETED);
+  }
+
+  @Override
+  public void scan(byte[] from, byte[] to, Visitor visitor) {
+    var written = new OverlayCursor(database.cursor(id, from, to), writing.subMap(from, to));
+    try (var cursor = new OverlayCursor(written, fresh.subMap(from, to))) {
+      boolean wanted = true;
+      while (wanted && cursor.next()) {
+        wanted = visitor.visit(cursor.key(), cursor.value());
+      }
+    }
+  }
+
+  /** Every pair as it is now, whatever is written later. */
+  public Database.Cursor snapshot() {
+    var changes = new TreeMap<>(writing);
+    changes.putAll(fresh);
+    return new OverlayCursor(database.cursor(id, new byte[0], null), changes);
+  }
+
+  Database.Changes startWrite() {
+    writing = fresh;
+    fresh = newChanges();
+    return new Database.Changes(id, writing);
+  }
+
+  void finishWrite() {
+    writing = newChanges();
+  }
+
+  private static NavigableMap<byte[], byte[]> newChanges() {
+    return new TreeMap<>(Arrays::compareUnsigned);
+  }
+}

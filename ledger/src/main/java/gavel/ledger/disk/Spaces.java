@@ -1,0 +1,119 @@
+package gavel.ledger.disk;
+
+import gavel.ports.Loop;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Hands the changes of every {@link Space} to the database in the background. Changes are taken
+ * between tasks of the loop, so those of one log entry always travel together.
+ */
+public final class Spaces {
+  /** The space for what belongs to the node itself, not to a shard. */
+  public static final long LOCAL = 0;
+
+  private static final long REPLAY_BYTES = 4L << 20;
+  private static final long GATHER_NANOS = 4_000_000;
+  private static final long BUSY_BYTES = 32L << 20;
+  private static final long MAX_BYTES = 256L << 20;
+
+  private final Loop loop;
+  private final Database database;
+  private List<Space> changed = new ArrayList<>();
+  private List<Runnable> awaitingDisk = new ArrayList<>();
+  private long lastId;
+  private long waitingBytes;
+  private long undurableBytes;
+  private boolean localChanged;
+  private boolean writeUnderWay;
+
+  /** Deletes every space but {@link #LOCAL} and those in use: the rest were left by a crash. */
+  public Spaces(Loop loop, Database database, List<Long> inUse) {
+    this.loop = loop;
+    this.database = database;
+    lastId = inUse.stream().reduce(LOCAL, Math::max);
+    for (long id : database.spaces()) {
+      lastId = Math.max(lastId, id);
+      if (id != LOCAL && !inUse.contains(id)) {
+        database.clear(id);
+      }
+    }
+  }
+
+  /** The number of an empty space. */
+  public long newId() {
+    return ++lastId;
+  }
+
+  /** Opens a space. Each is opened at most once in a run. */
+  public Space open(long id) {
+    return new Space(id, database, this);
+  }
+
+  /** Deletes a space that nothing will use again. */
+  public void discard(Space space) {
+    changed.remove(space);
+    database.clear(space.id());
+  }
+
+  /** Runs {@code done} once every change made so far is on disk. */
+  public void makeDurable(Runnable done) {
+    undurableBytes = 0;
+    localChanged = false;
+    awaitingDisk.add(done);
+    writeSoon();
+  }
+
+  /** Saves the local space, which no log covers, and keeps a restart's replay short. */
+  public void makeDurableIfWorthwhile() {
+    if (localChanged || undurableBytes > REPLAY_BYTES) {
+      makeDurable(() -> {});
+    }
+  }
+
+  /** Whether the database is so far behind that new work should wait. */
+  public boolean isBehind() {
+    return waitingBytes > BUSY_BYTES;
+  }
+
+  void changed(Space space, boolean first, int bytes) {
+    waitingBytes += bytes;
+    undurableBytes += bytes;
+    localChanged |= space.id() == LOCAL;
+    if (waitingBytes > MAX_BYTES) {
+      throw new IllegalStateException("the state database has stopped taking writes");
+    }
+    if (first) {
+      changed.add(space);
+      writeSoon();
+    }
+  }
+
+  private void writeSoon() {
+    if (!writeUnderWay) {
+      writeUnderWay = true;
+      loop.schedule(GATHER_NANOS, this::write);
+    }
+  }
+
+  private void write() {
+    List<Space> written = changed;
+    List<Runnable> waiters = awaitingDisk;
+    changed = new ArrayList<>();
+    awaitingDisk = new ArrayList<>();
+    waitingBytes = 0;
+    database.write(
+        written.stream().map(Space::startWrite).toList(),
+        false,
+        () -> {
+          written.forEach(Space::finishWrite);
+          writeUnderWay = false;
+          if (!changed.isEmpty() || !awaitingDisk.isEmpty()) {
+            writeSoon();
+          }
+        });
+    if (!waiters.isEmpty()) {
+      database.write(List.of(), true, () -> waiters.forEach(Runnable::run));
+    }
+  }
+}

@@ -1,0 +1,24 @@
+package gavel.ledger.disk;
+
+import gavel.protocol.disk.WalBatch;
+import java.util.function.Consumer;
+
+/** The write-ahead log that all of a node's shards share. Any failure to write stops the node. */
+public interface Wal {
+  /**
+   * Reads every kept batch, oldest first, and leaves them all durable. Called once, before any
+   * append. A torn last batch is dropped.
+   *
+   * @throws DamagedDiskException if anything before the last batch is missing or unreadable
+   */
+  void replay(Consumer<WalBatch> reader);
+
+  /**
+   * Writes and syncs a batch, then runs {@code synced} on the node's loop. One append runs at a
+   * time. A batch that has a checkpoint starts a new segment.
+   */
+  void append(WalBatch batch, Runnable synced);
+
+  /** Drops all but the newest segments, after the append in progress. */
+  void keepNewest(int segments);
+}

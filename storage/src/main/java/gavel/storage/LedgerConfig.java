@@ -1,0 +1,27 @@
+package gavel.storage;
+
+import gavel.ledger.LedgerSettings;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * What a ledger process needs to start.
+ *
+ * @param witnessDir a folder in memory that outlives the process but not a reboot
+ * @param secrets the cluster's secrets, the one in use first
+ */
+public record LedgerConfig(
+    LedgerSettings settings,
+    InetSocketAddress listen,
+    Path dataDir,
+    Path witnessDir,
+    List<String> secrets) {
+  public static final Path DEFAULT_WITNESS_DIR = Path.of("/dev/shm");
+
+  /** Leaves out the secrets. */
+  @Override
+  public String toString() {
+    return settings.name() + " at " + listen + " on " + dataDir;
+  }
+}

@@ -1,0 +1,252 @@
+package gavel.storage;
+
+import gavel.ledger.disk.DamagedDiskException;
+import gavel.ledger.disk.Database;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.CompressionType;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.Options;
+import org.rocksdb.Priority;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.Status;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/**
+ * The state database on RocksDB, with a space's number in front of each key. RocksDB's own
+ * write-ahead log is off, because the replicated log already is one: durable means flushed.
+ */
+public final class RocksDatabase implements Database, AutoCloseable {
+  private static final long MEBIBYTE = 1 << 20;
+
+  private final Options options;
+  private final WriteOptions unlogged;
+  private final RocksDB db;
+  private final Executor loop;
+  private final Worker writer;
+  private final Worker flusher;
+
+  public RocksDatabase(Path folder, Executor loop, Consumer<Throwable> onFailure) {
+    this.loop = loop;
+    this.options = options();
+    this.unlogged = new WriteOptions().setDisableWAL(true);
+    try {
+      this.db = RocksDB.open(options, folder.toString());
+    } catch (RocksDBException e) {
+      // A missing file or a garbled CURRENT is damage too; a full disk is not.
+      if (String.valueOf(e.getMessage()).contains("No such file")) {
+        throw new DamagedDiskException("the state database lacks a file: " + e.getMessage(), e);
+      }
+      throw failure(e);
+    }
+    this.writer = new Worker("state-write", onFailure);
+    this.flusher = new Worker("state-flush", onFailure);
+  }
+
+  /** Loads RocksDB without leaving a copy of its library behind each time a node is killed. */
+  public static void loadLibrary() throws IOException {
+    Path folder = Files.createTempDirectory("gavel-rocksdb");
+    NativeLibraryLoader.getInstance().loadLibrary(folder.toString());
+    RocksDB.loadLibrary();
+    DataFolder.delete(folder);
+  }
+
+  private static Options options() {
+    var table =
+        new BlockBasedTableConfig()
+            .setFilterPolicy(new BloomFilter(12))
+            .setBlockCache(new LRUCache(192 * MEBIBYTE, 2))
+            .setCacheIndexAndFilterBlocks(true)
+            .setCacheIndexAndFilterBlocksWithHighPriority(true)
+            .setPinL0FilterAndIndexBlocksInCache(true);
+    var options =
+        new Options()
+            .setCreateIfMissing(true)
+            .setTableFormatConfig(table)
+            .setCompressionType(CompressionType.LZ4_COMPRESSION)
+            .setWriteBufferSize(64 * MEBIBYTE)
+            .setMaxWriteBufferNumber(3)
+            .setTargetFileSizeBase(32 * MEBIBYTE)
+            // Nearly every key look-up is for a new bid, and so a miss.
+            .setMemtablePrefixBloomSizeRatio(0.05)
+            .setMemtableWholeKeyFiltering(true)
+            // Trickle files to the disk, so that the log's syncs never queue behind a large one.
+            .setBytesPerSync(MEBIBYTE / 2)
+            .setAvoidFlushDuringShutdown(true)
+            .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+            .setKeepLogFileNum(2);
+    options.getEnv().lowerThreadPoolCPUPriority(Priority.LOW);
+    return options;
+  }
+
+  @Override
+  public byte @Nullable [] get(long space, byte[] key) {
+    try {
+      return db.get(prefixed(space, key));
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+  }
+
+  @Override
+  public Cursor cursor(long space, byte[] from, byte @Nullable [] to) {
+    return new RocksCursor(
+        prefixed(space, from), to == null ? startOf(space + 1) : prefixed(space, to));
+  }
+
+  @Override
+  public List<Long> spaces() {
+    List<Long> spaces = new ArrayList<>();
+    long next = 0;
+    while (true) {
+      try (var cursor = new RocksCursor(startOf(next), startOf(Long.MAX_VALUE))) {
+        if (!cursor.next()) {
+          return spaces;
+        }
+        spaces.add(ByteBuffer.wrap(cursor.iterator.key()).getLong());
+        next = spaces.getLast() + 1;
+      }
+    }
+  }
+
+  @Override
+  public void write(List<Changes> changes, boolean durable, Runnable done) {
+    writer.submit(
+        () -> {
+          writeNow(changes);
+          if (durable) {
+            flusher.submit(
+                () -> {
+                  flushNow();
+                  loop.execute(done);
+                });
+          } else {
+            loop.execute(done);
+          }
+        });
+  }
+
+  private void writeNow(List<Changes> changes) {
+    try (var batch = new WriteBatch()) {
+      for (Changes space : changes) {
+        for (var pair : space.pairs().entrySet()) {
+          byte[] key = prefixed(space.space(), pair.getKey());
+          if (pair.getValue() == DELETED) {
+            batch.delete(key);
+          } else {
+            batch.put(key, pair.getValue());
+          }
+        }
+      }
+      db.write(unlogged, batch);
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+  }
+
+  private void flushNow() {
+    try (var wait = new FlushOptions().setWaitForFlush(true)) {
+      db.flush(wait);
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+  }
+
+  @Override
+  public void clear(long space) {
+    writer.submit(() -> db.deleteRange(unlogged, startOf(space), startOf(space + 1)));
+  }
+
+  @Override
+  public void close() {
+    writer.close();
+    flusher.close();
+    db.close();
+    unlogged.close();
+    options.close();
+  }
+
+  private static byte[] startOf(long space) {
+    return prefixed(space, new byte[0]);
+  }
+
+  private static byte[] prefixed(long space, byte[] key) {
+    return ByteBuffer.allocate(Long.BYTES + key.length).putLong(space).put(key).array();
+  }
+
+  private static RuntimeException failure(RocksDBException e) {
+    String message = "the state database failed: " + e.getMessage();
+    return e.getStatus() != null && e.getStatus().getCode() == Status.Code.Corruption
+        ? new DamagedDiskException(message, e)
+        : new IllegalStateException(message, e);
+  }
+
+  private final class RocksCursor implements Cursor {
+    private final Slice end;
+    private final ReadOptions bounded;
+    private final RocksIterator iterator;
+    private boolean started;
+    private byte[] key = {};
+
+    RocksCursor(byte[] from, byte[] to) {
+      end = new Slice(to);
+      bounded = new ReadOptions().setIterateUpperBound(end);
+      iterator = db.newIterator(bounded);
+      iterator.seek(from);
+    }
+
+    @Override
+    public boolean next() {
+      if (started && iterator.isValid()) {
+        iterator.next();
+      }
+      started = true;
+      if (iterator.isValid()) {
+        byte[] stored = iterator.key();
+        key = Arrays.copyOfRange(stored, Long.BYTES, stored.length);
+        return true;
+      }
+      try {
+        iterator.status();
+        return false;
+      } catch (RocksDBException e) {
+        throw failure(e);
+      }
+    }
+
+    @Override
+    public byte[] key() {
+      return key;
+    }
+
+    @Override
+    public byte[] value() {
+      return iterator.value();
+    }
+
+    @Override
+    public void close() {
+      iterator.close();
+      bounded.close();
+      end.close();
+    }
+  }
+}
