@@ -19,6 +19,7 @@ public final class Recovered {
   private final String node;
   private final long witnessed;
   private final SortedMap<Integer, Shard> shards = new TreeMap<>();
+  private long lastMark;
   private boolean trusted;
   private boolean checkpointed;
   private long bytesSinceCheckpoint;
@@ -31,7 +32,10 @@ public final class Recovered {
     if (!checkpointed && bytesSinceCheckpoint > 0) {
       throw new DamagedDiskException("the log has lost its first segment");
     }
-    if (!trusted) {
+    if (trusted) {
+      // The log may be a batch ahead of the witness, and the node is about to act on that batch.
+      disk.witness().write(lastMark);
+    } else {
       shards.values().forEach(shard -> shard.state().distrust());
     }
   }
@@ -54,6 +58,7 @@ public final class Recovered {
   }
 
   private void read(WalBatch batch) {
+    lastMark = batch.getMark();
     trusted |= batch.getMark() == witnessed;
     bytesSinceCheckpoint += Journal.footprint(batch);
     if (checkpointed) {
