@@ -1,0 +1,161 @@
+package gavel.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.ledger.disk.Database;
+import gavel.ledger.disk.Space;
+import gavel.ledger.disk.Spaces;
+import gavel.ports.Loop;
+import gavel.ports.MemoryStore;
+import gavel.ports.Store;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SpacesOnRocksTest {
+  private static final byte[] FIRST = {};
+  private static final byte[] BEYOND = {-1, -1, -1};
+
+  @TempDir Path folder;
+  private final SteppedLoop loop = new SteppedLoop();
+
+  @BeforeAll
+  static void loadRocks() throws IOException {
+    RocksDatabase.loadLibrary();
+  }
+
+  @Test
+  void aSpaceReadsLikeAMapWhereverItsWritesHaveGot() throws InterruptedException {
+    var random = new SplittableRandom(1);
+    var twin = new MemoryStore();
+    try (var database = open()) {
+      var spaces = new Spaces(loop, database, List.of());
+      Space space = spaces.open(1);
+      Space neighbour = spaces.open(2);
+      for (int step = 0; step < 5000; step++) {
+        byte[] key = {(byte) (random.nextInt(8) * 32), (byte) random.nextInt(8)};
+        byte[] value = random.nextInt(5) == 0 ? new byte[0] : new byte[] {(byte) step};
+        switch (random.nextInt(6)) {
+          case 0, 1 -> List.of(space, twin).forEach(store -> store.put(key, value));
+          case 2 -> List.of(space, twin).forEach(store -> store.delete(key));
+          case 3 -> neighbour.put(key, value);
+          case 4 -> assertThat(pairs(space, key)).isEqualTo(pairs(twin, key));
+          default -> loop.runOneIfAny();
+        }
+        assertThat(space.get(key)).isEqualTo(twin.get(key));
+      }
+      makeDurable(spaces);
+    }
+    try (var database = open()) {
+      Space space = new Spaces(loop, database, List.of(1L, 2L)).open(1);
+      assertThat(pairs(space, FIRST)).isNotEmpty().isEqualTo(pairs(twin, FIRST));
+    }
+  }
+
+  @Test
+  void aSnapshotIgnoresLaterWrites() throws InterruptedException {
+    try (var database = open()) {
+      var spaces = new Spaces(loop, database, List.of());
+      Space space = spaces.open(1);
+      space.put(new byte[] {1}, new byte[] {1});
+      makeDurable(spaces);
+      space.put(new byte[] {2}, new byte[] {2});
+      List<String> seen = new ArrayList<>();
+      try (Database.Cursor snapshot = space.snapshot()) {
+        space.delete(new byte[] {1});
+        space.put(new byte[] {2}, new byte[] {9});
+        space.put(new byte[] {3}, new byte[] {9});
+        makeDurable(spaces);
+        while (snapshot.next()) {
+          seen.add(show(snapshot.key(), snapshot.value()));
+        }
+      }
+      assertThat(seen).containsExactly("01=01", "02=02");
+    }
+  }
+
+  @Test
+  void aSpaceThatNoReplicaUsesIsDeletedAtTheNextStart() throws InterruptedException {
+    try (var database = open()) {
+      var spaces = new Spaces(loop, database, List.of());
+      List.of(0, 3, 7).forEach(id -> spaces.open(id).put(new byte[] {1}, new byte[] {1}));
+      makeDurable(spaces);
+    }
+    try (var database = open()) {
+      var spaces = new Spaces(loop, database, List.of(3L));
+      makeDurable(spaces);
+      assertThat(database.spaces()).containsExactly(0L, 3L);
+      assertThat(spaces.newId()).isEqualTo(8);
+    }
+  }
+
+  private RocksDatabase open() {
+    return new RocksDatabase(
+        folder,
+        loop::execute,
+        failure ->
+            loop.execute(
+                () -> {
+                  throw new AssertionError(failure);
+                }));
+  }
+
+  private void makeDurable(Spaces spaces) throws InterruptedException {
+    var durable = new AtomicBoolean();
+    spaces.makeDurable(() -> durable.set(true));
+    while (!durable.get()) {
+      loop.tasks.take().run();
+    }
+  }
+
+  private static List<String> pairs(Store store, byte[] from) {
+    List<String> pairs = new ArrayList<>();
+    store.scan(from, BEYOND, (key, value) -> pairs.add(show(key, value)));
+    return pairs;
+  }
+
+  private static String show(byte[] key, byte[] value) {
+    return HexFormat.of().formatHex(key) + "=" + HexFormat.of().formatHex(value);
+  }
+
+  /** A loop that runs a task only when the test says so. */
+  private static final class SteppedLoop implements Loop {
+    final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
+
+    void runOneIfAny() {
+      Runnable task = tasks.poll();
+      if (task != null) {
+        task.run();
+      }
+    }
+
+    @Override
+    public long nanos() {
+      return 0;
+    }
+
+    @Override
+    public long wallMillis() {
+      return 0;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      tasks.add(task);
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {
+      tasks.add(task);
+    }
+  }
+}
