@@ -117,7 +117,9 @@ final class Replica {
     }
     for (Ready.Outgoing outgoing : ready.messages()) {
       var replication = Replication.newBuilder().setShard(shard).setRaft(outgoing.message());
-      services.peers().send(outgoing.to(), Message.newBuilder().setReplication(replication).build());
+      services
+          .peers()
+          .send(outgoing.to(), Message.newBuilder().setReplication(replication).build());
     }
     return ready;
   }
@@ -212,7 +214,11 @@ final class Replica {
   }
 
   private ShardSave describe(Save save) {
-    return ShardSave.newBuilder().setShard(shard).setSpace(state.space().id()).setSave(save).build();
+    return ShardSave.newBuilder()
+        .setShard(shard)
+        .setSpace(state.space().id())
+        .setSave(save)
+        .build();
   }
 
   /** Drops the oldest eighth of the applied entries from memory. */

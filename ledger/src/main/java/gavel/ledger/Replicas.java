@@ -16,7 +16,9 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** All of a node's replicas. They take their turns together, so that they share syncs and writes. */
+/**
+ * All of a node's replicas. They take their turns together, so that they share syncs and writes.
+ */
 final class Replicas {
   static final int TICK_MILLIS = 25;
 

@@ -34,7 +34,9 @@ final class ShardClock {
     return latest;
   }
 
-  /** Compares this clock with the voters' wall clocks, given as sorted {@link WallClocks} offsets. */
+  /**
+   * Compares this clock with the voters' wall clocks, given as sorted {@link WallClocks} offsets.
+   */
   void adjust(long[] offsets, int voters) {
     long now = loop.millis();
     long elapsed = Math.min(now - adjustedAt, 1000);

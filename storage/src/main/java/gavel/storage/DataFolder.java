@@ -50,7 +50,9 @@ final class DataFolder implements AutoCloseable {
     SegmentLog.sync(root);
   }
 
-  /** Leaves the folder empty. A crash part of the way leaves it marked, so the next start ends it. */
+  /**
+   * Leaves the folder empty. A crash part of the way leaves it marked, so the next start ends it.
+   */
   void setAside() throws IOException {
     Files.createDirectories(setAsideTo());
     for (Path part : List.of(log(), state(), marker())) {
