@@ -40,6 +40,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ImportCommand.class,
       TokenCommand.class,
       LoadCommand.class,
+      LedgerCommand.class,
       GatewayCommand.class,
       AccountsCommand.class,
       SecretsCommand.class,

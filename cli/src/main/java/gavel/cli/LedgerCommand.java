@@ -1,0 +1,157 @@
+package gavel.cli;
+
+import gavel.accounts.WebhookSink;
+import gavel.cli.operator.LedgerMonitor;
+import gavel.directory.Settings;
+import gavel.ledger.LedgerSettings;
+import gavel.protocol.wire.Node;
+import gavel.storage.LedgerConfig;
+import gavel.storage.LedgerProcess;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "ledger",
+    description = "Runs one ledger node in the foreground.",
+    footer = NodeOptions.FOOTER)
+final class LedgerCommand implements Callable<Integer> {
+  @Option(names = "--name", required = true, description = "Its name in the cluster, for good.")
+  String name;
+
+  @Option(names = "--data", required = true, paramLabel = "DIR", description = "Its own disk.")
+  Path data;
+
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST:PORT",
+      defaultValue = Addresses.LOOPBACK + ":8180",
+      description = "Where other nodes connect. Beyond loopback, links use TLS.")
+  InetSocketAddress listen;
+
+  @Option(
+      names = "--advertise",
+      paramLabel = "HOST:PORT",
+      description = "How other nodes reach it, if not at --listen.")
+  @Nullable String advertise;
+
+  @Option(
+      names = "--seed",
+      split = ",",
+      paramLabel = "[NAME=]HOST:PORT",
+      description = "Some ledger nodes of the cluster to join.")
+  List<String> seeds = new ArrayList<>();
+
+  @Option(
+      names = "--found",
+      split = ",",
+      paramLabel = "NAME=HOST:PORT",
+      description = "Start a new cluster of these nodes. Give it on their first start only.")
+  List<String> founders = new ArrayList<>();
+
+  @Mixin NodeOptions node;
+
+  @Option(
+      names = "--accounts",
+      required = true,
+      paramLabel = "URL",
+      description = "Where to post settlements.")
+  URI accounts;
+
+  @Option(names = "--zone", description = "Nodes that may fail together share a zone.")
+  @Nullable String zone;
+
+  @Option(
+      names = "--monitor",
+      paramLabel = "HOST:PORT",
+      description = "Serve /healthz, /readyz and /metrics here.")
+  @Nullable InetSocketAddress monitor;
+
+  @Option(
+      names = "--witness",
+      paramLabel = "DIR",
+      description = "A folder in memory that outlives the process but not a reboot.")
+  Path witness = LedgerConfig.DEFAULT_WITNESS_DIR;
+
+  @Option(names = "--replicas", paramLabel = "N", description = "With --found: copies of a shard.")
+  int replicas = Settings.DEFAULT_REPLICAS;
+
+  @Option(names = "--shards-per-node", paramLabel = "N", description = "With --found.")
+  int shardsPerNode = Settings.DEFAULT_SHARDS_PER_NODE;
+
+  @Option(
+      names = "--election-ms",
+      paramLabel = "N",
+      description = "The silence after which an owner is replaced.")
+  int electionMillis = LedgerSettings.DEFAULT_ELECTION_MILLIS;
+
+  @Option(
+      names = "--replace-after-ms",
+      paramLabel = "N",
+      description = "The silence after which a node's replicas are rebuilt elsewhere.")
+  long replaceAfterMillis = Settings.DEFAULT_REPLACE_AFTER_MILLIS;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Secrets secrets = node.secrets();
+    var settings = LedgerSettings.of(place(), electionMillis);
+    var config = new LedgerConfig(settings, listen, data, witness, secrets.cluster());
+    Ports.requireFree(listen);
+    if (monitor != null) {
+      Ports.requireFree(monitor);
+    }
+    var ledger = LedgerProcess.start(config, new WebhookSink(accounts, secrets.webhook()));
+    if (monitor != null) {
+      // It answers until the process ends, through the hand-over too.
+      var _ = new LedgerMonitor(monitor, question -> ledger.ask(it -> question.apply(it.agent())));
+    }
+    return NodeOptions.serve(name, ledger);
+  }
+
+  private Settings place() {
+    if (advertise == null && listen.getAddress().isAnyLocalAddress()) {
+      throw new Failure("a node that listens on every address needs --advertise HOST:PORT");
+    }
+    String address = advertise == null ? Addresses.format(listen) : advertise;
+    Addresses.check(address);
+    List<Node> founding = nodes(founders);
+    if (founding.stream().anyMatch(founder -> founder.getName().isEmpty())) {
+      throw new Failure("--found takes NAME=HOST:PORT for each node");
+    }
+    if (!founding.isEmpty() && founding.stream().noneMatch(each -> each.getName().equals(name))) {
+      throw new Failure("--found does not list " + name + "; a node that joins takes --seed");
+    }
+    if (seeds.isEmpty() && founding.isEmpty()) {
+      throw new Failure("give --seed to join a cluster, or --found to start a new one");
+    }
+    return new Settings(
+        name,
+        address,
+        zone == null ? "" : zone,
+        seeds.isEmpty() ? founding : nodes(seeds),
+        founding,
+        replicas,
+        shardsPerNode,
+        replaceAfterMillis);
+  }
+
+  private static List<Node> nodes(List<String> written) {
+    var nodes = new ArrayList<Node>();
+    for (String each : written) {
+      int equals = each.indexOf('=');
+      String address = each.substring(equals + 1);
+      Addresses.check(address);
+      String name = each.substring(0, Math.max(equals, 0));
+      nodes.add(Node.newBuilder().setName(name).setAddress(address).build());
+    }
+    return nodes;
+  }
+}
