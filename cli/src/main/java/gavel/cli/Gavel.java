@@ -1,5 +1,6 @@
 package gavel.cli;
 
+import gavel.cli.operator.BackupCommand;
 import gavel.cli.operator.DrainCommand;
 import gavel.cli.operator.RestartCommand;
 import gavel.cli.operator.StatusCommand;
@@ -37,6 +38,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       DrainCommand.class,
       RestartCommand.class,
       VouchCommand.class,
+      BackupCommand.class,
       ImportCommand.class,
       TokenCommand.class,
       LoadCommand.class,

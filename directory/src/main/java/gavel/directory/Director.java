@@ -184,18 +184,13 @@ final class Director {
     }
     for (ReplicaStatus replica : status.getReplicasList()) {
       ShardRecord shard = records.shard(replica.getShard());
-      if (shard == null) {
+      if (shard == null || !replica.getOwner()) {
         continue;
       }
       String heir = planner.transfer(shard.getShard(), replica.getToken());
-      if (!Shards.holders(shard).contains(name)) {
-        // An owner is a member whatever the record says; its report will correct the record.
-        if (!replica.getOwner() || shard.getState() == ShardRecord.State.ABANDONED) {
-          orders.addDrop(shard.getShard());
-        }
-      } else if (replica.getOwner() && Shards.moving(shard)) {
+      if (Shards.moving(shard)) {
         orders.addMove(wanted(shard));
-      } else if (replica.getOwner() && heir != null) {
+      } else if (heir != null) {
         orders.addTransfer(Orders.Transfer.newBuilder().setShard(shard.getShard()).setTo(heir));
       }
     }

@@ -52,9 +52,6 @@ public interface Host {
   /** Hands a shard that this node owns to another voter. */
   void transfer(int shard, String node);
 
-  /** Replaces a removed replica's data by a tombstone. The node may be added again later. */
-  void drop(int shard);
-
   /** Takes an operator's word that this node's unproven replica has lost nothing. */
   void vouch(int shard);
 }

@@ -26,10 +26,6 @@ final class Mover {
 
   void obey(Orders orders) {
     orders.getFoundList().forEach(found -> host.found(found.getShard(), found.getWantedList()));
-    for (int shard : orders.getDropList()) {
-      LOG.info("event=drop_replica node={} shard={}", self, shard);
-      host.drop(shard);
-    }
     orders.getTransferList().forEach(order -> transfer(order.getShard(), order.getTo()));
     if (orders.getMoveCount() > 0) {
       List<ReplicaStatus> replicas = host.replicas();

@@ -70,7 +70,7 @@ class OperatingTest {
   }
 
   @Test
-  void aDeadNodeIsReplacedAfterTheDelayAndDropsItsReplicasIfItReturns() {
+  void aDeadNodeIsReplacedAfterTheDelayAndRefilledIfItReturns() {
     ToyCluster cluster = serving(4, 3, 1);
     ToyNode dead = cluster.node(cluster.group(0).leader);
     dead.kill();
@@ -81,7 +81,6 @@ class OperatingTest {
     assertThat(cluster.groups.values())
         .allSatisfy(g -> assertThat(g.voters).hasSize(3).doesNotContain(dead.settings.name()));
     dead.start();
-    cluster.runUntil(2000, dead.held::isEmpty);
     cluster.runUntil(60_000, () -> dead.held.size() >= 11);
   }
 
@@ -171,8 +170,6 @@ class OperatingTest {
     for (int sale = 0; sale < 100; sale++) {
       assertThat(cluster.group(cluster.locate(0, "t" + sale, true).getShard()).leader).isNotEmpty();
     }
-    for (ToyNode node : cluster.nodes.values()) {
-      assertThat(node.held).allMatch(shard -> !node.up || cluster.group(shard).token > 0);
-    }
+    assertThat(cluster.saleGroups().stream().filter(g -> g.token > 0)).hasSizeGreaterThan(54);
   }
 }

@@ -46,6 +46,23 @@ class RecordsTest {
     }
   }
 
+  @Test
+  void aCopyFromBeforeARestoreIsForgottenAndCannotSpreadBack() {
+    Records lost = new Records(new MemoryStore());
+    lost.write(Fact.newBuilder().setNode(NodeRecord.newBuilder().setName("old")));
+    lost.write(Fact.newBuilder().setSale(SaleRecord.newBuilder().setSale("after the backup")));
+    Facts stale = lost.since(0);
+    Records restored = new Records(new MemoryStore());
+    restored.enterEpoch(7);
+    restored.write(Fact.newBuilder().setSale(SaleRecord.newBuilder().setSale("before it")));
+
+    lost.merge(restored.since(lost.revision()));
+    lost.merge(stale);
+    assertThat(all(lost)).isEqualTo(all(restored));
+    assertThat(lost.sale("after the backup")).isNull();
+    assertThat(lost.nodes()).isEmpty();
+  }
+
   private static List<Fact> all(Records records) {
     List<Fact> facts = new ArrayList<>();
     for (long at = 0; at < records.revision(); at = records.since(at).getThrough()) {

@@ -194,6 +194,7 @@ final class ToyNode implements Host {
   public void remove(int shard, String node) {
     Group group = change(shard);
     assertThat(node).isNotEqualTo(name);
+    cluster.node(node).held.remove(shard);
     group.learnersCurrentAt.remove(node);
     if (group.voters.remove(node)) {
       assertThat(group.voters).hasSizeGreaterThanOrEqualTo(settings.replicas());
@@ -214,13 +215,6 @@ final class ToyNode implements Host {
       group.token++;
       cluster.transfers++;
     }
-  }
-
-  @Override
-  public void drop(int shard) {
-    Group group = cluster.group(shard);
-    assertThat(group.token > 0 && member(group)).as("a member was dropped").isFalse();
-    held.remove(shard);
   }
 
   @Override

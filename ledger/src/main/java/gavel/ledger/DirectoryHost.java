@@ -128,10 +128,6 @@ final class DirectoryHost implements Host {
     drive(shard, raft -> raft.transfer(node));
   }
 
-  /** The core learns of its own removal from the shard's members. */
-  @Override
-  public void drop(int shard) {}
-
   @Override
   public void vouch(int shard) {
     drive(shard, Raft::vouch);

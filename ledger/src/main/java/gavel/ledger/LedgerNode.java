@@ -39,6 +39,7 @@ public final class LedgerNode implements Link.Listener {
   private final Publisher publisher;
   private final Replicas replicas;
   private final GatewayRequests requests;
+  private final Exports exports;
   private final Agent agent;
 
   /**
@@ -71,6 +72,7 @@ public final class LedgerNode implements Link.Listener {
             settings, loop, random, journal, spaces, peers, wallClocks, publisher, accounts);
     replicas = new Replicas(services, recovered);
     requests = new GatewayRequests(replicas, peers);
+    exports = new Exports(replicas, settings.snapshotChunkBytes());
     var host = new DirectoryHost(replicas, peers);
     agent = new Agent(loop, random, settings.place(), spaces.open(Spaces.LOCAL), host);
     agent.start();
@@ -113,6 +115,8 @@ public final class LedgerNode implements Link.Listener {
       requests.handle(gateway, message.getUnwatch());
     } else if (message.hasLocate()) {
       agent.locate(link, message.getLocate());
+    } else if (link.peerRole() == Link.Role.TOOL && message.getControl().getAsk().hasExport()) {
+      exports.received(link, message.getControl());
     } else if (message.hasControl()) {
       peers.heardFrom(link.peer());
       agent.received(link, message.getControl());
@@ -148,6 +152,7 @@ public final class LedgerNode implements Link.Listener {
   @Override
   public void closed(Link link) {
     publisher.closed(link);
+    exports.closed(link);
     if (peers.closed(link)) {
       wallClocks.forget(link.peer());
       replicas.all().forEach(replica -> replica.drive(raft -> raft.peerLost(link.peer())));

@@ -1,0 +1,142 @@
+package gavel.cli.operator;
+
+import gavel.cli.Failure;
+import gavel.directory.Shards;
+import gavel.protocol.directory.Answer;
+import gavel.protocol.directory.Ask;
+import gavel.protocol.directory.BackupPart;
+import gavel.protocol.directory.ClusterStatus.ShardView;
+import gavel.protocol.directory.Export;
+import gavel.protocol.directory.Facts;
+import gavel.protocol.directory.NodeStatus;
+import gavel.protocol.directory.Pull;
+import gavel.protocol.directory.ReplicaStatus;
+import gavel.protocol.directory.ShardRecord;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.zip.GZIPOutputStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(name = "backup", description = "Copies a running cluster into one file.")
+public final class BackupCommand implements Callable<Integer> {
+  static final int FORMAT = 1;
+
+  @Spec CommandSpec spec;
+  @Mixin Target target;
+
+  @Parameters(paramLabel = "FILE", description = "The file to create, with mode 0600.")
+  Path file;
+
+  @Override
+  public Integer call() throws IOException {
+    if (Files.exists(file)) {
+      throw new Failure(file + " already exists");
+    }
+    Path draft = Files.createTempFile(file.toAbsolutePath().resolveSibling("."), ".backup", null);
+    try (Ledgers ledgers = target.connect();
+        var disk = new FileOutputStream(draft.toFile());
+        var out = new GZIPOutputStream(disk, 1 << 16)) {
+      long sales = write(ledgers, out);
+      out.finish();
+      disk.getFD().sync();
+      Files.move(draft, file);
+      spec.commandLine()
+          .getOut()
+          .printf("Backed up %d sales in %,d bytes.%n", sales, Files.size(file));
+    } finally {
+      Files.deleteIfExists(draft);
+    }
+    return 0;
+  }
+
+  /** The directory comes last, so that it names every sale that a shard's copy holds. */
+  private static long write(Ledgers ledgers, OutputStream out) throws IOException {
+    var header =
+        BackupPart.Header.newBuilder().setFormat(FORMAT).setTakenAt(System.currentTimeMillis());
+    BackupPart.newBuilder().setHeader(header).build().writeDelimitedTo(out);
+    Survey survey = ledgers.survey();
+    if (survey.cluster().getShardsCount() == 0) {
+      throw new Failure("no ledger node of a running cluster answered");
+    }
+    for (ShardView shard : survey.cluster().getShardsList()) {
+      ShardRecord record = shard.getRecord();
+      if (record.getShard() != Shards.DIRECTORY && record.getState() == ShardRecord.State.FORMED) {
+        copyShard(ledgers, survey, shard, out);
+      }
+    }
+    return copyDirectory(ledgers, out);
+  }
+
+  /** Reads a follower, to spare the owner, if it has all that the owner had committed. */
+  private static void copyShard(Ledgers ledgers, Survey survey, ShardView shard, OutputStream out)
+      throws IOException {
+    int id = shard.getRecord().getShard();
+    long committed =
+        owner(survey, shard).getReplicasList().stream()
+            .filter(replica -> replica.getShard() == id)
+            .mapToLong(ReplicaStatus::getCommit)
+            .max()
+            .orElseThrow();
+    List<String> sources = new ArrayList<>(shard.getRecord().getVotersList());
+    sources.removeAll(shard.getBehindList());
+    sources.remove(shard.getOwner());
+    sources.add(shard.getOwner());
+
+    Export.Builder export = Export.newBuilder().setShard(id).setMinIndex(committed);
+    Ask first = Ask.newBuilder().setExport(export.setFirst(true)).build();
+    Ask next = Ask.newBuilder().setExport(export.setFirst(false)).build();
+    for (String source : sources) {
+      String address = Objects.requireNonNull(survey.statuses().get(source)).getNode().getAddress();
+      Answer answer = ledgers.ask(address, first).join();
+      boolean begun = answer.hasPairs();
+      for (; answer.hasPairs(); answer = ledgers.ask(address, next).join()) {
+        BackupPart.newBuilder().setPairs(answer.getPairs()).build().writeDelimitedTo(out);
+        if (answer.getPairs().getLast()) {
+          return;
+        }
+      }
+      if (begun) {
+        break;
+      }
+    }
+    throw new Failure("shard " + id + " could not be read to its end; try again");
+  }
+
+  private static long copyDirectory(Ledgers ledgers, OutputStream out) throws IOException {
+    Survey survey = ledgers.survey();
+    if (survey.cluster().getShardsCount() == 0) {
+      throw new Failure("the ledger nodes have stopped answering");
+    }
+    NodeStatus owner = owner(survey, survey.cluster().getShards(Shards.DIRECTORY));
+    long sales = 0;
+    Facts page = Facts.getDefaultInstance();
+    do {
+      Ask pull = Ask.newBuilder().setPull(Pull.newBuilder().setSince(page.getThrough())).build();
+      page = Ledgers.accepted(ledgers.ask(owner.getNode().getAddress(), pull).join()).getFacts();
+      BackupPart.newBuilder().setFacts(page).build().writeDelimitedTo(out);
+      sales += page.getFactsList().stream().filter(fact -> fact.hasSale()).count();
+    } while (page.getMore());
+    return sales;
+  }
+
+  private static NodeStatus owner(Survey survey, ShardView shard) {
+    NodeStatus owner = survey.statuses().get(shard.getOwner());
+    if (owner == null) {
+      throw new Failure(
+          "shard %d has no owner, so no replica is known to be current"
+              .formatted(shard.getRecord().getShard()));
+    }
+    return owner;
+  }
+}
