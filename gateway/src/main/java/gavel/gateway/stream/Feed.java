@@ -9,7 +9,6 @@ import gavel.protocol.wire.Topic;
 import gavel.routing.Failure;
 import gavel.routing.Outcome;
 import gavel.routing.Watcher;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +27,7 @@ final class Feed implements Watcher {
 
   private @Nullable LotView view;
   private Bidders.@Nullable Id leader;
+  private int leaderHash;
   private byte @Nullable [] frame;
   private long states;
   private boolean stale;
@@ -61,8 +61,9 @@ final class Feed implements Watcher {
     return states;
   }
 
-  boolean isLedBy(Bidders.Id bidder) {
-    return bidder.equals(leader);
+  /** The hash spares a sweep from fetching each watcher's name from memory. */
+  boolean isLedBy(Bidders.Id bidder, int hash) {
+    return hash == leaderHash && bidder.equals(leader);
   }
 
   /** The current state's message, encoded when first needed: most states are never sent. */
@@ -161,8 +162,8 @@ final class Feed implements Watcher {
       return;
     }
     leader = new Bidders.Id("", next.getLeader());
-    List<Screen> screens = lane.bidders.screensOf(leader);
-    for (Screen screen : screens) {
+    leaderHash = leader.hashCode();
+    for (Screen screen : lane.bidders.screensOf(leader)) {
       screen.hurry(topic);
     }
   }

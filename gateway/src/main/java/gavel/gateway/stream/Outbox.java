@@ -1,13 +1,14 @@
 package gavel.gateway.stream;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.unix.FileDescriptor;
+import io.netty.channel.unix.Socket;
 import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The frames on their way to one socket. At most one write is ever left waiting in Netty. */
@@ -16,33 +17,40 @@ final class Outbox {
   private final Runnable unblocked;
 
   /** Null where the bytes must pass through the pipeline: under TLS, or without epoll. */
-  private final @Nullable FileDescriptor socket;
+  private final @Nullable Socket socket;
 
-  private @Nullable ByteBuf frames;
+  private @Nullable List<byte[]> queued;
+  private int queuedBytes;
   private boolean blocked;
-  private long writes;
+  private int writes;
 
   Outbox(Channel channel, Runnable unblocked) {
     this.channel = channel;
     this.unblocked = unblocked;
     this.socket =
-        channel instanceof UnixChannel unix && channel.pipeline().get(SslHandler.class) == null
-            ? unix.fd()
+        channel instanceof UnixChannel unix
+                && unix.fd() instanceof Socket plain
+                && channel.pipeline().get(SslHandler.class) == null
+                && !Boolean.getBoolean("pipeline")
+            ? plain
             : null;
   }
 
-  void add(byte[] frame) {
-    if (frames == null) {
-      frames = channel.alloc().directBuffer(Math.max(frame.length, 512));
+  /** Keeps a frame for the next write. */
+  void queue(byte[] frame) {
+    if (queued == null) {
+      queued = new ArrayList<>();
     }
-    frames.writeBytes(frame);
+    queued.add(frame);
+    queuedBytes += frame.length;
   }
 
-  int size() {
-    return frames == null ? 0 : frames.readableBytes();
+  int queuedBytes() {
+    return queuedBytes;
   }
 
-  long writes() {
+  /** Changes with every write. */
+  int writes() {
     return writes;
   }
 
@@ -51,7 +59,7 @@ final class Outbox {
     return blocked;
   }
 
-  /** Holds everything back until a write made elsewhere has left. */
+  /** Holds everything back until a write made through the pipeline has left. */
   void await(ChannelFuture write) {
     if (write.isSuccess()) {
       return;
@@ -68,42 +76,37 @@ final class Outbox {
         });
   }
 
-  /** Writes what was added, and returns whether there was any. Not to be called while blocked. */
-  boolean flush() {
-    ByteBuf out = frames;
-    if (out == null) {
+  /** Starts a write with what was queued. */
+  void begin(Batch batch) {
+    batch.clear();
+    if (queued != null) {
+      queued.forEach(batch::add);
+      queued = null;
+      queuedBytes = 0;
+    }
+  }
+
+  /** Returns whether there was anything to write. Not to be called while blocked. */
+  boolean write(Batch batch) {
+    ByteBuffer bytes = batch.bytes();
+    if (!bytes.hasRemaining()) {
       return false;
     }
-    frames = null;
     writes++;
-    // Netty closes descriptors on this thread, so an open one cannot have been reused.
+    // In a long sweep each channel's pipeline is out of cache, so it is used only for what the
+    // socket will not take now. Netty closes on this thread, so an open descriptor is still ours.
     if (socket != null && socket.isOpen()) {
-      sendDirectly(socket, out);
+      try {
+        bytes.position(socket.send(bytes, 0, bytes.limit()));
+      } catch (IOException gone) {
+        blocked = true;
+        channel.close();
+        return true;
+      }
     }
-    if (out.isReadable()) {
-      await(channel.writeAndFlush(out));
-    } else {
-      out.release();
+    if (bytes.hasRemaining()) {
+      await(channel.writeAndFlush(channel.alloc().ioBuffer(bytes.remaining()).writeBytes(bytes)));
     }
     return true;
-  }
-
-  void discard() {
-    if (frames != null) {
-      frames.release();
-      frames = null;
-    }
-  }
-
-  /** Skips the pipeline, whose objects for each channel are all out of cache in a long sweep. */
-  private void sendDirectly(FileDescriptor to, ByteBuf out) {
-    ByteBuffer bytes = out.internalNioBuffer(out.readerIndex(), out.readableBytes());
-    try {
-      out.skipBytes(to.write(bytes, bytes.position(), bytes.limit()));
-    } catch (IOException gone) {
-      out.clear();
-      blocked = true;
-      channel.close();
-    }
   }
 }

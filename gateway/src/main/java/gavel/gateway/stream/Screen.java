@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,10 +33,14 @@ final class Screen {
   /** A current-lot watch may come to show any lot of its sale, so it has a floor for each. */
   private @Nullable Map<Watch, Map<String, Long>> saleFloors;
 
+  // An emptied list keeps its last watch. Storing references in every screen on every lap would
+  // make each young collection scan them all.
   private @Nullable Watch firstDue;
   private @Nullable Watch lastDue;
+  private int dueCount;
   private int visible;
   private Bidders.@Nullable Id bidder;
+  private int bidderHash;
   private @Nullable Caller caller;
 
   boolean queuedFirst;
@@ -48,7 +53,7 @@ final class Screen {
 
   /** Queues a frame ahead of any state. */
   void send(byte[] frame, Turn turn) {
-    outbox.add(frame);
+    outbox.queue(frame);
     lane.sweeper.add(this, turn);
   }
 
@@ -56,6 +61,7 @@ final class Screen {
   void signIn(Bidders.@Nullable Id id, @Nullable Caller token) {
     boolean same = id != null && id.equals(bidder);
     bidder = id;
+    bidderHash = Objects.hashCode(id);
     caller = token;
     for (Watch watch : watches.values()) {
       if (!same) {
@@ -127,12 +133,13 @@ final class Screen {
 
   /** Takes a watch that is no longer parked. */
   void due(Watch watch, Turn turn) {
-    if (lastDue == null) {
+    if (dueCount++ > 0) {
+      Objects.requireNonNull(lastDue).nextDue = watch;
+      lastDue = watch;
+    } else if (!watch.equals(lastDue)) {
       firstDue = watch;
-    } else {
-      lastDue.nextDue = watch;
+      lastDue = watch;
     }
-    lastDue = watch;
     lane.sweeper.add(this, turn);
   }
 
@@ -141,22 +148,22 @@ final class Screen {
     if (outbox.isBlocked()) {
       return false;
     }
-    int room = outbox.size() + BYTES_A_WRITE;
-    while (firstDue != null && outbox.size() < room) {
-      Watch watch = firstDue;
-      firstDue = watch.nextDue;
-      watch.nextDue = null;
-      if (firstDue == null) {
-        lastDue = null;
+    outbox.begin(lane.batch);
+    int room = lane.batch.size() + BYTES_A_WRITE;
+    while (dueCount > 0 && lane.batch.size() < room) {
+      Watch watch = Objects.requireNonNull(firstDue);
+      if (--dueCount > 0) {
+        firstDue = watch.nextDue;
+        watch.nextDue = null;
       }
       if (!watch.ended) {
         catchUp(watch);
       }
     }
-    if (firstDue != null) {
+    if (dueCount > 0) {
       lane.sweeper.add(this, Turn.IN_ORDER);
     }
-    return outbox.flush();
+    return outbox.write(lane.batch);
   }
 
   boolean isWatching() {
@@ -172,7 +179,7 @@ final class Screen {
     Feed feed = watch.feed;
     Problem absence = feed.absenceFor(watch);
     if (absence != null) {
-      outbox.add(Messages.error(absence, feed.topic));
+      lane.batch.add(Messages.error(absence, feed.topic));
       watch.leading = false;
       unwatch(feed.topic);
       return;
@@ -188,12 +195,13 @@ final class Screen {
       if (watch.visible && watch.shown != feed.states()) {
         show(watch, view);
       }
-      if (bidder != null) {
-        notice(watch, view, feed.isLedBy(bidder));
+      boolean leads = bidder != null && feed.isLedBy(bidder, bidderHash);
+      if (leads || watch.leading) {
+        notice(watch, view, leads);
       }
     }
     if (stale && watch.visible && !watch.toldStale) {
-      outbox.add(Messages.stale(feed.topic));
+      lane.batch.add(Messages.stale(feed.topic));
       watch.toldStale = true;
     }
     if (watch.visible || watch.leading || watch.expectant) {
@@ -204,7 +212,7 @@ final class Screen {
   }
 
   private void show(Watch watch, LotView view) {
-    outbox.add(watch.feed.frame(view));
+    lane.batch.add(watch.feed.frame(view));
     watch.shown = watch.feed.states();
     watch.toldStale = false;
     if (saleFloors == null) {
@@ -222,9 +230,6 @@ final class Screen {
   }
 
   private void notice(Watch watch, LotView view, boolean leads) {
-    if (!leads && !watch.leading) {
-      return;
-    }
     if (caller == null
         || lane.loop.wallMillis() >= caller.expiresAt()
         || (caller.sale() != null && !caller.sale().equals(view.getSale()))) {
@@ -252,7 +257,7 @@ final class Screen {
   }
 
   private void tell(Watch watch, String type, LotView view) {
-    outbox.add(Messages.notice(type, view));
+    lane.batch.add(Messages.notice(type, view));
     watch.standingVersion = view.getVersion();
   }
 

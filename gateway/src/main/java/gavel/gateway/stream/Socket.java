@@ -46,7 +46,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> {
   private boolean reading = true;
   private int silentChecks;
   private int blockedChecks;
-  private long writesAtCheck = -1;
+  private int writesAtCheck = -1;
 
   Socket(Streams lane, Channel channel, ChannelFuture handshake) {
     this.lane = lane;
@@ -101,7 +101,6 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> {
   public void handlerRemoved(ChannelHandlerContext context) {
     state = State.CLOSING;
     session.end();
-    outbox.discard();
     lane.closed(this);
   }
 
@@ -132,7 +131,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> {
     boolean read =
         !throttled
             && session.bidsInFlight() < lane.limits.bidsInFlight()
-            && !(outbox.isBlocked() && outbox.size() > MAX_BACKLOG_BYTES);
+            && !(outbox.isBlocked() && outbox.queuedBytes() > MAX_BACKLOG_BYTES);
     if (read != reading) {
       reading = read;
       channel.config().setAutoRead(read);
@@ -205,7 +204,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> {
 
   private void unblocked() {
     blockedChecks = 0;
-    lane.sweeper.add(screen, outbox.size() > 0 ? Turn.FIRST : Turn.IN_ORDER);
+    lane.sweeper.add(screen, outbox.queuedBytes() > 0 ? Turn.FIRST : Turn.IN_ORDER);
     pace();
   }
 }

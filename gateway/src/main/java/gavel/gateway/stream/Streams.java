@@ -36,6 +36,7 @@ public final class Streams {
   final StreamMetrics metrics;
   final Sweeper sweeper;
   final Feeds feeds = new Feeds(this);
+  final Batch batch = new Batch();
   final Bidders bidders = new Bidders();
 
   private final WebSocketDecoderConfig decoding;

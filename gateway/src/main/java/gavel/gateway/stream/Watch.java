@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
  * parked with its feed until there is news, or due on its screen until that is next written.
  */
 final class Watch {
+  private static final int UNPARKED = -1;
+
   final Screen screen;
   final Feed feed;
 
@@ -41,7 +43,7 @@ final class Watch {
   @Nullable Watch nextDue;
 
   private @Nullable Parked parkedIn;
-  private int slot;
+  private int slot = UNPARKED;
 
   Watch(Screen screen, Feed feed) {
     this.screen = screen;
@@ -50,7 +52,7 @@ final class Watch {
 
   /** Returns false if it was not parked, and so is due already. */
   boolean unpark() {
-    if (parkedIn == null) {
+    if (parkedIn == null || slot == UNPARKED) {
       return false;
     }
     List<Watch> list = parkedIn.watches;
@@ -59,7 +61,7 @@ final class Watch {
       list.set(slot, last);
       last.slot = slot;
     }
-    parkedIn = null;
+    slot = UNPARKED;
     return true;
   }
 
@@ -68,7 +70,10 @@ final class Watch {
     private final List<Watch> watches = new ArrayList<>();
 
     void add(Watch watch) {
-      watch.parkedIn = this;
+      // Usually it is the same list, and the store would only make work for the collector.
+      if (!equals(watch.parkedIn)) {
+        watch.parkedIn = this;
+      }
       watch.slot = watches.size();
       watches.add(watch);
     }
@@ -76,7 +81,7 @@ final class Watch {
     /** Makes them all due. */
     void wake(Sweeper.Turn turn) {
       for (Watch watch : watches) {
-        watch.parkedIn = null;
+        watch.slot = UNPARKED;
         watch.screen.due(watch, turn);
       }
       watches.clear();
