@@ -1,0 +1,111 @@
+package gavel.auction;
+
+import static gavel.auction.Saleroom.MINUTE;
+import static gavel.auction.Saleroom.accepted;
+import static gavel.auction.Saleroom.at;
+import static gavel.auction.Saleroom.lot;
+import static gavel.auction.Saleroom.parse;
+import static gavel.auction.Saleroom.pounds;
+import static gavel.auction.Saleroom.terms;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import gavel.ports.MemoryStore;
+import gavel.ports.Store;
+import gavel.protocol.auction.BidKind;
+import gavel.protocol.auction.BidderSpec;
+import gavel.protocol.auction.LotSpec;
+import gavel.protocol.auction.SaleTerms;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** How much of the store each kind of work touches. */
+class CostTest {
+  private final CountingStore store = new CountingStore();
+  private final Saleroom room = new Saleroom(store, AuctionMachine.Listener.NONE);
+
+  @Test
+  void startingAndLosingTimeCostTheSameHoweverManyLotsThereAre() {
+    room.open(
+        terms(),
+        IntStream.range(0, 5_000).mapToObj(n -> lot("" + n)).toArray(LotSpec.Builder[]::new));
+    room.tickUntil(at("19:59:00"));
+    store.reset();
+
+    var restarted = new Saleroom(store, AuctionMachine.Listener.NONE);
+    restarted.now = room.now;
+    restarted.failOver(5 * MINUTE);
+    assertThat(store.reads).isOne();
+    assertThat(store.writes).isEqualTo(2);
+
+    restarted.closeDue();
+    accepted(restarted.max("A", "4999", 200));
+    assertThat(restarted.end("2500")).isEqualTo(at("20:06:00"));
+    assertThat(store.reads + store.writes).isLessThan(50);
+  }
+
+  @Test
+  void aBidInAStormCostsOneReadAndOneWriteWithLimitsOn() {
+    var terms =
+        terms()
+            .setRegistration(SaleTerms.Admission.APPROVAL)
+            .setDefaultLimit(pounds(1_000_000))
+            .addIncrements(SaleTerms.Increment.newBuilder().setStep(1));
+    room.open(terms, lot("1"));
+    IntStream.range(0, 10).forEach(n -> room.put(BidderSpec.newBuilder().setBidder("b" + n)));
+    room.tickUntil(at("19:59:59"));
+    ByteString[] bids =
+        IntStream.range(0, 1_000)
+            .mapToObj(n -> room.bid("b" + n % 10, "1", pounds(100 + n), BidKind.EXACT))
+            .map(bid -> bid.build().toByteString())
+            .toArray(ByteString[]::new);
+    store.reset();
+
+    assertThat(room.entry(bids)).allMatch(result -> parse(result).hasReceipt());
+
+    assertThat(store.reads).isEqualTo(1_000);
+    // Besides the keys: ten bidders, eight chunks of history, the lot, the sale and the shard.
+    assertThat(store.writes).isEqualTo(1_000 + 21);
+  }
+
+  private static final class CountingStore implements Store {
+    private final Store store = new MemoryStore();
+    int reads;
+    int writes;
+
+    void reset() {
+      reads = 0;
+      writes = 0;
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+      reads++;
+      return store.get(key);
+    }
+
+    @Override
+    public void put(byte[] key, byte[] value) {
+      writes++;
+      store.put(key, value);
+    }
+
+    @Override
+    public void delete(byte[] key) {
+      writes++;
+      store.delete(key);
+    }
+
+    @Override
+    public void scan(byte[] from, byte[] to, Visitor visitor) {
+      store.scan(
+          from,
+          to,
+          (key, value) -> {
+            reads++;
+            return visitor.visit(key, value);
+          });
+    }
+  }
+}

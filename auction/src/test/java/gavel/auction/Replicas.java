@@ -1,0 +1,60 @@
+package gavel.auction;
+
+import static gavel.auction.Saleroom.parse;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import gavel.ports.MemoryStore;
+import gavel.ports.Store;
+import gavel.protocol.auction.Command;
+import gavel.protocol.auction.Result;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+
+/**
+ * Two machines that apply the same log. One keeps everything in memory and is read from at will.
+ * The other keeps nothing, is never read from, and is rebuilt from its store at random.
+ */
+final class Replicas {
+  final Saleroom room = new Saleroom();
+  private final MemoryStore coldStore = new MemoryStore();
+  private final Random random;
+  private AuctionMachine cold = rebuild();
+
+  Replicas(Random random) {
+    this.random = random;
+  }
+
+  List<ByteString> apply(List<ByteString> entry) {
+    if (random.nextInt(10) == 0) {
+      cold = rebuild();
+    }
+    List<ByteString> results = room.machine.apply(1, room.now, entry);
+    assertThat(cold.apply(1, room.now, entry)).isEqualTo(results);
+    assertThat(cold.nextDeadline()).isEqualTo(room.machine.nextDeadline());
+    return results;
+  }
+
+  Result send(Command.Builder command) {
+    return parse(apply(List.of(command.build().toByteString())).getFirst());
+  }
+
+  void assertSameBytes() {
+    assertThat(contents(coldStore)).isEqualTo(contents(room.store));
+  }
+
+  static List<ByteString> contents(Store store) {
+    List<ByteString> contents = new ArrayList<>();
+    store.scan(
+        new byte[] {0},
+        new byte[] {(byte) 0xff},
+        (key, value) ->
+            contents.addAll(List.of(ByteString.copyFrom(key), ByteString.copyFrom(value))));
+    return contents;
+  }
+
+  private AuctionMachine rebuild() {
+    return new AuctionMachine(coldStore, AuctionMachine.Listener.NONE, new Books.Capacity(0, 0, 0));
+  }
+}

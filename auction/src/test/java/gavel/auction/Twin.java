@@ -1,0 +1,230 @@
+package gavel.auction;
+
+import gavel.protocol.auction.LotStatus;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One timed sale, by the slow and obvious reading of the rules: no index, no cache and no folding.
+ * A pause or an outage rewrites every lot, and a limit is added up afresh for each bid. Amounts are
+ * in a currency with no minor unit.
+ */
+final class Twin {
+  static final NavigableSet<Long> LADDER = ladder();
+
+  static final class Item {
+    long opening;
+    long reserve;
+    long end;
+    long price;
+    long maximum;
+    long bids;
+    long version = 1;
+    int holds;
+    String leader = "";
+    LotStatus status = LotStatus.OPEN;
+  }
+
+  final Map<String, Item> lots = new TreeMap<>();
+  long pausedAt;
+  private final long step;
+  private final long softClose;
+  private final long limit;
+
+  /** A step of 0 is the ladder. */
+  Twin(long step, long softClose, long limit) {
+    this.step = step;
+    this.softClose = softClose;
+    this.limit = limit;
+  }
+
+  void add(String id, long opening, long reserve, long end) {
+    var lot = new Item();
+    lot.opening = opening;
+    lot.reserve = reserve;
+    lot.end = end;
+    lots.put(id, lot);
+  }
+
+  long ask(Item lot) {
+    return lot.leader.isEmpty() ? lot.opening : next(lot.price);
+  }
+
+  long next(long price) {
+    return step > 0 ? price + step : Objects.requireNonNull(LADDER.higher(price));
+  }
+
+  boolean isOver(Item lot, long now) {
+    return lot.status != LotStatus.OPEN || lot.end <= (pausedAt == 0 ? now : pausedAt);
+  }
+
+  /** Returns the standing, or the refusal's code. */
+  String bid(Item lot, String bidder, long amount, boolean exact, long now) {
+    if (isOver(lot, now)) {
+      return "closed";
+    }
+    if (pausedAt != 0) {
+      return "paused";
+    }
+    if (committed(bidder, lot) + amount > limit) {
+      return "over_limit";
+    }
+    boolean valid = step > 0 || amount == lot.opening || LADDER.contains(amount);
+    long price = lot.price;
+    String leader = lot.leader;
+    if (bidder.equals(leader)) {
+      if (!valid) {
+        return "off_increment";
+      } else if (!exact && amount > lot.maximum) {
+        lot.maximum = amount;
+      } else if (amount > lot.maximum && price < lot.reserve && lot.reserve <= amount) {
+        lot.maximum = amount;
+        lot.price = amount;
+      } else {
+        return "already_leading";
+      }
+    } else if (amount < ask(lot)) {
+      return "too_low";
+    } else if (!valid) {
+      return "off_increment";
+    } else if (leader.isEmpty() || amount > lot.maximum) {
+      long least = leader.isEmpty() ? lot.opening : Math.min(amount, next(lot.maximum));
+      lot.price = exact ? amount : least;
+      lot.maximum = amount;
+      lot.leader = bidder;
+    } else {
+      lot.price = Math.min(lot.maximum, next(amount));
+    }
+    stepEight(lot);
+    if (lot.price != price || !lot.leader.equals(leader)) {
+      lot.end = Math.max(lot.end, now + softClose);
+      lot.bids++;
+      lot.version++;
+    }
+    return lot.leader.equals(bidder) ? "leading" : "outbid";
+  }
+
+  /** What a bidder has won or is leading, leaving out one lot. */
+  long committed(String bidder, @Nullable Item except) {
+    return lots.values().stream()
+        .filter(lot -> !lot.equals(except) && lot.leader.equals(bidder))
+        .mapToLong(
+            lot ->
+                switch (lot.status) {
+                  case OPEN -> lot.maximum;
+                  case SOLD -> lot.price;
+                  default -> 0;
+                })
+        .sum();
+  }
+
+  void lowerReserve(Item lot, long reserve, long now) {
+    if (!isOver(lot, now) && reserve <= lot.reserve) {
+      long price = lot.price;
+      boolean met = price >= lot.reserve;
+      lot.reserve = reserve;
+      stepEight(lot);
+      if (price != lot.price || met != (lot.price >= reserve)) {
+        lot.version++;
+      }
+    }
+  }
+
+  void withdraw(Item lot, long now) {
+    if (!isOver(lot, now)) {
+      lot.status = LotStatus.WITHDRAWN;
+      lot.version++;
+    }
+  }
+
+  boolean isDue(Item lot, long cutoff) {
+    return lot.status == LotStatus.OPEN && pausedAt == 0 && lot.end <= cutoff;
+  }
+
+  void close(Item lot) {
+    boolean sold = !lot.leader.isEmpty() && lot.price >= lot.reserve;
+    lot.status = sold ? LotStatus.SOLD : LotStatus.PASSED;
+    lot.version++;
+  }
+
+  void pause(long now) {
+    if (pausedAt == 0) {
+      pausedAt = now;
+      open().forEach(lot -> lot.version++);
+    }
+  }
+
+  void resume(long now) {
+    if (pausedAt != 0) {
+      shift(pausedAt, now, Math.min(now - pausedAt, 120_000));
+      open().forEach(lot -> lot.version++);
+      pausedAt = 0;
+    }
+  }
+
+  /** A gap that, with any that ran straight on into it, has lasted {@code length}. */
+  void gap(long from, long to, long length) {
+    if (pausedAt != 0) {
+      return;
+    }
+    long grace = Math.min(length, 120_000);
+    if (length < 2_000) {
+      for (Item lot : runningAt(from)) {
+        if (lot.end < to + 2_000 && lot.holds < 3) {
+          lot.end = to + 2_000;
+          lot.holds++;
+          lot.version++;
+        }
+      }
+    } else if (runningAt(from).stream().anyMatch(lot -> lot.end <= to + grace)) {
+      runningAt(from).forEach(lot -> lot.version++);
+      shift(from, to, grace);
+    }
+  }
+
+  List<Item> open() {
+    return lots.values().stream().filter(lot -> lot.status == LotStatus.OPEN).toList();
+  }
+
+  private void shift(long from, long to, long grace) {
+    long shift = to - from;
+    for (Item lot : runningAt(from)) {
+      shift = Math.max(shift, to + grace - lot.end);
+    }
+    for (Item lot : runningAt(from)) {
+      lot.end += shift;
+    }
+  }
+
+  private List<Item> runningAt(long time) {
+    return open().stream().filter(lot -> lot.end > time).toList();
+  }
+
+  private static void stepEight(Item lot) {
+    if (lot.price < lot.reserve && lot.reserve <= lot.maximum) {
+      lot.price = lot.reserve;
+    }
+  }
+
+  private static NavigableSet<Long> ladder() {
+    NavigableSet<Long> rungs = new TreeSet<>();
+    for (long n = 1; n < 1_000; n++) {
+      boolean rung =
+          n <= 10
+              || (n <= 100 && n % 5 == 0)
+              || (n <= 200 && n % 10 == 0)
+              || (n <= 300 && n % 20 == 0)
+              || (n > 300 && n < 500 && List.of(0L, 20L, 50L, 80L).contains(n % 100))
+              || (n >= 500 && n % 50 == 0);
+      for (long scale = 1; rung && scale <= (n < 100 ? 1 : 1_000_000); scale *= 10) {
+        rungs.add(n * scale);
+      }
+    }
+    return rungs;
+  }
+}

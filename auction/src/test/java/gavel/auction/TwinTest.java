@@ -1,0 +1,258 @@
+package gavel.auction;
+
+import static gavel.auction.Saleroom.ADMIN;
+import static gavel.auction.Saleroom.accepted;
+import static gavel.auction.Saleroom.code;
+import static gavel.auction.Saleroom.lot;
+import static gavel.auction.Saleroom.parse;
+import static gavel.auction.Saleroom.query;
+import static gavel.auction.Saleroom.terms;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import gavel.protocol.auction.BidKind;
+import gavel.protocol.auction.Command;
+import gavel.protocol.auction.LotStatus;
+import gavel.protocol.auction.LotView;
+import gavel.protocol.auction.LowerReserve;
+import gavel.protocol.auction.Pause;
+import gavel.protocol.auction.Query;
+import gavel.protocol.auction.Result;
+import gavel.protocol.auction.Resume;
+import gavel.protocol.auction.SaleTerms;
+import gavel.protocol.auction.Settlement;
+import gavel.protocol.auction.Withdraw;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.TreeMap;
+import net.jqwik.api.EdgeCasesMode;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
+
+/** Random evenings of three sales, with pauses and faults, must go exactly as the twin's do. */
+class TwinTest {
+  private static final int EVENINGS_PER_TRY = Integer.getInteger("gavel.auction.evenings", 1);
+  private static final List<String> BIDDERS = List.of("A", "B", "C");
+
+  @Property(tries = 400, edgeCases = EdgeCasesMode.NONE, shrinking = ShrinkingMode.OFF)
+  void theMachineAgreesWithItsTwin(@ForAll Random random) {
+    for (int i = 0; i < EVENINGS_PER_TRY; i++) {
+      new Evening(random).run();
+    }
+  }
+
+  private static final class Evening {
+    private record Answered(ByteString command, ByteString result) {}
+
+    private final Random random;
+    private final Replicas replicas;
+    private final Saleroom room;
+    private final Map<String, Twin> sales = new TreeMap<>();
+    private final List<Answered> answered = new ArrayList<>();
+    private final List<ByteString> entry = new ArrayList<>();
+    private final Map<Integer, String> expected = new TreeMap<>();
+    private long stamp;
+    private long lastGapEnd;
+    private long lastGapLength;
+    private long settlements;
+
+    Evening(Random random) {
+      this.random = random;
+      replicas = new Replicas(random);
+      room = replicas.room;
+      stamp = room.now;
+      for (String sale : List.of("s1", "s2", "s3")) {
+        long step = pick(0L, 7L);
+        long softClose = pick(0L, 3_000L, 120_000L);
+        long limit = pick(400L, 100_000L);
+        var terms = terms().setCurrency("JPY").setSoftCloseMs(softClose).setDefaultLimit(limit);
+        if (step > 0) {
+          terms.addIncrements(SaleTerms.Increment.newBuilder().setStep(step));
+        }
+        accepted(replicas.send(room.staff().setSale(sale).setPutSale(terms)));
+        sales.put(sale, new Twin(step, softClose, limit));
+      }
+    }
+
+    void run() {
+      for (int step = 0; step < 250; step++) {
+        switch (random.nextInt(16)) {
+          case 0 -> failOver(pick(0, 300, 700, 1_999, 2_000, 9_000, 400_000));
+          case 1 -> closeSome();
+          case 2 -> closeAll();
+          case 3 -> retry();
+          case 4 -> compare(pick("s1", "s2", "s3"));
+          default -> commands();
+        }
+      }
+      sales.keySet().forEach(this::compare);
+      replicas.assertSameBytes();
+    }
+
+    private void commands() {
+      advance(random.nextInt(40) == 0 ? 5_000 : pick(0, 1, 100, 500, 1_000), false);
+      for (int n = random.nextInt(5); n > 0; n--) {
+        String sale = pick("s1", "s2", "s3");
+        command(sale(sale), room.staff().setSale(sale));
+      }
+      flush();
+    }
+
+    private void command(Twin twin, Command.Builder command) {
+      int choice = random.nextInt(30);
+      String id = "" + (twin.lots.size() - random.nextInt(5));
+      Twin.Item lot = twin.lots.get(id);
+      if (lot == null || choice < 4) {
+        id = "" + (twin.lots.size() + 1);
+        long end = room.now + pick(1, 1_000, 2_000, 4_000, 10_000, 30_000, 200_000);
+        var spec = lot(id).setOpening(pick(10L, 33L)).setReserve(pick(0L, 0L, 72L, 150L));
+        twin.add(id, spec.getOpening(), spec.getReserve(), end);
+        command.setPutLot(spec.setEndsAt(end));
+      } else if (choice == 4) {
+        twin.pause(room.now);
+        command.setPause(Pause.getDefaultInstance());
+      } else if (choice < 9) {
+        twin.resume(room.now);
+        command.setResume(Resume.getDefaultInstance());
+      } else if (choice == 9) {
+        twin.withdraw(lot, room.now);
+        command.setWithdraw(Withdraw.newBuilder().setLot(id));
+      } else if (choice == 10) {
+        long reserve = random.nextInt(160);
+        twin.lowerReserve(lot, reserve, room.now);
+        command.setLowerReserve(LowerReserve.newBuilder().setLot(id).setReserve(reserve));
+      } else {
+        String bidder = BIDDERS.get(random.nextInt(BIDDERS.size()));
+        long amount =
+            pick(twin.ask(lot), lot.maximum + 1, twin.next(random.nextInt(300)), 33L, 150L);
+        BidKind kind = pick(BidKind.EXACT, BidKind.MAX);
+        expected.put(entry.size(), twin.bid(lot, bidder, amount, kind == BidKind.EXACT, room.now));
+        command.mergeFrom(room.bid(bidder, id, amount, kind).clearSale().build());
+      }
+      entry.add(command.build().toByteString());
+    }
+
+    private void failOver(long gap) {
+      boolean planned = random.nextInt(5) == 0;
+      advance(gap, !planned);
+      entry.add(AuctionMachine.takeOver(planned));
+      flush();
+    }
+
+    /** Tells the twins of the time that passes before the next entry. */
+    private void advance(long elapsed, boolean failover) {
+      room.now += elapsed;
+      boolean anyOpen = sales.values().stream().anyMatch(twin -> !twin.open().isEmpty());
+      assertThat(room.machine.needsTicks()).isEqualTo(anyOpen);
+      if (anyOpen && (failover || elapsed >= 2_000)) {
+        boolean runsOn = stamp - lastGapEnd < 100 && lastGapLength < 2_000;
+        lastGapLength = runsOn ? lastGapLength + room.now - lastGapEnd : elapsed;
+        lastGapEnd = room.now;
+        sales.values().forEach(twin -> twin.gap(stamp, room.now, lastGapLength));
+      }
+    }
+
+    /** One batch, which may close only lots that the twin says are due. */
+    private void closeSome() {
+      long cutoff = stamp;
+      advance(pick(0, 0, 500, 3_000), false);
+      entry.add(AuctionMachine.closeDue(1 + random.nextInt(3)));
+      flush();
+      for (Settlement settlement : room.machine.pendingSettlements(settlements, 1_000)) {
+        Twin twin = sale(settlement.getSale());
+        Twin.Item lot = Objects.requireNonNull(twin.lots.get(settlement.getLot()));
+        if (lot.status != LotStatus.WITHDRAWN) {
+          assertThat(twin.isDue(lot, cutoff)).isTrue();
+          twin.close(lot);
+        }
+        boolean sold = lot.status == LotStatus.SOLD;
+        assertThat(settlement.getOutcome()).isEqualTo(lot.status);
+        assertThat(settlement.getBuyer()).isEqualTo(sold ? lot.leader : "");
+        assertThat(settlement.getHammer()).isEqualTo(sold ? lot.price : 0);
+        settlements++;
+      }
+    }
+
+    /** Once the machine says that nothing is due, nothing may be. */
+    private void closeAll() {
+      for (int batch = 0; room.machine.nextDeadline() <= stamp; batch++) {
+        assertThat(batch).as("closing makes progress").isLessThan(300);
+        closeSome();
+      }
+      for (Twin twin : sales.values()) {
+        assertThat(twin.lots.values()).noneMatch(lot -> twin.isDue(lot, stamp));
+      }
+    }
+
+    private void retry() {
+      if (!answered.isEmpty()) {
+        Answered old = answered.get(random.nextInt(answered.size()));
+        assertThat(replicas.apply(List.of(old.command()))).containsExactly(old.result());
+      }
+    }
+
+    private void flush() {
+      List<ByteString> results = replicas.apply(entry);
+      expected.forEach((i, outcome) -> assertThat(outcome(results.get(i))).isEqualTo(outcome));
+      for (int i = 0; i < entry.size(); i++) {
+        if (!results.get(i).isEmpty()) {
+          answered.add(new Answered(entry.get(i), results.get(i)));
+        }
+      }
+      entry.clear();
+      expected.clear();
+      stamp = room.now;
+    }
+
+    private void compare(String sale) {
+      Twin twin = sale(sale);
+      twin.lots.forEach(
+          (id, lot) -> {
+            var query = query(Query.Kind.LOT).setSale(sale).setLot(id);
+            assertThat(room.ask(query).getLot().getView())
+                .isEqualTo(
+                    LotView.newBuilder()
+                        .setHouse(ADMIN.getHouse())
+                        .setSale(sale)
+                        .setLot(id)
+                        .setTitle("Lot " + id)
+                        .setVersion(lot.version)
+                        .setStatus(lot.status)
+                        .setPrice(lot.price)
+                        .setAsk(twin.ask(lot))
+                        .setBids(lot.bids)
+                        .setReserveMet(lot.price >= lot.reserve)
+                        .setEndsAt(lot.end)
+                        .setPausedAt(lot.status == LotStatus.OPEN ? twin.pausedAt : 0)
+                        .setLeader(lot.leader)
+                        .build());
+          });
+      for (String bidder : BIDDERS) {
+        var query = query(Query.Kind.REGISTRATION).setSale(sale).setBidder(bidder);
+        assertThat(room.ask(query).getRegistration().getCommitted())
+            .isEqualTo(twin.committed(bidder, null));
+      }
+    }
+
+    private Twin sale(String id) {
+      return Objects.requireNonNull(sales.get(id));
+    }
+
+    private static String outcome(ByteString bytes) {
+      Result result = parse(bytes);
+      if (result.hasRefusal()) {
+        return code(result);
+      }
+      return result.getReceipt().getLeading() ? "leading" : "outbid";
+    }
+
+    @SafeVarargs
+    private <T> T pick(T... choices) {
+      return choices[random.nextInt(choices.length)];
+    }
+  }
+}
