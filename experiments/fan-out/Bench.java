@@ -18,6 +18,7 @@ public final class Bench {
       owner.lots.put(
           Topic.newBuilder().setSale("s").setLot("1").build(),
           LotView.newBuilder()
+              .setHouse("h")
               .setSale("s")
               .setLot("1")
               .setTitle("A George III mahogany chest")

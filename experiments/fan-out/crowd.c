@@ -45,7 +45,7 @@ static double quantile(const Histogram *h, double q) {
   int i = 0;
   for (int b = 0; b < BUCKETS; b++) all += h->count[b];
   while ((seen += h->count[i]) < q * all) i++;
-  return (i + 1) * BUCKET_NS / 1e6;
+  return (i + 1.0) * BUCKET_NS / 1e6;
 }
 
 static int frame(char *out, const char *text) {

@@ -42,6 +42,7 @@ final class Rehearsal {
       owner.lots.put(
           Topic.newBuilder().setSale("s").setLot("1").build(),
           LotView.newBuilder()
+              .setHouse(HOUSE)
               .setSale("s")
               .setLot("1")
               .setTitle("A rehearsal")

@@ -25,7 +25,12 @@ final class ScriptedOwner extends StandInOwner {
   }
 
   static LotView.Builder lot(String lot, long version) {
-    return LotView.newBuilder().setSale("s").setLot(lot).setVersion(version).setAsk(10);
+    return LotView.newBuilder()
+        .setHouse("h")
+        .setSale("s")
+        .setLot(lot)
+        .setVersion(version)
+        .setAsk(10);
   }
 
   /** Changes the truth, and tells nobody. */

@@ -161,7 +161,7 @@ final class Feed implements Watcher {
     if (leader != null && leader.name().equals(next.getLeader())) {
       return;
     }
-    leader = new Bidders.Id("", next.getLeader());
+    leader = new Bidders.Id(next.getHouse(), next.getLeader());
     leaderHash = leader.hashCode();
     for (Screen screen : lane.bidders.screensOf(leader)) {
       screen.hurry(topic);

@@ -110,7 +110,8 @@ final class Session {
     Bidders.Bidder before = bidder;
     caller = who;
     if (who != null && who.role() == Role.BIDDER) {
-      bidder = lane.bidders.signIn(new Bidders.Id("", who.name()), screen, lane.loop.nanos());
+      bidder =
+          lane.bidders.signIn(new Bidders.Id(who.house(), who.name()), screen, lane.loop.nanos());
     } else {
       bidder = null;
     }

@@ -1,0 +1,108 @@
+package gavel.gateway;
+
+import static gavel.gateway.ScriptedOwner.lot;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.gateway.auth.Role;
+import gavel.protocol.auction.LotStatus;
+import java.io.IOException;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** Each bidder learns their own standing, and nobody else's. */
+class StreamNoticeTest extends GatewayFixture {
+  @Test
+  void aLeaderWhoIsNotWatchingHearsOfBeingOutbidAndTheOtherOfWinning() throws IOException {
+    BlockingStream a = bidder("a");
+    BlockingStream b = bidder("b");
+    a.send(bid("1", 20));
+    expect(a, "receipt 1 v2");
+    b.send(bid("1", 30));
+    expect(b, "receipt 1 v3");
+    expect(a, "outbid 1 v3");
+    owner.change(lot("1", 4).setLeader("b").setStatus(LotStatus.SOLD));
+    expect(b, "won 1 v4");
+    expectNothing(a);
+    expectNothing(b);
+  }
+
+  @Test
+  void aWatcherIsToldOfALeadTakenElsewhereOnceAndOfItsLoss() throws IOException {
+    BlockingStream a = watching(bidder("a"), "1");
+    owner.change(lot("1", 2).setLeader("a"));
+    expect(a, "lot 1 v2", "leading 1 v2");
+    owner.change(lot("1", 3).setLeader("a"));
+    expect(a, "lot 1 v3");
+    owner.change(lot("1", 4).setLeader("b"));
+    expect(a, "lot 1 v4", "outbid 1 v4");
+    expectNothing(a);
+  }
+
+  @Test
+  void theLeaderOfALotThatPassesIsTold() throws IOException {
+    BlockingStream a = bidder("a");
+    a.send(bid("1", 20));
+    expect(a, "receipt 1 v2");
+    owner.change(lot("1", 3).setLeader("a").setStatus(LotStatus.PASSED));
+    expect(a, "passed 1 v3");
+  }
+
+  @Test
+  void aProvisionalHammerIsNotAWin() throws IOException {
+    BlockingStream a = watching(bidder("a"), "1");
+    owner.change(lot("1", 2).setLeader("a").setStatus(LotStatus.HAMMERED));
+    expect(a, "lot 1 v2", "leading 1 v2");
+    expectNothing(a);
+  }
+
+  @Test
+  void aWinnerWhoReconnectsAfterTheCloseIsTold() throws IOException {
+    owner.set(lot("1", 4).setLeader("a").setStatus(LotStatus.SOLD));
+    BlockingStream a = bidder("a");
+    a.send(watch("1"));
+    expect(a, "lot 1 v4", "won 1 v4");
+  }
+
+  @Test
+  void theCurrentLotsLeaderHearsTheOutcomeAfterTheSaleMovesOn() throws IOException {
+    owner.set(lot("1", 2).setLeader("a"));
+    owner.set(lot("1", 2).setLeader("a").setTurn(1));
+    BlockingStream a = bidder("a");
+    a.send(watch(""));
+    expect(a, "lot 1 v2", "leading 1 v2");
+    owner.change(lot("2", 1).setTurn(2));
+    expect(a, "lot 2 v1");
+    owner.change(lot("1", 3).setLeader("a").setStatus(LotStatus.SOLD));
+    expect(a, "won 1 v3");
+  }
+
+  @Test
+  void theLeaderIsHiddenFromWatchersAndFromANamesakeInAnotherHouse() throws IOException {
+    BlockingStream namesake = watching(bidder("elsewhere", "alice"), "1");
+    owner.change(lot("1", 2).setLeader("alice"));
+    assertThat(namesake.receive()).contains("\"version\":2").doesNotContain("alice");
+    expectNothing(namesake);
+  }
+
+  @Test
+  void anExpiredTokenNeitherBidsNorHearsNoticesUntilItIsRenewed() throws Exception {
+    BlockingStream a = stream();
+    a.send(auth(TOKENS.issue("h", "a", Role.BIDDER, Duration.ofSeconds(3))));
+    watching(a, "1");
+    Thread.sleep(3_100);
+    a.send(bid("1", 20));
+    expect(a, "token_expired 1");
+    owner.change(lot("1", 2).setLeader("a"));
+    expect(a, "lot 1 v2");
+    expectNothing(a);
+    a.send(auth(TOKENS.issue("h", "a", Role.BIDDER, Duration.ofHours(1))));
+    expect(a, "leading 1 v2");
+  }
+
+  @Test
+  void aRefusedTokenSignsTheStreamOut() throws IOException {
+    BlockingStream a = bidder("a");
+    a.send(auth("forged"), bid("1", 20));
+    expect(a, "unauthorized", "unauthorized 1");
+  }
+}
