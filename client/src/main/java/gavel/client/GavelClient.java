@@ -24,20 +24,23 @@ import org.jspecify.annotations.Nullable;
 public final class GavelClient implements AutoCloseable {
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(10);
 
-  private final HttpClient http =
-      HttpClient.newBuilder()
-          .version(HttpClient.Version.HTTP_1_1)
-          .connectTimeout(Duration.ofSeconds(2))
-          .build();
+  private final HttpClient http;
   private final List<URI> gateways;
   private final Duration patience;
   private final AtomicInteger preferred;
 
   /** {@code patience} is how long a request keeps being retried. */
   public GavelClient(List<URI> gateways, Duration patience) {
+    this(gateways, patience, HttpClient.newBuilder());
+  }
+
+  /** With the caller's own settings for TLS, proxies or threads. */
+  public GavelClient(List<URI> gateways, Duration patience, HttpClient.Builder settings) {
     if (gateways.isEmpty()) {
       throw new IllegalArgumentException("at least one gateway is needed");
     }
+    this.http =
+        settings.version(HttpClient.Version.HTTP_1_1).connectTimeout(Duration.ofSeconds(2)).build();
     this.gateways = List.copyOf(gateways);
     this.patience = patience;
     this.preferred = new AtomicInteger(ThreadLocalRandom.current().nextInt(gateways.size()));

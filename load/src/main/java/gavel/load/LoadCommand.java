@@ -61,6 +61,12 @@ public final class LoadCommand implements Callable<Integer> {
   private @Nullable Path tokenFile;
 
   @Option(
+      names = "--ca-file",
+      paramLabel = "FILE",
+      description = "PEM certificates to trust for HTTPS.")
+  private @Nullable Path caFile;
+
+  @Option(
       names = "--start-at",
       paramLabel = "TIME",
       description = "For a run on many machines: when the bids start, in RFC 3339.")
@@ -138,6 +144,7 @@ public final class LoadCommand implements Callable<Integer> {
     if (accounts == null || tokenFile == null) {
       throw new IllegalArgumentException("--gateways needs --accounts and --token-file");
     }
-    return new Target(gateways, Files.readString(tokenFile).strip(), accounts);
+    String trusted = caFile == null ? "" : Files.readString(caFile);
+    return new Target(gateways, Files.readString(tokenFile).strip(), accounts, trusted);
   }
 }

@@ -46,7 +46,8 @@ final class Run implements AutoCloseable {
   private final Staff staff;
   private final Workers workers = new Workers();
 
-  Run(Plan plan, Target target, Path folder, Duration patience, Console console) {
+  Run(Plan plan, Target target, Path folder, Duration patience, Console console)
+      throws IOException {
     this.plan = plan;
     this.workload = new Workload(plan);
     this.target = target;
@@ -132,7 +133,7 @@ final class Run implements AutoCloseable {
   }
 
   private ServerClock measureClock() throws IOException, InterruptedException {
-    try (GavelClient client = new GavelClient(List.of(target.gateways().getFirst()), patience);
+    try (GavelClient client = target.client(List.of(target.gateways().getFirst()), patience);
         LotStream stream = client.stream(null, _ -> {})) {
       for (int i = 0; i < CLOCK_PINGS; i++) {
         stream.ping().get();

@@ -37,6 +37,8 @@ final class Workers implements AutoCloseable {
           "-Xms512m",
           "-Xmn384m",
           "-Xmx3g",
+          "--enable-native-access=ALL-UNNAMED",
+          "--sun-misc-unsafe-memory-access=allow",
           "-XX:+PerfDisableSharedMem",
           "-XX:+ExitOnOutOfMemoryError");
 

@@ -2,13 +2,13 @@ package gavel.load.fault;
 
 import gavel.client.Json;
 import gavel.load.plan.Lot;
+import gavel.load.plan.Target;
 import gavel.load.staff.Catalogue;
 import gavel.load.wire.Reactor;
 import gavel.load.wire.Say;
 import gavel.load.wire.StreamSocket;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.URI;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -41,11 +41,10 @@ final class Flood {
 
   private void play() throws IOException, InterruptedException {
     stage.waitUntil(0);
-    Reactor reactor = new Reactor(stage.clock, 100);
+    Target target = stage.cluster.target();
+    Reactor reactor = new Reactor(stage.clock, 100, target);
     var sockets =
-        stage.cluster.target().gateways().stream()
-            .map(uri -> new Hose(reactor, uri).socket)
-            .toList();
+        target.addresses().stream().map(gateway -> new Hose(reactor, gateway).socket).toList();
     reactor.runUntil(() -> stage.now() >= stage.workload.plan().micros());
     sockets.forEach(StreamSocket::close);
     stage.musts().figure("flood_sent", sent);
@@ -56,10 +55,8 @@ final class Flood {
   private final class Hose implements StreamSocket.Listener {
     final StreamSocket socket;
 
-    Hose(Reactor reactor, URI gateway) {
-      socket =
-          StreamSocket.open(
-              reactor, new InetSocketAddress(gateway.getHost(), gateway.getPort()), 0, this);
+    Hose(Reactor reactor, InetSocketAddress gateway) {
+      socket = StreamSocket.open(reactor, gateway, 0, this);
     }
 
     @Override

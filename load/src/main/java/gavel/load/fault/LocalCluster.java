@@ -49,7 +49,7 @@ public final class LocalCluster {
 
   public Target target() throws IOException {
     Description cluster = describe();
-    return new Target(cluster.gateways(), cluster.staffToken(), cluster.accounts());
+    return new Target(cluster.gateways(), cluster.staffToken(), cluster.accounts(), "");
   }
 
   Path dir() {

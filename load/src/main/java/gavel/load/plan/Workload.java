@@ -17,7 +17,7 @@ public final class Workload {
   private static final int BACKGROUND_BIDS_A_SECOND_A_SALE = 20;
 
   /** Some watchers who all follow the same lots. */
-  private record Audience(int firstWatcher, int[] lots) {}
+  private record Audience(int firstWatcher, List<Integer> lots) {}
 
   /** A sale and the range of bidders who take part in it. */
   public record Room(Lot.Sale sale, int firstBidder, int bidders) {}
@@ -118,7 +118,7 @@ public final class Workload {
 
   private void addAudience(int size, int... watched) {
     if (size > 0) {
-      audiences.add(new Audience(watchers, watched));
+      audiences.add(new Audience(watchers, IntStream.of(watched).boxed().toList()));
       watchers += size;
     }
   }
@@ -159,8 +159,8 @@ public final class Workload {
     return bidder % 19 == 11;
   }
 
-  /** The indexes of the lots that a watcher follows. The array is shared: do not change it. */
-  public int[] lotsWatchedBy(int watcher) {
+  /** The indexes of the lots that a watcher follows. */
+  public List<Integer> lotsWatchedBy(int watcher) {
     return audiences.reversed().stream()
         .filter(audience -> audience.firstWatcher() <= watcher)
         .findFirst()

@@ -25,6 +25,10 @@ public final class Figures {
     millis(name, micros / 1e3);
   }
 
+  public void micros(String name, long micros) {
+    micros(name, (double) micros);
+  }
+
   void spread(String name, Times times) {
     millis(name + "_p50", times.millis(50));
     millis(name + "_p99", times.millis(99));

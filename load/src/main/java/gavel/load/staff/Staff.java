@@ -31,10 +31,10 @@ public final class Staff implements AutoCloseable {
   private final GavelClient gateways;
   private final GavelClient accounts;
 
-  public Staff(Target target) {
+  public Staff(Target target) throws IOException {
     token = target.staffToken();
-    gateways = new GavelClient(target.gateways(), PATIENCE);
-    accounts = new GavelClient(List.of(target.accounts()), PATIENCE);
+    gateways = target.client(target.gateways(), PATIENCE);
+    accounts = target.client(List.of(target.accounts()), PATIENCE);
   }
 
   public GavelClient client() {

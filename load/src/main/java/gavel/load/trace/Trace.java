@@ -74,6 +74,7 @@ public record Trace(
    * @param rows groups of four: microseconds since the previous group (or since the start), the
    *     version left (-1 for none), the rise in version, and how many watchers made that move
    */
+  @SuppressWarnings("ArrayRecordComponent") // Millions of numbers, and never compared.
   public record Moves(int lot, Cohort cohort, int watchers, long[] rows) {}
 
   /**

@@ -10,8 +10,10 @@ import java.nio.channels.SocketChannel;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** A non-blocking TCP connection that holds no buffer while it is idle. */
+/** A non-blocking connection, with or without TLS, that holds no buffer while it is idle. */
 public abstract class Connection {
+  static final ByteBuffer EMPTY = ByteBuffer.allocate(0);
+
   private static final byte[] NOTHING = {};
   private static final byte[] END_OF_HEAD = {'\r', '\n', '\r', '\n'};
 
@@ -20,6 +22,8 @@ public abstract class Connection {
   private final SelectionKey key;
   private byte[] unconsumed = NOTHING;
   private @Nullable ByteBuffer unsent;
+  private @Nullable Tls tls;
+  private boolean full;
   private boolean connected;
   private boolean reading = true;
   private boolean closed;
@@ -47,6 +51,7 @@ public abstract class Connection {
   /** Starts connecting. A {@code receiveBuffer} of zero leaves its size to the kernel. */
   final void connect(InetSocketAddress address, int receiveBuffer) {
     key.attach(this);
+    tls = reactor.secure(channel, address);
     try {
       if (receiveBuffer > 0) {
         channel.setOption(StandardSocketOptions.SO_RCVBUF, receiveBuffer);
@@ -82,12 +87,15 @@ public abstract class Connection {
       return;
     }
     try {
-      if (unsent != null) {
-        channel.write(unsent.flip());
-        unsent = unsent.hasRemaining() ? unsent.compact() : null;
+      ByteBuffer bytes = unsent == null ? EMPTY : unsent.flip();
+      if (tls != null) {
+        full = tls.write(bytes);
+      } else if (bytes.hasRemaining()) {
+        channel.write(bytes);
+        full = bytes.hasRemaining();
       }
-      key.interestOps(
-          (reading ? SelectionKey.OP_READ : 0) | (unsent != null ? SelectionKey.OP_WRITE : 0));
+      unsent = bytes.hasRemaining() ? bytes.compact() : null;
+      key.interestOps((reading ? SelectionKey.OP_READ : 0) | (full ? SelectionKey.OP_WRITE : 0));
     } catch (IOException e) {
       fail();
     }
@@ -106,7 +114,7 @@ public abstract class Connection {
       if (reading) {
         read();
       }
-      if (unsent != null) {
+      if (full || unsent != null) {
         flush();
       }
     } catch (IOException e) {
@@ -115,7 +123,8 @@ public abstract class Connection {
   }
 
   private void read() throws IOException {
-    int size = channel.read(reactor.direct.clear());
+    reactor.direct.clear();
+    int size = tls == null ? channel.read(reactor.direct) : tls.read(reactor.direct);
     if (size < 0) {
       throw new IOException("closed by the server");
     }

@@ -1,15 +1,21 @@
 package gavel.load.wire;
 
+import gavel.load.plan.Target;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
+import java.nio.channels.SocketChannel;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One thread's sockets and timers.
@@ -35,12 +41,25 @@ public final class Reactor {
   private final Consumer<SelectionKey> dispatch = key -> ((Connection) key.attachment()).ready();
   private final RunClock clock;
   private final long napMicros;
+  private final @Nullable SslContext tls;
+  private final ByteBuffer tlsBuffer = ByteBuffer.allocateDirect(Tls.BUFFER_SIZE);
   private long timersMade;
   private long longestPass;
 
-  public Reactor(RunClock clock, long napMicros) throws IOException {
+  public Reactor(RunClock clock, long napMicros, Target target) throws IOException {
+    this.tls = target.secure() ? target.tls().build() : null;
     this.clock = clock;
     this.napMicros = napMicros;
+  }
+
+  /** TLS for a new connection, if the gateways use it. */
+  @Nullable Tls secure(SocketChannel channel, InetSocketAddress peer) {
+    return tls == null
+        ? null
+        : new Tls(
+            tls.newEngine(ByteBufAllocator.DEFAULT, peer.getHostString(), peer.getPort()),
+            channel,
+            tlsBuffer);
   }
 
   public long now() {

@@ -3,9 +3,7 @@ package gavel.load.worker;
 import gavel.load.plan.Plan;
 import gavel.load.plan.Target;
 import gavel.load.trace.Trace.Share;
-import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.List;
 
 /**
  * What a worker process is told on its standard input.
@@ -21,11 +19,4 @@ public record Assignment(
     Duration clockOffset,
     Duration clockUncertainty,
     Duration patience,
-    String folder) {
-
-  List<InetSocketAddress> addresses() {
-    return target.gateways().stream()
-        .map(uri -> new InetSocketAddress(uri.getHost(), uri.getPort() < 0 ? 80 : uri.getPort()))
-        .toList();
-  }
-}
+    String folder) {}

@@ -52,7 +52,7 @@ final class Bidders implements Crowd {
     this.network =
         new Device.Network(
             reactor,
-            assignment.addresses(),
+            assignment.target().addresses(),
             messages,
             new SplittableRandom(~workload.plan().seed() + share.index()));
     workload.forEachBid(

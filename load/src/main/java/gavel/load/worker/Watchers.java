@@ -44,7 +44,7 @@ final class Watchers implements Crowd {
     this.network =
         new Device.Network(
             reactor,
-            assignment.addresses(),
+            assignment.target().addresses(),
             messages,
             new SplittableRandom(workload.plan().seed() + share.index()));
     // Between machines a finer tick would be lost in the clocks' error, and only fatten the trace.
@@ -104,7 +104,7 @@ final class Watchers implements Crowd {
     Watcher(int id, int gateway) {
       super(Watchers.this.network, gateway, Cohort.of(id) == Cohort.SLOW ? SLOW_RECEIVE_BUFFER : 0);
       cohort = Cohort.of(id);
-      lots = workload.lotsWatchedBy(id);
+      lots = workload.lotsWatchedBy(id).stream().mapToInt(lot -> lot).toArray();
       held = new long[lots.length];
       Arrays.fill(held, -1);
       census = new Census[lots.length];

@@ -35,7 +35,8 @@ public final class Worker {
     Reactor reactor =
         new Reactor(
             new RunClock(assignment.clockOffset()),
-            bidders ? BIDDERS_NAP_MICROS : WATCHERS_NAP_MICROS);
+            bidders ? BIDDERS_NAP_MICROS : WATCHERS_NAP_MICROS,
+            assignment.target());
     Workload workload = new Workload(assignment.plan());
     Messages messages = new Messages(workload, reactor);
     Crowd crowd =

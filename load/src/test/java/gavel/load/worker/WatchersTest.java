@@ -71,13 +71,13 @@ class WatchersTest {
       Assignment assignment =
           new Assignment(
               plan,
-              new Target(List.of(uri), "", uri),
+              new Target(List.of(uri), "", uri, ""),
               new Trace.Share(false, 0, 1),
               Duration.ZERO,
               Duration.ZERO,
               Duration.ZERO,
               "");
-      Reactor reactor = new Reactor(new RunClock(Duration.ZERO), 100);
+      Reactor reactor = new Reactor(new RunClock(Duration.ZERO), 100, assignment.target());
       Workload workload = new Workload(plan);
       Messages messages = new Messages(workload, reactor);
       Watchers watchers = new Watchers(assignment, workload, reactor, messages);
