@@ -151,7 +151,7 @@ public final class Agent {
       reply.accept(inspect());
     } else if (ask.hasVouch()) {
       for (int shard : ask.getVouch().getShardsList()) {
-        LOG.warn("event=vouched node={} shard={}", settings.name(), shard);
+        LOG.atWarn().addKeyValue("shard", shard).log("an operator vouches for this disk");
         host.vouch(shard);
       }
       reply.accept(Answers.OK);

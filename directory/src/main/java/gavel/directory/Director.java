@@ -260,9 +260,8 @@ final class Director {
 
   private void propose(Change change, Consumer<Boolean> done) {
     if (!change.hasPlace()) {
-      LOG.info(
-          "event=directory_change {}",
-          TextFormat.printer().emittingSingleLine(true).printToString(change));
+      String text = TextFormat.printer().emittingSingleLine(true).printToString(change);
+      LOG.atInfo().addKeyValue("change", text.replace("\"", "")).log("changing the directory");
     }
     host.propose(
         change.toByteString(),

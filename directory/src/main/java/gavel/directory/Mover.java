@@ -92,7 +92,7 @@ final class Mover {
   }
 
   private void transfer(int shard, String to) {
-    LOG.info("event=transfer node={} shard={} to={}", self, shard, to);
+    LOG.atInfo().addKeyValue("shard", shard).addKeyValue("to", to).log("handing over");
     host.transfer(shard, to);
   }
 }

@@ -9,7 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 
-/** Decides which owners to move: a pure function, in which each node takes part once at most. */
+/** Decides which owners to move: a pure function that moves one used shard to or from a node. */
 final class Ownership {
   /** Commands a second from which a shard is moved only to relieve a node, never to even counts. */
   static final double BUSY_SHARD = 500;
@@ -81,18 +81,25 @@ final class Ownership {
 
   /** Gives the shard to the heir with the least of some measure, if that is within a limit. */
   private void offer(Shard shard, ToDoubleFunction<Load> measure, double limit) {
-    if (engaged.contains(shard.owner)) {
+    if (transfers.containsKey(shard.id) || !free(shard, shard.owner)) {
       return;
     }
     shard.heirs.stream()
-        .filter(heir -> !engaged.contains(heir) && measure.applyAsDouble(load(heir)) <= limit)
+        .filter(heir -> free(shard, heir) && measure.applyAsDouble(load(heir)) <= limit)
         .min(Comparator.comparingDouble(heir -> measure.applyAsDouble(load(heir))))
         .ifPresent(
             heir -> {
               engaged.add(shard.owner);
               engaged.add(heir);
+              load(shard.owner).shards--;
+              load(heir).shards++;
               transfers.put(shard.id, heir);
             });
+  }
+
+  /** Nobody feels an empty shard move, so any number of those may move at once. */
+  private boolean free(Shard shard, String node) {
+    return !shard.hasSales || !engaged.contains(node);
   }
 
   private Load load(String node) {

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
@@ -19,7 +20,7 @@ final class Planner {
   /** After a failover, a heal or a move, a shard with sales keeps its owner for this long. */
   static final long QUIET_MILLIS = 60_000;
 
-  private static final long QUIET_WITHOUT_SALES_MILLIS = 500;
+  private static final long QUIET_WITHOUT_SALES_MILLIS = 100;
 
   /** How long a new sale counts against its shard before its open lots are left to speak for it. */
   private static final double NEW_SALE_MILLIS = 600_000;
@@ -136,8 +137,11 @@ final class Planner {
             Math.max(
                 Math.round(newSales.getOrDefault(shard.getShard(), 0.0)),
                 Math.min(1, owned.status.getOpenLots()));
-        choices.add(new Choice(shard, owned.owner, live));
-        liveOnNode.merge(owned.owner, live, Long::sum);
+        String owner =
+            Objects.requireNonNullElse(
+                transfer(shard.getShard(), owned.status.getToken()), owned.owner);
+        choices.add(new Choice(shard, owner, live));
+        liveOnNode.merge(owner, live, Long::sum);
         rateOnNode.merge(owned.owner, owned.rate, Double::sum);
       }
     }

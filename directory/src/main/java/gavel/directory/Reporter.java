@@ -47,7 +47,7 @@ final class Reporter {
     waiting = false;
     if (answer.getStatus() == Answer.Status.REFUSED) {
       if (!answer.getDetail().equals(refusal)) {
-        LOG.error("event=join_refused reason=\"{}\"", answer.getDetail());
+        LOG.atError().addKeyValue("cause", answer.getDetail()).log("refused by the directory");
       }
       refusal = answer.getDetail();
     } else if (answer.getStatus() != Answer.Status.OK || answer.hasOrders()) {
