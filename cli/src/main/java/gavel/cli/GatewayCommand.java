@@ -3,9 +3,9 @@ package gavel.cli;
 import gavel.gateway.Gateway;
 import gavel.gateway.GatewayConfig;
 import gavel.gateway.Limits;
+import gavel.gateway.auth.IdentityProvider;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,10 +51,10 @@ final class GatewayCommand implements Callable<Integer> {
   @Nullable Tls tls;
 
   @Option(
-      names = "--jwks",
-      paramLabel = "URL",
-      description = "Also accept tokens signed by the house's identity provider with these keys.")
-  @Nullable URI jwks;
+      names = "--identity-provider",
+      paramLabel = "HOUSE,ISSUER,AUDIENCE,JWKS_URL",
+      description = "Also accept a house's tokens from its own identity provider. Repeatable.")
+  List<String> providers = new ArrayList<>();
 
   @Option(names = "--demo", description = "Let anyone sign in to the demo sales.")
   boolean demo;
@@ -95,7 +95,7 @@ final class GatewayCommand implements Callable<Integer> {
             ledgers,
             secrets.cluster(),
             secrets.token(),
-            jwks,
+            providers.stream().map(IdentityProvider::parse).toList(),
             lanes,
             tls == null ? null : new GatewayConfig.Tls(tls.certificate, tls.key),
             demo,

@@ -28,6 +28,7 @@ import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -61,7 +62,7 @@ public final class Gateway implements AutoCloseable {
   private Gateway(GatewayConfig config) throws IOException {
     limits = config.limits();
     tls = config.tls() == null ? null : serverContext(config.tls());
-    var tokens = new Tokens(config.tokenSecrets());
+    var tokens = new Tokens(config.tokenSecrets(), config.providers(), InstantSource.system());
     var self = new Identity(config.name(), Link.Role.GATEWAY, "", config.clusterSecrets());
     var metrics = new Metrics(connections::get);
     api = new Api(config, tokens);

@@ -1,7 +1,7 @@
 package gavel.gateway;
 
+import gavel.gateway.auth.IdentityProvider;
 import java.net.InetSocketAddress;
-import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param ledgers host:port of some ledger nodes, from which the rest are learnt
  * @param clusterSecrets authenticate links to ledgers; the first is current
  * @param tokenSecrets verify the tokens that gateways issue; the first signs new ones
- * @param jwks the keys of the house's own identity provider
+ * @param providers the houses' own identity providers
  * @param lanes threads, each with its own clients and its own links to ledgers
  * @param demo whether anyone may sign in to the demo sale
  * @param peers the URLs of all gateways, for the demo page
@@ -25,7 +25,7 @@ public record GatewayConfig(
     List<String> ledgers,
     List<String> clusterSecrets,
     List<String> tokenSecrets,
-    @Nullable URI jwks,
+    List<IdentityProvider> providers,
     int lanes,
     @Nullable Tls tls,
     boolean demo,

@@ -66,7 +66,7 @@ final class Rehearsal {
         List.of(owner),
         List.of(secret),
         List.of(secret),
-        null,
+        List.of(),
         lanes,
         null,
         false,

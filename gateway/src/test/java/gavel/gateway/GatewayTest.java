@@ -140,7 +140,7 @@ class GatewayTest extends GatewayFixture {
         List.of(ownerAddress),
         secrets,
         secrets,
-        null,
+        List.of(),
         1,
         tls,
         false,

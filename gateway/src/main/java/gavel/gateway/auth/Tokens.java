@@ -16,6 +16,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Date;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,19 +30,26 @@ public final class Tokens {
 
   private final MACSigner signer;
   private final List<MACVerifier> verifiers = new ArrayList<>();
+  private final List<ProviderVerifier> providers;
   private final InstantSource clock;
 
-  // Parsing and checking a token costs more than all the rest of a bid.
+  // Parsing and checking a token costs more than reading a bid. Entries lapse, so that a key
+  // that a provider has withdrawn stops working.
   private final Cache<String, Caller> verified =
-      Caffeine.newBuilder().maximumSize(REMEMBERED_TOKENS).executor(Runnable::run).build();
+      Caffeine.newBuilder()
+          .maximumSize(REMEMBERED_TOKENS)
+          .expireAfterWrite(Duration.ofMinutes(5))
+          .executor(Runnable::run)
+          .build();
 
   /** The first secret signs and any of them verifies. Each has at least 32 bytes. */
   public Tokens(List<String> secrets) {
-    this(secrets, InstantSource.system());
+    this(secrets, List.of(), InstantSource.system());
   }
 
-  public Tokens(List<String> secrets, InstantSource clock) {
+  public Tokens(List<String> secrets, List<IdentityProvider> providers, InstantSource clock) {
     this.clock = clock;
+    this.providers = providers.stream().map(each -> new ProviderVerifier(each, clock)).toList();
     try {
       signer = new MACSigner(secrets.getFirst());
       for (String secret : secrets) {
@@ -98,33 +106,50 @@ public final class Tokens {
     }
     try {
       SignedJWT jwt = SignedJWT.parse(token);
-      return checkOwn(jwt);
+      JWTClaimsSet claims = jwt.getJWTClaimsSet();
+      for (ProviderVerifier provider : providers) {
+        if (provider.isNamedBy(claims)) {
+          provider.verify(jwt);
+          // A provider's plain "role" claim was not written with auctions in mind.
+          String role = Objects.requireNonNullElse(claims.getStringClaim("gavel_role"), "bidder");
+          return caller(claims, provider.house(), role, claims.getStringClaim("gavel_sale"));
+        }
+      }
+      if (!isSignedHere(jwt)) {
+        throw Problem.unauthorized("neither this cluster nor a known provider signed the token");
+      }
+      return caller(
+          claims,
+          claims.getStringClaim("house"),
+          claims.getStringClaim("role"),
+          claims.getStringClaim("sale"));
     } catch (ParseException | JOSEException e) {
       throw Problem.unauthorized("the token is not a signed JWT that this cluster can read");
     }
   }
 
-  private Caller checkOwn(SignedJWT jwt) throws ParseException, JOSEException {
+  private boolean isSignedHere(SignedJWT jwt) throws JOSEException {
+    if (!jwt.getHeader().getAlgorithm().equals(JWSAlgorithm.HS256)) {
+      return false;
+    }
     for (MACVerifier verifier : verifiers) {
       if (jwt.verify(verifier)) {
-        JWTClaimsSet claims = jwt.getJWTClaimsSet();
-        String house = claims.getStringClaim("house");
-        String role = claims.getStringClaim("role");
-        Role known = role == null ? null : Role.labelled(role);
-        if (house == null
-            || known == null
-            || claims.getSubject() == null
-            || claims.getExpirationTime() == null) {
-          throw Problem.unauthorized("the token needs the claims sub, house, role and exp");
-        }
-        return new Caller(
-            house,
-            claims.getSubject(),
-            known,
-            claims.getStringClaim("sale"),
-            claims.getExpirationTime().toInstant().toEpochMilli());
+        return true;
       }
     }
-    throw Problem.unauthorized("the token's signature is not this cluster's");
+    return false;
+  }
+
+  private static Caller caller(
+      JWTClaimsSet claims, @Nullable String house, @Nullable String role, @Nullable String sale) {
+    Role known = role == null ? null : Role.labelled(role);
+    if (house == null
+        || known == null
+        || claims.getSubject() == null
+        || claims.getExpirationTime() == null) {
+      throw Problem.unauthorized("the token needs a subject, a house, a known role and an expiry");
+    }
+    long expiresAt = claims.getExpirationTime().toInstant().toEpochMilli();
+    return new Caller(house, claims.getSubject(), known, sale, expiresAt);
   }
 }

@@ -1,0 +1,33 @@
+package gavel.gateway.auth;
+
+import java.net.URI;
+import java.util.List;
+
+/**
+ * A house's own sign-in service. Whatever its tokens claim, they are good only in that house.
+ *
+ * @param issuer the {@code iss} of its tokens
+ * @param audience the {@code aud} of those meant for this cluster
+ * @param keys where its JWKS is published
+ */
+public record IdentityProvider(String house, String issuer, String audience, URI keys) {
+  public IdentityProvider {
+    String url = keys.toString();
+    boolean local =
+        url.startsWith("http://")
+            && keys.getHost() != null
+            && List.of("localhost", "127.0.0.1", "[::1]").contains(keys.getHost());
+    if (!local && !url.startsWith("https://")) {
+      throw new IllegalArgumentException("keys must be fetched over https, not from " + url);
+    }
+  }
+
+  /** Reads HOUSE,ISSUER,AUDIENCE,JWKS_URL. */
+  public static IdentityProvider parse(String text) {
+    String[] parts = text.split(",", 4);
+    if (parts.length < 4 || List.of(parts).contains("")) {
+      throw new IllegalArgumentException("expected HOUSE,ISSUER,AUDIENCE,JWKS_URL");
+    }
+    return new IdentityProvider(parts[0], parts[1], parts[2], URI.create(parts[3]));
+  }
+}
