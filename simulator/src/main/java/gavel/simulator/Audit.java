@@ -1,0 +1,154 @@
+package gavel.simulator;
+
+import gavel.protocol.auction.Event;
+import gavel.protocol.auction.LotStatus;
+import gavel.protocol.auction.LotView;
+import gavel.protocol.auction.Query;
+import gavel.protocol.auction.Receipt;
+import gavel.protocol.auction.Result;
+import gavel.protocol.auction.Settlement;
+import gavel.protocol.auction.SettlementView;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** After a run, holds each lot's record against what bidders were told and what was booked. */
+final class Audit {
+  private final World world;
+  private final Clients clients;
+  private final Evidence evidence;
+  private final Receiver receiver;
+  private final List<Bidders.Bid> bids;
+  private final Map<String, Long> spent = new HashMap<>();
+  private int audited;
+
+  Audit(
+      World world, Clients clients, Evidence evidence, Receiver receiver, List<Bidders.Bid> bids) {
+    this.world = world;
+    this.clients = clients;
+    this.evidence = evidence;
+    this.receiver = receiver;
+    this.bids = bids;
+  }
+
+  /** How many lots have been found closed, settled and in order. */
+  int audited() {
+    return audited;
+  }
+
+  /** Waits for the lot to be settled, then checks it. */
+  void begin(Lot lot) {
+    clients.query(
+        Messages.query(Query.Kind.LOT, lot),
+        result -> {
+          Check.RECEIPT_KEPT.require(result.hasLot(), () -> lot + " is gone: " + result);
+          LotView view = result.getLot().getView();
+          SettlementView settlement = result.getLot().getSettlement();
+          evidence.shown(view);
+          if (settlement.getSettled()) {
+            readHistory(lot, view, settlement.getSettlement(), "", new ArrayList<>());
+          } else {
+            world.note(() -> lot + " is not settled yet: " + view.getStatus());
+            world.after(500, () -> begin(lot));
+          }
+        });
+  }
+
+  private void readHistory(
+      Lot lot, LotView view, Settlement settlement, String after, List<Event> events) {
+    clients.query(
+        Messages.query(Query.Kind.HISTORY, lot).setAfter(after),
+        result -> {
+          events.addAll(result.getHistory().getEventsList());
+          String next = result.getHistory().getNext();
+          if (!next.isEmpty()) {
+            readHistory(lot, view, settlement, next, events);
+            return;
+          }
+          checkBids(lot, events);
+          checkClose(lot, view, events);
+          checkSettlement(lot, view, settlement, events);
+          audited++;
+        });
+  }
+
+  private void checkBids(Lot lot, List<Event> events) {
+    Map<String, Event> byKey = new HashMap<>();
+    for (Event event : events) {
+      if (event.getType() == Event.Type.BID_ACCEPTED || event.getType() == Event.Type.BID_REFUSED) {
+        Check.RECEIPT_KEPT.require(
+            byKey.put(event.getKey(), event) == null, () -> "recorded twice: " + event);
+      }
+    }
+    for (Bidders.Bid bid : bids) {
+      if (bid.lot.equals(lot)) {
+        Event event = byKey.get(bid.command.getKey());
+        Result answer = bid.answer;
+        if (answer != null) {
+          Check.RECEIPT_KEPT.require(
+              event != null && matches(event, answer),
+              () -> "a bidder was told " + answer + " but the history has " + event);
+        } else if (bid.possiblyRecorded == 0) {
+          Check.HONEST_REFUSAL.require(
+              event == null, () -> "a bidder was told that this was not recorded: " + event);
+        }
+      }
+    }
+  }
+
+  private static boolean matches(Event event, Result answer) {
+    if (!answer.hasReceipt()) {
+      return event.getType() == Event.Type.BID_REFUSED
+          && event.getCode().equals(answer.getRefusal().getCode())
+          && event.getAt() == answer.getRefusal().getAt();
+    }
+    Receipt receipt = answer.getReceipt();
+    return event.getType() == Event.Type.BID_ACCEPTED
+        && event.getAmount() == receipt.getAmount()
+        && event.getAt() == receipt.getAt()
+        && event.getPrice() == receipt.getPrice()
+        && event.getVersion() == receipt.getVersion()
+        && event.getLeading() == receipt.getLeading();
+  }
+
+  private void checkClose(Lot lot, LotView view, List<Event> events) {
+    int closes = 0;
+    long time = 0;
+    for (Event event : events) {
+      Check.TRUE_TIME.require(event.getAt() >= time, () -> "time went back at " + event);
+      time = event.getAt();
+      if (event.getType() == Event.Type.CLOSED) {
+        closes++;
+        evidence.closed(lot, event.getAt());
+      }
+      Check.ONE_CLOSE.require(
+          closes == 0 || event.getType() != Event.Type.BID_ACCEPTED,
+          () -> "accepted after the close: " + event);
+    }
+    Check.ONE_CLOSE.require(closes == 1, () -> lot + " has not exactly one close: " + events);
+    Check.FORWARD_ONLY.require(
+        view.getVersion() == evidence.newestVersion(lot),
+        () -> lot + " has shown a version beyond its last, " + view.getVersion());
+  }
+
+  private void checkSettlement(Lot lot, LotView view, Settlement settlement, List<Event> events) {
+    Settlement booked = receiver.bookingFor(lot);
+    Check.ONE_SETTLEMENT.require(
+        settlement.equals(booked), () -> "settled as " + settlement + " but booked as " + booked);
+    boolean sold = view.getStatus() == LotStatus.SOLD;
+    String leader = "";
+    for (Event event : events) {
+      if (sold && event.getType() == Event.Type.BID_ACCEPTED && event.getLeading()) {
+        leader = event.getBidder();
+      }
+    }
+    Check.ONE_SETTLEMENT.require(
+        settlement.getBuyer().equals(leader)
+            && settlement.getHammer() == (sold ? view.getPrice() : 0),
+        () -> settlement + " does not match " + view);
+    long total = spent.merge(lot.sale() + "/" + leader, settlement.getHammer(), Long::sum);
+    Check.SPENDING_LIMIT.require(
+        total <= Staff.LIMIT, () -> settlement.getBuyer() + " won " + total + " in " + lot.sale());
+  }
+}

@@ -1,0 +1,138 @@
+package gavel.simulator;
+
+import com.google.protobuf.ByteString;
+import gavel.protocol.auction.Actor;
+import gavel.protocol.auction.BidKind;
+import gavel.protocol.auction.Command;
+import gavel.protocol.auction.LotView;
+import gavel.protocol.auction.Result;
+import gavel.routing.Failure;
+import gavel.routing.Outcome;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** People who bid, retry, give up and misuse keys, and remember what they were told. */
+final class Bidders {
+  static final int COUNT = 6;
+  private static final int STEP = Staff.INCREMENT;
+
+  /** One key. */
+  static final class Bid {
+    final Lot lot;
+    final Command command;
+
+    /** The receipt or recorded refusal, once there is one. */
+    @Nullable Result answer;
+
+    /** Attempts that were not, or not yet, answered with "not recorded". */
+    int possiblyRecorded;
+
+    Bid(Lot lot, Command command) {
+      this.lot = lot;
+      this.command = command;
+    }
+  }
+
+  private final World world;
+  private final Clients clients;
+  private final Evidence evidence;
+  private final List<Bid> bids = new ArrayList<>();
+
+  Bidders(World world, Clients clients, Evidence evidence) {
+    this.world = world;
+    this.clients = clients;
+    this.evidence = evidence;
+  }
+
+  List<Bid> bids() {
+    return bids;
+  }
+
+  void bid(Lot lot) {
+    LotView view = evidence.newestView(lot);
+    long ask = view == null ? STEP : view.getAsk();
+    Command.Builder command =
+        Command.newBuilder()
+            .setActor(Messages.actor("b" + world.between(1, COUNT), Actor.Role.BIDDER))
+            .setSale(lot.sale())
+            .setKey(clients.newKey());
+    command
+        .getBidBuilder()
+        .setLot(lot.id())
+        .setAmount(Math.max(STEP, ask + (long) STEP * world.between(-1, 4)))
+        .setKind(world.chance(0.3) ? BidKind.MAX : BidKind.EXACT);
+    Bid bid = new Bid(lot, command.build());
+    bids.add(bid);
+    attempt(bid);
+    if (world.chance(0.1)) {
+      attempt(bid);
+    }
+  }
+
+  /** Sends an earlier bid again, or its key with another amount. */
+  void repeatOne() {
+    Bid bid = bids.isEmpty() ? null : world.pick(bids);
+    if (bid == null || bid.answer == null) {
+      return;
+    }
+    if (world.chance(0.7)) {
+      attempt(bid);
+      return;
+    }
+    Command.Builder changed = bid.command.toBuilder();
+    changed.getBidBuilder().setAmount(bid.command.getBid().getAmount() + STEP);
+    clients.insist(
+        changed.build(),
+        result ->
+            Check.SAME_ANSWER.require(
+                result.getRefusal().getCode().equals("key_reused"),
+                () -> "a key was taken for a second amount: " + result));
+  }
+
+  /** Repeats every bid that was answered or is in doubt, until it is answered. */
+  void repeatAll() {
+    for (Bid bid : bids) {
+      if (bid.possiblyRecorded > 0) {
+        clients.insist(bid.command, result -> answered(bid, result));
+      }
+    }
+  }
+
+  private void attempt(Bid bid) {
+    bid.possiblyRecorded++;
+    clients.attempt(
+        bid.command,
+        outcome -> {
+          switch (outcome) {
+            case Outcome.Done<ByteString>(ByteString bytes) ->
+                answered(bid, Messages.parse(Result.parser(), bytes));
+            case Outcome.Failed<ByteString>(Failure why) -> failed(bid, why);
+          }
+        });
+  }
+
+  private void failed(Bid bid, Failure why) {
+    world.note(() -> bid.command.getKey() + " failed: " + why);
+    Check.RECEIPT_KEPT.require(why != Failure.NO_SUCH_SALE, () -> bid.lot.sale() + " is gone");
+    if (why != Failure.OUTCOME_UNKNOWN) {
+      bid.possiblyRecorded--;
+    }
+    if (world.chance(0.5)) {
+      attempt(bid);
+    }
+  }
+
+  private void answered(Bid bid, Result result) {
+    Check.RECEIPT_KEPT.require(
+        result.hasReceipt() || result.getRefusal().getStatus() == 409,
+        () -> "a bid on " + bid.lot + " got " + result);
+    Result first = bid.answer;
+    Check.SAME_ANSWER.require(
+        first == null || first.equals(result), () -> "one key got " + first + " then " + result);
+    bid.answer = result;
+    if (result.hasReceipt()) {
+      evidence.accepted(result.getReceipt());
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package gavel.simulator;
+
+import java.util.function.Supplier;
+
+/** What a run must uphold. */
+enum Check {
+  /** Promise 1: what a client was told about a bid is in the lot's history, once. */
+  RECEIPT_KEPT,
+  /** Promise 1: a key gets the same bytes every time, and is refused for another bid. */
+  SAME_ANSWER,
+  /** Promise 2: a version has one content, and prices rise with versions. */
+  FORWARD_ONLY,
+  /** Promise 2: a confirmed read is no older than anything already shown to anyone. */
+  FRESH_READ,
+  /** Promise 3: one close, which is final, and no accepted bid after the end. */
+  ONE_CLOSE,
+  /** No lot closes early, and stamps follow true time, whatever a minority of clocks say. */
+  TRUE_TIME,
+  /** No lot runs out of time during a long outage. */
+  TIME_GIVEN_BACK,
+  /** Promise 4: one booking for each closed lot, with the amounts of its close. */
+  ONE_SETTLEMENT,
+  /** Promise 5: an answer comes within 3 s, and "not recorded" is true. */
+  HONEST_REFUSAL,
+  /** No bidder wins more than their limit. */
+  SPENDING_LIMIT,
+  /** Promise 6: a shard's replicas end with the same bytes. */
+  EQUAL_REPLICAS,
+  /** Promise 6: once the faults end, everything finishes. */
+  PROGRESS,
+  /** No node stops on an exception, such as one of its own invariants. */
+  NO_CRASH;
+
+  void require(boolean holds, Supplier<String> otherwise) {
+    if (!holds) {
+      throw new Violation(this, otherwise.get());
+    }
+  }
+
+  /** Ends a run. */
+  static final class Violation extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+
+    final Check check;
+
+    Violation(Check check, String detail) {
+      super(detail);
+      this.check = check;
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package gavel.simulator;
+
+import com.google.protobuf.ByteString;
+import gavel.ledger.disk.Database;
+import gavel.protocol.directory.ReplicaStatus;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Every machine and gateway of one run. */
+final class Cluster {
+  private static final int GATEWAYS = 2;
+
+  final SimNetwork network;
+  final Receiver receiver;
+  final List<Machine> machines = new ArrayList<>();
+  final List<Gateway> gateways = new ArrayList<>();
+
+  private final Scenario scenario;
+  private final Evidence evidence;
+
+  Cluster(World world, Scenario scenario, Evidence evidence) {
+    this.scenario = scenario;
+    this.evidence = evidence;
+    network = new SimNetwork(world, scenario.calm());
+    receiver = new Receiver(world, evidence);
+    for (String name : scenario.ledgers()) {
+      Machine machine = new Machine(network, receiver, evidence, scenario, name);
+      machines.add(machine);
+      world.after(world.between(0, 300), machine::start);
+    }
+    for (int i = 0; i < GATEWAYS; i++) {
+      gateways.add(newGateway("gateway-" + (i + 1)));
+    }
+  }
+
+  /** A gateway that is told of only some ledger nodes. */
+  Gateway newGateway(String name) {
+    int seeds = network.world.between(1, scenario.replicas());
+    return new Gateway(network, evidence, name, scenario.ledgers().subList(0, seeds));
+  }
+
+  static List<ReplicaStatus> replicasOn(Machine machine) {
+    Machine.Running running = machine.running();
+    return running == null ? List.of() : running.node().agent().status().getReplicasList();
+  }
+
+  /** Whether every node is up, and every replica holds all that its shard has committed. */
+  boolean isWhole() {
+    return machines.stream().allMatch(machine -> !replicasOn(machine).isEmpty())
+        && unrest() == null;
+  }
+
+  /** Why the shards are not all owned, with every voter proven and as far on as its owner. */
+  @Nullable String unrest() {
+    Map<Integer, Map<String, ReplicaStatus>> shards = shards();
+    for (var shard : shards.entrySet()) {
+      Map<String, ReplicaStatus> replicas = shard.getValue();
+      ReplicaStatus owner = ownerAmong(replicas);
+      // A shard that lost a founder before it formed is given up, and never has an owner.
+      boolean abandoned = replicas.values().stream().allMatch(r -> r.getToken() == 0);
+      if (owner == null ? !abandoned : !allLevel(replicas, owner)) {
+        return "shard " + shard.getKey() + " is " + replicas;
+      }
+    }
+    return null;
+  }
+
+  /** Call when there is no {@link #unrest}. */
+  void requireEqualReplicas() {
+    shards()
+        .forEach(
+            (shard, replicas) -> {
+              ReplicaStatus owner = ownerAmong(replicas);
+              List<String> voters = owner == null ? List.of() : owner.getVotersList();
+              long versions =
+                  machines.stream()
+                      .filter(machine -> voters.contains(machine.name))
+                      .map(machine -> contents(machine, shard))
+                      .distinct()
+                      .count();
+              Check.EQUAL_REPLICAS.require(
+                  versions <= 1, () -> "shard " + shard + " differs among " + voters);
+            });
+  }
+
+  private Map<Integer, Map<String, ReplicaStatus>> shards() {
+    Map<Integer, Map<String, ReplicaStatus>> shards = new TreeMap<>();
+    for (Machine machine : machines) {
+      for (ReplicaStatus replica : replicasOn(machine)) {
+        shards.computeIfAbsent(replica.getShard(), _ -> new TreeMap<>()).put(machine.name, replica);
+      }
+    }
+    return shards;
+  }
+
+  private static @Nullable ReplicaStatus ownerAmong(Map<String, ReplicaStatus> replicas) {
+    return replicas.values().stream().filter(ReplicaStatus::getOwner).findFirst().orElse(null);
+  }
+
+  private static boolean allLevel(Map<String, ReplicaStatus> replicas, ReplicaStatus owner) {
+    return owner.getVotersList().stream()
+        .map(voter -> replicas.getOrDefault(voter, ReplicaStatus.getDefaultInstance()))
+        .allMatch(voter -> voter.getProven() && voter.getApplied() == owner.getApplied());
+  }
+
+  private static List<ByteString> contents(Machine machine, int shard) {
+    List<ByteString> contents = new ArrayList<>();
+    Machine.Running running = machine.running();
+    try (Database.Cursor cursor = running == null ? null : running.node().snapshot(shard)) {
+      while (cursor != null && cursor.next()) {
+        contents.add(ByteString.copyFrom(cursor.key()));
+        contents.add(ByteString.copyFrom(cursor.value()));
+      }
+    }
+    return contents;
+  }
+}

@@ -1,0 +1,143 @@
+package gavel.simulator;
+
+import gavel.protocol.auction.LotView;
+import gavel.protocol.auction.Receipt;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** All that any client has been shown of each lot. Each new sighting must agree with the rest. */
+final class Evidence {
+  /** The most that the clock of a healthy machine is wrong. */
+  static final int SKEW_MILLIS = 20;
+
+  /** The rules give back all of a gap over 2 s, but only some of the shorter ones. */
+  private static final int LONG_OUTAGE_MILLIS = 2500;
+
+  private static final class Sightings {
+    final NavigableMap<Long, LotView> views = new TreeMap<>();
+    long newestVersion;
+    long latestEnd;
+    long latestAccepted;
+    long closedAt = Long.MAX_VALUE;
+    long firstSeenClosed = Long.MAX_VALUE;
+  }
+
+  /** A time in which no ledger node ran. */
+  private record Outage(long from, long until) {}
+
+  private final World world;
+  private final boolean clocksAgree;
+  private final Map<Lot, Sightings> lots = new HashMap<>();
+  private final List<Outage> outages = new ArrayList<>();
+  private int ledgersUp;
+  private long allDownSince = Long.MAX_VALUE;
+
+  /** Unless {@code clocksAgree}, shard time may lag, and outages cannot be placed on it. */
+  Evidence(World world, boolean clocksAgree) {
+    this.clocksAgree = clocksAgree;
+    this.world = world;
+  }
+
+  /** Hears that a ledger node has started or woken, or else has stopped or frozen. */
+  void ledgerRuns(boolean runs) {
+    ledgersUp += runs ? 1 : -1;
+    if (ledgersUp == 0) {
+      allDownSince = world.time();
+    } else if (runs
+        && ledgersUp == 1
+        && clocksAgree
+        && world.time() - allDownSince > LONG_OUTAGE_MILLIS) {
+      outages.add(new Outage(allDownSince + SKEW_MILLIS, world.time() - SKEW_MILLIS));
+    }
+  }
+
+  long newestVersion(Lot lot) {
+    return of(lot).newestVersion;
+  }
+
+  @Nullable LotView newestView(Lot lot) {
+    var newest = of(lot).views.lastEntry();
+    return newest == null ? null : newest.getValue();
+  }
+
+  void shown(LotView shown) {
+    LotView view = shown.toBuilder().clearTurn().build();
+    Lot lot = new Lot(view.getSale(), view.getLot());
+    Sightings seen = of(lot);
+    LotView same = seen.views.put(view.getVersion(), view);
+    Check.FORWARD_ONLY.require(
+        same == null || same.equals(view), () -> "one version is both " + same + " and " + view);
+    var older = seen.views.lowerEntry(view.getVersion());
+    var newer = seen.views.higherEntry(view.getVersion());
+    if (older != null) {
+      requireOrder(older.getValue(), view);
+    }
+    if (newer != null) {
+      requireOrder(view, newer.getValue());
+    }
+    if (Messages.isClosed(view.getStatus())) {
+      seen.firstSeenClosed = Math.min(seen.firstSeenClosed, world.time());
+      for (Outage outage : outages) {
+        Check.TIME_GIVEN_BACK.require(
+            view.getEndsAt() <= outage.from() || view.getEndsAt() >= outage.until(),
+            () -> view + " ran out during " + outage);
+      }
+    }
+    sighted(lot, view.getVersion(), view.getEndsAt());
+  }
+
+  /** A stamp may lag, as when a slow clock is part of the only quorum, but never lead. */
+  void accepted(Receipt receipt) {
+    Check.TRUE_TIME.require(
+        receipt.getAt() <= world.time() + SKEW_MILLIS,
+        () -> "it is only " + world.time() + ", but " + receipt);
+    Check.ONE_CLOSE.require(
+        receipt.getEndsAt() == 0 || receipt.getAt() < receipt.getEndsAt(),
+        () -> "accepted after the end: " + receipt);
+    Lot lot = new Lot(receipt.getSale(), receipt.getLot());
+    of(lot).latestAccepted = Math.max(of(lot).latestAccepted, receipt.getAt());
+    sighted(lot, receipt.getVersion(), receipt.getEndsAt());
+  }
+
+  /** Takes the stamp of a lot's close. */
+  void closed(Lot lot, long stamp) {
+    Sightings seen = of(lot);
+    Check.ONE_CLOSE.require(
+        seen.closedAt == Long.MAX_VALUE || seen.closedAt == stamp,
+        () -> lot + " closed both at " + seen.closedAt + " and at " + stamp);
+    seen.closedAt = stamp;
+    seen.firstSeenClosed = Math.min(seen.firstSeenClosed, world.time());
+    sighted(lot, 0, 0);
+  }
+
+  private void sighted(Lot lot, long version, long endsAt) {
+    Sightings seen = of(lot);
+    seen.newestVersion = Math.max(seen.newestVersion, version);
+    seen.latestEnd = Math.max(seen.latestEnd, endsAt);
+    Check.ONE_CLOSE.require(
+        Math.max(seen.latestAccepted, seen.latestEnd) <= seen.closedAt,
+        () -> lot + " closed at " + seen.closedAt + ", before its end or its last accepted bid");
+    Check.TRUE_TIME.require(
+        seen.latestEnd - SKEW_MILLIS <= seen.firstSeenClosed,
+        () -> lot + " ends at " + seen.latestEnd + " but was closed by " + seen.firstSeenClosed);
+  }
+
+  private static void requireOrder(LotView older, LotView newer) {
+    Check.ONE_CLOSE.require(
+        !Messages.isClosed(older.getStatus()), () -> newer + " follows the close " + older);
+    Check.FORWARD_ONLY.require(
+        older.getPrice() <= newer.getPrice()
+            && older.getBids() <= newer.getBids()
+            && older.getEndsAt() <= newer.getEndsAt(),
+        () -> newer + " goes back from " + older);
+  }
+
+  private Sightings of(Lot lot) {
+    return lots.computeIfAbsent(lot, unused -> new Sightings());
+  }
+}

@@ -1,0 +1,260 @@
+package gavel.simulator;
+
+import gavel.protocol.directory.ReplicaStatus;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/**
+ * Breaks things, and mends each after a while. Any number of faults overlap, except that disks are
+ * lost, and clocks wrong, only on a minority of machines at a time.
+ */
+final class Faults {
+  enum Kind {
+    BAD_WEATHER,
+    ISOLATION,
+    PARTITION,
+    PAUSE,
+    PAUSE_ALL,
+    CRASH,
+    CRASH_AT_BOOKING,
+    POWER_LOSS,
+    BLACKOUT,
+    HAND_OVER,
+    DRAIN,
+    DISK_STALL,
+    DISK_WIPE,
+    DISK_ROLLBACK,
+    CLOCK_STEP,
+    RECEIVER_TROUBLE,
+    GATEWAY_DEATH,
+    GATEWAY_PAUSE
+  }
+
+  private static final int LONGEST_MILLIS = 8000;
+
+  private final World world;
+  private final Scenario scenario;
+  private final Cluster cluster;
+  private final Operator operator;
+  private final List<Machine> badClocks;
+  private final Map<Machine, List<SimDisk.Image>> backups = new LinkedHashMap<>();
+  private final List<Runnable> repairs = new ArrayList<>();
+  private List<Machine> badDisks;
+  private int injected;
+
+  Faults(World world, Scenario scenario, Cluster cluster) {
+    this.world = world;
+    this.scenario = scenario;
+    this.cluster = cluster;
+    operator = new Operator(cluster.network, scenario.ledgers());
+    badDisks = aMinority();
+    badClocks = aMinority();
+  }
+
+  int injected() {
+    return injected;
+  }
+
+  void injectOne() {
+    if (scenario.faults().contains(Kind.DISK_ROLLBACK)) {
+      for (Machine machine : cluster.machines) {
+        backups.computeIfAbsent(machine, _ -> new ArrayList<>()).add(machine.disk.backUp());
+      }
+    }
+    if (!scenario.faults().isEmpty()) {
+      Kind kind = world.pick(scenario.faults());
+      world.note(() -> "fault: " + kind);
+      injected++;
+      inject(kind);
+    }
+  }
+
+  void repairAll() {
+    while (!repairs.isEmpty()) {
+      repairs.removeFirst().run();
+    }
+  }
+
+  private void inject(Kind kind) {
+    switch (kind) {
+      case BAD_WEATHER -> badWeather();
+      case ISOLATION -> isolate();
+      case PARTITION -> partition();
+      case PAUSE -> pause(processes(List.of(target())));
+      case PAUSE_ALL -> pause(processes(cluster.machines));
+      case CRASH -> stop(target(), true);
+      case CRASH_AT_BOOKING -> crashAtBooking();
+      case POWER_LOSS -> stop(target(), false);
+      case BLACKOUT -> blackOut();
+      case HAND_OVER -> handOver(target());
+      case DRAIN -> {
+        String node = target().name;
+        operator.drain(node, true);
+        repairLater(() -> operator.drain(node, false));
+      }
+      case DISK_STALL -> {
+        SimDisk disk = target().disk;
+        disk.stall();
+        repairLater(disk::unstall);
+      }
+      case DISK_WIPE -> loseDisk(false);
+      case DISK_ROLLBACK -> loseDisk(true);
+      case CLOCK_STEP -> {
+        Machine machine = world.pick(badClocks);
+        machine.clockStep = world.spread(1000, 3_600_000) * (world.chance(0.5) ? 1 : -1);
+        world.note(() -> machine.name + "'s clock steps by " + machine.clockStep);
+        // Half are never put right, and everything must finish all the same.
+        if (world.chance(0.5)) {
+          repairLater(() -> machine.clockStep = 0);
+        }
+      }
+      case RECEIVER_TROUBLE -> {
+        cluster.receiver.health = world.pick(List.of(Receiver.Health.values()));
+        repairLater(() -> cluster.receiver.health = Receiver.Health.UP);
+      }
+      case GATEWAY_DEATH -> killGateway();
+      case GATEWAY_PAUSE -> pause(List.of(world.pick(cluster.gateways).process));
+    }
+  }
+
+  private void badWeather() {
+    cluster.network.weather =
+        new SimNetwork.Weather(
+            (int) world.spread(1000, 100_000),
+            world.pick(List.of(0.0, 0.02, 0.3)),
+            world.pick(List.of(0.0, 0.02, 0.3)));
+    repairLater(() -> cluster.network.weather = scenario.calm());
+  }
+
+  /** Cuts a node off from the other ledgers, and perhaps from the gateways too. */
+  private void isolate() {
+    cut(List.of(target().name), world.chance(0.5) ? scenario.ledgers() : everyone());
+  }
+
+  private void partition() {
+    List<String> some = everyone().stream().filter(_ -> world.chance(0.4)).toList();
+    // Leaving some nodes on neither side makes bridges.
+    cut(some, everyone().stream().filter(n -> !some.contains(n) && world.chance(0.8)).toList());
+  }
+
+  private void cut(List<String> one, List<String> other) {
+    var out = new SimNetwork.Cut(one, other);
+    var in = new SimNetwork.Cut(other, one);
+    List<SimNetwork.Cut> cuts =
+        world.chance(0.5) ? List.of(out, in) : List.of(world.chance(0.5) ? out : in);
+    world.note(cuts::toString);
+    cuts.forEach(cluster.network::cut);
+    repairLater(() -> cuts.forEach(cluster.network::mend));
+  }
+
+  private void pause(List<SimProcess> processes) {
+    processes.forEach(SimProcess::pause);
+    repairLater(() -> processes.forEach(SimProcess::resume));
+  }
+
+  private static List<SimProcess> processes(List<Machine> machines) {
+    return machines.stream()
+        .map(Machine::running)
+        .filter(Objects::nonNull)
+        .map(Machine.Running::process)
+        .toList();
+  }
+
+  private void stop(Machine machine, boolean machineLives) {
+    machine.stop(machineLives);
+    repairLater(machine::start);
+  }
+
+  private void blackOut() {
+    cluster.machines.forEach(machine -> machine.stop(false));
+    repairLater(
+        () ->
+            cluster.machines.forEach(machine -> world.after(world.spread(1, 500), machine::start)));
+  }
+
+  private void crashAtBooking() {
+    cluster.receiver.onBooking =
+        node -> stop(cluster.machines.get(scenario.ledgers().indexOf(node)), true);
+    repairLater(() -> cluster.receiver.onBooking = _ -> {});
+  }
+
+  /** A planned restart. */
+  private void handOver(Machine machine) {
+    Machine.Running running = machine.running();
+    if (running != null) {
+      Runnable restart =
+          () -> {
+            machine.stop(true);
+            machine.start();
+          };
+      running
+          .process()
+          .execute(() -> running.node().agent().handOver(() -> world.after(0, restart)));
+    }
+  }
+
+  private void loseDisk(boolean toABackup) {
+    if (cluster.isWhole()) {
+      // Every disk that was lost has been made good, so it may be others' turn.
+      badDisks = aMinority();
+    }
+    Machine machine = world.pick(badDisks);
+    // The witness survives if the machine does.
+    stop(machine, world.chance(0.5));
+    if (toABackup) {
+      machine.disk.restore(world.pick(backups.getOrDefault(machine, List.of())));
+    } else {
+      machine.disk.wipe();
+    }
+    if (world.chance(0.5)) {
+      machine.stopFounding();
+    }
+  }
+
+  private void killGateway() {
+    int index = world.between(0, cluster.gateways.size() - 1);
+    SimProcess process = cluster.gateways.get(index).process;
+    process.kill(world.chance(0.5));
+    cluster.gateways.set(index, cluster.newGateway(process.name));
+  }
+
+  private void repairLater(Runnable repair) {
+    // A new object, so that two equal repairs stay two.
+    Runnable once = repair::run;
+    repairs.add(once);
+    world.after(
+        world.spread(20, LONGEST_MILLIS),
+        () -> {
+          if (repairs.remove(once)) {
+            once.run();
+          }
+        });
+  }
+
+  /** Any machine, but more often one that owns a shard with open lots. */
+  private Machine target() {
+    List<Machine> candidates = new ArrayList<>(cluster.machines);
+    for (Machine machine : cluster.machines) {
+      for (ReplicaStatus replica : Cluster.replicasOn(machine)) {
+        if (replica.getOpenLots() > 0) {
+          candidates.add(machine);
+        }
+      }
+    }
+    return world.pick(candidates);
+  }
+
+  private List<Machine> aMinority() {
+    return Stream.generate(() -> world.pick(cluster.machines)).limit(scenario.minority()).toList();
+  }
+
+  private List<String> everyone() {
+    return Stream.concat(
+            scenario.ledgers().stream(), cluster.gateways.stream().map(g -> g.process.name))
+        .toList();
+  }
+}

@@ -1,0 +1,126 @@
+package gavel.simulator;
+
+import com.google.protobuf.ByteString;
+import gavel.ports.Link;
+import gavel.protocol.auction.LotView;
+import gavel.routing.Failure;
+import gavel.routing.Outcome;
+import gavel.routing.Router;
+import gavel.routing.Watcher;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** One run of a gateway: the production router, and a screen for each lot that it watches. */
+final class Gateway {
+  private static final long PROMISED_MILLIS = 3000;
+
+  final SimProcess process;
+
+  private final World world;
+  private final Evidence evidence;
+  private final Router router;
+  private final Map<Lot, Screen> screens = new LinkedHashMap<>();
+
+  Gateway(SimNetwork network, Evidence evidence, String name, List<String> seeds) {
+    this.world = network.world;
+    this.evidence = evidence;
+    long clockError = world.between(-7_200_000, 7_200_000);
+    process = new SimProcess(world, network, name, Link.Role.GATEWAY, () -> clockError);
+    router = new Router(process, process, seeds);
+  }
+
+  /** Makes one request. A client whose gateway has died or frozen cannot know what became of it. */
+  <T> void request(BiConsumer<Router, Consumer<Outcome<T>>> request, Consumer<Outcome<T>> done) {
+    var exchange =
+        new Object() {
+          final int pausesBefore = process.isRunning() ? process.pauses() : -1;
+          boolean answered;
+          boolean abandoned;
+        };
+    process.execute(
+        () ->
+            request.accept(
+                router,
+                outcome -> {
+                  Check.HONEST_REFUSAL.require(!exchange.answered, () -> "answered twice");
+                  exchange.answered = true;
+                  if (!exchange.abandoned) {
+                    done.accept(outcome);
+                  }
+                }));
+    world.after(
+        PROMISED_MILLIS,
+        () -> {
+          if (!exchange.answered) {
+            Check.HONEST_REFUSAL.require(
+                !process.isAlive() || process.pauses() != exchange.pausesBefore,
+                () -> process.name + " gave no answer within 3 s");
+            exchange.abandoned = true;
+            done.accept(new Outcome.Failed<>(Failure.OUTCOME_UNKNOWN));
+          }
+        });
+  }
+
+  void watch(Lot lot) {
+    if (!screens.containsKey(lot)) {
+      Screen screen = new Screen();
+      screens.put(lot, screen);
+      process.execute(() -> router.watch(lot.topic(), screen));
+    }
+  }
+
+  void unwatch(Lot lot) {
+    screens.remove(lot);
+    process.execute(() -> router.unwatch(lot.topic()));
+  }
+
+  /** Reads a lot, as for a GET or a new watcher's first view. */
+  void read(Lot lot) {
+    long alreadyShown = evidence.newestVersion(lot);
+    this.<ByteString>request(
+        (router, done) -> router.confirm(lot.topic(), done),
+        outcome -> {
+          if (outcome instanceof Outcome.Done<ByteString>(ByteString bytes)) {
+            LotView view = Messages.parse(LotView.parser(), bytes);
+            Check.FRESH_READ.require(
+                view.getVersion() >= alreadyShown,
+                () -> lot + " had shown version " + alreadyShown + ", then read as " + view);
+            if (!bytes.isEmpty()) {
+              evidence.shown(view);
+            }
+          }
+        });
+  }
+
+  /** Whether every screen shows its lot's newest version, with no warning. */
+  boolean isCurrent() {
+    return screens.entrySet().stream()
+        .allMatch(
+            e -> !e.getValue().stale && e.getValue().version == evidence.newestVersion(e.getKey()));
+  }
+
+  private final class Screen implements Watcher {
+    long version;
+    boolean stale;
+
+    @Override
+    public void updated(ByteString bytes) {
+      LotView view = Messages.parse(LotView.parser(), bytes);
+      evidence.shown(view);
+      version = Math.max(version, view.getVersion());
+    }
+
+    @Override
+    public void stale() {
+      stale = true;
+    }
+
+    @Override
+    public void fresh() {
+      stale = false;
+    }
+  }
+}

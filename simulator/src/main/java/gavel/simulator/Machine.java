@@ -1,0 +1,107 @@
+package gavel.simulator;
+
+import gavel.directory.Settings;
+import gavel.ledger.LedgerNode;
+import gavel.ledger.LedgerSettings;
+import gavel.ports.Link;
+import gavel.protocol.wire.Node;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A machine that runs the production ledger node, and has a disk and a wall clock. */
+final class Machine {
+  final String name;
+  final SimDisk disk;
+
+  /** How far its wall clock has been stepped from its usual small error. */
+  long clockStep;
+
+  private final SimNetwork network;
+  private final World world;
+  private final Receiver receiver;
+  private final Evidence evidence;
+  private final Scenario scenario;
+  private final long skew;
+  private boolean founding = true;
+  private @Nullable Running running;
+
+  /** One start of the node. */
+  record Running(SimProcess process, LedgerNode node) {}
+
+  Machine(
+      SimNetwork network, Receiver receiver, Evidence evidence, Scenario scenario, String name) {
+    this.network = network;
+    this.world = network.world;
+    this.receiver = receiver;
+    this.evidence = evidence;
+    this.scenario = scenario;
+    this.name = name;
+    skew = world.between(-Evidence.SKEW_MILLIS + 1, Evidence.SKEW_MILLIS - 1);
+    disk = new SimDisk(world, world.spread(300_000, 20 * World.MILLI));
+  }
+
+  /** Null while the node is down. */
+  @Nullable Running running() {
+    return running;
+  }
+
+  void start() {
+    if (running != null) {
+      return;
+    }
+    world.note(() -> name + " starts");
+    var process = new SimProcess(world, network, name, Link.Role.LEDGER, () -> skew + clockStep);
+    var node =
+        new LedgerNode(
+            settings(),
+            process,
+            world.split(),
+            process,
+            disk.open(process),
+            (shard, token, body, done) -> receiver.deliver(name, shard, token, body, done));
+    process.acceptor = node;
+    running = new Running(process, node);
+    process.onRunning = evidence::ledgerRuns;
+    evidence.ledgerRuns(true);
+  }
+
+  /** Kills the process, or with it the machine. */
+  void stop(boolean machineLives) {
+    world.note(() -> name + (machineLives ? " is killed" : " loses power"));
+    if (running != null) {
+      running.process().kill(machineLives);
+      running = null;
+    }
+    disk.interrupt(machineLives);
+  }
+
+  /** From now on it starts without being told to found a cluster. */
+  void stopFounding() {
+    founding = false;
+  }
+
+  private LedgerSettings settings() {
+    List<Node> founders =
+        scenario.ledgers().stream()
+            .limit(scenario.replicas())
+            .map(founder -> Node.newBuilder().setName(founder).setAddress(founder).build())
+            .toList();
+    boolean founds = founding && founders.stream().anyMatch(node -> node.getName().equals(name));
+    var place =
+        new Settings(
+            name,
+            name,
+            "",
+            founders,
+            founds ? founders : List.of(),
+            scenario.replicas(),
+            1,
+            scenario.replaceAfterMillis());
+    return new LedgerSettings(
+        place,
+        LedgerSettings.DEFAULT_ELECTION_MILLIS,
+        scenario.segmentBytes(),
+        scenario.logMemoryBytes(),
+        scenario.snapshotChunkBytes());
+  }
+}

@@ -1,0 +1,77 @@
+package gavel.simulator;
+
+import com.google.protobuf.ByteString;
+import gavel.ports.SettlementSink.Outcome;
+import gavel.protocol.auction.Settlement;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The house's accounts system: it keeps ids for good, and refuses new ones under an old token. */
+final class Receiver {
+  enum Health {
+    UP,
+    DOWN,
+    SLOW,
+    LOSING_REPLIES
+  }
+
+  Health health = Health.UP;
+
+  /** Hears which node's call has just made a booking, before that node does. */
+  Consumer<String> onBooking = node -> {};
+
+  private final World world;
+  private final Evidence evidence;
+  private final Map<String, Settlement> booked = new HashMap<>();
+  private final Map<Lot, Settlement> byLot = new LinkedHashMap<>();
+  private final Map<Integer, Long> tokens = new HashMap<>();
+
+  Receiver(World world, Evidence evidence) {
+    this.world = world;
+    this.evidence = evidence;
+  }
+
+  @Nullable Settlement bookingFor(Lot lot) {
+    return byLot.get(lot);
+  }
+
+  int bookings() {
+    return byLot.size();
+  }
+
+  void deliver(String node, int shard, long token, ByteString body, Consumer<Outcome> done) {
+    Health now = health;
+    world.after(
+        world.spread(1, now == Health.SLOW ? 4000 : 20),
+        () -> {
+          Outcome outcome = now == Health.DOWN ? Outcome.FAILED : book(node, shard, token, body);
+          world.note(() -> "receiver: " + outcome + " to " + node + " with token " + token);
+          world.after(
+              world.spread(1, 20),
+              () -> done.accept(now == Health.LOSING_REPLIES ? Outcome.FAILED : outcome));
+        });
+  }
+
+  private Outcome book(String node, int shard, long token, ByteString body) {
+    Settlement settlement = Messages.parse(Settlement.parser(), body);
+    long highest = tokens.merge(shard, token, Math::max);
+    Settlement known = booked.get(settlement.getId());
+    if (known != null) {
+      Check.ONE_SETTLEMENT.require(
+          known.equals(settlement), () -> "two bodies for one id: " + known + " and " + settlement);
+      return Outcome.BOOKED;
+    }
+    Lot lot = new Lot(settlement.getSale(), settlement.getLot());
+    evidence.closed(lot, settlement.getClosedAt());
+    if (token < highest) {
+      return Outcome.FENCED;
+    }
+    booked.put(settlement.getId(), settlement);
+    Check.ONE_SETTLEMENT.require(byLot.put(lot, settlement) == null, () -> lot + " booked twice");
+    onBooking.accept(node);
+    return Outcome.BOOKED;
+  }
+}

@@ -1,0 +1,51 @@
+package gavel.simulator;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * What a seed decides before its run begins. Each run has only some kinds of fault, so that rare
+ * combinations get many tries in one run instead of being drowned by the rest.
+ *
+ * @param ledgers the ledger nodes' names, founders first
+ * @param stormMillis how long bids and faults go on
+ * @param bidGapMillis the longest time between two things that clients do
+ * @param faultGapMillis the longest time between two faults
+ */
+record Scenario(
+    int replicas,
+    List<String> ledgers,
+    long replaceAfterMillis,
+    long segmentBytes,
+    long logMemoryBytes,
+    int snapshotChunkBytes,
+    SimNetwork.Weather calm,
+    int stormMillis,
+    int bidGapMillis,
+    int faultGapMillis,
+    List<Faults.Kind> faults) {
+
+  static Scenario draw(World world) {
+    int replicas = world.chance(0.7) ? 3 : 5;
+    int nodes = replicas + (world.chance(0.7) ? 0 : world.between(1, 2));
+    double variety = world.pick(List.of(0.2, 0.5, 1.0));
+    return new Scenario(
+        replicas,
+        IntStream.rangeClosed(1, nodes).mapToObj(i -> "ledger-" + i).toList(),
+        world.pick(List.of(1500L, 60_000L)),
+        world.spread(4_000, 1_000_000),
+        world.spread(500, 200_000),
+        (int) world.spread(500, 50_000),
+        new SimNetwork.Weather((int) world.spread(100, 10_000), 0, 0),
+        world.between(4000, 12_000),
+        (int) world.spread(20, 200),
+        (int) world.spread(300, 6000),
+        Arrays.stream(Faults.Kind.values()).filter(_ -> world.chance(variety)).toList());
+  }
+
+  /** The most machines whose disks, or whose clocks, may be wrong. */
+  int minority() {
+    return replicas / 2;
+  }
+}

@@ -1,0 +1,95 @@
+package gavel.simulator;
+
+import gavel.ledger.disk.Disk;
+import gavel.ledger.disk.Witness;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/** A machine's data folder and its witness, and the speed at which they work. */
+final class SimDisk implements Witness {
+  /** The data folder as a power cut at some moment would have left it. */
+  record Image(SimWal.Contents log, SimDatabase.Contents state) {}
+
+  private final World world;
+  private final long slowestNanos;
+  private final Queue<Runnable> stalledWork = new ArrayDeque<>();
+  private SimWal.Contents log = new SimWal.Contents();
+  private SimDatabase.Contents state = new SimDatabase.Contents();
+  private long mark = NONE;
+  private int stalls;
+
+  SimDisk(World world, long slowestNanos) {
+    this.world = world;
+    this.slowestNanos = slowestNanos;
+  }
+
+  /** Opens the folder for a process. What that process has not finished dies with it. */
+  Disk open(SimProcess process) {
+    return new Disk(new SimWal(this, log, process), new SimDatabase(this, state, process), this);
+  }
+
+  /** Runs the end of a write, once the disk has got round to it, unless the process has died. */
+  void later(SimProcess process, Runnable work) {
+    Runnable ifAlive =
+        () -> {
+          if (process.isAlive()) {
+            work.run();
+          }
+        };
+    world.afterNanos(
+        world.spread(50_000, slowestNanos),
+        () -> {
+          if (stalls > 0) {
+            stalledWork.add(ifAlive);
+          } else {
+            ifAlive.run();
+          }
+        });
+  }
+
+  void stall() {
+    stalls++;
+  }
+
+  void unstall() {
+    stalls--;
+    while (stalls == 0 && !stalledWork.isEmpty()) {
+      stalledWork.remove().run();
+    }
+  }
+
+  /** Loses any part of what was not synced. Call it when the process dies, or the machine. */
+  void interrupt(boolean machineLives) {
+    log.interrupt(world);
+    state.interrupt(world);
+    if (!machineLives) {
+      mark = NONE;
+    }
+  }
+
+  Image backUp() {
+    Image image = new Image(log.copy(), state.copy());
+    image.log().interrupt(world);
+    image.state().interrupt(world);
+    return image;
+  }
+
+  void restore(Image image) {
+    log = image.log().copy();
+    state = image.state().copy();
+  }
+
+  void wipe() {
+    restore(new Image(new SimWal.Contents(), new SimDatabase.Contents()));
+  }
+
+  @Override
+  public long read() {
+    return mark;
+  }
+
+  @Override
+  public void write(long newMark) {
+    mark = newMark;
+  }
+}

@@ -1,0 +1,194 @@
+package gavel.simulator;
+
+import com.google.protobuf.TextFormat;
+import gavel.ports.Link;
+import gavel.protocol.wire.Message;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One end of a connection. Requests and replies travel as on TCP: in order, held up by a cut, and
+ * lost only along with all that follows. Updates, and all that ledger nodes tell each other, may
+ * also come late or twice, and the latter may vanish singly.
+ */
+final class SimLink implements Link {
+  static final int TICK_MILLIS = 500;
+  private static final int SILENT_TICKS = 5;
+  private static final int WRITABLE_MESSAGES = 64;
+
+  private final SimNetwork network;
+  private final World world;
+  private final SimProcess process;
+  private final Listener listener;
+
+  /** Arrivals at the other end that have not happened yet. */
+  private final Queue<Runnable> inFlight = new ArrayDeque<>();
+
+  private @Nullable SimLink other;
+  private boolean open;
+  private boolean closed;
+  private boolean severed;
+  private boolean arrivalDue;
+  private int silentTicks;
+
+  SimLink(SimNetwork network, SimProcess process, Listener listener) {
+    this.network = network;
+    this.world = network.world;
+    this.process = process;
+    this.listener = listener;
+  }
+
+  void join(SimLink accepted) {
+    if (!closed) {
+      open(accepted);
+      accepted.open(this);
+    }
+  }
+
+  @Override
+  public String peer() {
+    return other == null ? "" : other.process.name;
+  }
+
+  @Override
+  public Role peerRole() {
+    return other().process.role;
+  }
+
+  @Override
+  public String peerAddress() {
+    return peerRole() == Role.LEDGER ? peer() : "";
+  }
+
+  @Override
+  public void send(Message message) {
+    if (!open || severed) {
+      return;
+    }
+    SimNetwork.Weather weather = network.weather;
+    boolean betweenLedgers = process.role == Role.LEDGER && peerRole() == Role.LEDGER;
+    if (weather.loss() > 0 && world.chance(betweenLedgers ? weather.loss() : weather.loss() / 20)) {
+      severed = !betweenLedgers;
+      return;
+    }
+    Runnable arrival = () -> other().receive(message);
+    if (weather.disorder() > 0 && (betweenLedgers || message.hasUpdate())) {
+      if (world.chance(weather.disorder())) {
+        arriveLate(arrival);
+      }
+      if (world.chance(weather.disorder())) {
+        arriveLate(arrival);
+        return;
+      }
+    }
+    transmit(arrival);
+  }
+
+  @Override
+  public void flush() {}
+
+  @Override
+  public boolean isWritable() {
+    return open && inFlight.size() < WRITABLE_MESSAGES;
+  }
+
+  @Override
+  public void close() {
+    if (closed) {
+      return;
+    }
+    if (open && !severed) {
+      transmit(() -> other().close());
+    }
+    open = false;
+    closed = true;
+    process.links.remove(this);
+    process.execute(() -> listener.closed(this));
+  }
+
+  void die(boolean machineLives) {
+    // What the process had queued, but not yet written, dies with it.
+    if (!machineLives || world.chance(0.5)) {
+      inFlight.clear();
+    }
+    severed |= !machineLives;
+    close();
+  }
+
+  /** Closes after the same silence as a real link does. */
+  void tick() {
+    SimLink peer = other();
+    boolean heard =
+        peer.open
+            && !peer.severed
+            && peer.process.isRunning()
+            && network.passes(peer(), process.name);
+    silentTicks = heard ? 0 : silentTicks + 1;
+    if (silentTicks >= SILENT_TICKS) {
+      close();
+    }
+    peer.retransmit();
+  }
+
+  void retransmit() {
+    if (!arrivalDue && !inFlight.isEmpty()) {
+      arrivalDue = true;
+      int count = inFlight.size();
+      world.afterNanos(network.delayNanos(), () -> arrive(count));
+    }
+  }
+
+  private void open(SimLink peer) {
+    other = peer;
+    open = true;
+    process.links.add(this);
+    process.execute(() -> listener.opened(this));
+  }
+
+  private void transmit(Runnable arrival) {
+    inFlight.add(arrival);
+    retransmit();
+  }
+
+  private void arrive(int atLeast) {
+    arrivalDue = false;
+    if (!network.passes(process.name, peer())) {
+      return;
+    }
+    // Later messages may have caught up, and be read in the same turn.
+    int count = world.chance(0.8) ? inFlight.size() : atLeast;
+    for (int i = 0; i < count && !inFlight.isEmpty(); i++) {
+      other().process.run(inFlight.remove());
+    }
+    retransmit();
+  }
+
+  private void arriveLate(Runnable arrival) {
+    world.after(
+        world.spread(1, 2000),
+        () -> {
+          if (network.passes(process.name, peer())) {
+            other().process.run(arrival);
+          }
+        });
+  }
+
+  private void receive(Message message) {
+    if (open) {
+      world.note(
+          () ->
+              "  %s > %s %s"
+                  .formatted(
+                      peer(),
+                      process.name,
+                      TextFormat.printer().emittingSingleLine(true).printToString(message)));
+      listener.received(this, message);
+    }
+  }
+
+  private SimLink other() {
+    return Objects.requireNonNull(other);
+  }
+}

@@ -1,0 +1,79 @@
+package gavel.simulator;
+
+import gavel.ports.Link;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Connects processes, and holds the conditions that every link obeys. */
+final class SimNetwork {
+  private static final long DIAL_TIMEOUT_MILLIS = 1000;
+
+  /**
+   * What happens to messages.
+   *
+   * @param delayMicros the most that a message is ordinarily delayed
+   * @param loss the share of messages that are lost
+   * @param disorder the share of messages that come late, and the share that come twice
+   */
+  record Weather(int delayMicros, double loss, double disorder) {}
+
+  /** Nothing passes from any of one list to any of the other. */
+  record Cut(List<String> from, List<String> to) {}
+
+  final World world;
+  Weather weather;
+
+  private final Map<String, SimProcess> processes = new LinkedHashMap<>();
+  private final List<Cut> cuts = new ArrayList<>();
+
+  SimNetwork(World world, Weather weather) {
+    this.world = world;
+    this.weather = weather;
+  }
+
+  void add(SimProcess process) {
+    processes.put(process.name, process);
+  }
+
+  void cut(Cut cut) {
+    cuts.add(cut);
+  }
+
+  void mend(Cut cut) {
+    cuts.remove(cut);
+    processes.values().forEach(process -> process.links.forEach(SimLink::retransmit));
+  }
+
+  boolean passes(String from, String to) {
+    for (Cut cut : cuts) {
+      if (cut.from().contains(from) && cut.to().contains(to)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  long delayNanos() {
+    return world.between(30, weather.delayMicros()) * 1000L;
+  }
+
+  Link dial(SimProcess from, String address, Link.Listener listener) {
+    SimLink link = new SimLink(this, from, listener);
+    world.afterNanos(3 * delayNanos(), () -> connect(from, link, address));
+    return link;
+  }
+
+  private void connect(SimProcess from, SimLink link, String address) {
+    SimProcess to = processes.get(address);
+    boolean reachable = passes(from.name, address) && passes(address, from.name);
+    if (reachable && (to == null || !to.isAlive())) {
+      link.close();
+    } else if (reachable && from.isAlive() && to != null && to.isRunning() && to.acceptor != null) {
+      link.join(new SimLink(this, to, to.acceptor));
+    } else {
+      world.after(DIAL_TIMEOUT_MILLIS, link::close);
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package gavel.simulator;
+
+import gavel.ports.Link;
+import gavel.ports.Loop;
+import gavel.ports.Network;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a program, from its start until it is killed. A node's name is its address. */
+final class SimProcess implements Loop, Network {
+  final String name;
+  final Link.Role role;
+  final List<SimLink> links = new ArrayList<>();
+  Link.@Nullable Listener acceptor;
+
+  /** Hears each change of {@link #isRunning}. */
+  Consumer<Boolean> onRunning = _ -> {};
+
+  private final World world;
+  private final SimNetwork network;
+  private final LongSupplier clockError;
+  private final long origin;
+  private final Queue<Runnable> postponed = new ArrayDeque<>();
+  private boolean alive = true;
+  private boolean paused;
+  private int pauses;
+
+  SimProcess(
+      World world, SimNetwork network, String name, Link.Role role, LongSupplier clockError) {
+    this.world = world;
+    this.network = network;
+    this.name = name;
+    this.role = role;
+    this.clockError = clockError;
+    this.origin = world.between(-1_000_000_000, 1_000_000_000) * World.MILLI;
+    network.add(this);
+    every(SimLink.TICK_MILLIS, () -> List.copyOf(links).forEach(SimLink::tick));
+  }
+
+  @Override
+  public long nanos() {
+    return origin + world.nanos();
+  }
+
+  @Override
+  public long wallMillis() {
+    return world.time() + clockError.getAsLong();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    world.afterNanos(0, () -> run(task));
+  }
+
+  @Override
+  public void schedule(long delayNanos, Runnable task) {
+    world.afterNanos(Math.max(delayNanos, 0) + world.between(1_000, 100_000), () -> run(task));
+  }
+
+  @Override
+  public Link dial(String address, Link.Listener listener) {
+    return network.dial(this, address, listener);
+  }
+
+  /** Runs a task now, or when the pause ends, or never if the process has died. */
+  void run(Runnable task) {
+    if (alive && paused) {
+      postponed.add(task);
+    } else if (alive) {
+      task.run();
+    }
+  }
+
+  boolean isAlive() {
+    return alive;
+  }
+
+  boolean isRunning() {
+    return alive && !paused;
+  }
+
+  /** How many times it has been paused. */
+  int pauses() {
+    return pauses;
+  }
+
+  void pause() {
+    become(alive, true);
+    pauses++;
+  }
+
+  void resume() {
+    become(alive, false);
+    while (isRunning() && !postponed.isEmpty()) {
+      postponed.remove().run();
+    }
+  }
+
+  /** Ends the process. If the machine lives on, its kernel tells the peers. */
+  void kill(boolean machineLives) {
+    become(false, paused);
+    postponed.clear();
+    List.copyOf(links).forEach(link -> link.die(machineLives));
+  }
+
+  private void become(boolean nowAlive, boolean nowPaused) {
+    boolean wasRunning = isRunning();
+    alive = nowAlive;
+    paused = nowPaused;
+    if (isRunning() != wasRunning) {
+      world.note(() -> name + (wasRunning ? " stops running" : " runs again"));
+      onRunning.accept(!wasRunning);
+    }
+  }
+}

@@ -1,0 +1,160 @@
+package gavel.simulator;
+
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One run: an evening of bidding under faults, then calm, in which everything must finish. */
+final class Simulation {
+  /** The most simulated time that any step may take once nothing is broken. */
+  private static final long PATIENCE_MILLIS = 60_000;
+
+  /** Within this time of the last change, every screen must show it. */
+  private static final long CURRENT_MILLIS = 5000;
+
+  /**
+   * What happened in a run.
+   *
+   * @param broken the check that failed, or null if none did
+   * @param fingerprint the same for every run of the seed
+   */
+  record Report(
+      long seed,
+      @Nullable Check broken,
+      String detail,
+      long fingerprint,
+      int faults,
+      int bids,
+      int receipts,
+      int bookings) {}
+
+  private final World world;
+  private final Scenario scenario;
+  private final Evidence evidence;
+  private final Cluster cluster;
+  private final Clients clients;
+  private final Staff staff;
+  private final Bidders bidders;
+  private final Faults faults;
+  private boolean storming;
+
+  private Simulation(World world) {
+    this.world = world;
+    scenario = Scenario.draw(world);
+    evidence = new Evidence(world, !scenario.faults().contains(Faults.Kind.CLOCK_STEP));
+    cluster = new Cluster(world, scenario, evidence);
+    clients = new Clients(world, cluster.gateways);
+    staff = new Staff(world, clients, evidence);
+    bidders = new Bidders(world, clients, evidence);
+    faults = new Faults(world, scenario, cluster);
+  }
+
+  /** Runs a seed, and tells {@code trace} of every message and fault. */
+  static Report run(long seed, @Nullable Consumer<String> trace) {
+    Simulation simulation = new Simulation(new World(seed, trace));
+    try {
+      simulation.storm();
+      simulation.calm();
+      return simulation.report(seed, null, "");
+    } catch (Check.Violation violation) {
+      return simulation.report(seed, violation.check, String.valueOf(violation.getMessage()));
+    } catch (RuntimeException crash) {
+      var top = List.of(crash.getStackTrace()).stream().limit(8).toList();
+      return simulation.report(seed, Check.NO_CRASH, crash + " at " + top);
+    }
+  }
+
+  private void storm() {
+    world.note(scenario::toString);
+    staff.openSale(false, scenario.stormMillis());
+    // A few runs have faults while the cluster is still forming.
+    if (world.chance(0.9)) {
+      await(() -> !staff.lots().isEmpty(), () -> "the first sale was not created");
+    }
+    staff.openSale(true, scenario.stormMillis());
+    storming = true;
+    duringStorm(scenario.bidGapMillis(), this::act);
+    duringStorm(scenario.faultGapMillis(), faults::injectOne);
+    world.run(scenario.stormMillis());
+    storming = false;
+  }
+
+  private void duringStorm(int longestGapMillis, Runnable action) {
+    world.afterNanos(
+        world.between(0, longestGapMillis * 1000) * 1000L,
+        () -> {
+          if (storming) {
+            action.run();
+            duringStorm(longestGapMillis, action);
+          }
+        });
+  }
+
+  private void act() {
+    if (staff.lots().isEmpty()) {
+      return;
+    }
+    Lot lot = world.pick(staff.lots());
+    Gateway gateway = world.pick(cluster.gateways);
+    int roll = world.between(0, 199);
+    if (roll < 110) {
+      for (int burst = (int) world.spread(1, 4); burst > 0; burst--) {
+        bidders.bid(lot);
+      }
+    } else if (roll < 130) {
+      bidders.repeatOne();
+    } else if (roll < 170) {
+      gateway.read(lot);
+    } else if (roll < 193) {
+      gateway.watch(lot);
+    } else if (roll < 198) {
+      gateway.unwatch(lot);
+    } else if (roll < 199) {
+      staff.pauseASale(world.spread(10, 2000));
+    } else {
+      staff.openSale(false, 4000);
+    }
+  }
+
+  private void calm() {
+    world.note(() -> "calm");
+    faults.repairAll();
+    await(() -> !staff.isBusy() && clients.isIdle(), () -> "staff could not finish");
+    bidders.repeatAll();
+    await(clients::isIdle, () -> "a repeated bid was not answered");
+
+    Audit audit = new Audit(world, clients, evidence, cluster.receiver, bidders.bids());
+    staff.lots().forEach(audit::begin);
+    await(() -> audit.audited() == staff.lots().size(), () -> "a lot was not closed and settled");
+    Check.ONE_SETTLEMENT.require(
+        cluster.receiver.bookings() == staff.lots().size(), () -> "a booking has no lot");
+
+    Check.PROGRESS.require(
+        world.poll(() -> cluster.gateways.stream().allMatch(Gateway::isCurrent), CURRENT_MILLIS),
+        () -> "a screen is still behind or stale");
+    await(() -> cluster.unrest() == null, () -> String.valueOf(cluster.unrest()));
+    cluster.requireEqualReplicas();
+  }
+
+  private void await(BooleanSupplier goal, Supplier<String> otherwise) {
+    Check.PROGRESS.require(world.poll(goal, PATIENCE_MILLIS), otherwise);
+  }
+
+  private Report report(long seed, @Nullable Check broken, String detail) {
+    long receipts =
+        bidders.bids().stream()
+            .filter(bid -> bid.answer != null && bid.answer.hasReceipt())
+            .count();
+    return new Report(
+        seed,
+        broken,
+        detail.replaceAll("\\s+", " "),
+        world.fingerprint(),
+        faults.injected(),
+        bidders.bids().size(),
+        (int) receipts,
+        cluster.receiver.bookings());
+  }
+}

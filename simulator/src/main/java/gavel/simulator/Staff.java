@@ -1,0 +1,164 @@
+package gavel.simulator;
+
+import gavel.protocol.auction.Command;
+import gavel.protocol.auction.LotView;
+import gavel.protocol.auction.Pause;
+import gavel.protocol.auction.PutLots;
+import gavel.protocol.auction.Query;
+import gavel.protocol.auction.Result;
+import gavel.protocol.auction.Resume;
+import gavel.protocol.auction.Rostrum;
+import gavel.protocol.auction.SaleTerms;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The house's staff: they set up sales, pause and resume them, and run the rostrum. */
+final class Staff {
+  static final int INCREMENT = 100;
+
+  /** Each bidder's spending limit in each sale. Busy lots reach it. */
+  static final long LIMIT = 60 * INCREMENT;
+
+  private final World world;
+  private final Clients clients;
+  private final Evidence evidence;
+  private final List<Lot> lots = new ArrayList<>();
+  private final List<String> sales = new ArrayList<>();
+  private int working;
+
+  Staff(World world, Clients clients, Evidence evidence) {
+    this.world = world;
+    this.clients = clients;
+    this.evidence = evidence;
+  }
+
+  /** The lots whose creation has been acknowledged. */
+  List<Lot> lots() {
+    return lots;
+  }
+
+  /** Whether a sale is still being set up or paused, or a clerk still has lots to call. */
+  boolean isBusy() {
+    return working > 0;
+  }
+
+  /** Sets up a sale whose lots, if it is timed, fall due within about {@code lengthMillis}. */
+  void openSale(boolean live, int lengthMillis) {
+    String sale = "sale" + clients.newKey();
+    SaleTerms.Builder terms =
+        SaleTerms.newBuilder()
+            .setTitle(sale)
+            .setCurrency("GBP")
+            .setKind(live ? SaleTerms.Kind.LIVE : SaleTerms.Kind.TIMED)
+            .setRegistration(SaleTerms.Admission.OPEN)
+            .setSoftCloseMs(world.pick(List.of(0L, 300L, 1000L)))
+            .setDefaultLimit(LIMIT)
+            .setTaxBps(2000);
+    terms.addIncrementsBuilder().setStep(INCREMENT);
+    terms.addPremiumBuilder().setBps(2500);
+    working++;
+    demand(sale, Command.newBuilder().setPutSale(terms), unused -> stock(sale, live, lengthMillis));
+  }
+
+  void pauseASale(long millis) {
+    if (sales.isEmpty()) {
+      return;
+    }
+    String sale = world.pick(sales);
+    Command.Builder resume = Command.newBuilder().setResume(Resume.getDefaultInstance());
+    working++;
+    demand(
+        sale,
+        Command.newBuilder().setPause(Pause.getDefaultInstance()),
+        paused -> world.after(millis, () -> demand(sale, resume, resumed -> working--)));
+  }
+
+  private void stock(String sale, boolean live, int lengthMillis) {
+    PutLots.Builder put = PutLots.newBuilder();
+    List<Lot> made = new ArrayList<>();
+    for (int i = world.between(2, 4); i > 0; i--) {
+      Lot lot = new Lot(sale, String.valueOf(made.size() + 1));
+      made.add(lot);
+      put.addLotsBuilder()
+          .setLot(lot.id())
+          .setTitle(lot.toString())
+          .setOpening(INCREMENT)
+          .setReserve(world.chance(0.3) ? 20 * INCREMENT : 0)
+          .setEndsAt(live ? 0 : world.time() + world.between(1000, lengthMillis));
+    }
+    clients.staff(
+        sale,
+        Command.newBuilder().setPutLots(put),
+        result -> {
+          if (result.getRefusal().getStatus() == 400) {
+            // It was held up until one of its closing times had passed.
+            stock(sale, live, lengthMillis + 1000);
+            return;
+          }
+          requireAccepted(result);
+          sales.add(sale);
+          lots.addAll(made);
+          call(live ? made : List.of());
+        });
+  }
+
+  /** Looks at the first lot, takes the clerk's next step, and so on until all are closed. */
+  private void call(List<Lot> remaining) {
+    if (remaining.isEmpty()) {
+      working--;
+      return;
+    }
+    Lot lot = remaining.getFirst();
+    clients.query(
+        Messages.query(Query.Kind.LOT, lot),
+        result -> {
+          requireAccepted(result);
+          LotView view = result.getLot().getView();
+          evidence.shown(view);
+          if (Messages.isClosed(view.getStatus())) {
+            call(remaining.subList(1, remaining.size()));
+            return;
+          }
+          var step =
+              Rostrum.newBuilder()
+                  .setLot(lot.id())
+                  .setVersion(view.getVersion())
+                  .setAction(nextAction(view));
+          // The answer may be a refusal, because a bid or a pause came first.
+          clients.staff(
+              lot.sale(),
+              Command.newBuilder().setRostrum(step),
+              answer -> world.after(world.spread(50, 1500), () -> call(remaining)));
+        });
+  }
+
+  private Rostrum.Action nextAction(LotView view) {
+    return switch (view.getStatus()) {
+      case UPCOMING -> Rostrum.Action.OPEN;
+      case HAMMERED -> world.chance(0.2) ? Rostrum.Action.REOPEN : Rostrum.Action.CONFIRM;
+      default -> {
+        if (world.chance(0.3)) {
+          yield Rostrum.Action.FAIR_WARNING;
+        }
+        yield view.getPrice() > 0 && view.getReserveMet()
+            ? Rostrum.Action.HAMMER
+            : Rostrum.Action.PASS;
+      }
+    };
+  }
+
+  private void demand(String sale, Command.Builder command, Consumer<Result> done) {
+    clients.staff(
+        sale,
+        command,
+        result -> {
+          requireAccepted(result);
+          done.accept(result);
+        });
+  }
+
+  private static void requireAccepted(Result result) {
+    Check.RECEIPT_KEPT.require(!result.hasRefusal(), () -> "staff were refused: " + result);
+  }
+}

@@ -1,0 +1,28 @@
+package gavel.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.simulator.Simulation.Report;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SimulationTest {
+  private static final int SEEDS = Integer.getInteger("gavel.simulator.seeds", 300);
+
+  @Test
+  void everySeedKeepsThePromises() {
+    List<Report> reports = Seeds.run(0, SEEDS);
+    assertThat(reports).filteredOn(report -> report.broken() != null).isEmpty();
+    assertThat(reports).allMatch(report -> report.bookings() > 0);
+    assertThat(reports.stream().mapToLong(Report::receipts).sum()).isGreaterThan(10L * SEEDS);
+    assertThat(reports.stream().mapToLong(Report::faults).sum()).isGreaterThan(5L * SEEDS);
+  }
+
+  @Test
+  void aSeedReplaysExactly() {
+    List<Report> reports = Seeds.run(0, 12);
+    assertThat(Seeds.run(0, 12)).isEqualTo(reports);
+    assertThat(Simulation.run(0, _ -> {})).isEqualTo(reports.getFirst());
+    assertThat(reports).extracting(Report::fingerprint).doesNotHaveDuplicates();
+  }
+}
