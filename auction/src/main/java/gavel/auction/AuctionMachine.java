@@ -39,7 +39,9 @@ public final class AuctionMachine implements StateMachine {
   private final Books books;
   private final Shard shard;
   private final Timers timers;
+  private final Outbox outbox;
   private final Settlements settlements;
+  private final Reconciliation reconciliation;
   private final Views views;
   private final Commands commands;
   private final Queries queries;
@@ -54,7 +56,9 @@ public final class AuctionMachine implements StateMachine {
     shard = books.shard;
     timers = new Timers(books);
     var registry = new Registry(books);
-    settlements = new Settlements(books, timers, registry);
+    outbox = new Outbox(books);
+    settlements = new Settlements(books, timers, registry, outbox);
+    reconciliation = new Reconciliation(books, timers, registry, settlements, outbox);
     views = new Views(books, settlements);
     commands = new Commands(books, timers, registry, settlements, views);
     queries = new Queries(books, settlements, views);
@@ -91,6 +95,16 @@ public final class AuctionMachine implements StateMachine {
       throw new IllegalArgumentException("an epoch is from 1 to " + Shard.MAX_EPOCH);
     }
     return command(OwnerCommand.newBuilder().setRestored(epoch));
+  }
+
+  /**
+   * After {@link #restored}: the accounts system had booked this settlement or adjustment before
+   * the cluster was lost. The lot closes, or is adjusted, exactly as booked, and it is not
+   * delivered again. Give a lot's settlement before its adjustments. The Result is empty, or a
+   * refusal.
+   */
+  public static ByteString booked(Settlement settlement) {
+    return command(OwnerCommand.newBuilder().setBooked(settlement));
   }
 
   /** An entry with no commands is a tick. */
@@ -153,7 +167,7 @@ public final class AuctionMachine implements StateMachine {
 
   /** Up to {@code max} settlements that are still to be delivered, in the order of their closes. */
   public List<Settlement> pendingSettlements(long afterSequence, int max) {
-    return settlements.pending(afterSequence, max);
+    return outbox.pending(afterSequence, max);
   }
 
   public long openLots() {
@@ -182,11 +196,10 @@ public final class AuctionMachine implements StateMachine {
     if (command.hasActor()) {
       return Code.FORBIDDEN.result("only the shard's owner may send this").toByteString();
     }
-    apply(command.getOwner());
-    return ByteString.EMPTY;
+    return apply(command.getOwner()).toByteString();
   }
 
-  private void apply(OwnerCommand command) {
+  private Result apply(OwnerCommand command) {
     switch (command.getBodyCase()) {
       case TAKE_OVER -> {
         if (!command.getTakeOver()) {
@@ -194,15 +207,19 @@ public final class AuctionMachine implements StateMachine {
         }
       }
       case CLOSE_DUE -> timers.closeDue(command.getCloseDue(), settlements::closeOnTime);
-      case SETTLED -> settlements.settled(command.getSettled().getSequencesList());
+      case SETTLED -> outbox.delivered(command.getSettled().getSequencesList());
       case RESTORED -> {
         long epoch = command.getRestored();
         if (epoch > shard.state.getEpoch() && epoch <= Shard.MAX_EPOCH) {
           shard.recordRestore(epoch);
         }
       }
+      case BOOKED -> {
+        return reconciliation.booked(command.getBooked());
+      }
       case BODY_NOT_SET -> {}
     }
+    return Result.getDefaultInstance();
   }
 
   private static ByteString command(OwnerCommand.Builder owner) {

@@ -130,25 +130,26 @@ final class Clocks {
   private static boolean apply(ClockChange change, Lot lot) {
     var state = lot.state;
     boolean running = state.getEndsAt() > change.getFrom();
-    switch (change.getKind()) {
+    return switch (change.getKind()) {
       case PAUSE -> {
         state.clearFairWarningEndsAt();
-        return true;
+        yield true;
       }
       case RESUME, SHIFT -> {
         if (running) {
           state.setEndsAt(state.getEndsAt() + change.getAmount());
         }
-        return running || change.getKind() == ClockChange.Kind.RESUME;
+        yield running || change.getKind() == ClockChange.Kind.RESUME;
       }
       case HOLD -> {
-        if (!running || state.getEndsAt() >= change.getAmount() || state.getHolds() == MAX_HOLDS) {
-          return false;
+        boolean held =
+            running && state.getEndsAt() < change.getAmount() && state.getHolds() < MAX_HOLDS;
+        if (held) {
+          state.setEndsAt(change.getAmount()).setHolds(state.getHolds() + 1);
         }
-        state.setEndsAt(change.getAmount()).setHolds(state.getHolds() + 1);
-        return true;
+        yield held;
       }
-      default -> throw new IllegalStateException("unknown clock change " + change);
-    }
+      case UNRECOGNIZED -> throw new IllegalStateException("unknown clock change " + change);
+    };
   }
 }

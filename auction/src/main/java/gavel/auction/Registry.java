@@ -54,6 +54,16 @@ final class Registry {
     }
   }
 
+  /** A buyer whose registration a restore may have lost. Staff must approve them again. */
+  Bidder recover(Sale sale, String id, int paddle) {
+    Bidder bidder = books.bidder(sale, id);
+    if (!bidder.isRegistered()) {
+      boolean free = isPaddle(paddle) && holder(sale, paddle).isEmpty();
+      enrol(sale, bidder, RegistrationStatus.PENDING, free ? paddle : 0);
+    }
+    return bidder;
+  }
+
   /** A bidder's own request. It fills in what is missing, and never overrides staff. */
   Result register(Sale sale, String id, Register request) {
     var problems = new Problems();
@@ -137,10 +147,7 @@ final class Registry {
           !(spec.hasLimit() && spec.getClearLimit()), "limit", "cannot be both set and cleared");
       int paddle = spec.getPaddle();
       if (paddle != 0) {
-        problems.require(
-            paddle > 0 && paddle <= Limits.MAX_PADDLE,
-            "paddle",
-            "must be from 1 to " + Limits.MAX_PADDLE);
+        problems.require(isPaddle(paddle), "paddle", "must be from 1 to " + Limits.MAX_PADDLE);
         problems.require(paddles.add(paddle), "paddle", "is listed twice");
         String holder = holder(sale, paddle);
         if (!holder.isEmpty() && !holder.equals(spec.getBidder())) {
@@ -220,6 +227,10 @@ final class Registry {
   private String holder(Sale sale, int paddle) {
     byte[] id = books.records.store().get(Keys.paddles(sale.id).number(paddle).bytes());
     return id == null ? "" : Records.id(id);
+  }
+
+  private static boolean isPaddle(int paddle) {
+    return paddle > 0 && paddle <= Limits.MAX_PADDLE;
   }
 
   private static void setStatus(Sale sale, Bidder bidder, RegistrationStatus status) {

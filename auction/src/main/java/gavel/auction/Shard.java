@@ -92,7 +92,7 @@ final class Shard {
 
   void recordRestore(long epoch) {
     record(Outage.newBuilder().setTo(now()).setRestore(true).build());
-    state.setEpoch(epoch).setLastRestore(state.getOutages());
+    state.setEpoch(epoch).setLastRestore(state.getOutages()).setSettlements(version(0));
   }
 
   Outage outage(long number) {

@@ -1,0 +1,70 @@
+package gavel.auction;
+
+import gavel.protocol.auction.Settlement;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The settlements that the accounts system has yet to take, in the order they were made. */
+final class Outbox {
+  private final Books books;
+  private final Records records;
+  private final Shard shard;
+
+  Outbox(Books books) {
+    this.books = books;
+    this.records = books.records;
+    this.shard = books.shard;
+  }
+
+  /** Gives a settlement its sequence and its time, and queues it. */
+  Settlement add(Sale sale, Settlement.Builder draft) {
+    long sequence = shard.state.getSettlements() + 1;
+    Settlement settlement = draft.setSequence(sequence).setClosedAt(shard.now()).build();
+    records.put(key(sequence), settlement);
+    shard.state.setSettlements(sequence);
+    count(sale, 1);
+    return settlement;
+  }
+
+  List<Settlement> pending(long after, int max) {
+    List<Settlement> pending = new ArrayList<>();
+    if (max > 0 && shard.state.getUnsettled() > 0) {
+      records.scanAfter(
+          Keys.pendingSettlements(),
+          key(Math.max(after, shard.state.getSettledThrough())),
+          (_, value) -> {
+            pending.add(Records.parse(value, Settlement.parser()));
+            return pending.size() < max;
+          });
+    }
+    return pending;
+  }
+
+  /** Sequences that are unknown, or already delivered, change nothing. */
+  void delivered(List<Long> sequences) {
+    for (long sequence : sequences) {
+      Settlement settlement = records.find(key(sequence), Settlement.parser());
+      if (settlement != null) {
+        records.delete(key(sequence));
+        count(books.saleToChange(settlement.getSale()), -1);
+      }
+    }
+    List<Settlement> first = pending(0, 1);
+    shard.state.setSettledThrough(
+        first.isEmpty() ? shard.state.getSettlements() : first.getFirst().getSequence() - 1);
+  }
+
+  boolean isDelivered(long sequence) {
+    return sequence <= shard.state.getSettledThrough()
+        || records.store().get(key(sequence).bytes()) == null;
+  }
+
+  private void count(Sale sale, int more) {
+    sale.state.setUnsettled(sale.state.getUnsettled() + more);
+    shard.state.setUnsettled(shard.state.getUnsettled() + more);
+  }
+
+  private static Keys key(long sequence) {
+    return Keys.pendingSettlements().number(sequence);
+  }
+}
