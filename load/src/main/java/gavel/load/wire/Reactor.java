@@ -6,7 +6,6 @@ import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
-import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
 import java.util.ArrayDeque;
@@ -14,7 +13,6 @@ import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +36,6 @@ public final class Reactor {
 
   private final PriorityQueue<Timer> timers =
       new PriorityQueue<>(Comparator.comparingLong(Timer::due).thenComparingLong(Timer::order));
-  private final Consumer<SelectionKey> dispatch = key -> ((Connection) key.attachment()).ready();
   private final RunClock clock;
   private final long napMicros;
   private final @Nullable SslContext tls;
@@ -86,7 +83,8 @@ public final class Reactor {
       while (!unflushed.isEmpty()) {
         unflushed.remove().flush();
       }
-      if (selector.selectNow(dispatch) < BUSY && unflushed.isEmpty()) {
+      if (selector.selectNow(key -> ((Connection) key.attachment()).ready()) < BUSY
+          && unflushed.isEmpty()) {
         long untilTimer = timers.isEmpty() ? napMicros : timers.element().due() - now();
         LockSupport.parkNanos(1000 * Math.min(napMicros, untilTimer));
       }

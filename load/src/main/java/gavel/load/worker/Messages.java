@@ -37,6 +37,7 @@ final class Messages {
    * @param lot the index of the lot that it names, or -1
    * @param state its content, if it is a {@code lot} message
    */
+  @SuppressWarnings("ArrayRecordComponent") // Compared in place with what a socket holds.
   record Message(
       byte[] bytes,
       String type,
