@@ -84,7 +84,9 @@ final class Amounts {
   long read(Cell cell) throws Unreadable {
     Matcher parts = PARTS.matcher(cell.text());
     if (cell.text().length() > MAX_CHARS || !parts.matches()) {
-      throw notAnAmount();
+      throw cell.text().contains("E+")
+          ? new Unreadable("may have lost digits; format the column as a number and save again")
+          : notAnAmount();
     }
     requireOurs(parts.group(1));
     requireOurs(parts.group(3));

@@ -80,7 +80,7 @@ public final class BidderList {
   }
 
   private int paddle(Cell cell, Row row) throws Unreadable {
-    String digits = cell.text().replaceFirst("\\.0$", "");
+    String digits = cell.bare();
     if (!digits.matches("0*[1-9]\\d{0,8}")) {
       throw new Unreadable("is not a paddle number from 1 to 999999999");
     }

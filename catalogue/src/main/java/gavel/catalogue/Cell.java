@@ -1,5 +1,6 @@
 package gavel.catalogue;
 
+import java.text.Normalizer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -12,6 +13,10 @@ record Cell(Kind kind, String text) {
 
   private static final Pattern FORMULA_ERROR =
       Pattern.compile("#(N/A|REF!|VALUE!|DIV/0!|NAME\\?|NUM!|NULL!|SPILL!|CALC!|#{3,})");
+
+  private static final Pattern GROUPING = Pattern.compile("[,' ]");
+  private static final Pattern FORMATTED_WHOLE =
+      Pattern.compile("(\\d+|[1-9]\\d{0,2}(?:[,' ]\\d{3}){1,5})(?:[.,]00?)?");
 
   enum Kind {
     TEXT,
@@ -35,13 +40,35 @@ record Cell(Kind kind, String text) {
     if (from == to) {
       return EMPTY;
     }
-    String text = written.substring(from, to).replace("\r\n", "\n").replace('\r', '\n');
+    String text = plain(written.substring(from, to).replace("\r\n", "\n"));
     if (text.charAt(0) == '=') {
       Matcher guarded = GUARDED.matcher(text);
       text = guarded.matches() ? guarded.group(1) : text;
     }
     boolean failed = text.startsWith("#") && FORMULA_ERROR.matcher(text).matches();
     return new Cell(failed ? Kind.ERROR : Kind.TEXT, text);
+  }
+
+  /** Gives one spelling to what looks the same: accents, spaces, line ends and wide digits. */
+  private static String plain(String text) {
+    char[] chars = Normalizer.normalize(text, Normalizer.Form.NFC).toCharArray();
+    for (int i = 0; i < chars.length; i++) {
+      char c = chars[i];
+      if (c == '\r') {
+        chars[i] = '\n';
+      } else if (c == '\u00A0' || c == '\u202F') {
+        chars[i] = ' ';
+      } else if (c >= '０' && c <= '９') {
+        chars[i] = (char) (c - '０' + '0');
+      }
+    }
+    return new String(chars);
+  }
+
+  /** The text, without any grouping or empty decimals that a number format gave a whole number. */
+  String bare() {
+    Matcher whole = FORMATTED_WHOLE.matcher(text);
+    return whole.matches() ? GROUPING.matcher(whole.group(1)).replaceAll("") : text;
   }
 
   /** Spaces, and the invisible marks that copying and old programs leave around a value. */

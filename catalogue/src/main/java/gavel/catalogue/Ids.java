@@ -11,6 +11,9 @@ final class Ids {
       Pattern.compile(
           "(?i)\\d([.,]\\d+)?E\\+\\d+|\\d\\d?-(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)");
 
+  private static final Pattern NOT_AN_ID =
+      Pattern.compile("(?i)(grand |sub-? ?)?totals?:?|n/a|nan|null|[^\\p{L}\\p{N}]+");
+
   private final Table table;
   private final Field field;
   private final boolean anyCase;
@@ -29,7 +32,10 @@ final class Ids {
   }
 
   private String read(Cell cell, Row row) throws Unreadable {
-    String id = cell.text();
+    String id = cell.bare();
+    if (NOT_AN_ID.matcher(id).matches()) {
+      throw new Unreadable("is not an id; delete any row of totals or notes");
+    }
     if (cell.kind() == Cell.Kind.DATE || MANGLED.matcher(id).matches()) {
       throw new Unreadable(
           "was changed by the spreadsheet; format the column as text and retype it");

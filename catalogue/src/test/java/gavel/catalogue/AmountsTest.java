@@ -64,7 +64,7 @@ class AmountsTest {
       GBP | 5k       | is not an amount
       GBP | 1,2,3    | is not an amount
       GBP | 100 200 3 | is not an amount
-      GBP | 1.23E+06 | is not an amount
+      GBP | 1.23E+06 | may have lost digits
       GBP | 90071992547409.92 | is too large
       """)
   void refuses(String currency, String cell, String message) {

@@ -52,6 +52,18 @@ class BidderListTest {
   }
 
   @Test
+  void aNumberFormatDoesNotChangeAnIdOrAPaddle() throws BadFile {
+    assertThat(read("Bidder;Paddle\n12.0;1,003"))
+        .containsExactly(BidderSpec.newBuilder().setBidder("12").setPaddle(1003).build());
+  }
+
+  @Test
+  void aRowOfTotalsIsNoBidder() {
+    assertThat(faults(() -> read("Bidder,Limit\nann,5\nTotal,5")))
+        .containsExactly("A3: \"Total\" is not an id; delete any row of totals or notes");
+  }
+
+  @Test
   void listsEveryFault() {
     assertThat(faults(() -> read("Bidder,Paddle,Status\nann,1,maybe\nann,1,\nbob,1.5,")))
         .containsExactly(

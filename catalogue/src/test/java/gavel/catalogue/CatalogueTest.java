@@ -12,6 +12,7 @@ import static org.junit.jupiter.params.provider.Arguments.argumentSet;
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.Refusal;
 import java.nio.charset.Charset;
+import java.text.Normalizer;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -62,6 +63,9 @@ class CatalogueTest {
         argumentSet("a title above", "Spring Sale; lots,,\nTitle\n\n" + CLEAN),
         argumentSet("empty rows", CLEAN.replace("\n", "\n\n,,,,\n")),
         argumentSet("trailing separators", CLEAN.replace("\n", ",,\n")),
+        argumentSet("a Mac's accents", Normalizer.normalize(CLEAN, Normalizer.Form.NFD)),
+        argumentSet("no-break spaces", CLEAN.replace(' ', '\u00A0')),
+        argumentSet("wide digits", CLEAN.replace('7', '７')),
         argumentSet("short rows", CLEAN.replace(",,,\n", "\n")),
         argumentSet("a repeated header", CLEAN.replace("007", header + "\n007")),
         argumentSet("zeros guarded from Excel", CLEAN.replace("007", "=\"007\"")),
