@@ -32,6 +32,7 @@ import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -65,6 +66,7 @@ public final class Gateway implements AutoCloseable {
     var tokens = new Tokens(config.tokenSecrets(), config.providers(), InstantSource.system());
     var self = new Identity(config.name(), Link.Role.GATEWAY, "", config.clusterSecrets());
     var metrics = new Metrics(connections::get);
+    var bodyBudget = new Semaphore(limits.bufferedBodyBytes());
     api = new Api(config, tokens);
     loops = Sockets.loops("lane", config.lanes());
     for (EventExecutor executor : loops) {
@@ -74,7 +76,7 @@ public final class Gateway implements AutoCloseable {
               () -> {
                 var router = new Router(loop, new NettyNetwork(loop, self), config.ledgers());
                 var streams = new Streams(loop, router, tokens, limits, metrics.stream);
-                return new Lane(limits, api.lane(router, loop), streams, metrics);
+                return new Lane(limits, bodyBudget, api.lane(router, loop), streams, metrics);
               });
       if (!lane.awaitUninterruptibly().isSuccess()) {
         release();

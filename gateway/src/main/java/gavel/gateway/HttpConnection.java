@@ -34,6 +34,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** How long a closing connection is still read, so that unread input cannot reset it. */
   private static final long LINGER_MILLIS = 2_000;
 
+  /** Bodies up to this size, which covers every bid, need nothing from the shared budget. */
+  private static final int SMALL_BYTES = 16 << 10;
+
+  /** Netty reads even a paused socket to its end once the client has half closed it. */
+  private static final int MAX_EARLY_PARTS = 1_024;
+
   private final Lane lane;
   private final SocketChannel channel;
   private final boolean admitted;
@@ -41,6 +47,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private @Nullable HttpRequest head;
   private ByteBuf body = Unpooled.EMPTY_BUFFER;
+  private int heldBytes;
   private boolean answering;
   private boolean closing;
   private boolean lastRequest;
@@ -63,6 +70,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   public void handlerRemoved(ChannelHandlerContext context) {
     lane.closed(this);
     closing = true;
+    hold(0);
     cancelDeadline();
     early.forEach(ReferenceCountUtil::release);
     early.clear();
@@ -75,6 +83,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     } else if (answering) {
       early.add(part);
       channel.config().setAutoRead(false);
+      if (early.size() > MAX_EARLY_PARTS) {
+        closing = true;
+        channel.close();
+      }
     } else {
       take(part);
     }
@@ -107,7 +119,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       }
     } catch (Problem problem) {
       answering = true;
+      body = Unpooled.EMPTY_BUFFER;
       respond(Api.response(problem), false);
+    } catch (RuntimeException bug) {
+      Faults.drop(channel, bug);
     } finally {
       ReferenceCountUtil.release(part);
     }
@@ -128,6 +143,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void gather(HttpRequest request, HttpContent content) {
     requireFit(request, (long) body.readableBytes() + content.content().readableBytes());
+    if (!hold(body.readableBytes() + content.content().readableBytes())) {
+      throw noRoom();
+    }
     body.writeBytes(content.content());
     if (!(content instanceof LastHttpContent)) {
       expectProgress();
@@ -145,7 +163,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     body = Unpooled.EMPTY_BUFFER;
     answering = true;
     cancelDeadline();
-    boolean keepAlive = HttpUtil.isKeepAlive(request);
+    boolean keepAlive =
+        request.protocolVersion().isKeepAliveDefault() && HttpUtil.isKeepAlive(request);
     try {
       lane.handle(channel, whole, response -> respond(response, keepAlive));
     } finally {
@@ -159,7 +178,30 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  /** Sets how much of the budget for bodies this connection holds; false if there is no room. */
+  private boolean hold(int bodyBytes) {
+    int wanted = Math.max(0, bodyBytes - SMALL_BYTES);
+    if (wanted > heldBytes && !lane.bodyBudget().tryAcquire(wanted - heldBytes)) {
+      return false;
+    }
+    if (wanted < heldBytes) {
+      lane.bodyBudget().release(heldBytes - wanted);
+    }
+    heldBytes = wanted;
+    return true;
+  }
+
+  private static Problem noRoom() {
+    return new Problem(503, "overloaded", "this gateway is holding too many large bodies");
+  }
+
   private void respond(FullHttpResponse response, boolean keepAlive) {
+    if (!hold(response.content().readableBytes())) {
+      // Only reads and refusals are large, so nothing was recorded.
+      response.release();
+      respond(Api.response(noRoom()), keepAlive);
+      return;
+    }
     boolean stay = keepAlive && !lastRequest;
     HttpUtil.setKeepAlive(response, stay);
     expectProgress();
@@ -170,6 +212,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         .writeAndFlush(response)
         .addListener(
             written -> {
+              hold(0);
               if (!written.isSuccess()) {
                 channel.close();
               } else if (!stay || lastRequest) {

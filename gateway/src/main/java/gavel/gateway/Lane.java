@@ -10,19 +10,22 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 
 /** One thread's share of the clients. Used only on that thread. */
 final class Lane {
   private final Limits limits;
+  private final Semaphore bodyBudget;
   private final Api.Lane api;
   private final Streams streams;
   private final Metrics metrics;
   private final Set<HttpConnection> connections = new HashSet<>();
   private boolean stopping;
 
-  Lane(Limits limits, Api.Lane api, Streams streams, Metrics metrics) {
+  Lane(Limits limits, Semaphore bodyBudget, Api.Lane api, Streams streams, Metrics metrics) {
     this.limits = limits;
+    this.bodyBudget = bodyBudget;
     this.api = api;
     this.streams = streams;
     this.metrics = metrics;
@@ -30,6 +33,11 @@ final class Lane {
 
   Limits limits() {
     return limits;
+  }
+
+  /** A permit for each byte of the large HTTP bodies that the whole gateway may hold at once. */
+  Semaphore bodyBudget() {
+    return bodyBudget;
   }
 
   /** May throw a {@link Problem} in place of replying. A stream's handshake gets no reply. */

@@ -6,6 +6,7 @@ import java.time.Duration;
  * What a gateway allows its clients.
  *
  * @param connections open client sockets in the whole gateway
+ * @param bufferedBodyBytes large HTTP bodies, on their way in or out, in the whole gateway
  * @param messageBytes one stream message
  * @param watches topics that one stream watches at once
  * @param bidsInFlight one stream's unanswered bids; at this many, it is not read until some return
@@ -14,16 +15,24 @@ import java.time.Duration;
  */
 public record Limits(
     int connections,
+    int bufferedBodyBytes,
     int messageBytes,
     int watches,
     int bidsInFlight,
     Duration requestTimeout,
     Duration idleTimeout) {
   public static final Limits DEFAULT =
-      new Limits(19_000, 16 << 10, 2_000, 2_048, Duration.ofSeconds(75), Duration.ofMinutes(5));
+      new Limits(
+          19_000, 256 << 20, 16 << 10, 2_000, 2_048, Duration.ofSeconds(75), Duration.ofMinutes(5));
 
   public Limits withConnections(int connections) {
     return new Limits(
-        connections, messageBytes, watches, bidsInFlight, requestTimeout, idleTimeout);
+        connections,
+        bufferedBodyBytes,
+        messageBytes,
+        watches,
+        bidsInFlight,
+        requestTimeout,
+        idleTimeout);
   }
 }

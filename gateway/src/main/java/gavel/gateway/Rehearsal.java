@@ -7,11 +7,12 @@ import gavel.protocol.wire.Topic;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
-import org.slf4j.LoggerFactory;
 
 /**
  * Runs a small storm through a second, private gateway, so that the JVM has loaded and compiled the
@@ -27,6 +28,7 @@ final class Rehearsal {
   private final InetSocketAddress gateway;
   private final Tokens tokens;
   private final List<BlockingStream> clients = new ArrayList<>();
+  private String token = "";
   private int joined;
   private long bids;
 
@@ -35,8 +37,7 @@ final class Rehearsal {
     this.tokens = tokens;
   }
 
-  /** Returns how many bids were answered. */
-  static long run() throws IOException {
+  static void run() throws IOException {
     String secret = UUID.randomUUID().toString();
     try (var owner = new StandInOwner()) {
       owner.lots.put(
@@ -51,9 +52,7 @@ final class Rehearsal {
               .setEndsAt(System.currentTimeMillis())
               .build());
       try (var gateway = Gateway.start(config(owner.listen(secret), secret, 1, Limits.DEFAULT))) {
-        long bids = new Rehearsal(gateway.address(), new Tokens(List.of(secret))).storm();
-        LoggerFactory.getLogger(Rehearsal.class).debug("Rehearsed {} bids", bids);
-        return bids;
+        new Rehearsal(gateway.address(), new Tokens(List.of(secret))).storm();
       }
     }
   }
@@ -75,19 +74,20 @@ final class Rehearsal {
         false);
   }
 
-  private long storm() throws IOException {
+  private void storm() throws IOException {
     try {
       while (clients.size() < CLIENTS) {
         join();
       }
       round();
+      useHttp();
       long end = System.nanoTime() + LENGTH.toNanos();
       while (System.nanoTime() - end < 0) {
         round();
+        useHttp();
         clients.removeFirst().close();
         join();
       }
-      return bids;
     } finally {
       for (BlockingStream client : clients) {
         client.close();
@@ -98,11 +98,32 @@ final class Rehearsal {
   private void join() throws IOException {
     var client = BlockingStream.open(gateway);
     clients.add(client);
-    String token = tokens.issue(HOUSE, "b" + joined++, Role.BIDDER, Duration.ofHours(1));
+    token = tokens.issue(HOUSE, "b" + joined++, Role.BIDDER, Duration.ofHours(1));
     client.send(
         "{\"type\":\"auth\",\"token\":\"" + token + "\"}",
         "{\"type\":\"watch\",\"sale\":\"s\",\"lot\":\"1\"}",
         "{\"type\":\"ping\",\"id\":1}");
+  }
+
+  private void useHttp() throws IOException {
+    String body = "{\"amount\":" + ++bids + "}";
+    String requests =
+        """
+        GET /v1/sales/s/lots/1 HTTP/1.1\r
+        \r
+        POST /v1/sales/s/lots/1/bids HTTP/1.1\r
+        Authorization: Bearer %s\r
+        Idempotency-Key: k\r
+        Content-Type: application/json\r
+        Content-Length: %s\r
+        Connection: close\r
+        \r
+        %s"""
+            .formatted(token, body.length(), body);
+    try (var socket = new Socket(gateway.getAddress(), gateway.getPort())) {
+      socket.getOutputStream().write(requests.getBytes(StandardCharsets.US_ASCII));
+      socket.getInputStream().readAllBytes();
+    }
   }
 
   /** Everyone bids a few times, some too low, and reads until all are answered. */

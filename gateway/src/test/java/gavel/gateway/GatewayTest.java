@@ -46,13 +46,25 @@ class GatewayTest extends GatewayFixture {
   }
 
   @Test
+  void largeBodiesShareABudgetThatIsGivenBack() throws IOException {
+    restart(1, new Limits(9, 30_000, 1024, 9, 9, Duration.ofMinutes(1), Duration.ofMinutes(5)));
+    String post = "POST /v1/sales/s/lots HTTP/1.1\r\nConnection: close\r\nContent-Length: ";
+    assertThat(statuses(exchange(post + "60000\r\n\r\n" + " ".repeat(60_000))))
+        .containsExactly("503");
+    for (int i = 0; i < 3; i++) {
+      assertThat(statuses(exchange(post + "40000\r\n\r\n" + " ".repeat(40_000))))
+          .containsExactly("401");
+    }
+  }
+
+  @Test
   void whatIsNotHttpGetsAProblem() throws IOException {
     assertThat(exchange("hello\r\n\r\n")).contains(" 400 ").contains("\"code\":\"invalid\"");
   }
 
   @Test
   void aConnectionThatNeverFinishesItsRequestIsClosed() throws IOException {
-    restart(1, new Limits(9, 1024, 9, 9, Duration.ofMillis(200), Duration.ofMinutes(5)));
+    restart(1, new Limits(9, 0, 1024, 9, 9, Duration.ofMillis(200), Duration.ofMinutes(5)));
     assertThat(exchange("GET /healthz HTT")).isEmpty();
   }
 

@@ -11,15 +11,25 @@ final class Feeds {
   private static final long LINGER_MILLIS = 2_000;
   private static final int MAX_LINGERING = 4_096;
 
+  /** Each stream's limit, times all the streams, would be more than the heap. */
+  private static final int MAX_WATCHES = 250_000;
+
   private final Streams lane;
   private final Map<Topic, Feed> byTopic = new HashMap<>();
   private final SequencedSet<Feed> unused = new LinkedHashSet<>();
+
+  private int watches;
 
   Feeds(Streams lane) {
     this.lane = lane;
   }
 
+  boolean isFull() {
+    return watches >= MAX_WATCHES;
+  }
+
   Feed acquire(Topic topic) {
+    watches++;
     Feed feed = byTopic.get(topic);
     if (feed == null) {
       feed = new Feed(lane, topic);
@@ -34,6 +44,7 @@ final class Feeds {
   }
 
   void release(Feed feed) {
+    watches--;
     if (--feed.watches == 0) {
       feed.unusedSince = lane.loop.millis();
       unused.add(feed);

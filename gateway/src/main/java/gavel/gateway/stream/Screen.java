@@ -26,6 +26,9 @@ final class Screen {
   /** Lots with a floor, for each sale whose current lot is followed. */
   private static final int MAX_FLOORS = 256;
 
+  /** What a screen may watch even when others have filled the lane. */
+  private static final int ASSURED_WATCHES = 16;
+
   private final Streams lane;
   private final Outbox outbox;
   private final Map<Topic, Watch> watches = new HashMap<>(2);
@@ -78,6 +81,9 @@ final class Screen {
       if (visible == lane.limits.watches()) {
         throw new Problem(
             429, "too_many_watches", "a stream may watch " + visible + " lots at once");
+      }
+      if (!hasRoom()) {
+        throw new Problem(503, "overloaded", "this gateway has no room for more watches");
       }
       visible++;
     }
@@ -292,11 +298,15 @@ final class Screen {
   /** The lot's watch, started unseen if need be; null if too many lots are followed already. */
   private @Nullable Watch follow(Topic lot, long version) {
     Watch watch = watches.get(lot);
-    if (watch == null && watches.size() - visible < lane.limits.watches()) {
+    if (watch == null && hasRoom() && watches.size() - visible < lane.limits.watches()) {
       watch = start(lot);
       watch.floor = version;
     }
     return watch;
+  }
+
+  private boolean hasRoom() {
+    return watches.size() < ASSURED_WATCHES || !lane.feeds.isFull();
   }
 
   private Watch start(Topic topic) {

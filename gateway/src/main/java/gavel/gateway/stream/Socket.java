@@ -23,6 +23,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> {
   private static final int MAX_BACKLOG_BYTES = 64 << 10;
+
+  /**
+   * Far more than one read holds. Netty reads a socket to its end, paused or not, once the client
+   * has half closed it.
+   */
+  private static final int MAX_BYTES_A_TURN = 128 << 10;
+
+  private static final int HEADER_BYTES = 6;
   private static final int BYTES_A_UNIT = 256;
   private static final long CLOSE_WAIT_NANOS = 2_000_000_000L;
 
@@ -44,6 +52,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> {
   private @Nullable ByteArrayOutputStream fragments;
   private boolean throttled;
   private boolean reading = true;
+  private int bytesThisTurn;
   private int silentChecks;
   private int blockedChecks;
   private int writesAtCheck = -1;
@@ -65,6 +74,11 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> {
       channel.close();
       return;
     }
+    bytesThisTurn += HEADER_BYTES + frame.content().readableBytes();
+    if (bytesThisTurn > MAX_BYTES_A_TURN) {
+      channel.close();
+      return;
+    }
     silentChecks = 0;
     charge(1 + frame.content().readableBytes() / BYTES_A_UNIT);
     if (state != State.OPEN) {
@@ -82,6 +96,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> {
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
+    bytesThisTurn = 0;
     session.readEnded();
     pace();
   }
@@ -102,10 +117,6 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> {
     state = State.CLOSING;
     session.end();
     lane.closed(this);
-  }
-
-  boolean isClosing() {
-    return state == State.CLOSING;
   }
 
   void send(byte[] frame) {
