@@ -17,6 +17,10 @@ import java.util.random.RandomGenerator;
 /** Machines named by single letters and the network between them, all moved by hand. */
 final class Group {
   record Packet(String from, String to, RaftMessage message) {
+    String link() {
+      return from + to;
+    }
+
     boolean between(String senders, String receivers) {
       return senders.contains(from) && receivers.contains(to);
     }
@@ -114,7 +118,7 @@ final class Group {
 
   void deliver(Packet packet) {
     Machine target = machines.get(packet.to());
-    if (target == null || !target.isUp() || cuts.contains(packet.from() + packet.to())) {
+    if (target == null || !target.isUp() || cuts.contains(packet.link())) {
       return;
     }
     if (!packet.message().hasSnapshot()) {

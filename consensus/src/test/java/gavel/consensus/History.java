@@ -17,6 +17,9 @@ final class History {
   private final List<Long> answeredReads = new ArrayList<>();
   private long highestCommit;
   private long termOfHighestCommit;
+  private Membership committers = Membership.getDefaultInstance();
+  // Where each replica's log ended when it was last seen, if it was proven.
+  private final Map<String, Long> provenThrough = new HashMap<>();
 
   void applied(String name, Entry entry) {
     Entry first = log.putIfAbsent(entry.getIndex(), entry);
@@ -27,7 +30,16 @@ final class History {
     if (raft.commitIndex() > highestCommit) {
       highestCommit = raft.commitIndex();
       termOfHighestCommit = raft.term();
+      committers = raft.membership();
     }
+    provenThrough.put(name, raft.proven() ? raft.lastIndex() : Long.MAX_VALUE);
+    // Fails as soon as an election could lose a commit, whether or not one follows.
+    require(
+        highestCommit == 0
+            || !Members.isQuorum(
+                committers,
+                voter -> provenThrough.getOrDefault(voter, highestCommit) < highestCommit),
+        "a quorum of proven voters lacks a committed entry");
     if (raft.role() == Role.LEADER) {
       String first = leaders.putIfAbsent(raft.term(), name);
       require(first == null || first.equals(name), "two leaders in one term");

@@ -74,6 +74,24 @@ class ReplicationTest {
   }
 
   @Test
+  void anEntryOfAnEarlierTermIsNotCommittedByCountingCopies() {
+    group.machine("C").crash();
+    group.cut("A", "B");
+    long index = group.propose("A", "a command so long that it travels alone ".repeat(2));
+    group.await(() -> group.leaders().isEmpty());
+    group.heal();
+    group.delayed =
+        packet ->
+            packet.message().getAppend().getEntriesList().stream()
+                .anyMatch(entry -> entry.getIndex() > index);
+
+    group.await(() -> group.raft("B").lastIndex() == index);
+
+    assertThat(group.leaders()).isEqualTo("A");
+    assertThat(group.raft("A").commitIndex()).isEqualTo(index - 1);
+  }
+
+  @Test
   void readsShareARoundAndDoNotWaitForUnrelatedSyncs() {
     group.slowDisks = "ABC";
     group.propose("A", "bid");

@@ -28,6 +28,8 @@ final class Storm {
   private final List<Action> actions = new ArrayList<>();
   // Packets that turn up much later.
   private final List<Packet> strays = new ArrayList<>();
+  // Links, as two letters, whose packets all wait among the strays.
+  private final Set<String> jammed = new TreeSet<>();
   // Disks that have lost data and not yet made up for it: never more than a minority.
   private final Set<String> damaged = new TreeSet<>();
   private int commands;
@@ -67,6 +69,8 @@ final class Storm {
     sometimes(40, _ -> takePacket(packet -> group.network.addAll(List.of(packet, packet))));
     sometimes(40, _ -> takePacket(strays::add));
     sometimes(20, _ -> releaseStray());
+    sometimes(8, machine -> jammed.add(machine.name + anyName()));
+    always(100, machine -> unjam(machine.name + anyName()));
     sometimes(10, machine -> group.cutOneWay(machine.name, anyName()));
     sometimes(3, machine -> group.cut(machine.name, String.join("", names)));
     sometimes(3, Machine::crash);
@@ -158,7 +162,21 @@ final class Storm {
     while (group.network.size() > MAX_PACKETS) {
       takePacket(_ -> {});
     }
-    takePacket(group::deliver);
+    takePacket(
+        packet -> {
+          if (jammed.contains(packet.link())) {
+            strays.add(packet);
+          } else {
+            group.deliver(packet);
+          }
+        });
+  }
+
+  private void unjam(String link) {
+    if (jammed.remove(link)) {
+      strays.stream().filter(packet -> packet.link().equals(link)).forEach(group::deliver);
+      strays.removeIf(packet -> packet.link().equals(link));
+    }
   }
 
   private void takePacket(Consumer<Packet> use) {

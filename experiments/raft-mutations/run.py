@@ -1,0 +1,59 @@
+#!/usr/bin/env python3
+"""Breaks one rule of the Raft core at a time, in a copy, and lists the tests that notice.
+
+Usage: experiments/raft-mutations/run.py [storm runs for each group size]
+"""
+import pathlib
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+
+# name: (class, the rule as written, what replaces it)
+MUTATIONS = {
+    "plain Raft: trust any disk": ("Replica", "setProven(false)", "setProven(true)"),
+    "the vote is not spent": ("Replica", "setProven(true).setVote(self)", "setProven(true)"),
+    "an unproven replica votes": ("Replica", "        proven()\n", "        true\n"),
+    "an unproven copy counts": ("Peer", "proven ? match : 0", "match"),
+    "an unproven replica confirms reads": ("Peer", "proven ? round : 0", "round"),
+    "readmit before the commit": ("Peer", "readmitIndex <= commit", "readmitIndex <= match"),
+    "ignore the echo": ("Replica", "message.getEcho() == settings.incarnation()", "true"),
+    "ask a quorum": (
+        "Recovering",
+        "answers.keySet().containsAll(Members.all(members))",
+        "Members.isQuorum(members, v -> !v.equals(replica.self) && answers.containsKey(v))",
+    ),
+    "ask once": ("Recovering", "!sameIncarnations(members)", "false"),
+    "ask the old disk's members": (
+        "Recovering",
+        "members = newest.last().getMembership()",
+        "members = (own().knowsMembers() ? own() : newest).last().getMembership()",
+    ),
+    "count blank answers": ("Recovering", "vouched || mostVotersRemember(members)", "true"),
+    "acknowledge before the sync": ("Outbox", "index <= log.synced()", "true"),
+    "the leader counts itself unsynced": (
+        "Leader",
+        "reachedByQuorum(log.synced(),",
+        "reachedByQuorum(log.lastIndex(),",
+    ),
+    "vote before the sync": ("Outbox", "sendAfter(hardStateSaveId,", "sendAfter(0,"),
+    "commit earlier terms by counting": ("Leader", "index >= firstIndex", "true"),
+}
+
+root = pathlib.Path(__file__).resolve().parents[2]
+runs = sys.argv[1] if len(sys.argv) > 1 else "5000"
+with tempfile.TemporaryDirectory() as scratch:
+    copy = pathlib.Path(scratch, "gavel")
+    shutil.copytree(root, copy, ignore=shutil.ignore_patterns(".git", "target", "node_modules"))
+    for name, (owner, rule, broken) in MUTATIONS.items():
+        source = copy / f"consensus/src/main/java/gavel/consensus/{owner}.java"
+        original = source.read_text()
+        assert original.count(rule) == 1, f"{name}: the rule has moved"
+        source.write_text(original.replace(rule, broken))
+        command = ["mvn", "-q", "-B", "-pl", "consensus", "-am", "test", f"-Dstorm.runs={runs}"]
+        output = subprocess.run(command, cwd=copy, capture_output=True, text=True).stdout
+        source.write_text(original)
+        assert "COMPILATION ERROR" not in output, output
+        failed = sorted(set(re.findall(r"consensus\.(\w+Test\.\S+) -- .*<<<", output)))
+        print(f"{name}: {', '.join(failed) or 'NOT NOTICED'}", flush=True)
