@@ -37,6 +37,9 @@ final class PlanOptions {
       description = "The share of bids that repeat an earlier one, from 0 to 0.5.")
   private double retries = 0.333;
 
+  @Option(names = "--turn", paramLabel = "MS", description = "In all-accepted, the length of each bidder's turn.")
+  private double turn = 50;
+
   @Option(names = "--sales", paramLabel = "N", description = "Live sales, the hot lot's included.")
   private @Nullable Integer sales;
 
@@ -68,6 +71,7 @@ final class PlanOptions {
             bidCount,
             requireNonNullElse(seconds, (double) scenario.seconds),
             retries,
+ (long) (turn * 1000),
             requireNonNullElse(sales, scenario.sales),
             requireNonNullElse(
                 closing, Math.max(scenario.closing, fault == null ? 0 : fault.closing)),
@@ -77,6 +81,7 @@ final class PlanOptions {
     require(plan.bids() >= 2 && plan.bidders() >= 2, "--bids and --bidders must be at least 2");
     require(plan.seconds() >= 0.1 && plan.seconds() <= 3_600, "--seconds must be from 0.1 to 3600");
     require(plan.retries() >= 0 && plan.retries() <= 0.5, "--retries must be from 0 to 0.5");
+    require(turn >= 0.1, "--turn must be at least 0.1");
     require(plan.sales() >= 1, "--sales must be at least 1");
     require(
         startAt == null || startAt.equals(Instant.ofEpochMilli(millis)),

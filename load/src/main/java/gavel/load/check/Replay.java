@@ -41,7 +41,8 @@ public final class Replay {
   private long version = 1;
   private long endsAt;
   private String leadingKey = "";
-  private int clockExtensions;
+  private int extensions;
+  private int timesGivenBack;
   private @Nullable Event close;
 
   /** {@code start} is the run's start, in microseconds since 1970. */
@@ -87,7 +88,10 @@ public final class Replay {
     if (close != null || event.at() >= endsAt) {
       findings.add(ONE_CLOSE, lot + " accepted a bid after its end: " + event);
     }
-    endsAt = Math.max(endsAt, softEnd);
+    if (softEnd > endsAt) {
+ endsAt = softEnd;
+ extensions++;
+}
     if (moved) {
       version++;
       remember("open");
@@ -132,7 +136,7 @@ public final class Replay {
    */
   private void catchUp(Event event, int ownVersions) {
     if (event.version() - ownVersions > version && event.endsAt() > endsAt && close == null) {
-      clockExtensions++;
+      timesGivenBack++;
       version = event.version() - ownVersions;
       endsAt = event.endsAt();
     }
@@ -208,8 +212,13 @@ public final class Replay {
     return close;
   }
 
+  /** How many bids moved the end by the soft close. */
+  public int extensions() {
+ return extensions;
+}
+
   /** How often the lot was given back time that an outage had taken. */
-  public int clockExtensions() {
-    return clockExtensions;
+  public int timesGivenBack() {
+    return timesGivenBack;
   }
 }

@@ -12,7 +12,6 @@ final class Bidding {
   /** How long before the extended end each sniper aims, in microseconds. */
   private static final long[] SNIPERS = {25_000, 5_000, 1_000, 0, -1_000, -20_000};
 
-  private static final long TURN = 20_000;
   private static final long UNBEATABLE = 1_000_000_000_000L;
 
   private final Plan plan;
@@ -82,13 +81,14 @@ final class Bidding {
     int left = requests - emit(room.firstBidder(), lot, UNBEATABLE, true, -200_000, Mishap.NONE, 0);
     int firsts = (int) Math.ceil(left * (1 - plan.retries()));
     int copies = left - firsts;
+    long length = plan.turnMicros();
     for (int i = 0; i < firsts; i++) {
       long even = plan.micros() * i / firsts;
-      long turn = even / TURN;
-      long due = turn * TURN + even % TURN * 3 / 4;
+      long turn = even / length;
+      long due = turn * length + even % length * 3 / 4;
       // A copy comes too late to overtake the turn that it repeats.
       Mishap mishap = random.nextInt(firsts - i) < copies ? Mishap.LOST_REPLY : Mishap.NONE;
-      long again = within(due + 2 * TURN, random.nextLong(400_000), plan.micros());
+      long again = within(due + 2 * length, random.nextLong(400_000), plan.micros());
       int bidder = room.firstBidder() + 1 + (int) (turn % (room.bidders() - 1));
       copies -=
           emit(bidder, lot, lot.opening() + 2 * STEP * (i + 1), false, due, mishap, again) - 1;

@@ -7,6 +7,7 @@ package gavel.load.plan;
  * @param run keeps this run's sale ids apart from those of other runs with the same seed
  * @param bids bids put on the wire, retries included
  * @param retries the share of {@code bids} that repeat an earlier one
+ * @param turnMicros in all-accepted, how long each bidder has the lot to themselves
  * @param closing further lots that fall due at the peak
  * @param closingSeconds the time after the peak over which the second half of those is spread
  * @param approval whether bidders are registered, approved and given spending limits
@@ -20,6 +21,7 @@ public record Plan(
     int bids,
     double seconds,
     double retries,
+    long turnMicros,
     int sales,
     int closing,
     double closingSeconds,

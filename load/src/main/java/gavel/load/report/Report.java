@@ -57,7 +57,8 @@ public record Report(Verdict verdict, Figures figures, Timeline timeline, int un
     figures.put("lots", replays.size());
     figures.spread("close_lateness", seen);
     figures.millis("close_stamp_lateness_max", stamped.millis(100));
-    figures.put("clock_extensions", replays.stream().mapToInt(Replay::clockExtensions).sum());
+    figures.put("soft_close_extensions", replays.stream().mapToInt(Replay::extensions).sum());
+    figures.put("outage_extensions", replays.stream().mapToInt(Replay::timesGivenBack).sum());
   }
 
   private static void addLinks(Figures figures, Recording recording) {

@@ -67,7 +67,7 @@ class WatchersTest {
               });
       Thread.ofVirtual().start(serving);
       URI uri = URI.create("http://localhost:" + gateway.getLocalPort());
-      Plan plan = new Plan(Scenario.HOT_LOT, 1, "t", 1, 2, 2, 3, 0, 1, 0, 0, false);
+      Plan plan = new Plan(Scenario.HOT_LOT, 1, "t", 1, 2, 2, 3, 0, 0, 1, 0, 0, false);
       Assignment assignment =
           new Assignment(
               plan,
