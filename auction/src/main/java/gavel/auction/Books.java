@@ -123,8 +123,6 @@ final class Books {
   List<Runnable> save(AuctionMachine.Listener listener) {
     List<Runnable> news = new ArrayList<>();
     for (Sale sale : salesInEntry) {
-      // A later command in the entry may have been an outage.
-      clocks.fold(sale);
       saveLots(sale, listener, news);
       for (Bidder bidder : sale.changedBidders) {
         records.put(Keys.bidder(sale.id, bidder.id), bidder.state.build());
@@ -148,7 +146,6 @@ final class Books {
   private void saveLots(Sale sale, AuctionMachine.Listener listener, List<Runnable> news) {
     boolean currentChanged = sale.state.getTurn() != sale.saved.getTurn();
     for (Lot lot : sale.changedLots) {
-      clocks.fold(sale, lot);
       records.put(Keys.lots(sale.id).lot(lot.id()), lot.state.build());
       history.save(sale.id, lot.id(), lot.newEvents);
       if (lot.changedVisibly) {

@@ -98,7 +98,7 @@ final class Clocks {
     long overdue = from - state.getShift();
     state.setOverdueThrough(
         state.hasOverdueThrough() ? Math.max(overdue, state.getOverdueThrough()) : overdue);
-    state.setOverdueAt(from).setShift(state.getShift() + amount);
+    state.setShift(state.getShift() + amount);
     sale.addClockChange(kind, from, amount);
   }
 

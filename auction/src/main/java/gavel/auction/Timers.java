@@ -102,8 +102,7 @@ final class Timers {
         refile(sale, lot);
       }
     }
-    // A pause that began after the cutoff may hold overdue lots that this sweep could not close.
-    if (fired.size() < max && cutoff >= state.getOverdueAt()) {
+    if (fired.size() < max) {
       state.clearOverdueThrough();
     }
     return fired.size();
@@ -128,7 +127,7 @@ final class Timers {
     if (sale.isPaused()) {
       cancelWake(sale);
     } else {
-      long soonest = state.hasOverdueThrough() ? Math.min(due, state.getOverdueAt()) : due;
+      long soonest = state.hasOverdueThrough() ? Math.min(due, shard.now()) : due;
       wakeAt(sale, Math.max(soonest, notBefore));
     }
   }
