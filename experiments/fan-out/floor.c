@@ -1,6 +1,6 @@
 // The least that could serve crowd.c: a loop of write() calls, with frames of the gateway's size.
 //
-//   floor PORT WATCHERS
+//   floor PORT WATCHERS [PAYLOAD_BYTES [CONGESTION_CONTROL]]
 #define _GNU_SOURCE
 #include <arpa/inet.h>
 #include <netinet/tcp.h>
@@ -9,7 +9,8 @@
 #include <string.h>
 #include <unistd.h>
 
-enum { PAYLOAD = 200, SLICE = 64 };
+enum { SLICE = 64 };
+static int payload = 200;
 
 static int admit(int listener) {
   char bytes[1024];
@@ -21,21 +22,23 @@ static int admit(int listener) {
 }
 
 static void encode(char *frame, const char *type, long version) {
-  memset(frame, ' ', PAYLOAD + 4);
-  memcpy(frame, (char[]){0x81, 126, 0, PAYLOAD}, 4);
+  memset(frame, ' ', payload + 4);
+  memcpy(frame, (char[]){0x81, 126, 0, payload}, 4);
   sprintf(frame + 4, "{\"type\":\"%s\",\"version\":%ld}", type, version);
 }
 
 int main(int argc, char **argv) {
   int watchers = atoi(argv[2]), listener = socket(AF_INET, SOCK_STREAM, 0), on = 1;
   setsockopt(listener, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
+  if (argc > 3) payload = atoi(argv[3]);
+  if (argc > 4 && setsockopt(listener, IPPROTO_TCP, TCP_CONGESTION, argv[4], strlen(argv[4]))) return 1;
   struct sockaddr_in at = {AF_INET, htons(atoi(argv[1])), {htonl(INADDR_LOOPBACK)}};
   if (bind(listener, (void *)&at, sizeof at) || listen(listener, 128)) return 1;
   puts("ready -");
   fflush(stdout);
   int bidder = admit(listener), *sockets = calloc(watchers, sizeof(int));
   long version = 1, *shown = calloc(watchers, sizeof(long));
-  char lot[PAYLOAD + 4], receipt[PAYLOAD + 4], input[1 << 16];
+  char lot[payload + 4], receipt[payload + 4], input[1 << 16];
   encode(lot, "lot", version);
   for (int i = 0; i < watchers; i++) {
     sockets[i] = admit(listener), shown[i] = 1;

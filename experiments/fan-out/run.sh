@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Times a storm on a freshly started one-lane gateway for each argument, in turn. An argument is a
 # set of JVM flags, or "floor" for the bare write loop. See README.md.
+# shellcheck disable=SC2086
 set -euo pipefail
 here=$(cd "$(dirname "$0")" && pwd)
 : "${PORT:=22000}" "${WATCHERS:=12500}" "${RATE:=1000}" "${LENGTH:=3}" "${STORMS:=1}" "${WARM_UP:=true}"
@@ -27,11 +28,10 @@ owner=$said
 for flags in "$@"; do
   began=$(date +%s%3N)
   storms=$STORMS
-  if [ "$flags" = floor ]; then
-    launch "$SERVER_CPU" "$work/floor" "$PORT" "$WATCHERS"
+  if [[ $flags == floor* ]]; then
+    launch "$SERVER_CPU" "$work/floor" "$PORT" "$WATCHERS" ${flags#floor}
     storms=1
   else
-    # shellcheck disable=SC2086
     launch "$SERVER_CPU" "${java[@]}" $flags gavel.gateway.Bench gateway "$PORT" "$owner" "$WARM_UP"
   fi
   echo "$flags (started in $(($(date +%s%3N) - began)) ms)"
