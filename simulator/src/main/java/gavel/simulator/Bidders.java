@@ -34,6 +34,9 @@ final class Bidders {
     }
   }
 
+  /** Runs once, when a bid is next answered. */
+  Runnable afterNextAnswer = () -> {};
+
   private final World world;
   private final Clients clients;
   private final Evidence evidence;
@@ -131,6 +134,11 @@ final class Bidders {
     Check.SAME_ANSWER.require(
         first == null || first.equals(result), () -> "one key got " + first + " then " + result);
     bid.answer = result;
+    if (first == null) {
+      Runnable once = afterNextAnswer;
+      afterNextAnswer = () -> {};
+      once.run();
+    }
     if (result.hasReceipt()) {
       evidence.accepted(result.getReceipt());
     }

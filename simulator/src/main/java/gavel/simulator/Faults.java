@@ -23,6 +23,7 @@ final class Faults {
     CRASH_AT_BOOKING,
     POWER_LOSS,
     BLACKOUT,
+    CRASH_AT_ANSWER,
     HAND_OVER,
     DRAIN,
     DISK_STALL,
@@ -39,6 +40,7 @@ final class Faults {
   private final World world;
   private final Scenario scenario;
   private final Cluster cluster;
+  private final Bidders bidders;
   private final Operator operator;
   private final List<Machine> badClocks;
   private final Map<Machine, List<SimDisk.Image>> backups = new LinkedHashMap<>();
@@ -46,7 +48,8 @@ final class Faults {
   private List<Machine> badDisks;
   private int injected;
 
-  Faults(World world, Scenario scenario, Cluster cluster) {
+  Faults(World world, Scenario scenario, Cluster cluster, Bidders bidders) {
+    this.bidders = bidders;
     this.world = world;
     this.scenario = scenario;
     this.cluster = cluster;
@@ -90,6 +93,7 @@ final class Faults {
       case CRASH_AT_BOOKING -> crashAtBooking();
       case POWER_LOSS -> stop(target(), false);
       case BLACKOUT -> blackOut();
+      case CRASH_AT_ANSWER -> crashAtAnswer();
       case HAND_OVER -> handOver(target());
       case DRAIN -> {
         String node = target().name;
@@ -180,6 +184,14 @@ final class Faults {
     cluster.receiver.onBooking =
         node -> stop(cluster.machines.get(scenario.ledgers().indexOf(node)), true);
     repairLater(() -> cluster.receiver.onBooking = _ -> {});
+  }
+
+  /** Stops every node the moment that a bid is next answered. They return in any order. */
+  private void crashAtAnswer() {
+    boolean machinesLive = world.chance(0.5);
+    bidders.afterNextAnswer =
+        () -> cluster.machines.forEach(machine -> stop(machine, machinesLive));
+    repairLater(() -> bidders.afterNextAnswer = () -> {});
   }
 
   /** A planned restart. */

@@ -48,7 +48,7 @@ final class Simulation {
     clients = new Clients(world, cluster.gateways);
     staff = new Staff(world, clients, evidence);
     bidders = new Bidders(world, clients, evidence);
-    faults = new Faults(world, scenario, cluster);
+    faults = new Faults(world, scenario, cluster, bidders);
   }
 
   /** Runs a seed, and tells {@code trace} of every message and fault. */
