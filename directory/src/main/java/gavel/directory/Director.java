@@ -154,12 +154,7 @@ final class Director {
     }
     for (ReplicaStatus replica : status.getReplicasList()) {
       ShardRecord shard = records.shard(replica.getShard());
-      if (shard != null
-          && shard.getState() != ShardRecord.State.ABANDONED
-          && replica.getOwner()
-          && !replica.getChanging()
-          && !(Shards.sorted(replica.getVotersList()).equals(shard.getVotersList())
-              && Shards.sorted(replica.getLearnersList()).equals(shard.getLearnersList()))) {
+      if (shard != null && replica.getOwner() && newMembers(shard, replica)) {
         changes.add(
             Change.newBuilder()
                 .setMembership(
@@ -172,6 +167,23 @@ final class Director {
       }
     }
     return changes;
+  }
+
+  private static boolean newMembers(ShardRecord shard, ReplicaStatus owner) {
+    if (owner.getChanging()) {
+      return false;
+    }
+    return switch (shard.getState()) {
+      // A founder that has saved nothing yet counts as a lost disk, and is never told to found
+      // again. So no sale goes in until all of them hold the log.
+      case UNFORMED ->
+          shard.getShard() == Shards.DIRECTORY
+              || owner.getPeersList().stream().allMatch(p -> p.getProven() && p.getLag() == 0);
+      case FORMED ->
+          !Shards.sorted(owner.getVotersList()).equals(shard.getVotersList())
+              || !Shards.sorted(owner.getLearnersList()).equals(shard.getLearnersList());
+      case ABANDONED, UNRECOGNIZED -> false;
+    };
   }
 
   private Orders orders(NodeStatus status) {
