@@ -15,17 +15,20 @@ import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.dataformat.yaml.YAMLMapper;
 
 /** The pages, their scripts and the OpenAPI document, from the class path. */
 final class Pages {
-  private static final Pattern ASSET = Pattern.compile("[a-z]+/[a-z-]+\\.(js|css|svg)");
+  private static final String OPEN_API = "gateway/openapi.yaml";
+ private static final Pattern ASSET = Pattern.compile("[a-z]+/[a-z-]+\\.(js|css|svg)");
   private static final Map<String, String> TYPES =
       Map.of(
           "html", "text/html; charset=utf-8",
           "js", "text/javascript; charset=utf-8",
           "css", "text/css; charset=utf-8",
           "svg", "image/svg+xml",
-          "json", "application/json");
+          "yaml", "application/json");
 
   /** Holds only files that exist, so it is no larger than the web module. */
   private static final Map<String, File> files = new ConcurrentHashMap<>();
@@ -57,7 +60,7 @@ final class Pages {
   }
 
   static void openApi(Call call) {
-    serve(call, "gateway/openapi.json");
+    serve(call, OPEN_API);
   }
 
   static void home(Call call) {
@@ -84,7 +87,8 @@ final class Pages {
       if (in == null) {
         throw Problem.notFound("there is no such file");
       }
-      return new File(in.readAllBytes());
+      // The document is kept as YAML for people to read, and served as JSON for tools.
+return new File(name.equals(OPEN_API) ? JsonMapper.shared().writeValueAsBytes(YAMLMapper.shared().readTree(in)) : in.readAllBytes());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

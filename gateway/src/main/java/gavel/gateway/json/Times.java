@@ -1,5 +1,7 @@
 package gavel.gateway.json;
 
+import gavel.catalogue.LocalTimes;
+import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -62,15 +64,10 @@ public final class Times {
     if (zone == null) {
       throw Problem.invalid(name + " has no offset, and the sale has no time_zone");
     }
-    List<ZoneOffset> offsets = zone.getRules().getValidOffsets(local);
-    if (offsets.isEmpty()) {
-      throw Problem.invalid("%s: the clocks skip %s in %s".formatted(name, local, zone));
+    try {
+      return LocalTimes.resolve(local, zone);
+    } catch (DateTimeException e) {
+      throw Problem.invalid(name + ": " + local + " " + e.getMessage());
     }
-    if (offsets.size() > 1) {
-      throw Problem.invalid(
-          "%s: %s happens twice in %s; add the offset %s or %s"
-              .formatted(name, local, zone, offsets.get(0), offsets.get(1)));
-    }
-    return local.toInstant(offsets.getFirst());
   }
 }

@@ -1,0 +1,1319 @@
+openapi: 3.1.0
+info:
+  title: Gavel
+  version: "1"
+  description: >-
+    Money is a whole number of minor units. Times are RFC 3339, and come back in UTC with
+    milliseconds. An unknown field or parameter is an error. Each operation's security names the
+    least role that it needs; among staff, admin includes clerk, and clerk includes viewer. The
+    WebSocket at /v1/stream is described in docs/stream.md.
+servers:
+  - url: /
+
+paths:
+  /v1/sales/{sale}/lots/{lot}/bids:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+      - $ref: "#/components/parameters/lot"
+    post:
+      operationId: bid
+      tags: [Bidding]
+      summary: Place a bid
+      security: [bearer: [bidder]]
+      parameters:
+        - $ref: "#/components/parameters/bid_key"
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Bid"}}}
+      responses:
+        "201":
+          description: Saved. A retry gets the same bytes.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}/lots/{lot}:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+      - $ref: "#/components/parameters/lot"
+    get:
+      operationId: getLot
+      tags: [Lots]
+      summary: A lot's state, never older than any already shown to anyone
+      security: []
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/LotState"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: putLot
+      tags: [Lots]
+      summary: Create or update a lot
+      security: [bearer: [admin]]
+      parameters:
+        - $ref: "#/components/parameters/key"
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/LotSpec"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/LotEntry"}}}
+        "201":
+          description: Created
+          content: {application/json: {schema: {$ref: "#/components/schemas/LotEntry"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}/lots/{lot}/entry:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+      - $ref: "#/components/parameters/lot"
+    get:
+      operationId: getEntry
+      tags: [Lots]
+      summary: A lot's state and catalogue entry
+      security: []
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/LotEntry"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}/lots:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+    get:
+      operationId: listLots
+      tags: [Lots]
+      summary: A sale's lots, in natural order (2, 10, 27, 27A)
+      security: []
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/LotPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: putLots
+      tags: [Lots]
+      summary: Create or update up to 10,000 lots, all or none
+      security: [bearer: [admin]]
+      parameters:
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/dry_run"
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/LotSpecs"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Imported"}}}
+        "201":
+          description: Created
+          content: {application/json: {schema: {$ref: "#/components/schemas/Imported"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}/catalogue:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+    post:
+      operationId: importCatalogue
+      tags: [Lots]
+      summary: Import a catalogue from CSV, TSV or xlsx
+      security: [bearer: [admin]]
+      parameters:
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/dry_run"
+        - $ref: "#/components/parameters/encoding"
+        - $ref: "#/components/parameters/sheet"
+        - $ref: "#/components/parameters/decimal"
+        - $ref: "#/components/parameters/dates"
+        - $ref: "#/components/parameters/zone"
+        - $ref: "#/components/parameters/first_close"
+        - $ref: "#/components/parameters/gap"
+      requestBody:
+        content: {application/octet-stream: {}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Imported"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}/lots/{lot}/history:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+      - $ref: "#/components/parameters/lot"
+    get:
+      operationId: getLotHistory
+      tags: [Lots]
+      summary: A lot's audit trail
+      security: [bearer: [viewer]]
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/EventPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}/lots/{lot}/rostrum:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+      - $ref: "#/components/parameters/lot"
+    post:
+      operationId: rostrum
+      tags: [Rostrum]
+      summary: Act on a lot of a live sale
+      security: [bearer: [clerk]]
+      parameters:
+        - $ref: "#/components/parameters/key"
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Rostrum"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/LotEntry"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}/lots/{lot}/withdraw:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+      - $ref: "#/components/parameters/lot"
+    post:
+      operationId: withdraw
+      tags: [Rostrum]
+      summary: Close a lot as withdrawn
+      security: [bearer: [clerk]]
+      parameters:
+        - $ref: "#/components/parameters/key"
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Withdraw"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/LotEntry"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}/lots/{lot}/reoffer:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+      - $ref: "#/components/parameters/lot"
+    post:
+      operationId: reoffer
+      tags: [Rostrum]
+      summary: Close a lot as void, and answer with its new offering
+      security: [bearer: [clerk]]
+      parameters:
+        - $ref: "#/components/parameters/key"
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Reoffer"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/LotEntry"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}/lots/{lot}/reserve:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+      - $ref: "#/components/parameters/lot"
+    post:
+      operationId: lowerReserve
+      tags: [Rostrum]
+      summary: Lower or remove a reserve
+      security: [bearer: [clerk]]
+      parameters:
+        - $ref: "#/components/parameters/key"
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/LowerReserve"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/LotEntry"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}/pause:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+    post:
+      operationId: pause
+      tags: [Rostrum]
+      summary: Refuse bids and stop the clocks
+      security: [bearer: [clerk]]
+      parameters:
+        - $ref: "#/components/parameters/key"
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Why"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Sale"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}/resume:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+    post:
+      operationId: resume
+      tags: [Rostrum]
+      summary: Resume a sale, giving back the time lost
+      security: [bearer: [clerk]]
+      parameters:
+        - $ref: "#/components/parameters/key"
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Why"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Sale"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sales:
+    get:
+      operationId: listSales
+      tags: [Sales]
+      summary: The house's sales
+      security: [bearer: [viewer]]
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/SalePage"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+    get:
+      operationId: getSale
+      tags: [Sales]
+      summary: A sale and its terms
+      security: []
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Sale"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: putSale
+      tags: [Sales]
+      summary: Create a sale, or replace its terms
+      security: [bearer: [admin]]
+      parameters:
+        - $ref: "#/components/parameters/key"
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/SaleTerms"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Sale"}}}
+        "201":
+          description: Created
+          content: {application/json: {schema: {$ref: "#/components/schemas/Sale"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}/summary:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+    get:
+      operationId: getSummary
+      tags: [Sales]
+      summary: A sale's counts and totals
+      security: [bearer: [viewer]]
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Summary"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}/history:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+    get:
+      operationId: getSaleHistory
+      tags: [Sales]
+      summary: Changes to the terms, pauses and bidders
+      security: [bearer: [viewer]]
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/EventPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}/lots/{lot}/settlement:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+      - $ref: "#/components/parameters/lot"
+    get:
+      operationId: getSettlement
+      tags: [Money]
+      summary: A closed lot's settlement
+      security: [bearer: [viewer]]
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Settlement"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}/lots/{lot}/adjustments:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+      - $ref: "#/components/parameters/lot"
+    post:
+      operationId: adjust
+      tags: [Money]
+      summary: Correct a sold lot's buyer or hammer price
+      security: [bearer: [admin]]
+      parameters:
+        - $ref: "#/components/parameters/key"
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Adjust"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Settlement"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}/results:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+    get:
+      operationId: listResults
+      tags: [Money]
+      summary: Lots with their settlements
+      security: [bearer: [viewer]]
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/LotPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}/results.csv:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+    get:
+      operationId: exportResults
+      tags: [Money]
+      summary: One row a lot, with amounts in major units
+      security: [bearer: [viewer]]
+      parameters:
+        - $ref: "#/components/parameters/bom"
+      responses:
+        "200":
+          description: OK
+          content: {text/csv: {}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}/invoices:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+    get:
+      operationId: listInvoices
+      tags: [Money]
+      summary: Every buyer's invoice
+      security: [bearer: [viewer]]
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/InvoicePage"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}/invoices/{bidder}:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+      - $ref: "#/components/parameters/bidder"
+    get:
+      operationId: getInvoice
+      tags: [Money]
+      summary: One buyer's invoice
+      security: [bearer: [viewer]]
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Invoice"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}/my/invoice:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+    get:
+      operationId: getMyInvoice
+      tags: [Bidding]
+      summary: The caller's invoice
+      security: [bearer: [bidder]]
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Invoice"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}/my/registration:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+    put:
+      operationId: register
+      tags: [Bidding]
+      summary: Register for a sale
+      security: [bearer: [bidder]]
+      parameters:
+        - $ref: "#/components/parameters/key"
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Register"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Registration"}}}
+        "201":
+          description: Created
+          content: {application/json: {schema: {$ref: "#/components/schemas/Registration"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: getMyRegistration
+      tags: [Bidding]
+      summary: The caller's registration
+      security: [bearer: [bidder]]
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Registration"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}/my/bids:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+    get:
+      operationId: listMyBids
+      tags: [Bidding]
+      summary: Where the caller stands on each lot that they bid on
+      security: [bearer: [bidder]]
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/MyBidPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}/bidders:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+    get:
+      operationId: listBidders
+      tags: [Bidders]
+      summary: Registrations, by paddle
+      security: [bearer: [viewer]]
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/RegistrationPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: putBidders
+      tags: [Bidders]
+      summary: Register or update up to 10,000 bidders, all or none
+      security: [bearer: [clerk]]
+      parameters:
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/dry_run"
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/BidderSpecs"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Imported"}}}
+        "201":
+          description: Created
+          content: {application/json: {schema: {$ref: "#/components/schemas/Imported"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}/bidders/import:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+    post:
+      operationId: importBidders
+      tags: [Bidders]
+      summary: Import bidders from CSV, TSV or xlsx
+      security: [bearer: [clerk]]
+      parameters:
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/dry_run"
+        - $ref: "#/components/parameters/encoding"
+        - $ref: "#/components/parameters/sheet"
+        - $ref: "#/components/parameters/decimal"
+        - $ref: "#/components/parameters/dates"
+        - $ref: "#/components/parameters/zone"
+        - $ref: "#/components/parameters/first_close"
+        - $ref: "#/components/parameters/gap"
+      requestBody:
+        content: {application/octet-stream: {}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Imported"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}/bidders/{bidder}:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+      - $ref: "#/components/parameters/bidder"
+    put:
+      operationId: putBidder
+      tags: [Bidders]
+      summary: Register, approve, decline or limit a bidder
+      security: [bearer: [clerk]]
+      parameters:
+        - $ref: "#/components/parameters/key"
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/BidderChange"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Registration"}}}
+        "201":
+          description: Created
+          content: {application/json: {schema: {$ref: "#/components/schemas/Registration"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: getBidder
+      tags: [Bidders]
+      summary: A bidder's registration
+      security: [bearer: [viewer]]
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Registration"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}/bidders/{bidder}/bids:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+      - $ref: "#/components/parameters/bidder"
+    get:
+      operationId: listBids
+      tags: [Bidders]
+      summary: Where a bidder stands on each lot that they bid on
+      security: [bearer: [viewer]]
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/MyBidPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tokens:
+    post:
+      operationId: issueToken
+      tags: [Tokens]
+      summary: Issue a token in the caller's house
+      security: [bearer: [admin]]
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/TokenRequest"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/demo/tokens:
+    post:
+      operationId: signInAsGuest
+      tags: [Tokens]
+      summary: Sign in to a demo sale as a new guest; 404 outside the demo
+      security: []
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/GuestRequest"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/me:
+    get:
+      operationId: getMe
+      tags: [Tokens]
+      summary: Whom a token names
+      security: [bearer: []]
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Me"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}/owner:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+    get:
+      operationId: getOwner
+      tags: [Cluster]
+      summary: The node that owns a sale's shard
+      security: [bearer: [viewer]]
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Owner"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/cluster:
+    get:
+      operationId: getCluster
+      tags: [Cluster]
+      summary: Nodes, shards, owners and lag
+      security: [bearer: [viewer]]
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/gateways:
+    get:
+      operationId: listGateways
+      tags: [Cluster]
+      summary: The gateways that a client may fall back on
+      security: []
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Gateways"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /healthz:
+    get:
+      operationId: getHealth
+      tags: [Cluster]
+      summary: Whether this gateway is running
+      security: []
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Health"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /readyz:
+    get:
+      operationId: getReadiness
+      tags: [Cluster]
+      summary: Whether this gateway hears from a ledger node
+      security: []
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Health"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/openapi.json:
+    get:
+      operationId: getOpenApi
+      tags: [Cluster]
+      summary: This document
+      security: []
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Document"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+components:
+  securitySchemes:
+    bearer: {type: http, scheme: bearer, bearerFormat: JWT}
+
+  responses:
+    Problem:
+      description: >-
+        For a bid, 409 is a recorded and final refusal, and a retry gets the same bytes. After any
+        other problem an earlier copy of the bid may have won: retry with the same key.
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+
+  parameters:
+    sale: {name: sale, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
+    lot: {name: lot, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
+    bidder: {name: bidder, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
+    bid_key:
+      name: Idempotency-Key
+      in: header
+      required: true
+      description: Belongs to this bidder in this sale. It may be quoted.
+      schema: {type: string, minLength: 1, maxLength: 255}
+    key:
+      name: Idempotency-Key
+      in: header
+      description: With a key, a repeated command gets the first answer and changes nothing.
+      schema: {type: string, minLength: 1, maxLength: 255}
+    after:
+      name: after
+      in: query
+      description: The next of the page before.
+      schema: {type: string}
+    limit:
+      name: limit
+      in: query
+      description: A page of large items may hold fewer.
+      schema: {type: integer, minimum: 1, maximum: 1000, default: 100}
+    dry_run:
+      name: dry_run
+      in: query
+      description: Check and count, and change nothing.
+      schema: {type: boolean}
+    bom:
+      name: bom
+      in: query
+      description: Start with the byte order mark that Excel needs.
+      schema: {type: boolean}
+    encoding:
+      name: encoding
+      in: query
+      description: Such as windows-1252.
+      schema: {type: string}
+    sheet:
+      name: sheet
+      in: query
+      description: The worksheet of an xlsx file.
+      schema: {type: string}
+    decimal:
+      name: decimal
+      in: query
+      description: The decimal mark, where the file leaves it in doubt.
+      schema: {enum: [point, comma]}
+    dates:
+      name: dates
+      in: query
+      description: The order of day and month, where the file leaves it in doubt.
+      schema: {enum: [dmy, mdy]}
+    zone:
+      name: zone
+      in: query
+      description: The zone of local times, if not the sale's.
+      schema: {type: string}
+    first_close:
+      name: first_close
+      in: query
+      description: When the first lot closes, unless a column gives each its own time.
+      schema: {type: string}
+    gap:
+      name: gap
+      in: query
+      description: The time between closes.
+      schema: {type: string, default: 30s}
+
+  schemas:
+    Id: {type: string, minLength: 1, maxLength: 128}
+    Money: {type: integer, format: int64, minimum: 1, maximum: 9007199254740991}
+    Time: {type: string, format: date-time}
+    LocalTime:
+      type: string
+      description: RFC 3339, or without an offset, a time in the sale's time_zone.
+    BidKind: {enum: [exact, max]}
+    LotStatus: {enum: [upcoming, open, hammered, sold, passed, withdrawn, void]}
+    Document: {type: object}
+    Bid:
+      type: object
+      required: [amount]
+      additionalProperties: false
+      properties:
+        amount: {$ref: "#/components/schemas/Money"}
+        kind: {$ref: "#/components/schemas/BidKind"}
+    Receipt:
+      type: object
+      description: The owner's stamp, and the lot just after this bid. History, never the lot's state.
+      required: [receipt, sale, lot, key, amount, kind, standing, price, version, ends_at, at]
+      additionalProperties: false
+      properties:
+        receipt: {type: string}
+        sale: {$ref: "#/components/schemas/Id"}
+        lot: {$ref: "#/components/schemas/Id"}
+        key: {type: string}
+        amount: {$ref: "#/components/schemas/Money"}
+        kind: {$ref: "#/components/schemas/BidKind"}
+        standing: {enum: [leading, outbid]}
+        price: {type: integer, format: int64}
+        version: {type: integer, format: int64}
+        ends_at: {type: [string, "null"], format: date-time}
+        at: {$ref: "#/components/schemas/Time"}
+    Problem:
+      type: object
+      required: [title, status, code, detail]
+      additionalProperties: false
+      properties:
+        title: {type: string}
+        status: {type: integer, format: int64}
+        code: {type: string}
+        detail: {type: string}
+        sale: {$ref: "#/components/schemas/Id"}
+        lot: {$ref: "#/components/schemas/Id"}
+        key: {type: string}
+        amount: {$ref: "#/components/schemas/Money"}
+        kind: {$ref: "#/components/schemas/BidKind"}
+        at: {$ref: "#/components/schemas/Time"}
+        version: {type: integer, format: int64}
+        ask: {type: integer, format: int64}
+        ends_at: {$ref: "#/components/schemas/Time"}
+        rung_below: {type: integer, format: int64}
+        rung_above: {type: integer, format: int64}
+        problems: {type: array, items: {$ref: "#/components/schemas/ItemProblem"}}
+        errors: {type: array, items: {$ref: "#/components/schemas/FileError"}}
+    ItemProblem:
+      type: object
+      required: [index, id, field, detail]
+      additionalProperties: false
+      properties:
+        index: {type: integer, format: int64}
+        id: {type: string}
+        field: {type: string}
+        detail: {type: string}
+    FileError:
+      type: object
+      required: [row, column, cell, message]
+      additionalProperties: false
+      properties:
+        row: {type: [integer, "null"], format: int64}
+        column: {type: [string, "null"]}
+        cell: {type: [string, "null"]}
+        message: {type: string}
+    PublicState:
+      type: object
+      required: [sale, lot, title, version, status, price, ask, bids, reserve_met, ends_at]
+      properties:
+        sale: {$ref: "#/components/schemas/Id"}
+        lot: {$ref: "#/components/schemas/Id"}
+        title: {type: string}
+        version: {type: integer, format: int64}
+        status: {$ref: "#/components/schemas/LotStatus"}
+        price: {type: [integer, "null"], format: int64}
+        ask: {type: integer, format: int64}
+        bids: {type: integer, format: int64}
+        reserve_met: {type: boolean}
+        ends_at: {type: [string, "null"], format: date-time}
+        paused_at: {$ref: "#/components/schemas/Time"}
+        fair_warning_ends_at: {$ref: "#/components/schemas/Time"}
+        reoffered_as: {$ref: "#/components/schemas/Id"}
+        reoffer_of: {$ref: "#/components/schemas/Id"}
+    LotState:
+      type: object
+      allOf: [{$ref: "#/components/schemas/PublicState"}]
+      unevaluatedProperties: false
+    LotEntry:
+      type: object
+      description: Only the house's staff get reserve, consignor, leader and settlement.
+      allOf: [{$ref: "#/components/schemas/PublicState"}]
+      required: [opening]
+      unevaluatedProperties: false
+      properties:
+        opening: {$ref: "#/components/schemas/Money"}
+        description: {type: string}
+        condition: {type: string}
+        low_estimate: {$ref: "#/components/schemas/Money"}
+        high_estimate: {$ref: "#/components/schemas/Money"}
+        images: {type: array, items: {type: string}}
+        tax_code: {type: string}
+        reserve: {$ref: "#/components/schemas/Money"}
+        consignor: {type: string}
+        leader: {$ref: "#/components/schemas/Id"}
+        settlement: {$ref: "#/components/schemas/Settlement"}
+    LotSpec:
+      type: object
+      description: A lot in a list needs its lot. A timed sale needs ends_at, and a live one refuses it.
+      required: [title, opening]
+      additionalProperties: false
+      properties:
+        lot: {$ref: "#/components/schemas/Id"}
+        title: {type: string}
+        opening: {$ref: "#/components/schemas/Money"}
+        ends_at: {$ref: "#/components/schemas/LocalTime"}
+        description: {type: string}
+        condition: {type: string}
+        low_estimate: {$ref: "#/components/schemas/Money"}
+        high_estimate: {$ref: "#/components/schemas/Money"}
+        images: {type: array, items: {type: string}}
+        tax_code: {type: string}
+        reserve: {$ref: "#/components/schemas/Money"}
+        consignor: {type: string}
+    LotSpecs: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/LotSpec"}}
+    Imported:
+      type: object
+      required: [created, updated, unchanged, dry_run]
+      additionalProperties: false
+      properties:
+        created: {type: integer, format: int64}
+        updated: {type: integer, format: int64}
+        unchanged: {type: integer, format: int64}
+        dry_run: {type: boolean}
+        rows: {type: integer, format: int64}
+        approved: {type: integer, format: int64}
+        ignored_columns: {type: array, items: {type: string}}
+    Event:
+      type: object
+      required: [type, sequence, at]
+      additionalProperties: false
+      properties:
+        type: {enum: [bid_accepted, bid_refused, closed, lot_created, lot_changed, opened, ask_set, fair_warning, hammered, reopened, reserve_lowered, adjusted, sale_created, sale_changed, paused, resumed, bidder_changed]}
+        sequence: {type: integer, format: int64}
+        at: {$ref: "#/components/schemas/Time"}
+        bidder: {$ref: "#/components/schemas/Id"}
+        key: {type: string}
+        amount: {type: integer, format: int64}
+        kind: {$ref: "#/components/schemas/BidKind"}
+        source: {enum: [internet, floor, telephone]}
+        standing: {enum: [leading, outbid]}
+        version: {type: integer, format: int64}
+        status: {$ref: "#/components/schemas/LotStatus"}
+        price: {type: [integer, "null"], format: int64}
+        ends_at: {type: [string, "null"], format: date-time}
+        code: {type: string}
+        by: {type: string}
+        reason: {type: string}
+        shift_ms: {type: integer, format: int64}
+    Rostrum:
+      type: object
+      description: The version is the one that the clerk saw. Any other is refused as stale_version.
+      required: [action, version]
+      additionalProperties: false
+      properties:
+        action: {enum: [open, bid, ask, fair_warning, hammer, pass, reopen, confirm]}
+        version: {type: integer, format: int64}
+        amount: {$ref: "#/components/schemas/Money"}
+        bidder: {$ref: "#/components/schemas/Id"}
+        paddle: {type: integer, format: int64}
+        source: {enum: [floor, telephone]}
+        reason: {type: string}
+    Withdraw:
+      type: object
+      additionalProperties: false
+      properties:
+        version: {type: integer, format: int64}
+        reason: {type: string}
+    Reoffer:
+      type: object
+      additionalProperties: false
+      properties:
+        version: {type: integer, format: int64}
+        new_lot: {$ref: "#/components/schemas/Id"}
+        opening: {$ref: "#/components/schemas/Money"}
+        ends_at: {$ref: "#/components/schemas/LocalTime"}
+        reason: {type: string}
+    LowerReserve:
+      type: object
+      description: A reserve of 0 removes it.
+      required: [reserve]
+      additionalProperties: false
+      properties:
+        reserve: {type: integer, format: int64}
+        reason: {type: string}
+    Why:
+      type: object
+      additionalProperties: false
+      properties:
+        reason: {type: string}
+    Terms:
+      type: object
+      required: [title, currency]
+      properties:
+        title: {type: string}
+        currency: {type: string}
+        description: {type: string}
+        kind: {enum: [timed, live]}
+        registration: {enum: [approval, open]}
+        increments: {oneOf: [{const: saleroom}, {type: array, items: {$ref: "#/components/schemas/Increment"}}]}
+        soft_close_ms: {type: integer, format: int64}
+        premium: {type: array, items: {$ref: "#/components/schemas/PremiumTier"}}
+        tax_bps: {type: integer, format: int64}
+        tax_codes: {type: array, items: {$ref: "#/components/schemas/TaxCode"}}
+        default_limit: {type: integer, format: int64}
+        max_keys_per_bidder: {type: integer, format: int64}
+        fair_warning_ms: {type: integer, format: int64}
+        time_zone: {type: string}
+    SaleTerms:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Terms"}]
+      unevaluatedProperties: false
+    Sale:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Terms"}]
+      required: [sale, house, minor_digits, paused, current_lot, lots, open_lots, created_at]
+      unevaluatedProperties: false
+      properties:
+        sale: {$ref: "#/components/schemas/Id"}
+        house: {type: string}
+        minor_digits: {type: integer, format: int64}
+        paused: {type: boolean}
+        current_lot: {type: [string, "null"]}
+        lots: {type: integer, format: int64}
+        open_lots: {type: integer, format: int64}
+        created_at: {$ref: "#/components/schemas/Time"}
+    UnavailableSale:
+      type: object
+      description: A sale whose shard did not answer.
+      required: [sale, unavailable]
+      additionalProperties: false
+      properties:
+        sale: {$ref: "#/components/schemas/Id"}
+        unavailable: {type: boolean}
+    Increment:
+      type: object
+      required: [from, step]
+      additionalProperties: false
+      properties:
+        from: {type: integer, format: int64}
+        step: {$ref: "#/components/schemas/Money"}
+    PremiumTier:
+      type: object
+      required: [from, bps]
+      additionalProperties: false
+      properties:
+        from: {type: integer, format: int64}
+        bps: {type: integer, format: int64}
+    TaxCode:
+      type: object
+      required: [code]
+      additionalProperties: false
+      properties:
+        code: {type: string}
+        hammer_bps: {type: integer, format: int64}
+        premium_bps: {type: integer, format: int64}
+    Summary:
+      type: object
+      required:
+        [sale, sold, passed, withdrawn, void, unsettled, bidders, pending_bidders, approved_bidders]
+      additionalProperties: false
+      properties:
+        sale: {$ref: "#/components/schemas/Sale"}
+        sold: {type: integer, format: int64}
+        passed: {type: integer, format: int64}
+        withdrawn: {type: integer, format: int64}
+        void: {type: integer, format: int64}
+        unsettled: {type: integer, format: int64}
+        bidders: {type: integer, format: int64}
+        pending_bidders: {type: integer, format: int64}
+        approved_bidders: {type: integer, format: int64}
+        totals: {$ref: "#/components/schemas/Totals"}
+    Amounts:
+      type: object
+      required: [hammer, premium, tax, total]
+      properties:
+        hammer: {type: integer, format: int64}
+        premium: {type: integer, format: int64}
+        tax: {type: integer, format: int64}
+        total: {type: integer, format: int64}
+    Totals:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Amounts"}]
+      unevaluatedProperties: false
+    Settlement:
+      type: object
+      description: As frozen at the close. The last adjustment, if any, says who owes what now.
+      allOf: [{$ref: "#/components/schemas/Amounts"}]
+      required: [id, status, buyer, paddle, currency, outcome, closed_at, adjustments]
+      unevaluatedProperties: false
+      properties:
+        id: {type: string}
+        status: {enum: [pending, settled]}
+        buyer: {type: [string, "null"]}
+        paddle: {type: [integer, "null"], format: int64}
+        currency: {type: string}
+        outcome: {$ref: "#/components/schemas/LotStatus"}
+        closed_at: {$ref: "#/components/schemas/Time"}
+        adjustments: {type: array, items: {$ref: "#/components/schemas/Adjustment"}}
+    Adjustment:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Amounts"}]
+      required: [id, buyer, paddle, at, by]
+      unevaluatedProperties: false
+      properties:
+        id: {type: string}
+        buyer: {type: [string, "null"]}
+        paddle: {type: [integer, "null"], format: int64}
+        at: {$ref: "#/components/schemas/Time"}
+        by: {type: string}
+        reason: {type: string}
+    Adjust:
+      type: object
+      additionalProperties: false
+      properties:
+        bidder: {$ref: "#/components/schemas/Id"}
+        paddle: {type: integer, format: int64}
+        hammer: {$ref: "#/components/schemas/Money"}
+        reason: {type: string}
+    Invoice:
+      type: object
+      required: [sale, currency, buyer, lines, totals]
+      additionalProperties: false
+      properties:
+        sale: {$ref: "#/components/schemas/Id"}
+        currency: {type: string}
+        buyer: {$ref: "#/components/schemas/Registration"}
+        lines: {type: array, items: {$ref: "#/components/schemas/InvoiceLine"}}
+        totals: {$ref: "#/components/schemas/Totals"}
+    InvoiceLine:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Amounts"}]
+      required: [lot, title, settlement, status, adjusted]
+      unevaluatedProperties: false
+      properties:
+        lot: {$ref: "#/components/schemas/Id"}
+        title: {type: string}
+        settlement: {type: string}
+        status: {enum: [pending, settled]}
+        adjusted: {type: boolean}
+    Register:
+      type: object
+      additionalProperties: false
+      properties:
+        name: {type: string}
+        email: {type: string}
+    Registration:
+      type: object
+      required: [sale, bidder, name, email, status, paddle, committed, registered_at]
+      additionalProperties: false
+      properties:
+        sale: {$ref: "#/components/schemas/Id"}
+        bidder: {$ref: "#/components/schemas/Id"}
+        name: {type: [string, "null"]}
+        email: {type: [string, "null"]}
+        status: {enum: [pending, approved, declined]}
+        paddle: {type: [integer, "null"], format: int64}
+        limit: {type: integer, format: int64}
+        committed: {type: integer, format: int64}
+        registered_at: {type: [string, "null"], format: date-time}
+    BidderFields:
+      type: object
+      description: A field left out keeps its value. A new bidder is approved, with the next paddle.
+      properties:
+        name: {type: string}
+        email: {type: string}
+        status: {enum: [pending, approved, declined]}
+        paddle: {type: integer, format: int64}
+        limit: {type: integer, format: int64}
+        clear_limit: {type: boolean}
+    BidderChange:
+      type: object
+      allOf: [{$ref: "#/components/schemas/BidderFields"}]
+      unevaluatedProperties: false
+      properties:
+        reason: {type: string}
+    BidderSpec:
+      type: object
+      allOf: [{$ref: "#/components/schemas/BidderFields"}]
+      required: [bidder]
+      unevaluatedProperties: false
+      properties:
+        bidder: {$ref: "#/components/schemas/Id"}
+    BidderSpecs: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/BidderSpec"}}
+    MyBid:
+      type: object
+      required: [standing, amount, kind, lot]
+      additionalProperties: false
+      properties:
+        standing: {enum: [leading, outbid, won, lost]}
+        amount: {$ref: "#/components/schemas/Money"}
+        kind: {$ref: "#/components/schemas/BidKind"}
+        lot: {$ref: "#/components/schemas/LotState"}
+    LotPage:
+      type: object
+      required: [lots, next]
+      additionalProperties: false
+      properties:
+        lots: {type: array, items: {$ref: "#/components/schemas/LotEntry"}}
+        next: {type: [string, "null"]}
+    EventPage:
+      type: object
+      required: [events, next]
+      additionalProperties: false
+      properties:
+        events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+        next: {type: [string, "null"]}
+    SalePage:
+      type: object
+      required: [sales, next]
+      additionalProperties: false
+      properties:
+        sales: {type: array, items: {oneOf: [{$ref: "#/components/schemas/Sale"}, {$ref: "#/components/schemas/UnavailableSale"}]}}
+        next: {type: [string, "null"]}
+    InvoicePage:
+      type: object
+      required: [invoices, next]
+      additionalProperties: false
+      properties:
+        invoices: {type: array, items: {$ref: "#/components/schemas/Invoice"}}
+        next: {type: [string, "null"]}
+    RegistrationPage:
+      type: object
+      required: [bidders, next]
+      additionalProperties: false
+      properties:
+        bidders: {type: array, items: {$ref: "#/components/schemas/Registration"}}
+        next: {type: [string, "null"]}
+    MyBidPage:
+      type: object
+      required: [bids, next]
+      additionalProperties: false
+      properties:
+        bids: {type: array, items: {$ref: "#/components/schemas/MyBid"}}
+        next: {type: [string, "null"]}
+    TokenRequest:
+      type: object
+      description: Either bidder, or staff and role. With sale, the token is for that sale alone.
+      additionalProperties: false
+      properties:
+        bidder: {$ref: "#/components/schemas/Id"}
+        staff: {$ref: "#/components/schemas/Id"}
+        role: {enum: [viewer, clerk, admin]}
+        sale: {$ref: "#/components/schemas/Id"}
+        expires_in_s: {type: integer, format: int64}
+    GuestRequest:
+      type: object
+      required: [sale]
+      additionalProperties: false
+      properties:
+        sale: {enum: [demo, demo-live]}
+    Token:
+      type: object
+      required: [token]
+      additionalProperties: false
+      properties:
+        token: {type: string}
+    Me:
+      type: object
+      required: [house, name, role, sale, expires_at]
+      additionalProperties: false
+      properties:
+        house: {type: string}
+        name: {type: string}
+        role: {enum: [bidder, viewer, clerk, admin]}
+        sale: {type: [string, "null"]}
+        expires_at: {$ref: "#/components/schemas/Time"}
+    Owner:
+      type: object
+      required: [node, fencing_token, replicas, shard]
+      additionalProperties: false
+      properties:
+        node: {type: string}
+        fencing_token: {type: integer, format: int64}
+        replicas: {type: array, items: {type: string}}
+        shard: {type: integer, format: int64}
+    Cluster:
+      type: object
+      required: [nodes, shards]
+      additionalProperties: false
+      properties:
+        nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+        shards: {type: array, items: {$ref: "#/components/schemas/Shard"}}
+    Node:
+      type: object
+      required: [name, zone, up, caught_up, draining, replicas, owned]
+      additionalProperties: false
+      properties:
+        name: {type: string}
+        zone: {type: [string, "null"]}
+        up: {type: boolean}
+        caught_up: {type: boolean}
+        draining: {type: boolean}
+        replicas: {type: integer, format: int64}
+        owned: {type: integer, format: int64}
+    Shard:
+      type: object
+      required:
+        [shard, owner, fencing_token, replicas, behind, lag, sales, open_lots, unsettled_lots]
+      additionalProperties: false
+      properties:
+        shard: {type: integer, format: int64}
+        owner: {type: [string, "null"]}
+        fencing_token: {type: integer, format: int64}
+        replicas: {type: array, items: {type: string}}
+        behind: {type: array, items: {type: string}}
+        lag: {type: integer, format: int64}
+        sales: {type: integer, format: int64}
+        open_lots: {type: integer, format: int64}
+        unsettled_lots: {type: integer, format: int64}
+    Gateways:
+      type: object
+      required: [gateways, demo]
+      additionalProperties: false
+      properties:
+        gateways: {type: array, items: {type: string}}
+        demo: {type: boolean}
+    Health:
+      type: object
+      required: [gateway]
+      additionalProperties: false
+      properties:
+        gateway: {type: string}

@@ -1,0 +1,123 @@
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { join } from "node:path";
+import { chromium } from "playwright-core";
+
+/** @import { Page } from "playwright-core" */
+
+const PHONE = { width: 390, height: 844 };
+const LAPTOP = { width: 1280, height: 800 };
+
+/** Starts the browser that CHROMIUM names, or else the `chromium` on the path. */
+export async function startBrowser() {
+  const executablePath =
+    process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
+  const browser = await chromium.launch({ executablePath });
+  /** @type {string[]} */
+  const faults = [];
+  return {
+    /** A device of its own, with its own storage. It is not in the zone of any sale here. */
+    async device() {
+      const context = await browser.newContext({
+        viewport: LAPTOP,
+        locale: "en-GB",
+        timezoneId: "America/New_York",
+      });
+      context.setDefaultTimeout(60_000);
+      const page = await context.newPage();
+      page.on("pageerror", (error) => faults.push(`${error.stack}`));
+      page.on(
+        "console",
+        (line) => line.text().includes("Content Security Policy") && faults.push(line.text()),
+      );
+      return page;
+    },
+    /** Closes every device, and fails if a page threw or broke its security policy. */
+    async reset() {
+      await Promise.all(browser.contexts().map((context) => context.close()));
+      assert.deepEqual(faults.splice(0), []);
+    },
+    stop: () => browser.close(),
+  };
+}
+
+/**
+ * Waits until something on the page says this.
+ * @param {Page} page
+ * @param {string} selector
+ * @param {string | RegExp} hasText
+ */
+export async function sees(page, selector, hasText) {
+  try {
+    await page.locator(selector, { hasText }).first().waitFor();
+  } catch {
+    assert.fail(`no ${selector} says ${hasText} in:\n${await page.locator("body").innerText()}`);
+  }
+}
+
+/**
+ * @param {Page} page
+ * @param {string | RegExp} name
+ */
+export function press(page, name) {
+  return page.getByRole("button", { name }).first().click();
+}
+
+/**
+ * Checks that a page fits a phone and a laptop. SHOTS names a folder for pictures of both.
+ * @param {Page} page
+ * @param {string} name
+ */
+export async function fits(page, name) {
+  for (const [size, viewport] of Object.entries({ phone: PHONE, laptop: LAPTOP })) {
+    await page.setViewportSize(viewport);
+    if (process.env.SHOTS)
+      await page.screenshot({ path: join(process.env.SHOTS, `${name}-${size}.png`) });
+    const width = await page.evaluate(() => document.documentElement.scrollWidth);
+    assert.ok(width <= viewport.width, `${name} scrolls sideways on a ${size}`);
+  }
+}
+
+/**
+ * Places a maximum from the bidder's page.
+ * @param {Page} page
+ * @param {string} amount
+ */
+export async function bidUpTo(page, amount) {
+  await page.getByLabel("Your maximum").fill(amount);
+  await press(page, "Set maximum");
+  await press(page, "Confirm");
+}
+
+/**
+ * Taps the bid button as a person would: some time after it has come to say this.
+ * @param {Page} page
+ * @param {string} label
+ */
+export async function tap(page, label) {
+  await sees(page, ".tap", label);
+  await page.waitForTimeout(500);
+  await press(page, label);
+}
+
+/**
+ * Holds up a page's next request to a route, or only its answer, until `release`.
+ * @param {Page} page
+ * @param {string} route the end of the path
+ * @param {"request" | "answer"} what
+ */
+export async function holdUp(page, route, what) {
+  /** @type {(value?: unknown) => void} */
+  let release = () => {};
+  let arrived = release;
+  const released = new Promise((resolve) => (release = resolve));
+  const reached = new Promise((resolve) => (arrived = resolve));
+  // Retries are held too, since the page does not wait for ever.
+  await page.route(`**/${route}`, async (request) => {
+    const early = what === "answer" ? await request.fetch() : undefined;
+    arrived();
+    await released;
+    await (early ? request.fulfill({ response: early }) : request.continue());
+  });
+  return { reached, release };
+}

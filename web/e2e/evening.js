@@ -1,0 +1,250 @@
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { bidUpTo, fits, holdUp, press, sees, tap } from "./browser.js";
+
+/** @import { Page } from "playwright-core" */
+/** @import { World } from "./pages.test.js" */
+
+const API = "/v1/sales/evening";
+const MARKUP = "=1+1 <img src=x onerror=alert(1)>";
+const CATALOGUE = `LotNum,Title,Description,LowEst,HighEst,StartPrice,Reserve Price
+1,Sèvres porcelain vase,"Painted with roses, 31 cm high.",£200,£300,£100,
+2,${MARKUP},,£400,£600,£300,£500
+10,George III mahogany bureau,,"£1,200","£1,800",£800,
+`;
+
+/**
+ * @param {Page} staff
+ * @param {string} label
+ * @param {string} text saved as Excel would, in Windows-1252
+ */
+async function check(staff, label, text) {
+  const file = { name: "list.csv", mimeType: "text/csv", buffer: Buffer.from(text, "latin1") };
+  await staff.getByLabel(`${label} file`).setInputFiles(file);
+  await press(staff, `Check ${label}`);
+}
+
+/**
+ * @param {Page} staff
+ * @param {string} name
+ */
+function openTab(staff, name) {
+  return staff.getByRole("navigation").getByRole("link", { name }).click();
+}
+
+/**
+ * @param {World} world
+ * @param {Page} staff
+ */
+async function prepare({ cluster }, staff) {
+  await staff.goto(`${cluster.gateways[0]}/staff`);
+  await staff.getByLabel("Token").fill(`${cluster.staff.token}`);
+  await press(staff, "Sign in");
+  await staff.getByLabel(/^Id/).fill("evening");
+  await staff.getByLabel("Title").fill("Evening sale of fine things");
+  await staff.getByLabel("Kind").selectOption("live");
+  await staff.getByLabel("Buyer's premium").fill("24");
+  await staff.getByLabel("Tax on the premium").fill("20");
+  await fits(staff, "staff-sales");
+  await press(staff, "Create sale");
+
+  await check(staff, "Catalogue", CATALOGUE.replace("£200,£300", "£300,£200"));
+  await sees(staff, "tbody tr", /^2.*Est/);
+  await fits(staff, "staff-import");
+  await check(staff, "Catalogue", CATALOGUE);
+  await sees(staff, ".note", "Nothing is saved yet. The file has 3 lots: 3 new");
+  assert.equal((await cluster.staff.get(API)).lots, 0);
+  await press(staff, "Import 3 lots");
+  await sees(staff, ".note", "Imported 3 lots");
+
+  await check(staff, "Bidders", "Bidder,Name\nalice,Alice Arden\n");
+  await press(staff, "Import 1 bidder");
+  await sees(staff, ".note", /Imported 1 bidder.* 1 can bid/);
+}
+
+/**
+ * @param {World} world
+ * @param {Record<string, Page>} devices
+ */
+async function register({ cluster }, { staff, alice, bob }) {
+  await bob.goto(`${cluster.gateways[1]}/sales/evening#token=${await cluster.token("bob")}`);
+  await bob.getByLabel("Name").fill("Bob Birch");
+  await fits(bob, "bidder-register");
+  await press(bob, "Register to bid");
+  await sees(bob, ".note", "waiting for the auction house's approval");
+  assert.ok(!bob.url().includes("token"));
+
+  await openTab(staff, "Bidders");
+  await sees(staff, "tr", "Bob Birch");
+  await fits(staff, "staff-bidders");
+  await press(staff, "Approve");
+  await sees(bob, ".account", "Paddle");
+  await press(staff, "Sign-in link");
+  await alice.goto(await staff.getByRole("textbox", { name: "Link" }).inputValue());
+  await press(staff, "Cancel");
+}
+
+/**
+ * Bob's bid reaches the ledger, its answer is lost with his signal, and he reloads.
+ * @param {World} world
+ * @param {Page} bob
+ */
+async function bidFromATunnel({ cluster }, bob) {
+  await bob.route("**/bids", async (route) => {
+    if (route.request().method() === "POST") await route.fetch();
+    await route.abort();
+    await bob.context().setOffline(true);
+  });
+  await tap(bob, "Bid £240");
+  await sees(bob, ".banner", "Prices and clocks may be out of date");
+  await sees(bob, ".answer", "Sending your bid of £240");
+  await fits(bob, "bidder-offline");
+  await bob.goto("about:blank");
+  await bob.unrouteAll({ behavior: "wait" });
+  await bob.context().setOffline(false);
+  await bob.goto(`${cluster.gateways[1]}/sales/evening`);
+  await sees(bob, ".answer", "Your bid of £240 is saved");
+  await sees(bob, ".standing", "You are leading");
+  const events = await cluster.staff.all(`${API}/lots/1/history`, "events");
+  assert.deepEqual(
+    events.filter(({ amount }) => amount === 24_000).map(({ type }) => type),
+    ["bid_accepted"],
+  );
+}
+
+/**
+ * @param {World} world
+ * @param {Record<string, Page>} devices
+ */
+async function sellFirstLot(world, { alice, bob, clerk, room }) {
+  const { cluster } = world;
+  await alice.getByLabel("Your maximum").fill("2,000");
+  await press(alice, "Set maximum");
+  await press(alice, "Confirm");
+  await sees(alice, "dialog", "which is 20 times the next bid");
+  await fits(alice, "bidder-confirm");
+  await press(alice, "Cancel");
+  await bidUpTo(alice, "200");
+  await sees(alice, ".standing", "You are leading, with a maximum of £200");
+
+  await sees(clerk, ".queue", "Book £100");
+  await clerk.keyboard.type("n");
+  await sees(room, "h2", "Sèvres porcelain vase");
+  await sees(bob, ".clock", "On the block");
+  await sees(bob, ".total", "£141.68 with premium and tax");
+  await tap(bob, "Bid £110");
+  await sees(bob, ".answer", "Your bid of £110 is saved");
+  await sees(bob, ".standing", "You have been outbid");
+  await sees(clerk, ".price", "£120");
+  await clerk.keyboard.type("220b");
+  await sees(alice, ".standing", "You have been outbid");
+  await sees(clerk, ".leader", "In the room");
+
+  await bidFromATunnel(world, bob);
+
+  const owner = await cluster.staff.get(`${API}/owner`);
+  cluster.kill(owner.node);
+  await tap(alice, "Bid £260");
+  await sees(alice, ".answer", "Your bid of £260 is saved");
+  assert.ok((await cluster.staff.get(`${API}/owner`)).fencing_token > owner.fencing_token);
+  cluster.start(owner.node);
+
+  await sees(clerk, ".leader", "Alice Arden");
+  await clerk.keyboard.type("f");
+  await sees(room, ".status", "Fair warning");
+  await fits(room, "room");
+  await fits(alice, "bidder-live");
+  const hammer = await holdUp(clerk, "rostrum", "request");
+  await clerk.keyboard.type("h");
+  await hammer.reached;
+  await tap(bob, "Bid £280");
+  await sees(bob, ".standing", "You are leading");
+  hammer.release();
+  await sees(clerk, "[role=alert]", "Refused. The lot changed just before");
+  await sees(clerk, ".leader", "Bob Birch");
+  await fits(clerk, "clerk");
+
+  await clerk.keyboard.type("h");
+  await sees(bob, ".clock", "Hammer down");
+  await sees(bob, ".standing", "You are leading");
+  await sees(clerk, ".block .badge", "Hammer down");
+  await clerk.keyboard.type("c");
+  await sees(bob, ".standing", "You won this lot for £280");
+  await sees(alice, ".standing", "This lot went to another bidder");
+}
+
+/** @param {Record<string, Page>} devices */
+async function passSecondLot({ alice, clerk, room }) {
+  await clerk.keyboard.type("n");
+  await sees(room, "h2", MARKUP);
+  await sees(alice, ".panel h2", MARKUP);
+  await bidUpTo(alice, "400");
+  await sees(clerk, ".leader", "Alice Arden");
+  await clerk.keyboard.type("h");
+  await sees(clerk, "[role=alert]", /Refused.*reserve/);
+  await clerk.keyboard.type("p");
+  await sees(alice, ".standing", "This lot was passed: its reserve was not met");
+
+  await clerk.keyboard.type("n");
+  await sees(clerk, ".block h2", "bureau");
+  await clerk.keyboard.type("bbb");
+  await sees(room, ".price", "£900");
+  await sees(clerk, ".price", "£900");
+  await clerk.keyboard.type("w");
+  await clerk.getByLabel("Reason").fill("Woodworm");
+  await clerk.keyboard.press("Enter");
+  await sees(room, ".status", "Withdrawn");
+}
+
+/** @param {Record<string, Page>} devices */
+async function account({ staff, bob }) {
+  await press(bob, "My bids");
+  await sees(bob, ".due", "£360.64");
+
+  await openTab(staff, "Invoices");
+  await sees(staff, ".invoice", /Bob Birch.*Sèvres.*£280.00£67.20£13.44£360.64/);
+  assert.equal(await staff.locator(".invoice").count(), 1);
+  await fits(staff, "staff-invoices");
+  await staff.emulateMedia({ media: "print" });
+  assert.ok(await staff.getByRole("navigation").isHidden());
+  await fits(staff, "staff-invoices-print");
+  await staff.emulateMedia({ media: null });
+
+  await openTab(staff, "Results");
+  await sees(staff, ".tiles", "£360.64");
+  await fits(staff, "staff-results");
+  const download = staff.waitForEvent("download");
+  await press(staff, "Export as CSV");
+  const rows = readFileSync(await (await download).path(), "utf8")
+    .trim()
+    .split("\r\n");
+  assert.equal(rows.length, 4);
+  assert.match(rows[1], /^1,Sèvres porcelain vase,sold,bob,\d+,280.00,67.20,13.44,360.64,GBP,/);
+  assert.ok(rows[2].startsWith(`2,'${MARKUP},passed,`));
+
+  await staff.getByRole("link", { name: "Sèvres" }).click();
+  await staff.getByRole("img", { name: "The price rose from £100 to £280" }).waitFor();
+  await fits(staff, "staff-audit");
+  await openTab(staff, "Lots");
+  await sees(staff, "th", "Reserve");
+  await fits(staff, "staff-lots");
+  await staff.getByRole("link", { name: "Cluster" }).click();
+  await sees(staff, ".tiles", "Nodes up");
+  await fits(staff, "staff-cluster");
+}
+
+/** @param {World} world */
+export async function runEvening(world) {
+  const { cluster, browser } = world;
+  const [staff, alice, bob, clerk, room] = await Promise.all(
+    Array.from({ length: 5 }, browser.device),
+  );
+  const devices = { staff, alice, bob, clerk, room };
+  await prepare(world, staff);
+  await register(world, devices);
+  await clerk.goto(`${cluster.gateways[0]}/sales/evening/clerk#token=${cluster.staff.token}`);
+  await room.goto(`${cluster.gateways[1]}/sales/evening/room`);
+  await sellFirstLot(world, devices);
+  await passSecondLot(devices);
+  await account(devices);
+}
