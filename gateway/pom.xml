@@ -72,12 +72,6 @@
       <version>3.3.0</version>
     </dependency>
     <dependency>
-      <groupId>gavel</groupId>
-      <artifactId>auction</artifactId>
-      <version>${project.version}</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
       <groupId>com.networknt</groupId>
       <artifactId>json-schema-validator</artifactId>
       <version>3.0.9</version>

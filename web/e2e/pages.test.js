@@ -30,9 +30,9 @@ async function timedSale(sale, millis = HOUR, soft_close_ms = 0) {
   const terms = { title: sale, currency: "GBP", registration: "open", time_zone: "Europe/London" };
   await staff.write("PUT", `/v1/sales/${sale}`, { ...terms, soft_close_ms });
   const ends_at = new Date(Date.now() + millis);
-await staff.write("PUT", target, { title: "Clock", opening: 10_000, ends_at });
-await staff.write("POST", `/v1/sales/${sale}/pause`);
-return {
+  await staff.write("PUT", target, { title: "Clock", opening: 10_000, ends_at });
+  await staff.write("POST", `/v1/sales/${sale}/pause`);
+  return {
     /** Starts the lot's clock, and returns its end. */
     async start() {
       await staff.write("POST", `/v1/sales/${sale}/resume`);
@@ -56,7 +56,6 @@ return {
       return http.write("POST", `${target}/bids`, { amount: pounds * 100, kind: "max" });
     },
   };
-  
 }
 
 test("two guests on different gateways bid against each other in the demo", async () => {
@@ -91,8 +90,8 @@ test("old states and a late receipt never take the screen back", async () => {
     });
   });
   await lot.start();
-await lot.open(page, "a");
-const receipt = await holdUp(page, "bids", "answer");
+  await lot.open(page, "a");
+  const receipt = await holdUp(page, "bids", "answer");
   await bidUpTo(page, "200");
   await sees(page, ".figures", "1 bid");
   await lot.bidUpTo("b", 300);
@@ -193,7 +192,7 @@ test("a London sale typed as ending at 19:00 in July ends at 18:00 UTC", async (
 
 test("a page whose gateway dies carries on through another", async () => {
   const lot = await timedSale("moved");
-await lot.start();
+  await lot.start();
   const page = await lot.open(await browser.device(), "a", 1);
   cluster.kill("gateway-2");
   await tap(page, "Bid £100");

@@ -21,7 +21,7 @@ import tools.jackson.dataformat.yaml.YAMLMapper;
 /** The pages, their scripts and the OpenAPI document, from the class path. */
 final class Pages {
   private static final String OPEN_API = "gateway/openapi.yaml";
- private static final Pattern ASSET = Pattern.compile("[a-z]+/[a-z-]+\\.(js|css|svg)");
+  private static final Pattern ASSET = Pattern.compile("[a-z]+/[a-z-]+\\.(js|css|svg)");
   private static final Map<String, String> TYPES =
       Map.of(
           "html", "text/html; charset=utf-8",
@@ -88,7 +88,10 @@ final class Pages {
         throw Problem.notFound("there is no such file");
       }
       // The document is kept as YAML for people to read, and served as JSON for tools.
-return new File(name.equals(OPEN_API) ? JsonMapper.shared().writeValueAsBytes(YAMLMapper.shared().readTree(in)) : in.readAllBytes());
+      return new File(
+          name.equals(OPEN_API)
+              ? JsonMapper.shared().writeValueAsBytes(YAMLMapper.shared().readTree(in))
+              : in.readAllBytes());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
