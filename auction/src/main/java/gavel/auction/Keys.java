@@ -18,6 +18,11 @@ final class Keys {
     bytes[length++] = (byte) table;
   }
 
+  /** Sorts as the lot does in every list. */
+  static byte[] lotOrder(String id) {
+    return new Keys('L').lot(id).bytes();
+  }
+
   /** The ShardRecord. */
   static Keys shard() {
     return new Keys('A');

@@ -1,5 +1,6 @@
 package gavel.catalogue;
 
+import gavel.auction.Limits;
 import gavel.protocol.auction.SaleView;
 import java.math.BigDecimal;
 import java.util.List;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * Reads a file's amounts, written in major units, as minor units. Nothing is rounded or guessed.
  */
 final class Amounts {
-  private static final BigDecimal MOST = BigDecimal.valueOf((1L << 53) - 1);
+  private static final BigDecimal MOST = BigDecimal.valueOf(Limits.MAX_AMOUNT);
   private static final int MAX_CHARS = 50;
   private static final Pattern PARTS =
       Pattern.compile(

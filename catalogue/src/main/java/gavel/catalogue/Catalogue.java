@@ -5,12 +5,12 @@ import static gavel.catalogue.Field.Use.OPTIONAL;
 import static gavel.catalogue.Field.Use.REPEATED;
 import static gavel.catalogue.Field.Use.REQUIRED;
 
+import gavel.auction.LotOrder;
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.SaleTerms;
 import gavel.protocol.auction.SaleView;
 import java.time.ZoneId;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -155,16 +155,12 @@ public final class Catalogue {
       table.add(Fault.ofRow(0, "a timed sale needs a first close, or a column headed Ends At"));
       return;
     }
-    var natural =
-        (com.ibm.icu.text.RuleBasedCollator)
-            com.ibm.icu.text.Collator.getInstance(java.util.Locale.ROOT);
-    natural.setNumericCollation(true);
-    record Turn(int index, byte[] order) {}
+    record Turn(int index, LotOrder order) {}
     var turns = new ArrayList<Turn>();
     for (int i = 0; i < lots.size(); i++) {
-      turns.add(new Turn(i, natural.getCollationKey(lots.get(i).getLot()).toByteArray()));
+      turns.add(new Turn(i, new LotOrder(lots.get(i).getLot())));
     }
-    turns.sort(Comparator.comparing(Turn::order, Arrays::compareUnsigned));
+    turns.sort(Comparator.comparing(Turn::order));
     for (int turn = 0; turn < turns.size(); turn++) {
       int index = turns.get(turn).index();
       Row row = table.rows().get(index);

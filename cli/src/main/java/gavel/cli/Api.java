@@ -1,24 +1,21 @@
 package gavel.cli;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse.BodyHandlers;
-import java.time.Duration;
+import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.MissingNode;
 
-/** Calls a node's HTTP interface with one token. */
+/**
+ * Calls a node's HTTP interface with one token. It uses the JDK's older client, since the newer one
+ * adds most of a second to a short command.
+ */
 final class Api {
-  private static final Duration TIMEOUT = Duration.ofMinutes(2);
-  private static final HttpClient HTTP =
-      HttpClient.newBuilder()
-          .version(HttpClient.Version.HTTP_1_1)
-          .connectTimeout(Duration.ofSeconds(5))
-          .build();
+  private static final int QUESTION_MILLIS = 5_000;
+  private static final int CHANGE_MILLIS = 120_000;
 
   private final String url;
   private final String token;
@@ -39,44 +36,43 @@ final class Api {
   }
 
   Api(String url, String token) {
+    if (!url.matches("https?://.+")) {
+      throw new Failure("'" + url + "' is not an http:// or https:// address");
+    }
     this.url = url.replaceAll("/+$", "");
     this.token = token;
   }
 
-  Answer get(String path) throws InterruptedException {
-    return send(request(path).timeout(Duration.ofSeconds(10)));
+  Answer get(String path) {
+    return send("GET", path, "", new byte[0]);
   }
 
-  Answer sendJson(String method, String path, Object body) throws InterruptedException {
-    byte[] json = JsonMapper.shared().writeValueAsBytes(body);
-    return sendBytes(method, path, "application/json", json);
-  }
-
-  Answer sendBytes(String method, String path, String type, byte[] body)
-      throws InterruptedException {
-    return send(
-        request(path)
-            .header("Content-Type", type)
-            .method(method, BodyPublishers.ofByteArray(body)));
-  }
-
-  private HttpRequest.Builder request(String path) {
-    return HttpRequest.newBuilder(URI.create(url + path))
-        .header("Authorization", "Bearer " + token)
-        .timeout(TIMEOUT);
+  Answer sendJson(String method, String path, Object body) {
+    return send(method, path, "application/json", JsonMapper.shared().writeValueAsBytes(body));
   }
 
   /** A node that cannot be reached is reported as one that is unavailable. */
-  private Answer send(HttpRequest.Builder request) throws InterruptedException {
+  Answer send(String method, String path, String type, byte[] body) {
     try {
-      var response = HTTP.send(request.build(), BodyHandlers.ofByteArray());
-      boolean json = response.headers().firstValue("Content-Type").orElse("").contains("json");
-      return new Answer(
-          response.statusCode(),
-          json ? JsonMapper.shared().readTree(response.body()) : MissingNode.getInstance());
-    } catch (IOException e) {
-      return new Answer(
-          503, JsonMapper.shared().createObjectNode().put("detail", url + " does not answer"));
+      var http = (HttpURLConnection) URI.create(url + path).toURL().openConnection();
+      http.setRequestMethod(method);
+      http.setRequestProperty("Authorization", "Bearer " + token);
+      http.setConnectTimeout(QUESTION_MILLIS);
+      http.setReadTimeout(method.equals("GET") ? QUESTION_MILLIS : CHANGE_MILLIS);
+      if (!method.equals("GET")) {
+        http.setRequestProperty("Content-Type", type);
+        http.setDoOutput(true);
+        http.getOutputStream().write(body);
+      }
+      int status = http.getResponseCode();
+      try (InputStream in = status < 400 ? http.getInputStream() : http.getErrorStream()) {
+        boolean json = in != null && String.valueOf(http.getContentType()).contains("json");
+        return new Answer(
+            status, json ? JsonMapper.shared().readTree(in) : MissingNode.getInstance());
+      }
+    } catch (IOException | JacksonException e) {
+      String detail = url + " does not answer: " + e.getMessage();
+      return new Answer(503, JsonMapper.shared().createObjectNode().put("detail", detail));
     }
   }
 }

@@ -24,7 +24,7 @@ final class Demo {
   }
 
   /** Whether the sales are ready. Safe to repeat. */
-  boolean install() throws InterruptedException {
+  boolean install() {
     for (JsonNode sale :
         JsonMapper.shared().readTree(Demo.class.getResourceAsStream("demo.json"))) {
       String path = "/v1/sales/" + sale.get("id").asString();
@@ -39,7 +39,7 @@ final class Demo {
     return true;
   }
 
-  private boolean stock(String path, List<JsonNode> lots) throws InterruptedException {
+  private boolean stock(String path, List<JsonNode> lots) {
     for (int round = 0; round < MAX_ROUNDS; round++) {
       Answer last = api.get(path + "/lots/" + (round + 1) * lots.size());
       if (last.status() == 404) {

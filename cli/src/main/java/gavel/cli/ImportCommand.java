@@ -75,7 +75,7 @@ final class ImportCommand implements Callable<Integer> {
     String path = salePath + (bidders ? "/bidders/import" : "/catalogue") + query();
     Api api = connect();
     Thread progress = Thread.ofVirtual().start(() -> showProgress(api, salePath));
-    Answer answer = api.sendBytes("POST", path, "application/octet-stream", content);
+    Answer answer = api.send("POST", path, "application/octet-stream", content);
     progress.interrupt();
     progress.join();
     if (!answer.ok()) {
@@ -86,7 +86,7 @@ final class ImportCommand implements Callable<Integer> {
     return 0;
   }
 
-  private Api connect() throws IOException, InterruptedException {
+  private Api connect() throws IOException {
     String token = System.getenv("GAVEL_TOKEN");
     if (gateway != null) {
       if (token == null) {

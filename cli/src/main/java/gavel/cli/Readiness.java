@@ -31,7 +31,7 @@ final class Readiness implements AutoCloseable {
     return ledgersAre(NodeView::getCaughtUp);
   }
 
-  boolean othersServe() throws InterruptedException {
+  boolean othersServe() {
     while (!unready.isEmpty() && new Api(unready.element().url(), "").get("/readyz").ok()) {
       unready.remove();
     }

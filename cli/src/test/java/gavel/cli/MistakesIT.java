@@ -1,0 +1,70 @@
+package gavel.cli;
+
+import static gavel.cli.Run.gavel;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a newcomer gets wrong is answered in one line, and leaves nothing behind. */
+class MistakesIT {
+  @TempDir Path temp;
+
+  @Test
+  void aBusyPort() throws Exception {
+    int port = FreePorts.range();
+    try (ServerSocket _ = FreePorts.occupy(port)) {
+      gavel("up", "--dir", temp.resolve("d"), "--port", port).failedWithOneLine("port " + port);
+    }
+    assertThat(temp).isEmptyDirectory();
+  }
+
+  @Test
+  void tooManyNodesOrAnUnknownOption() throws Exception {
+    gavel("up", "--dir", temp, "--ledgers", 51).failedWithOneLine("from 1 to 50");
+    gavel("up", "--dir", temp, "--colour").failedWithOneLine("--colour");
+    assertThat(temp).isEmptyDirectory();
+  }
+
+  @Test
+  void aFolderWithNoCluster() throws Exception {
+    gavel("start", "ledger-1", "--dir", temp).failedWithOneLine("there is no cluster in");
+    assertThat(temp).isEmptyDirectory();
+  }
+
+  @Test
+  void anEmptyLedgerThatWasNotToldToFoundACluster() throws Exception {
+    Path secrets = temp.resolve("secrets");
+    gavel("secrets", secrets).succeeded();
+    gavel("secrets", secrets).failedWithOneLine("already exists");
+    Path options =
+        Files.writeString(
+            temp.resolve("ledger.conf"),
+            """
+            # One option a line.
+            --name a
+            --data "%s"
+            --secrets "%s"
+            --accounts http://127.0.0.1:%d/
+            """
+                .formatted(temp.resolve("data"), secrets, FreePorts.range()));
+    gavel("ledger", "@" + options).failedWithOneLine("--found to start a new one");
+  }
+
+  @Test
+  void theLauncherWorksThroughALinkAndIgnoresAnOldJavaHome() throws Exception {
+    Path old = Files.createDirectories(temp.resolve("jdk-17/bin")).resolve("java");
+    assertThat(Files.writeString(old, "#!/bin/sh\nexit 9\n").toFile().setExecutable(true)).isTrue();
+    Files.writeString(temp.resolve("jdk-17/release"), "JAVA_VERSION=\"17.0.15\"\n");
+    ProcessBuilder command =
+        Run.command(Files.createSymbolicLink(temp.resolve("link"), Run.GAVEL), "--version");
+    command.environment().put("JAVA_HOME", temp.resolve("jdk-17").toString());
+    command
+        .environment()
+        .put("PATH", System.getProperty("java.home") + "/bin:" + System.getenv("PATH"));
+    assertThat(Run.of(command.directory(temp.toFile())).succeeded()).startsWith("gavel ");
+  }
+}

@@ -1,0 +1,53 @@
+package gavel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** One finished run of the built command. */
+record Run(int status, String out, String err) {
+  static final Path GAVEL = Path.of("target", "dist", "gavel").toAbsolutePath();
+
+  static ProcessBuilder command(Path launcher, Object... arguments) {
+    var command = new ArrayList<>(List.of(launcher.toString()));
+    for (Object argument : arguments) {
+      command.add(argument.toString());
+    }
+    var builder = new ProcessBuilder(command);
+    builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    return builder;
+  }
+
+  static Run gavel(Object... arguments) throws IOException, InterruptedException {
+    return of(command(GAVEL, arguments));
+  }
+
+  static Run of(ProcessBuilder builder) throws IOException, InterruptedException {
+    Path out = Files.createTempFile("gavel", ".out");
+    Path err = Files.createTempFile("gavel", ".err");
+    Process process = builder.redirectOutput(out.toFile()).redirectError(err.toFile()).start();
+    try {
+      assertThat(process.waitFor(5, TimeUnit.MINUTES)).as("%s ends", builder.command()).isTrue();
+      return new Run(process.exitValue(), Files.readString(out), Files.readString(err));
+    } finally {
+      process.destroy();
+      Files.delete(out);
+      Files.delete(err);
+    }
+  }
+
+  String succeeded() {
+    assertThat(status).as(err).isZero();
+    return out;
+  }
+
+  void failedWithOneLine(String containing) {
+    assertThat(status).isNotZero();
+    assertThat(err.lines()).singleElement().asString().startsWith("gavel: ").contains(containing);
+  }
+}
