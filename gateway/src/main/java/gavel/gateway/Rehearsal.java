@@ -20,7 +20,7 @@ import java.util.UUID;
  * real ledger's address.
  */
 final class Rehearsal {
-  private static final Duration LENGTH = Duration.ofMillis(Long.getLong("rehearse", 700));
+  private static final Duration LENGTH = Duration.ofMillis(300);
   private static final String HOUSE = "rehearsal";
   private static final int CLIENTS = 16;
   private static final int BIDS_A_ROUND = 4;

@@ -31,7 +31,6 @@ final class Outbox {
         channel instanceof UnixChannel unix
                 && unix.fd() instanceof Socket plain
                 && channel.pipeline().get(SslHandler.class) == null
-                && !Boolean.getBoolean("pipeline")
             ? plain
             : null;
   }

@@ -18,7 +18,7 @@ final class Sweeper {
   }
 
   /** How long a slice of the sweep may keep input waiting. */
-  private static final long SLICE_NANOS = Long.getLong("slice", 400_000);
+  private static final long SLICE_NANOS = 400_000;
 
   private final Loop loop;
   private final StreamMetrics metrics;
