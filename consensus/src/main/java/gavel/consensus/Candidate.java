@@ -57,6 +57,9 @@ final class Candidate implements Conduct {
   public void tick() {
     if (!replica.mayStand()) {
       replica.follow();
+    } else if (!replica.outbox.isHardStateSynced()) {
+      // Nobody has been asked yet. A disk slower than the timeout must still be able to win.
+      deadline++;
     } else if (replica.now() >= deadline) {
       replica.become(canvassing(replica));
     }

@@ -125,7 +125,7 @@ final class Follower implements Conduct {
     switch (message.getBodyCase()) {
       case APPEND -> append(from, message);
       case HEARTBEAT -> heartbeat(from, message);
-      case SNAPSHOT -> toAcknowledge = Math.max(toAcknowledge, log.commit());
+      case SNAPSHOT -> toAcknowledge = Math.max(toAcknowledge, message.getSnapshot().getIndex());
       case RESIGN -> peerLost(from);
       case TAKE_OVER -> {
         if (replica.mayStand()) {
@@ -163,10 +163,10 @@ final class Follower implements Conduct {
     hear(from, message);
     Append append = message.getAppend();
     long previous = append.getPreviousIndex();
-    // Whatever is committed here matches the leader's log, even if it is compacted.
-    if (previous < log.commit() || log.holds(previous, append.getPreviousTerm())) {
+    // What is compacted here was committed, so it matches the leader's log.
+    if (previous < log.baseIndex() || log.holds(previous, append.getPreviousTerm())) {
       log.merge(append.getEntriesList());
-      long matched = Math.max(previous + append.getEntriesCount(), log.commit());
+      long matched = previous + append.getEntriesCount();
       log.commitThrough(Math.min(append.getCommit(), matched));
       toAcknowledge = Math.max(toAcknowledge, matched);
       return;

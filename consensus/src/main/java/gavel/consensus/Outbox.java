@@ -36,6 +36,10 @@ final class Outbox {
     hardStateSaveId = lastSaveId + 1;
   }
 
+  boolean isHardStateSynced() {
+    return hardStateSaveId <= syncedSaveId;
+  }
+
   /** Every message states the sender's term and provenness, so it waits for those. */
   void send(String to, RaftMessage message) {
     sendAfter(hardStateSaveId, new Outgoing(to, message));

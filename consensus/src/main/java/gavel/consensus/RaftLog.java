@@ -146,7 +146,7 @@ final class RaftLog {
   /** Takes entries whose predecessor is known to match, replacing any that conflict with them. */
   void merge(List<Entry> offered) {
     for (Entry entry : offered) {
-      if (entry.getIndex() > baseIndex() && !holds(entry.getIndex(), entry.getTerm())) {
+      if (entry.getIndex() >= baseIndex() && !holds(entry.getIndex(), entry.getTerm())) {
         truncateAfter(entry.getIndex() - 1);
         add(entry);
       }
@@ -154,11 +154,11 @@ final class RaftLog {
   }
 
   void truncateAfter(long index) {
+    check(index >= commit, "a committed entry is never replaced");
     check(baseIndex() <= index && index <= lastIndex(), "the log has no gaps");
     if (index == lastIndex()) {
       return;
     }
-    check(index >= commit, "a committed entry is never replaced");
     drop(range(index, lastIndex()));
     memberships.tailMap(index, false).clear();
     handedToDisk = Math.min(handedToDisk, index);

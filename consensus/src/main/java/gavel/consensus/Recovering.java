@@ -105,14 +105,16 @@ final class Recovering implements Conduct {
     if (replica.now() < nextAsk) {
       return;
     }
-    nextAsk = replica.now() + replica.settings.heartbeatTicks();
     if (donor != null) {
+      // Replies are large, so a repeat waits longer than a survey's does.
+      nextAsk = replica.now() + replica.settings.electionTicks() / 2;
       fetched = Math.max(fetched, log.commit());
       Fetch.Builder fetch =
           Fetch.newBuilder().setRound(round).setAfter(fetched).setLast(donor.last());
       replica.send(donor.from(), replica.message().setFetch(fetch));
       return;
     }
+    nextAsk = replica.now() + replica.settings.heartbeatTicks();
     contacts.addAll(Members.all(own().last().getMembership()));
     for (String contact : contacts) {
       if (!contact.equals(replica.self) && !answers.containsKey(contact)) {

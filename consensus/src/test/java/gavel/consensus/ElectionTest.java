@@ -159,6 +159,21 @@ class ElectionTest {
   }
 
   @Test
+  void aCandidateWhoseSyncOutlastsTheTimeoutStillWins() {
+    long term = group.raft("A").term();
+    group.machine("A").crash();
+    group.slowDisks = "B";
+    group.raft("C").peerLost("A");
+    group.run(5 * ELECTION_TICKS, "B");
+
+    group.slowDisks = "";
+    group.settle();
+
+    assertThat(group.leaders()).isEqualTo("B");
+    assertThat(group.raft("B").term()).isEqualTo(term + 1);
+  }
+
+  @Test
   void aTransferFinishesWhatWasProposedAndRefusesMore() {
     group.raft("A").propose(ByteString.copyFromUtf8("bid"));
 

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.consensus.Group.Packet;
+import gavel.protocol.raft.Append;
 import gavel.protocol.raft.Entry;
+import gavel.protocol.raft.RaftMessage;
 import gavel.protocol.raft.Save;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -154,6 +156,23 @@ class ReplicationTest {
     assertThat(List.of(alone.baseIndex(), alone.lastIndex())).containsExactly(applied, last);
     assertThat(alone.proven()).isTrue();
     assertThat(List.of(onTop.baseIndex(), onTop.lastIndex())).containsExactly(0L, last);
+  }
+
+  /** As when an absent machine returns after the others were vouched for without its entries. */
+  @Test
+  void aReplicaStopsRatherThanFollowALeaderThatLacksItsCommits() {
+    long index = group.propose("A", "bid");
+    long term = group.raft("A").term();
+    group.raft("A").compact(index);
+    Append.Builder other =
+        Append.newBuilder()
+            .setPreviousIndex(index - 1)
+            .setPreviousTerm(term)
+            .addEntries(Entry.newBuilder().setIndex(index).setTerm(term + 1));
+    RaftMessage message = RaftMessage.newBuilder().setTerm(term + 1).setAppend(other).build();
+
+    assertThatThrownBy(() -> group.raft("A").step("B", message))
+        .hasMessageContaining("a committed entry is never replaced");
   }
 
   @Test
