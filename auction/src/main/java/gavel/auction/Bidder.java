@@ -2,6 +2,7 @@ package gavel.auction;
 
 import gavel.protocol.auction.RegistrationStatus;
 import gavel.protocol.auction.store.BidderRecord;
+import org.jspecify.annotations.Nullable;
 
 /** A bidder in one sale, in memory. One who is not registered has only a count of keys. */
 final class Bidder {
@@ -9,9 +10,17 @@ final class Bidder {
   final BidderRecord.Builder state;
   boolean changed;
 
+  /** Null if the bidder had used keys before they were last read from the store. */
+  final @Nullable KeyHashes keyHashes;
+
   Bidder(String id, BidderRecord.Builder state) {
     this.id = id;
     this.state = state;
+    this.keyHashes = state.getKeys() == 0 ? new KeyHashes() : null;
+  }
+
+  boolean mayHaveUsed(String key) {
+    return keyHashes == null || keyHashes.mayContain(key);
   }
 
   boolean isRegistered() {

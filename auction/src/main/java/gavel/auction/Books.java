@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Books {
   /** How many of each to keep between entries. */
-  record Capacity(int sales, int lots, int bidders) {
-    static final Capacity DEFAULT = new Capacity(1_024, 8_192, 65_536);
+  record Capacity(int sales, int lots, int bidders, int keyHashes) {
+    static final Capacity DEFAULT = new Capacity(1_024, 8_192, 65_536, 4_000_000);
   }
 
   private record InSale(String sale, String id) {}
@@ -33,6 +33,7 @@ final class Books {
   private final SequencedMap<InSale, Lot> lots = leastRecentlyUsedFirst();
   private final SequencedMap<InSale, Bidder> bidders = leastRecentlyUsedFirst();
   private final List<Sale> salesInEntry = new ArrayList<>();
+  private int keyHashes;
 
   Books(Records records, Capacity capacity) {
     this.records = records;
@@ -119,6 +120,14 @@ final class Books {
     return bidder;
   }
 
+  /** Stores a bid's answer under its key. */
+  void putAnswer(Bidder bidder, String key, byte[] storeKey, byte[] answer) {
+    records.store().put(storeKey, answer);
+    if (bidder.keyHashes != null && bidder.keyHashes.add(key)) {
+      keyHashes++;
+    }
+  }
+
   /** Writes what the entry changed, and returns the news for the listener. */
   List<Runnable> save(AuctionMachine.Listener listener) {
     List<Runnable> news = new ArrayList<>();
@@ -140,7 +149,10 @@ final class Books {
   void trim() {
     trim(sales, capacity.sales());
     trim(lots, capacity.lots());
-    trim(bidders, capacity.bidders());
+    while (bidders.size() > capacity.bidders() || keyHashes > capacity.keyHashes()) {
+      KeyHashes forgotten = bidders.pollFirstEntry().getValue().keyHashes;
+      keyHashes -= forgotten == null ? 0 : forgotten.size();
+    }
   }
 
   private void saveLots(Sale sale, AuctionMachine.Listener listener, List<Runnable> news) {

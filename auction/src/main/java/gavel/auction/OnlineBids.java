@@ -10,7 +10,7 @@ import gavel.protocol.auction.Receipt;
 import gavel.protocol.auction.Refusal;
 import gavel.protocol.auction.Result;
 
-/** A bidder's keyed bid: the hot path. It costs one look-up and one write of its own. */
+/** A bidder's keyed bid: the hot path. It costs one write, and at most one look-up. */
 final class OnlineBids {
   private final Books books;
   private final Bidding bidding;
@@ -26,7 +26,8 @@ final class OnlineBids {
     Bid bid = command.getBid();
     String subject = command.getActor().getSubject();
     byte[] key = Keys.bidKey(sale.id, subject, command.getKey()).bytes();
-    byte[] known = books.records.store().get(key);
+    Bidder bidder = books.bidder(sale, subject);
+    byte[] known = bidder.mayHaveUsed(command.getKey()) ? books.records.store().get(key) : null;
     if (known != null) {
       return bidOf(Records.parse(known, Result.parser())).equals(bid)
           ? UnsafeByteOperations.unsafeWrap(known)
@@ -44,14 +45,13 @@ final class OnlineBids {
     if (lot == null) {
       return Code.noSuchLot(bid.getLot()).toByteString();
     }
-    Bidder bidder = books.bidder(sale, subject);
     Result capped = registry.spendKey(sale, bidder);
     if (capped != null) {
       return capped.toByteString();
     }
     registry.admitIfOpen(sale, bidder);
     byte[] answer = decide(sale, lot, bidder, command.getKey(), bid).toByteArray();
-    books.records.store().put(key, answer);
+    books.putAnswer(bidder, command.getKey(), key, answer);
     return UnsafeByteOperations.unsafeWrap(answer);
   }
 

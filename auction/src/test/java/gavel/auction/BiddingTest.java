@@ -191,6 +191,16 @@ class BiddingTest {
   }
 
   @Test
+  void keysWithTheSameHashAreStillDifferentKeys() {
+    var room = Saleroom.of(terms(), lot("1"));
+    var first = room.bid("A", "1", pounds(200), BidKind.MAX).setKey("Aa");
+    var second = room.bid("A", "1", pounds(300), BidKind.MAX).setKey("BB");
+    List<Result> receipts = List.of(accepted(room.send(first)), accepted(room.send(second)));
+
+    assertThat(List.of(room.send(first), room.send(second))).isEqualTo(receipts);
+  }
+
+  @Test
   void newKeysAreCappedButRetriesAreStillAnswered() {
     var room = Saleroom.of(terms().setMaxKeysPerBidder(2), lot("1"));
     var first = room.bid("A", "1", pounds(200), BidKind.MAX);

@@ -16,6 +16,7 @@ import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.SaleTerms;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -46,7 +47,7 @@ class CostTest {
   }
 
   @Test
-  void aBidInAStormCostsOneReadAndOneWriteWithLimitsOn() {
+  void aBidInAStormCostsOneWriteAndNoReadWithLimitsOn() {
     var terms =
         terms()
             .setRegistration(SaleTerms.Admission.APPROVAL)
@@ -62,11 +63,13 @@ class CostTest {
             .toArray(ByteString[]::new);
     store.reset();
 
-    assertThat(room.entry(bids)).allMatch(result -> parse(result).hasReceipt());
+    List<ByteString> receipts = room.entry(bids);
 
-    assertThat(store.reads).isEqualTo(1_000);
+    assertThat(receipts).allMatch(result -> parse(result).hasReceipt());
+    assertThat(store.reads).isZero();
     // Besides the keys: ten bidders, eight chunks of history, the lot, the sale and the shard.
     assertThat(store.writes).isEqualTo(1_000 + 21);
+    assertThat(room.entry(bids)).isEqualTo(receipts);
   }
 
   private static final class CountingStore implements Store {

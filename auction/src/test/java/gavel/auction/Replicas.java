@@ -55,6 +55,7 @@ final class Replicas {
   }
 
   private AuctionMachine rebuild() {
-    return new AuctionMachine(coldStore, AuctionMachine.Listener.NONE, new Books.Capacity(0, 0, 0));
+    return new AuctionMachine(
+        coldStore, AuctionMachine.Listener.NONE, new Books.Capacity(0, 0, 0, 0));
   }
 }
