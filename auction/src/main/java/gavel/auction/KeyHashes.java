@@ -2,7 +2,7 @@ package gavel.auction;
 
 /**
  * The hashes of all of one bidder's keys, in an open-addressed table. A key whose hash is absent is
- * certainly new, which spares the store's look-up: the largest single cost of a bid.
+ * certainly new, which spares the store's look-up.
  */
 final class KeyHashes {
   private int[] slots = new int[4];
