@@ -7,7 +7,7 @@ import gavel.ports.Loop;
 import gavel.routing.Router;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelOption;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
@@ -26,8 +26,11 @@ public final class Streams {
 
   private static final long TICK_MILLIS = 50;
 
-  /** The kernel cannot merge states, so whatever it holds for a slow reader is out of date. */
-  private static final int SEND_BUFFER_BYTES = 32 << 10;
+  /**
+   * The kernel cannot merge states, so whatever it holds for a slow reader is out of date. A small
+   * send buffer would also limit bytes in flight, and stall a busy bidder on delayed ACKs.
+   */
+  private static final long UNSENT_BYTES = 16 << 10;
 
   final Loop loop;
   final Router router;
@@ -79,7 +82,7 @@ public final class Streams {
     if (!channel.isActive()) {
       return;
     }
-    channel.config().setOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES);
+    channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, UNSENT_BYTES);
     channel.config().setAutoRead(true);
     var socket = new Socket(this, channel, handshake);
     sockets.add(socket);
