@@ -71,3 +71,6 @@ overdue lots as the first due, trusting a filed time, and not releasing an outbi
 survived, and both times the removed code was a guard against something that cannot happen: a sweep whose
 cutoff precedes a shift's start, and a cache affecting a lot between its change and its save. Those guards
 were deleted.
+
+The default run is 400 evenings. With `-Dgavel.auction.evenings=50` it is 20,000, which passed both before
+and after that deletion.
