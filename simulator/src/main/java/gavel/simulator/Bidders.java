@@ -40,9 +40,11 @@ final class Bidders {
   private final World world;
   private final Clients clients;
   private final Evidence evidence;
+  private final boolean errorsExpected;
   private final List<Bid> bids = new ArrayList<>();
 
-  Bidders(World world, Clients clients, Evidence evidence) {
+  Bidders(World world, Clients clients, Evidence evidence, boolean errorsExpected) {
+    this.errorsExpected = errorsExpected;
     this.world = world;
     this.clients = clients;
     this.evidence = evidence;
@@ -118,6 +120,7 @@ final class Bidders {
   private void failed(Bid bid, Failure why) {
     world.note(() -> bid.command.getKey() + " failed: " + why);
     Check.RECEIPT_KEPT.require(why != Failure.NO_SUCH_SALE, () -> bid.lot.sale() + " is gone");
+    Check.NO_ERROR.require(errorsExpected, () -> bid.command.getKey() + " got " + why);
     if (why != Failure.OUTCOME_UNKNOWN) {
       bid.possiblyRecorded--;
     }

@@ -22,6 +22,8 @@ enum Check {
   ONE_SETTLEMENT,
   /** Promise 5: an answer comes within 3 s, and "not recorded" is true. */
   HONEST_REFUSAL,
+  /** Faults on one machine delay bids, but no bidder sees an error. */
+  NO_ERROR,
   /** No bidder wins more than their limit. */
   SPENDING_LIMIT,
   /** Promise 6: a shard's replicas end with the same bytes. */

@@ -38,7 +38,7 @@ final class Cluster {
 
   /** A gateway that is told of only some ledger nodes. */
   Gateway newGateway(String name) {
-    int seeds = network.world.between(1, scenario.replicas());
+    int seeds = network.world.between(scenario.oneBadMachine() ? 2 : 1, scenario.replicas());
     return new Gateway(network, evidence, name, scenario.ledgers().subList(0, seeds));
   }
 

@@ -35,6 +35,20 @@ final class Faults {
     GATEWAY_PAUSE
   }
 
+  /** The kinds that affect one ledger node only. */
+  static final List<Kind> LOCAL =
+      List.of(
+          Kind.ISOLATION,
+          Kind.PAUSE,
+          Kind.CRASH,
+          Kind.POWER_LOSS,
+          Kind.HAND_OVER,
+          Kind.DRAIN,
+          Kind.DISK_STALL,
+          Kind.DISK_WIPE,
+          Kind.DISK_ROLLBACK,
+          Kind.CLOCK_STEP);
+
   private static final int LONGEST_MILLIS = 8000;
 
   private final World world;
@@ -42,6 +56,7 @@ final class Faults {
   private final Cluster cluster;
   private final Bidders bidders;
   private final Operator operator;
+  private final Machine scapegoat;
   private final List<Machine> badClocks;
   private final Map<Machine, List<SimDisk.Image>> backups = new LinkedHashMap<>();
   private final List<Runnable> repairs = new ArrayList<>();
@@ -54,6 +69,7 @@ final class Faults {
     this.scenario = scenario;
     this.cluster = cluster;
     operator = new Operator(cluster.network, scenario.ledgers());
+    scapegoat = world.pick(cluster.machines);
     badDisks = aMinority();
     badClocks = aMinority();
   }
@@ -249,6 +265,9 @@ final class Faults {
 
   /** Any machine, but more often one that owns a shard with open lots. */
   private Machine target() {
+    if (scenario.oneBadMachine()) {
+      return scapegoat;
+    }
     List<Machine> candidates = new ArrayList<>(cluster.machines);
     for (Machine machine : cluster.machines) {
       for (ReplicaStatus replica : Cluster.replicasOn(machine)) {
@@ -261,6 +280,9 @@ final class Faults {
   }
 
   private List<Machine> aMinority() {
+    if (scenario.oneBadMachine()) {
+      return List.of(scapegoat);
+    }
     return Stream.generate(() -> world.pick(cluster.machines)).limit(scenario.minority()).toList();
   }
 

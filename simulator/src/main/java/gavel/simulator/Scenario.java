@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
  * combinations get many tries in one run instead of being drowned by the rest.
  *
  * @param ledgers the ledger nodes' names, founders first
+ * @param oneBadMachine every fault strikes the same machine, so no bidder may see an error
  * @param stormMillis how long bids and faults go on
  * @param bidGapMillis the longest time between two things that clients do
  * @param faultGapMillis the longest time between two faults
@@ -21,6 +22,7 @@ record Scenario(
     long logMemoryBytes,
     int snapshotChunkBytes,
     SimNetwork.Weather calm,
+    boolean oneBadMachine,
     int stormMillis,
     int bidGapMillis,
     int faultGapMillis,
@@ -29,6 +31,7 @@ record Scenario(
   static Scenario draw(World world) {
     int replicas = world.chance(0.7) ? 3 : 5;
     int nodes = replicas + (world.chance(0.7) ? 0 : world.between(1, 2));
+    boolean oneBadMachine = world.chance(0.15);
     double variety = world.pick(List.of(0.2, 0.5, 1.0));
     return new Scenario(
         replicas,
@@ -38,10 +41,14 @@ record Scenario(
         world.spread(500, 200_000),
         (int) world.spread(500, 50_000),
         new SimNetwork.Weather((int) world.spread(100, 10_000), 0, 0),
+        oneBadMachine,
         world.between(4000, 12_000),
         (int) world.spread(20, 200),
         (int) world.spread(300, 6000),
-        Arrays.stream(Faults.Kind.values()).filter(_ -> world.chance(variety)).toList());
+        Arrays.stream(Faults.Kind.values())
+            .filter(kind -> !oneBadMachine || Faults.LOCAL.contains(kind))
+            .filter(_ -> world.chance(variety))
+            .toList());
   }
 
   /** The most machines whose disks, or whose clocks, may be wrong. */

@@ -47,7 +47,7 @@ final class Simulation {
     cluster = new Cluster(world, scenario, evidence);
     clients = new Clients(world, cluster.gateways);
     staff = new Staff(world, clients, evidence);
-    bidders = new Bidders(world, clients, evidence);
+    bidders = new Bidders(world, clients, evidence, !scenario.oneBadMachine());
     faults = new Faults(world, scenario, cluster, bidders);
   }
 
@@ -70,8 +70,11 @@ final class Simulation {
     world.note(scenario::toString);
     staff.openSale(false, scenario.stormMillis());
     // A few runs have faults while the cluster is still forming.
-    if (world.chance(0.9)) {
+    if (scenario.oneBadMachine() || world.chance(0.9)) {
       await(() -> !staff.lots().isEmpty(), () -> "the first sale was not created");
+    }
+    if (scenario.oneBadMachine()) {
+      await(() -> cluster.unrest() == null, () -> "the cluster did not form");
     }
     staff.openSale(true, scenario.stormMillis());
     storming = true;
