@@ -83,12 +83,12 @@ final class Ledgers {
 
   /** Lets go of nodes that nobody wants, unless they are among the last that answer. */
   void prune() {
-    int answering = responsive().size();
+
     for (Ledger ledger : List.copyOf(byAddress.values())) {
       boolean unwanted =
           loop.millis() - ledger.wantedAt > LINGER_MILLIS && !seeds.contains(ledger.address);
-      if (unwanted && answering > ENOUGH) {
-        answering--;
+      if (unwanted
+          && responsive().stream().filter(link -> !link.equals(ledger.link)).count() >= ENOUGH) {
         ledger.drop();
       }
     }

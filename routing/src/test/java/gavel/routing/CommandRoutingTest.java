@@ -108,6 +108,15 @@ class CommandRoutingTest extends RouterFixture {
   }
 
   @Test
+  void letsGoOfANodeThatNoLongerHoldsAShardInUse() {
+    bid();
+    cluster.replicas = List.of("a", "b", "d");
+    cluster.pass(62_000);
+    assertThat(Stream.of(a, b, c, cluster.node("d")).map(node -> node.wire != null))
+        .containsExactly(true, true, false, true);
+  }
+
+  @Test
   void asksAnotherNodeWhenOneCannotLocate() {
     a.locates = Located.Status.UNAVAILABLE;
     bid();

@@ -91,8 +91,17 @@ final class Gateway {
             if (!bytes.isEmpty()) {
               evidence.shown(view);
             }
+          } else if (outcome instanceof Outcome.Failed<ByteString>(Failure why)) {
+            Check.FRESH_READ.require(
+                why != Failure.NO_SUCH_SALE || alreadyShown == 0,
+                () -> lot + " was shown, and then its sale did not exist");
           }
         });
+  }
+
+  /** Whether server time is right, though this machine's clock is hours out. */
+  boolean knowsTheTime() {
+    return Math.abs(router.serverTime() - world.time()) < 100;
   }
 
   /** Whether every screen shows its lot's newest version, with no warning. */

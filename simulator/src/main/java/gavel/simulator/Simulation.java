@@ -100,6 +100,7 @@ final class Simulation {
       return;
     }
     Lot lot = world.pick(staff.lots());
+    Lot anyLot = world.chance(0.7) ? lot : staff.firstLots().getLast();
     Gateway gateway = world.pick(cluster.gateways);
     int roll = world.between(0, 199);
     if (roll < 110) {
@@ -109,9 +110,9 @@ final class Simulation {
     } else if (roll < 130) {
       bidders.repeatOne();
     } else if (roll < 170) {
-      gateway.read(lot);
+      gateway.read(anyLot);
     } else if (roll < 193) {
-      gateway.watch(lot);
+      gateway.watch(anyLot);
     } else if (roll < 198) {
       gateway.unwatch(lot);
     } else if (roll < 199) {
@@ -139,6 +140,9 @@ final class Simulation {
         () -> "a screen is still behind or stale");
     await(() -> cluster.unrest() == null, () -> String.valueOf(cluster.unrest()));
     cluster.requireEqualReplicas();
+    await(
+        () -> cluster.gateways.stream().allMatch(Gateway::knowsTheTime),
+        () -> "a gateway has the wrong time");
   }
 
   private void await(BooleanSupplier goal, Supplier<String> otherwise) {

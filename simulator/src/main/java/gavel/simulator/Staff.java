@@ -25,6 +25,7 @@ final class Staff {
   private final Evidence evidence;
   private final List<Lot> lots = new ArrayList<>();
   private final List<String> sales = new ArrayList<>();
+  private final List<Lot> firstLots = new ArrayList<>();
   private int working;
 
   Staff(World world, Clients clients, Evidence evidence) {
@@ -36,6 +37,11 @@ final class Staff {
   /** The lots whose creation has been acknowledged. */
   List<Lot> lots() {
     return lots;
+  }
+
+  /** The first lot of each sale, from before the sale exists. */
+  List<Lot> firstLots() {
+    return firstLots;
   }
 
   /** Whether a sale is still being set up or paused, or a clerk still has lots to call. */
@@ -57,6 +63,7 @@ final class Staff {
             .setTaxBps(2000);
     terms.addIncrementsBuilder().setStep(INCREMENT);
     terms.addPremiumBuilder().setBps(2500);
+    firstLots.add(new Lot(sale, "1"));
     working++;
     demand(sale, Command.newBuilder().setPutSale(terms), unused -> stock(sale, live, lengthMillis));
   }
