@@ -69,7 +69,7 @@ public final class ClusterFolder {
     return path().resolve("secrets");
   }
 
-  Path dataDir(String node) {
+  public Path dataDir(String node) {
     return path().resolve("data").resolve(node);
   }
 

@@ -3,6 +3,7 @@ package gavel.cli;
 import gavel.cli.operator.BackupCommand;
 import gavel.cli.operator.DrainCommand;
 import gavel.cli.operator.RestartCommand;
+import gavel.cli.operator.RestoreCommand;
 import gavel.cli.operator.StatusCommand;
 import gavel.cli.operator.VouchCommand;
 import gavel.load.LoadCommand;
@@ -39,6 +40,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       RestartCommand.class,
       VouchCommand.class,
       BackupCommand.class,
+      RestoreCommand.class,
       ImportCommand.class,
       TokenCommand.class,
       LoadCommand.class,

@@ -53,7 +53,7 @@ public final class BackupCommand implements Callable<Integer> {
       Files.move(draft, file);
       spec.commandLine()
           .getOut()
-          .printf("Backed up %d sales in %,d bytes.%n", sales, Files.size(file));
+          .printf("Backed up. Sales: %d, bytes: %,d.%n", sales, Files.size(file));
     } finally {
       Files.deleteIfExists(draft);
     }

@@ -176,6 +176,13 @@ public final class StatusCommand implements Callable<Integer> {
                   s.unsettledLots,
                   members(s)));
     }
+    out.println();
+    out.println(
+        status.healthy
+            ? "Healthy: every shard has all its replicas, and they are current."
+            : status.serving
+                ? "Serving, but some replicas are missing, behind or moving."
+                : "NOT SERVING: some shard has no owner.");
   }
 
   private static String state(Node node) {

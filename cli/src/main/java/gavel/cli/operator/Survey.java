@@ -54,7 +54,7 @@ public final class Survey {
   }
 
   /** Whether every shard has all the replicas that it can have, and they are all current. */
-  boolean healthy() {
+  public boolean healthy() {
     return serving()
         && cluster.getShardsList().stream()
             .allMatch(

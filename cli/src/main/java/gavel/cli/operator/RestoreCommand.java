@@ -1,0 +1,148 @@
+package gavel.cli.operator;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import gavel.accounts.Bookings;
+import gavel.cli.ClusterFile;
+import gavel.cli.ClusterFolder;
+import gavel.cli.Failure;
+import gavel.directory.Epochs;
+import gavel.protocol.auction.Settlement;
+import gavel.protocol.directory.BackupPart;
+import gavel.protocol.directory.Fact;
+import gavel.storage.RestoredFolder;
+import java.io.BufferedInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.ZipException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "restore",
+    description = {
+      "Makes the first ledger node of a new cluster from a backup, with every sale paused.",
+      "Stop the old cluster first. Everything after the backup is lost, except closes that the"
+          + " accounts system booked."
+    })
+public final class RestoreCommand implements Callable<Integer> {
+  @Spec CommandSpec spec;
+  @Mixin ClusterFolder folder;
+
+  @Parameters(paramLabel = "FILE", description = "A file written by 'gavel backup'.")
+  Path file;
+
+  @Option(
+      names = "--data",
+      paramLabel = "DIR",
+      description = "Instead of --dir: the empty data folder of a ledger node on this machine.")
+  @Nullable Path data;
+
+  @Option(names = "--name", description = "With --data: that node's name.")
+  @Nullable String name;
+
+  @Option(
+      names = "--bookings",
+      paramLabel = "PATH",
+      description =
+          "With --data: what the accounts system has booked. The bundled receiver's data folder,"
+              + " or a file with one webhook body a line.")
+  @Nullable Path bookings;
+
+  @Option(
+      names = "--after-epoch",
+      paramLabel = "N",
+      description = "The epoch of an earlier restore, if that was in the last five minutes.")
+  long afterEpoch;
+
+  private record Contents(Instant takenAt, List<Fact> facts) {}
+
+  @Override
+  public Integer call() throws IOException {
+    if (data != null && name != null && bookings != null) {
+      restore(data, name, bookings);
+    } else if (data != null || name != null || bookings != null) {
+      throw new Failure("--data, --name and --bookings go together");
+    } else {
+      ClusterFile cluster = folder.read();
+      List<ClusterFile.Node> ledgers = cluster.nodes(ClusterFile.Role.LEDGER);
+      for (ClusterFile.Node ledger : ledgers) {
+        Path old = folder.dataDir(ledger.name());
+        if (!RestoredFolder.isEmpty(old)) {
+          throw new Failure(old + " holds data; run 'gavel down' and move it away first");
+        }
+      }
+      String first = ledgers.getFirst().name();
+      String accounts = cluster.nodes(ClusterFile.Role.ACCOUNTS).getFirst().name();
+      restore(folder.dataDir(first), first, folder.dataDir(accounts));
+    }
+    return 0;
+  }
+
+  private void restore(Path into, String node, Path bookedAt) throws IOException {
+    List<Settlement> booked = Bookings.read(bookedAt);
+    PrintWriter out = spec.commandLine().getOut();
+    try (var disk = new RestoredFolder(into, node)) {
+      Contents backup = load(disk);
+      long last = Math.max(afterEpoch, Epochs.of(backup.facts.getLast().getRevision()));
+      long epoch = Epochs.next(last, Instant.now());
+      disk.restore().begin(epoch, backup.facts, disk::breathe);
+      int unknown = 0;
+      for (Settlement booking : booked) {
+        Optional<String> obstacle = disk.restore().reconcile(booking);
+        if (obstacle.isPresent()) {
+          unknown++;
+          out.printf(
+              "Booked but not restored: lot %s of sale %s (%s)%n",
+              booking.getLot(), booking.getSale(), obstacle.get());
+        }
+        disk.breathe();
+      }
+      disk.finish();
+      out.printf(
+          "Restored the backup of %s into %s as epoch %d. Bookings reconciled: %d.%n"
+              + "Start the nodes, wait until 'gavel status' says healthy, then resume each sale.%n",
+          backup.takenAt, node, epoch, booked.size() - unknown);
+    }
+  }
+
+  private Contents load(RestoredFolder disk) throws IOException {
+    List<Fact> facts = new ArrayList<>();
+    try (InputStream raw = Files.newInputStream(file);
+        InputStream in = new BufferedInputStream(new GZIPInputStream(raw, 1 << 16))) {
+      BackupPart first = BackupPart.parseDelimitedFrom(in);
+      if (first == null || first.getHeader().getFormat() != BackupCommand.FORMAT) {
+        throw new Failure(file + " is not a backup that this version can read");
+      }
+      boolean complete = false;
+      for (BackupPart part; (part = BackupPart.parseDelimitedFrom(in)) != null; ) {
+        if (part.hasPairs()) {
+          disk.restore().load(part.getPairs());
+          disk.breathe();
+        }
+        facts.addAll(part.getFacts().getFactsList());
+        complete = part.hasFacts() && !part.getFacts().getMore();
+      }
+      if (!complete || facts.isEmpty()) {
+        throw new EOFException();
+      }
+      return new Contents(Instant.ofEpochMilli(first.getHeader().getTakenAt()), facts);
+    } catch (ZipException | EOFException | InvalidProtocolBufferException e) {
+      throw new Failure(file + " is damaged or is not a backup; nothing was restored", e);
+    }
+  }
+}

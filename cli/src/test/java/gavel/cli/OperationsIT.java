@@ -1,0 +1,206 @@
+package gavel.cli;
+
+import static gavel.cli.Run.gavel;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.cli.operator.Ledgers;
+import gavel.cli.operator.Survey;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer.OrderAnnotation;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** One cluster of real processes has a very bad evening, and its operator gets it through. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@TestMethodOrder(OrderAnnotation.class)
+class OperationsIT {
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final HttpClient HTTP =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private static final String SALE = "/v1/sales/spring";
+
+  private Path temp;
+  private Path dir;
+  private ClusterFolder folder;
+  private ClusterFile cluster;
+  private Api staff;
+
+  @BeforeAll
+  void up(@TempDir Path shared) throws Exception {
+    temp = shared;
+    dir = shared.resolve("cluster");
+    folder = CommandLine.populateCommand(new ClusterFolder(), "--dir", dir.toString());
+    int port = FreePorts.range();
+    gavel("up", "--dir", dir, "--port", port, "--gateways", 1, "--no-demo", "--detach").succeeded();
+    cluster = folder.read();
+    staff = new Api(cluster.gateways().getFirst(), cluster.staffToken());
+    var terms =
+        Map.of("title", "Spring", "currency", "GBP", "registration", "open", "soft_close_ms", 0);
+    assertThat(staff.sendJson("PUT", SALE, terms).ok()).isTrue();
+    for (String lot : List.of("1", "2")) {
+      var spec = Map.of("title", "Vase", "opening", 1000, "ends_at", "2099-01-01T00:00:00.000Z");
+      assertThat(staff.sendJson("PUT", SALE + "/lots/" + lot, spec).ok()).isTrue();
+    }
+  }
+
+  @AfterAll
+  void down() throws Exception {
+    gavel("down", "--dir", dir).succeeded();
+  }
+
+  @Test
+  @Order(1)
+  void aRestoreOutranksTheLostClusterAndBooksNothingTwice() throws Exception {
+    String receipt = bid("ann", "1", 1000, 201);
+    Path backup = temp.resolve("backup");
+    assertThat(gavel("backup", backup, "--dir", dir).succeeded()).contains("Sales: 1,");
+
+    bid("bob", "1", 2000, 201);
+    long lostVersion = get(SALE + "/lots/1").get("version").asLong();
+    long lostToken = get(SALE + "/owner").get("fencing_token").asLong();
+    send(cluster.staffToken(), SALE + "/lots/2/withdraw", "withdraw", "{\"reason\": \"x\"}", 200);
+    assertThat(Poll.until(PATIENCE, () -> settled("2"))).isTrue();
+    gavel("down", "--dir", dir).succeeded();
+
+    gavel("restore", backup, "--dir", dir).failedWithOneLine("holds data");
+    for (ClusterFile.Node node : cluster.nodes(ClusterFile.Role.LEDGER)) {
+      Files.move(folder.dataDir(node.name()), temp.resolve(node.name()));
+    }
+    byte[] bytes = Files.readAllBytes(backup);
+    Path cut = Files.write(temp.resolve("cut"), Arrays.copyOf(bytes, bytes.length - 4));
+    gavel("restore", cut, "--dir", dir).failedWithOneLine("damaged");
+    assertThat(gavel("restore", backup, "--dir", dir).succeeded())
+        .contains("Bookings reconciled: 1.");
+    // A disk of the lost cluster that is put back by mistake must give way.
+    Files.move(temp.resolve("ledger-3"), folder.dataDir("ledger-3"));
+    gavel("up", "--dir", dir, "--detach").succeeded();
+    await(Survey::healthy);
+
+    JsonNode lot = get(SALE + "/lots/1");
+    assertThat(lot.get("price").asLong()).isEqualTo(1000);
+    assertThat(lot.get("version").asLong()).isGreaterThan(lostVersion);
+    assertThat(get(SALE + "/owner").get("fencing_token").asLong()).isGreaterThan(lostToken);
+    assertThat(bid("ann", "1", 1000, 201)).isEqualTo(receipt);
+    assertThat(bid("cy", "1", 3000, 409)).contains("paused");
+    assertThat(get(SALE + "/lots/2").get("status").asString()).isEqualTo("withdrawn");
+    assertThat(settled("2")).isTrue();
+
+    send(cluster.staffToken(), SALE + "/resume", "resume", "{\"reason\": \"x\"}", 200);
+    bid("cy", "2", 1000, 409);
+    var accounts = new Api(cluster.accounts(), cluster.staffToken());
+    assertThat(accounts.get("/v1/settlements?sale=spring").body().findValuesAsString("lot"))
+        .containsExactly("2");
+    assertThat(accounts.get("/v1/conflicts?sale=spring").body().get("conflicts")).isEmpty();
+  }
+
+  @Test
+  @Order(2)
+  void afterAPowerCutThatOneNodeDoesNotSurviveAnOperatorVouches() throws Exception {
+    String receipt = bid("di", "1", 4000, 201);
+    for (ClusterFile.Node node : cluster.nodes(ClusterFile.Role.LEDGER)) {
+      LocalCluster.stop(folder, node.name());
+      try (var witnesses = Files.walk(folder.witnessDir(node.name()))) {
+        for (Path witness : witnesses.filter(Files::isRegularFile).toList()) {
+          Files.delete(witness);
+        }
+      }
+    }
+    gavel("start", "ledger-1", "--dir", dir).succeeded();
+    gavel("start", "ledger-2", "--dir", dir).succeeded();
+    await(survey -> survey.cluster().getNodesList().stream().filter(n -> n.getUp()).count() == 2);
+    JsonNode status = JsonMapper.shared().readTree(gavel("status", "--dir", dir, "--json").out());
+    assertThat(status.findValuesAsString("up")).startsWith("true", "true", "false");
+    assertThat(status.findValuesAsString("caught_up")).startsWith("false", "false", "false");
+    assertThat(monitor("/healthz").statusCode()).isEqualTo(200);
+    assertThat(monitor("/readyz").statusCode()).isEqualTo(503);
+    assertThat(monitor("/metrics").body()).contains("gavel_shard_proven{shard=\"0\"} 0.0");
+
+    gavel("vouch", "--lost", "ledger-9", "--dir", dir).failedWithOneLine("no answer from ledger-3");
+    gavel("vouch", "--lost", "ledger-3", "--dir", dir).succeeded();
+    assertThat(bid("di", "1", 4000, 201)).isEqualTo(receipt);
+    assertThat(monitor("/readyz").statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  @Order(3)
+  void aNewNodeTakesOverFromADrainedOne() throws Exception {
+    String receipt = bid("ed", "1", 5000, 201);
+    gavel("drain", "ledger-1", "--dir", dir).failedWithOneLine("add one first");
+    gavel("up", "--dir", dir, "--ledgers", 4, "--detach").succeeded();
+    gavel("drain", "ledger-1", "--dir", dir).succeeded();
+    LocalCluster.stop(folder, "ledger-1");
+    LocalCluster.stop(folder, "ledger-2");
+    assertThat(bid("ed", "1", 5000, 201)).isEqualTo(receipt);
+    bid("flo", "1", 6000, 201);
+  }
+
+  private void await(Predicate<Survey> condition) throws Exception {
+    try (Ledgers ledgers = Ledgers.of(folder)) {
+      assertThat(Poll.until(PATIENCE, () -> condition.test(ledgers.survey()))).isTrue();
+    }
+  }
+
+  private boolean settled(String lot) throws InterruptedException {
+    JsonNode settlement = staff.get(SALE + "/lots/" + lot + "/settlement").body();
+    return settlement.path("status").asString("").equals("settled");
+  }
+
+  private JsonNode get(String path) throws InterruptedException {
+    assertThat(Poll.until(PATIENCE, () -> staff.get(path).ok())).as(path).isTrue();
+    return staff.get(path).body();
+  }
+
+  private String bid(String bidder, String lot, long amount, int status) throws Exception {
+    String token =
+        staff
+            .sendJson("POST", "/v1/tokens", Map.of("bidder", bidder))
+            .body()
+            .get("token")
+            .asString();
+    String path = SALE + "/lots/" + lot + "/bids";
+    return send(token, path, lot + "-" + amount, "{\"amount\": " + amount + "}", status);
+  }
+
+  private String send(String token, String path, String key, String body, int status)
+      throws Exception {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(cluster.gateways().getFirst() + path))
+            .POST(BodyPublishers.ofString(body))
+            .header("Authorization", "Bearer " + token)
+            .header("Content-Type", "application/json")
+            .header("Idempotency-Key", key)
+            .build();
+    HttpResponse<String> response = HTTP.send(request, BodyHandlers.ofString());
+    for (int tries = 0; response.statusCode() == 503 && tries < 30; tries++) {
+      response = HTTP.send(request, BodyHandlers.ofString());
+    }
+    assertThat(response.statusCode()).as(response.body()).isEqualTo(status);
+    return response.body();
+  }
+
+  private HttpResponse<String> monitor(String path) throws Exception {
+    int port = Ports.monitoring(cluster.node("ledger-1").port());
+    URI url = URI.create("http://" + Addresses.LOOPBACK + ":" + port + path);
+    return HTTP.send(HttpRequest.newBuilder(url).build(), BodyHandlers.ofString());
+  }
+}

@@ -1,0 +1,120 @@
+package gavel.ledger;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import gavel.auction.AuctionMachine;
+import gavel.consensus.SavedState;
+import gavel.directory.Epochs;
+import gavel.directory.Shards;
+import gavel.ledger.disk.Recovered;
+import gavel.ledger.disk.Space;
+import gavel.ledger.disk.Spaces;
+import gavel.protocol.auction.Result;
+import gavel.protocol.auction.Settlement;
+import gavel.protocol.directory.Change;
+import gavel.protocol.directory.Fact;
+import gavel.protocol.directory.Pairs;
+import gavel.protocol.directory.ShardRecord;
+import gavel.protocol.disk.Applied;
+import gavel.protocol.disk.Batch;
+import gavel.protocol.disk.Checkpoint;
+import gavel.protocol.disk.ShardSave;
+import gavel.protocol.disk.WalBatch;
+import gavel.protocol.raft.Entry;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * Turns a backup into the disk of one node that is the only voter of every shard. Other nodes then
+ * join empty, so no two replicas can start from different backups. Call the methods in order.
+ */
+public final class Restore {
+  private final String node;
+  private final Spaces spaces;
+  private final Map<Integer, Space> loaded = new HashMap<>();
+  private final Map<Integer, ShardState> states = new TreeMap<>();
+  private final Map<String, ShardState> bySale = new HashMap<>();
+  private long epoch;
+
+  public Restore(String node, Spaces spaces) {
+    this.node = node;
+    this.spaces = spaces;
+  }
+
+  /** Takes a piece of a shard's state. */
+  public void load(Pairs pairs) {
+    Space space = space(pairs.getShard());
+    for (int i = 0; i < pairs.getKeysCount(); i++) {
+      space.put(pairs.getKeys(i).toByteArray(), pairs.getValues(i).toByteArray());
+    }
+  }
+
+  /** Rebuilds the directory and pauses every sale. {@code breathe} lets the disk keep up. */
+  public void begin(long newEpoch, List<Fact> facts, Runnable breathe) {
+    epoch = newEpoch;
+    ShardState directory = open(Shards.DIRECTORY);
+    for (Change change : Epochs.rebuild(epoch, facts, node)) {
+      apply(directory, change.toByteString());
+      breathe.run();
+    }
+    for (ShardRecord shard : Epochs.shards(facts)) {
+      if (shard.getShard() != Shards.DIRECTORY && shard.getState() != ShardRecord.State.ABANDONED) {
+        apply(open(shard.getShard()), AuctionMachine.restored(epoch));
+      }
+    }
+    for (Fact fact : facts) {
+      if (fact.hasSale()) {
+        bySale.put(fact.getSale().getSale(), states.get(fact.getSale().getShard()));
+      }
+    }
+  }
+
+  /** Closes a lot as the accounts system booked it, or says why that cannot be done. */
+  public Optional<String> reconcile(Settlement booked) throws InvalidProtocolBufferException {
+    ShardState state = bySale.get(booked.getSale());
+    if (state == null) {
+      return Optional.of("the sale is not in the backup");
+    }
+    Result result = Result.parseFrom(apply(state, AuctionMachine.booked(booked)));
+    return result.hasRefusal() ? Optional.of(result.getRefusal().getDetail()) : Optional.empty();
+  }
+
+  /** The log's first batch. Write it once the spaces are durable: until then the disk is empty. */
+  public WalBatch finish(long mark) {
+    var checkpoint = Checkpoint.newBuilder().setFormat(Recovered.FORMAT).setNode(node);
+    states.forEach(
+        (shard, state) ->
+            checkpoint.addReplicas(
+                ShardSave.newBuilder()
+                    .setShard(shard)
+                    .setSpace(state.space().id())
+                    .setSave(
+                        SavedState.restoring(state.index(), Epochs.start(epoch), List.of(node)))));
+    return WalBatch.newBuilder().setMark(mark).setCheckpoint(checkpoint).build();
+  }
+
+  private Space space(int shard) {
+    return loaded.computeIfAbsent(shard, _ -> spaces.open(spaces.newId()));
+  }
+
+  /** The index jumps too, so that a disk of the lost cluster is merely behind, and is replaced. */
+  private ShardState open(int shard) {
+    Space space = space(shard);
+    long stamp = new ShardState(shard, space, AuctionMachine.Listener.NONE).stamp();
+    Applied applied = Applied.newBuilder().setIndex(Epochs.start(epoch)).setStamp(stamp).build();
+    space.put(ShardState.APPLIED, applied.toByteArray());
+    var state = new ShardState(shard, space, AuctionMachine.Listener.NONE);
+    states.put(shard, state);
+    return state;
+  }
+
+  private ByteString apply(ShardState state, ByteString command) {
+    Batch batch = Batch.newBuilder().setStamp(state.stamp()).addCommands(command).build();
+    Entry.Builder entry =
+        Entry.newBuilder().setIndex(state.index() + 1).setTerm(Epochs.start(epoch));
+    return state.apply(entry.setCommand(batch.toByteString()).build()).getFirst();
+  }
+}

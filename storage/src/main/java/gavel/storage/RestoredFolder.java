@@ -1,0 +1,114 @@
+package gavel.storage;
+
+import gavel.ledger.Restore;
+import gavel.ledger.disk.Spaces;
+import gavel.ports.Loop;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+
+/** Runs a {@link Restore} into an empty data folder, on the calling thread. */
+public final class RestoredFolder implements AutoCloseable {
+  private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
+  private final DataFolder folder;
+  private final RocksDatabase database;
+  private final Spaces spaces;
+  private final Restore restore;
+  private boolean finished;
+
+  public RestoredFolder(Path root, String node) throws IOException {
+    if (!isEmpty(root)) {
+      throw new IOException(root + " is not empty; a restore never overwrites data");
+    }
+    RocksDatabase.loadLibrary();
+    folder = new DataFolder(root);
+    database = new RocksDatabase(folder.state(), tasks::add, this::fail);
+    spaces = new Spaces(new Inline(), database, List.of());
+    restore = new Restore(node, spaces);
+  }
+
+  /** Whether a folder holds no ledger's data. */
+  public static boolean isEmpty(Path root) {
+    return !Files.exists(root.resolve("log")) && !Files.exists(root.resolve("state"));
+  }
+
+  public Restore restore() {
+    return restore;
+  }
+
+  /** Call between steps: it waits for the disk when too much is held in memory. */
+  public void breathe() {
+    if (spaces.isBehind()) {
+      await(spaces::makeDurable);
+    }
+  }
+
+  /** Makes the folder one that a ledger node can start on. */
+  public void finish() throws IOException {
+    await(spaces::makeDurable);
+    try (var log = new SegmentLog(folder.log(), 0, tasks::add, this::fail)) {
+      log.replay(_ -> {});
+      await(done -> log.append(restore.finish(new SecureRandom().nextLong() | 1), done));
+    }
+    finished = true;
+  }
+
+  private void await(Consumer<Runnable> work) {
+    boolean[] done = {false};
+    work.accept(() -> done[0] = true);
+    try {
+      while (!done[0]) {
+        tasks.take().run();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IllegalStateException("the restore was interrupted", e);
+    }
+  }
+
+  private void fail(Throwable failure) {
+    tasks.add(
+        () -> {
+          throw new IllegalStateException("could not write the restored data", failure);
+        });
+  }
+
+  /** Leaves the folder empty again unless the restore finished. */
+  @Override
+  public void close() throws IOException {
+    database.close();
+    if (!finished) {
+      DataFolder.delete(folder.state());
+      DataFolder.delete(folder.log());
+    }
+    folder.close();
+  }
+
+  /** A loop with no clock, whose tasks run only inside {@link #await}. */
+  private final class Inline implements Loop {
+    @Override
+    public long nanos() {
+      return 0;
+    }
+
+    @Override
+    public long wallMillis() {
+      return 0;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      tasks.add(task);
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {
+      tasks.add(task);
+    }
+  }
+}
