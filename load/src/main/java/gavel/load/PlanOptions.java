@@ -37,7 +37,10 @@ final class PlanOptions {
       description = "The share of bids that repeat an earlier one, from 0 to 0.5.")
   private double retries = 0.333;
 
-  @Option(names = "--turn", paramLabel = "MS", description = "In all-accepted, the length of each bidder's turn.")
+  @Option(
+      names = "--turn",
+      paramLabel = "MS",
+      description = "In all-accepted, the length of each bidder's turn.")
   private double turn = 50;
 
   @Option(names = "--sales", paramLabel = "N", description = "Live sales, the hot lot's included.")
@@ -71,7 +74,7 @@ final class PlanOptions {
             bidCount,
             requireNonNullElse(seconds, (double) scenario.seconds),
             retries,
- (long) (turn * 1000),
+            (long) (turn * 1000),
             requireNonNullElse(sales, scenario.sales),
             requireNonNullElse(
                 closing, Math.max(scenario.closing, fault == null ? 0 : fault.closing)),

@@ -89,9 +89,9 @@ public final class Replay {
       findings.add(ONE_CLOSE, lot + " accepted a bid after its end: " + event);
     }
     if (softEnd > endsAt) {
- endsAt = softEnd;
- extensions++;
-}
+      endsAt = softEnd;
+      extensions++;
+    }
     if (moved) {
       version++;
       remember("open");
@@ -214,8 +214,8 @@ public final class Replay {
 
   /** How many bids moved the end by the soft close. */
   public int extensions() {
- return extensions;
-}
+    return extensions;
+  }
 
   /** How often the lot was given back time that an outage had taken. */
   public int timesGivenBack() {
