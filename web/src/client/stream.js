@@ -27,10 +27,10 @@ export class Stream {
   #socket = null;
   /** @type {Set<string>} */
   #watched = new Set();
-  /** Lots whose owner the gateway has lost. @type {Set<string>} */
+  /** Lots not heard of since their owner, or the connection, was lost. @type {Set<string>} */
   #stale = new Set();
-  /** Lots not yet heard of on this connection. @type {Set<string>} */
-  #awaited = new Set();
+  /** Lots to ask for again at the next ping. @type {Set<string>} */
+  #absent = new Set();
   #turn = 0;
   #failures = 0;
   #heardAt = 0;
@@ -60,14 +60,6 @@ export class Stream {
   }
 
   /**
-   * Whether this lot on the board is known to be current.
-   * @param {string} lot
-   */
-  isLive(lot) {
-    return !this.stale && !this.#awaited.has(lot);
-  }
-
-  /**
    * Watches these lots and no others.
    * @param {Iterable<string>} lots
    */
@@ -77,7 +69,7 @@ export class Stream {
     for (const lot of before) {
       if (this.#watched.has(lot)) continue;
       this.#stale.delete(lot);
-      this.#awaited.delete(lot);
+
       this.#send({ type: "unwatch", sale: this.#sale, lot: lot || undefined });
     }
     for (const lot of this.#watched) if (!before.has(lot)) this.#subscribe(lot);
@@ -106,8 +98,10 @@ export class Stream {
   /** A dead link in a tunnel never closes, so silence counts as a close. */
   #check() {
     if (!this.#socket) return;
-    if (performance.now() - this.#heardAt > SILENCE_MS) this.#reconnect();
-    else this.#ping();
+    if (performance.now() - this.#heardAt > SILENCE_MS) return this.#reconnect();
+    this.#ping();
+    for (const lot of this.#absent) if (this.#watched.has(lot)) this.#subscribe(lot);
+    this.#absent.clear();
   }
 
   #reconnect() {
@@ -124,12 +118,11 @@ export class Stream {
     }
     this.#socket = null;
     this.connected = false;
-    this.#stale.clear();
+    this.#stale = new Set(this.#watched);
   }
 
   /** @param {string} lot */
   #subscribe(lot) {
-    this.#awaited.add(lot);
     const since = this.board.state(lot)?.version;
     this.#send({ type: "watch", sale: this.#sale, lot: lot || undefined, since });
   }
@@ -147,9 +140,8 @@ export class Stream {
   #receive(message) {
     this.#heardAt = performance.now();
     if (message.type === "lot") {
-      const topic = message.turn ? CURRENT : message.lot;
-      this.#stale.delete(topic);
-      this.#awaited.delete(topic);
+      this.#stale.delete(message.turn ? CURRENT : message.lot);
+
       this.board.takeState(message);
     } else if (message.type === "pong") {
       this.clock.sample(message.id, Date.parse(message.server_time), this.#heardAt);
@@ -157,8 +149,8 @@ export class Stream {
     } else if (message.type === "stale" && this.#watched.has(message.lot ?? CURRENT)) {
       this.#stale.add(message.lot ?? CURRENT);
     } else if (message.type === "error" && message.status === 404) {
-      // Asking again at the next `watch` finds a lot, or a current lot, that has since appeared.
-      this.#watched.delete(message.lot ?? CURRENT);
+      // A sale with no lots has no current lot yet.
+      this.#absent.add(message.lot ?? CURRENT);
       this.#stale.delete(message.lot ?? CURRENT);
     } else if (NOTICES.includes(message.type)) {
       this.board.takeNotice(message);

@@ -105,7 +105,7 @@ public final class Tokens {
       throw Problem.unauthorized("the token is longer than " + MAX_TOKEN_CHARS + " characters");
     }
     try {
-      SignedJWT jwt = SignedJWT.parse(token);
+      SignedJWT jwt = parse(token);
       JWTClaimsSet claims = jwt.getJWTClaimsSet();
       for (ProviderVerifier provider : providers) {
         if (provider.isNamedBy(claims)) {
@@ -128,7 +128,18 @@ public final class Tokens {
     }
   }
 
-  private boolean isSignedHere(SignedJWT jwt) throws JOSEException {
+  private static SignedJWT parse(String token) throws ParseException {
+try {
+  SignedJWT jwt = SignedJWT.parse(token);
+  jwt.getJWTClaimsSet();
+  return jwt;
+} catch (RuntimeException e) {
+  // Nimbus does not report all malformed input as such: a header of "null", for one.
+  throw new ParseException(e.toString(), 0);
+}
+}
+
+private boolean isSignedHere(SignedJWT jwt) throws JOSEException {
     if (!jwt.getHeader().getAlgorithm().equals(JWSAlgorithm.HS256)) {
       return false;
     }

@@ -1,0 +1,111 @@
+package gavel.gateway.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.gateway.auth.Role;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class AccessApiTest extends ApiFixture {
+  private static final List<Route> GUARDED =
+      Routes.ALL.stream().filter(route -> route.role() != null).toList();
+
+  @BeforeEach
+  void openSale() {
+    timedSale("");
+    bid("alice", "k", "{'amount':75000,'kind':'max'}").is(201);
+  }
+
+  /** Asks with a body that would be taken from the right caller. */
+  private Reply ask(Route route, String token) {
+    String body =
+        switch (route.segments().getLast()) {
+          case "{sale}" -> "{'title':'T','currency':'GBP'}";
+          case "bids" -> "{'amount':90000}";
+          case "rostrum" -> "{'action':'open','version':1}";
+          case "reserve" -> "{'reserve':0}";
+          case "adjustments" -> "{'hammer':1}";
+          case "bidders" -> "[{'bidder':'x'}]";
+          default -> "{}";
+        };
+    String uri =
+        route.path().replace("{sale}", "s").replace("{lot}", "1").replace("{bidder}", "alice");
+    return send(route.method().name(), uri, token, body.replace('\'', '"'), "Idempotency-Key", "x");
+  }
+
+  private String issued(String body) {
+    return post("/v1/tokens", admin, body).is(200).json().get("token").asString();
+  }
+
+  @Test
+  void everyGuardedRouteRefusesLesserRolesAndOtherSales() {
+    for (Route route : GUARDED) {
+      assertThat(ask(route, NOBODY).is(401).headers().get("www-authenticate")).isEqualTo("Bearer");
+      for (Role role : Role.values()) {
+        boolean wrongSide = (role == Role.BIDDER) != (route.role() == Role.BIDDER);
+        if (wrongSide || role.compareTo(route.role()) < 0) {
+          ask(route, token("h", "x", role)).is(403);
+        }
+        ask(route, tokens.issue("h", "x", role, "another", Duration.ofHours(1))).is(403);
+      }
+    }
+  }
+
+  @Test
+  void anotherHouseCanNeitherSeeNorChangeTheSale() {
+    for (Route route : GUARDED) {
+      if (route.segments().contains("{sale}")) {
+        Role role = route.role() == Role.BIDDER ? Role.BIDDER : Role.ADMIN;
+int forStaff = route.segments().getLast().equals("{sale}") ? 409 : 404;
+        assertThat(ask(route, token("rival", "alice", role)).status())
+            .as("%s %s", route.method(), route.path())
+            .isEqualTo(role == Role.BIDDER ? 403 : forStaff);
+      }
+    }
+    get("/v1/sales", token("rival", "x", Role.ADMIN)).is(200, "sales=[]");
+    get("/v1/sales", admin).is(200, "sales/0/sale=s", "sales/1=");
+  }
+
+  @Test
+  void onlyTheHousesStaffSeeNamesAndReserves() {
+    String secret =
+        "{'title':'T','opening':100,'reserve':54321,'consignor':'Duke','ends_at':'%s'}"
+            .formatted(IN_A_MINUTE);
+    put(SALE + "/lots/2", admin, secret).is(201);
+    String otherSale = tokens.issue("h", "x", Role.ADMIN, "another", Duration.ofHours(1));
+    for (String token :
+        List.of(NOBODY, bidder("bob"), token("rival", "x", Role.ADMIN), otherSale)) {
+      for (String uri : List.of(LOT, LOT + "/entry", SALE + "/lots", SALE + "/lots/2/entry")) {
+        assertThat(get(uri, token).is(200).text())
+            .doesNotContain("alice", "75000", "54321", "Duke");
+      }
+    }
+    assertThat(get(LOT, admin).text()).doesNotContain("alice");
+    get(SALE + "/lots", admin).is(200, "lots/0/leader=alice", "lots/1/reserve=54321");
+  }
+
+  @Test
+  void issuedTokensExpireAndStaffTokensCannotOutliveTheirIssuer() {
+    String brief = issued("{'bidder':'b','sale':'s','expires_in_s':5}");
+    get("/v1/me", brief).is(200, "house=h", "name=b", "role=bidder", "sale=s");
+    get("/v1/me", issued("{'staff':'c','role':'clerk'}"))
+        .is(200, "role=clerk", "expires_at=2030-01-01T13:00:00.000Z");
+    post("/v1/tokens", admin, "{'bidder':'b','role':'admin'}").is(400);
+    ledger.pass(6_000);
+    get("/v1/me", brief).is(401, "code=token_expired");
+  }
+
+  @Test
+  void guestsExistOnlyInTheDemo() {
+    post("/v1/demo/tokens", NOBODY, "{'sale':'demo'}").is(404);
+    gateway = gateway(true);
+    post("/v1/demo/tokens", NOBODY, "{'sale':'s'}").is(403);
+    post("/v1/demo/tokens", NOBODY, "{'sale':'demo','bidder':'alice'}").is(400);
+    String guest =
+        post("/v1/demo/tokens", NOBODY, "{'sale':'demo'}").json().get("token").asString();
+    get("/v1/me", guest).is(200, "house=demo", "role=bidder", "sale=demo");
+    get(SALE + "/my/bids", guest).is(403);
+  }
+}

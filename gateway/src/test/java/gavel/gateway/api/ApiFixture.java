@@ -1,0 +1,155 @@
+package gavel.gateway.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.gateway.GatewayConfig;
+import gavel.gateway.Limits;
+import gavel.gateway.auth.Role;
+import gavel.gateway.auth.Tokens;
+import gavel.routing.Router;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpVersion;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * The HTTP interface over a real router and the real rules, in simulated time. Every answer that a
+ * test gets, and every body that was taken, is checked against the OpenAPI document.
+ */
+class ApiFixture {
+  static final String NOBODY = "";
+  static final String SALE = "/v1/sales/s";
+  static final String LOT = SALE + "/lots/1";
+  static final String IN_A_MINUTE = InMemoryLedger.START.plusSeconds(60).toString();
+
+  private static final List<String> SECRETS = List.of("a secret of more than thirty-two bytes");
+
+  final InMemoryLedger ledger = new InMemoryLedger();
+  final Tokens tokens =
+      new Tokens(SECRETS, List.of(), () -> Instant.ofEpochMilli(ledger.wallMillis()));
+  final String admin = token("h", "ann", Role.ADMIN);
+  Api.Lane gateway = gateway(false);
+
+  record Reply(int status, HttpHeaders headers, String text) {
+    JsonNode json() {
+      return JsonMapper.shared().readTree(text);
+    }
+
+    /** Asserts the status, and the values at some paths, such as {@code "lots/0/price=100"}. */
+    Reply is(int expected, String... facts) {
+      assertThat(status).as(text).isEqualTo(expected);
+      for (String fact : facts) {
+        String[] sides = fact.split("=", 2);
+        JsonNode value = json().at("/" + sides[0]);
+        assertThat(value.isString() ? value.asString() : value.toString())
+            .as("%s in %s", sides[0], text)
+            .isEqualTo(sides[1]);
+      }
+      return this;
+    }
+
+    void refuses(int expected, String code, String words) {
+      assertThat(is(expected, "code=" + code).json().get("detail").asString()).contains(words);
+    }
+  }
+
+  final Api.Lane gateway(boolean demo) {
+    List<String> seeds = List.of(InMemoryLedger.NODE.getAddress());
+    var config =
+        new GatewayConfig(
+            "gateway-1",
+            InetSocketAddress.createUnresolved("memory", 0),
+            seeds,
+            SECRETS,
+            SECRETS,
+            List.of(),
+            1,
+            null,
+            demo,
+            List.of("https://other.example"),
+            Limits.DEFAULT,
+            false);
+    return new Api.Lane(config, tokens, ledger::execute, new Router(ledger, ledger, seeds), ledger);
+  }
+
+  final String token(String house, String name, Role role) {
+    return tokens.issue(house, name, role, Duration.ofHours(1));
+  }
+
+  String bidder(String name) {
+    return token("h", name, Role.BIDDER);
+  }
+
+  /** Sale s with open registration, and lot 1, which opens at 100.00 and ends in a minute. */
+  void timedSale(String moreTerms) {
+    put(SALE, admin, "{'title':'T','currency':'GBP','registration':'open'" + moreTerms + "}")
+        .is(201);
+    put(LOT, admin, "{'title':'Vase','opening':10000,'ends_at':'" + IN_A_MINUTE + "'}").is(201);
+  }
+
+  Reply get(String uri, String token) {
+    return send("GET", uri, token, "");
+  }
+
+  /** Bodies are written with single quotes. */
+  Reply put(String uri, String token, String body) {
+    return send("PUT", uri, token, body.replace('\'', '"'));
+  }
+
+  Reply post(String uri, String token, String body) {
+    return send("POST", uri, token, body.replace('\'', '"'));
+  }
+
+  Reply bid(String bidder, String key, String body) {
+    return send(
+        "POST", LOT + "/bids", bidder(bidder), body.replace('\'', '"'), "Idempotency-Key", key);
+  }
+
+  Reply send(String method, String uri, String token, String body, String... headers) {
+    var request =
+        new DefaultFullHttpRequest(
+            HttpVersion.HTTP_1_1,
+            HttpMethod.valueOf(method),
+            uri,
+            Unpooled.copiedBuffer(body, UTF_8));
+    if (!token.isEmpty()) {
+      request.headers().set("Authorization", "Bearer " + token);
+    }
+    for (int i = 0; i < headers.length; i += 2) {
+      request.headers().add(headers[i], headers[i + 1]);
+    }
+    List<FullHttpResponse> responses = new ArrayList<>();
+    gateway.handle(request, responses::add);
+    request.release();
+    ledger.runUntil(() -> !responses.isEmpty());
+    assertThat(responses).hasSize(1);
+    FullHttpResponse response = responses.getFirst();
+    var reply =
+        new Reply(response.status().code(), response.headers(), response.content().toString(UTF_8));
+    check(request.method(), uri, body, reply);
+    return reply;
+  }
+
+  private static void check(HttpMethod method, String uri, String body, Reply reply) {
+    String type = reply.headers().get("content-type");
+    if (reply.status() >= 400) {
+      OpenApi.check(OpenApi.DOCUMENT.at("/components/responses/Problem"), type, reply.json());
+    } else if (type.endsWith("json")) {
+      JsonNode operation = OpenApi.operation(Routes.find(method, Target.parse(uri)));
+      OpenApi.check(operation.at("/responses/" + reply.status()), type, reply.json());
+      if (!body.isEmpty() && operation.at("/requestBody/content").has(type)) {
+        OpenApi.check(operation.get("requestBody"), type, JsonMapper.shared().readTree(body));
+      }
+    }
+  }
+}

@@ -1,0 +1,219 @@
+package gavel.gateway.api;
+
+import com.google.protobuf.ByteString;
+import gavel.auction.AuctionMachine;
+import gavel.ports.Link;
+import gavel.ports.Loop;
+import gavel.ports.MemoryStore;
+import gavel.ports.Network;
+import gavel.protocol.directory.Answer;
+import gavel.protocol.directory.Control;
+import gavel.protocol.directory.SaleRecord;
+import gavel.protocol.wire.Beat;
+import gavel.protocol.wire.Locate;
+import gavel.protocol.wire.Located;
+import gavel.protocol.wire.Message;
+import gavel.protocol.wire.Node;
+import gavel.protocol.wire.Reply;
+import gavel.protocol.wire.Request;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.function.BooleanSupplier;
+
+/** One ledger node with the real auction rules, and the loop that a test drives it on. */
+final class InMemoryLedger implements Loop, Network {
+  static final Instant START = Instant.parse("2030-01-01T12:00:00Z");
+  static final Node NODE = Node.newBuilder().setName("ledger-1").setAddress("memory:1").build();
+
+  /** Whether it still takes requests but answers none. */
+  boolean mute;
+
+  /** Whether it has vanished. */
+  boolean gone;
+
+  private record Task(long due, long order, Runnable work) {}
+
+  private final AuctionMachine machine =
+      new AuctionMachine(new MemoryStore(), AuctionMachine.Listener.NONE);
+  private final PriorityQueue<Task> tasks =
+      new PriorityQueue<>(Comparator.comparingLong(Task::due).thenComparingLong(Task::order));
+  private final Map<String, String> houseOfSale = new LinkedHashMap<>();
+  private long now;
+  private long order;
+
+  InMemoryLedger() {
+every(200, () -> machine.apply(1, wallMillis(), List.of(AuctionMachine.closeDue(1_000))));
+}
+
+@Override public long nanos() {
+    return now;
+  }
+
+  @Override
+  public long wallMillis() {
+    return START.toEpochMilli() + millis();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    schedule(0, task);
+  }
+
+  @Override
+  public void schedule(long delayNanos, Runnable task) {
+    tasks.add(new Task(now + delayNanos, order++, task));
+  }
+
+  void runUntil(BooleanSupplier done) {
+    long deadline = millis() + 600_000;
+    while (!done.getAsBoolean()) {
+      if (millis() > deadline) {
+        throw new AssertionError("nothing came of ten simulated minutes");
+      }
+      Task task = tasks.remove();
+      now = task.due();
+      task.work().run();
+    }
+  }
+
+  /** Lets time pass. Lots close as they fall due. */
+  void pass(long millis) {
+    long end = millis() + millis;
+    runUntil(() -> millis() >= end);
+    
+  }
+
+  @Override
+  public Link dial(String address, Link.Listener listener) {
+    var link = new MemoryLink(listener);
+    execute(() -> listener.opened(link));
+    execute(link::beat);
+    every(200, link::beat);
+    return link;
+  }
+
+  private Message.Builder answer(Message message) {
+    Message.Builder answer = Message.newBuilder();
+    return switch (message.getBodyCase()) {
+      case LOCATE -> answer.setLocated(locate(message.getLocate()));
+      case REQUEST ->
+          answer.setReply(
+              Reply.newBuilder()
+                  .setId(message.getRequest().getId())
+                  .setToken(1)
+                  .setResult(result(message.getRequest())));
+      case CONTROL -> answer.setControl(control(message.getControl()));
+      default -> answer;
+    };
+  }
+
+  private Located.Builder locate(Locate locate) {
+    if (locate.getPlace()) {
+      houseOfSale.putIfAbsent(locate.getSale(), locate.getHouse());
+    }
+    Located.Builder located = Located.newBuilder().setId(locate.getId());
+    return houseOfSale.containsKey(locate.getSale())
+        ? located.setShard(1).addReplicas(NODE)
+        : located.setStatus(Located.Status.NO_SUCH_SALE);
+  }
+
+  private ByteString result(Request request) {
+    return switch (request.getBodyCase()) {
+      case COMMAND -> machine.apply(1, wallMillis(), List.of(request.getCommand())).getFirst();
+      case QUERY -> machine.query(request.getQuery());
+      case WATCH, BODY_NOT_SET ->
+          Objects.requireNonNullElse(
+              machine.view(request.getWatch().getSale(), request.getWatch().getLot()),
+              ByteString.EMPTY);
+    };
+  }
+
+  private Control.Builder control(Control control) {
+    Answer.Builder answer = Answer.newBuilder();
+    if (control.getAsk().hasListSales()) {
+      List<SaleRecord> sales = new ArrayList<>();
+      houseOfSale.forEach(
+          (sale, house) -> {
+            if (house.equals(control.getAsk().getListSales().getHouse())) {
+              sales.add(SaleRecord.newBuilder().setSale(sale).build());
+            }
+          });
+      answer.getSalesBuilder().addAllSales(sales);
+    } else {
+      answer.getClusterBuilder().addNodesBuilder().getNodeBuilder().setName(NODE.getName());
+      answer.getClusterBuilder().addShardsBuilder().setOwner(NODE.getName());
+    }
+    return Control.newBuilder().setId(control.getId()).setAnswer(answer);
+  }
+
+  private final class MemoryLink implements Link {
+    private final Listener listener;
+    private boolean closed;
+
+    MemoryLink(Listener listener) {
+      this.listener = listener;
+    }
+
+    void beat() {
+      var owned =
+          Beat.Owned.newBuilder().setShard(1).setToken(1).setTime(wallMillis()).addReplicas(NODE);
+      deliver(
+          Message.newBuilder()
+              .setBeat(
+                  Beat.newBuilder().setNode(NODE.getName()).setTime(wallMillis()).addOwned(owned)));
+    }
+
+    private void deliver(Message.Builder message) {
+      if (!gone && !closed) {
+        listener.received(this, message.build());
+      }
+    }
+
+    @Override
+    public void send(Message message) {
+      if (!gone) {
+        Message.Builder answer = answer(message);
+        if (!mute) {
+          execute(() -> deliver(answer));
+        }
+      }
+    }
+
+    @Override
+    public String peer() {
+      return NODE.getName();
+    }
+
+    @Override
+    public Role peerRole() {
+      return Role.LEDGER;
+    }
+
+    @Override
+    public String peerAddress() {
+      return NODE.getAddress();
+    }
+
+    @Override
+    public void flush() {}
+
+    @Override
+    public boolean isWritable() {
+      return !closed;
+    }
+
+    @Override
+    public void close() {
+      if (!closed) {
+        closed = true;
+        execute(() -> listener.closed(this));
+      }
+    }
+  }
+}

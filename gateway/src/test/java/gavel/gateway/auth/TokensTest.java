@@ -1,0 +1,183 @@
+package gavel.gateway.auth;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.crypto.ECDSASigner;
+import com.nimbusds.jose.crypto.MACSigner;
+import com.nimbusds.jose.jwk.Curve;
+import com.nimbusds.jose.jwk.ECKey;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.PlainJWT;
+import com.nimbusds.jwt.SignedJWT;
+import com.sun.net.httpserver.HttpServer;
+import gavel.gateway.json.Problem;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class TokensTest {
+  private static final String OLD = "the old secret, of thirty-two bytes";
+  private static final String NEW = "the new secret, of thirty-two bytes";
+
+  private final Semaphore mayAnswer = new Semaphore(0);
+  private final AtomicInteger fetches = new AtomicInteger();
+  private volatile Instant now = Instant.now();
+  private volatile JWKSet published;
+  private ECKey key;
+  private HttpServer provider;
+  private Tokens tokens;
+
+  @BeforeEach
+  void startProvider() throws IOException, JOSEException {
+    key = newKey("one");
+    published = new JWKSet(key);
+    provider = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+    provider.createContext(
+        "/",
+        exchange -> {
+          fetches.incrementAndGet();
+          mayAnswer.acquireUninterruptibly();
+          exchange.sendResponseHeaders(200, 0);
+          exchange.getResponseBody().write(published.toString().getBytes(UTF_8));
+          exchange.close();
+        });
+    provider.start();
+    String described = "h,https://id.example,gavel,http://127.0.0.1:";
+    var ours = IdentityProvider.parse(described + provider.getAddress().getPort());
+    tokens = new Tokens(List.of(NEW, OLD), List.of(ours), () -> now);
+  }
+
+  @AfterEach
+  void stopProvider() {
+    mayAnswer.release(100);
+    provider.stop(0);
+  }
+
+  private static ECKey newKey(String id) throws JOSEException {
+    return new ECKeyGenerator(Curve.P_256).keyID(id).generate();
+  }
+
+  private JWTClaimsSet.Builder claims() {
+    return new JWTClaimsSet.Builder()
+        .issuer("https://id.example")
+        .audience("gavel")
+        .subject("alice")
+        .claim("house", "rival")
+        .claim("role", "admin")
+        .claim("exp", now.plusSeconds(3600).getEpochSecond());
+  }
+
+  private static String signed(ECKey key, JWTClaimsSet.Builder claims) throws JOSEException {
+    var header = new JWSHeader.Builder(JWSAlgorithm.ES256).keyID(key.getKeyID()).build();
+    var jwt = new SignedJWT(header, claims.build());
+    jwt.sign(new ECDSASigner(key));
+    return jwt.serialize();
+  }
+
+  private int status(String token) {
+    try {
+      tokens.verify(token);
+      return 200;
+    } catch (Problem problem) {
+      return problem.status();
+    }
+  }
+
+  /** Lets one fetch finish, and returns the verdict that follows it. */
+  private int statusAfterFetch(String token) throws InterruptedException {
+    mayAnswer.release();
+    while (status(token) == 503) {
+      Thread.sleep(5);
+    }
+    return status(token);
+  }
+
+  @Test
+  void anOlderSecretVerifiesUntilItIsDropped() {
+    String old = new Tokens(List.of(OLD)).issue("h", "a", Role.CLERK, Duration.ofHours(1));
+    assertThat(tokens.verify(old).role()).isEqualTo(Role.CLERK);
+    String fresh = tokens.issue("h", "a", Role.CLERK, Duration.ofHours(1));
+    tokens = new Tokens(List.of(NEW));
+    assertThat(status(fresh)).isEqualTo(200);
+    assertThat(status(old)).isEqualTo(401);
+  }
+
+  @Test
+  void aRememberedTokenStillExpires() {
+    String token = tokens.issue("h", "a", Role.BIDDER, Duration.ofSeconds(10));
+    assertThat(status(token)).isEqualTo(200);
+    now = now.plusSeconds(10);
+    assertThat(status(token)).isEqualTo(401);
+  }
+
+  @Test
+  void unsignedAlteredAndEndlessTokensAreRefused() throws JOSEException {
+    String[] bidder = tokens.issue("h", "a", Role.BIDDER, Duration.ofHours(1)).split("\\.", 3);
+    String[] admin = tokens.issue("h", "a", Role.ADMIN, Duration.ofHours(1)).split("\\.", 3);
+    var endless =
+        new SignedJWT(
+            new JWSHeader(JWSAlgorithm.HS256), claims().issuer(null).claim("exp", null).build());
+    endless.sign(new MACSigner(NEW));
+    assertThat(
+            List.of(
+                "",
+                "a.b.c",
+                bidder[0] + ".bnVsbA." + bidder[2],
+                "bnVsbA." + bidder[1] + "." + bidder[2],
+                bidder[0] + "." + admin[1] + "." + bidder[2],
+                new PlainJWT(claims().issuer(null).build()).serialize(),
+                endless.serialize()))
+        .allSatisfy(token -> assertThat(status(token)).isEqualTo(401));
+  }
+
+  @Test
+  void aProvidersTokenIsABiddersInItsOwnHouseWhateverItClaims() throws Exception {
+    String token = signed(key, claims());
+    assertThat(status(token)).as("while the provider has not answered").isEqualTo(503);
+    assertThat(statusAfterFetch(token)).isEqualTo(200);
+    assertThat(tokens.verify(token))
+        .extracting(Caller::house, Caller::name, Caller::role)
+        .containsExactly("h", "alice", Role.BIDDER);
+    assertThat(tokens.verify(signed(key, claims().claim("gavel_role", "clerk"))).role())
+        .isEqualTo(Role.CLERK);
+    assertThat(status(signed(key, claims().audience("shop")))).isEqualTo(401);
+    assertThat(status(signed(key, claims().issuer("https://other.example")))).isEqualTo(401);
+    assertThat(status(signed(newKey("one"), claims()))).isEqualTo(401);
+  }
+
+  @Test
+  void aNewKeyIsFetchedButUnknownKeysDoNotSetThePace() throws Exception {
+    assertThat(statusAfterFetch(signed(key, claims()))).isEqualTo(200);
+    ECKey next = newKey("two");
+    published = new JWKSet(next);
+    String token = signed(next, claims());
+    assertThat(status(token)).isEqualTo(401);
+    assertThat(fetches).hasValue(1);
+    now = now.plusSeconds(10);
+    assertThat(statusAfterFetch(token)).isEqualTo(200);
+    assertThat(status(signed(key, claims().subject("bob")))).isEqualTo(401);
+  }
+
+  @Test
+  void keysAreNeverFetchedInTheClear() {
+    assertThatThrownBy(() -> IdentityProvider.parse("h,i,a,http://id.example/keys"))
+        .hasMessageContaining("https");
+  }
+}

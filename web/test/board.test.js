@@ -1,0 +1,85 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Board } from "../src/client/board.js";
+
+/** @returns {any} */
+const state = (/** @type {number} */ version, /** @type {number} */ price, more = {}) => ({
+  lot: "1",
+  status: "open",
+  version,
+  price,
+  ...more,
+});
+/** @returns {any} */
+const receipt = (
+  /** @type {number} */ version,
+  /** @type {number} */ amount,
+  standing = "leading",
+) => ({ lot: "1", version, amount, standing, price: 100 });
+
+/**
+ * @template T
+ * @param {T[]} items
+ * @returns {T[][]}
+ */
+function orders(items) {
+  if (items.length === 0) return [[]];
+  return items.flatMap((item, i) => orders(items.toSpliced(i, 1)).map((rest) => [item, ...rest]));
+}
+
+test("once the newest state is in, no order of older news changes the price or says leading", () => {
+  /** @type {((board: Board) => void)[]} */
+  const news = [
+    (board) => board.takeState(state(6, 100)),
+    (board) => board.takeState(state(7, 220)),
+    (board) => board.takeReceipt(receipt(6, 200)),
+    (board) => board.takeNotice({ type: "leading", sale: "s", lot: "1", version: 6, price: 100 }),
+    (board) =>
+      board.takeMyBid({ standing: "leading", amount: 200, kind: "max", lot: state(6, 100) }),
+  ];
+  for (const order of orders(news)) {
+    const board = new Board();
+    board.takeState(state(7, 220));
+    for (const take of order) {
+      take(board);
+      assert.equal(board.state("1")?.price, 220);
+      assert.notEqual(board.standing("1"), "leading");
+    }
+    assert.equal(board.standing("1"), "outbid");
+  }
+});
+
+test("a leader keeps the lead up to their maximum, ties included, and wins only at the close", () => {
+  const board = new Board();
+  board.takeReceipt(receipt(2, 500));
+  assert.equal(board.state("1"), undefined);
+  board.takeState(state(3, 500));
+  assert.equal(board.standing("1"), "leading");
+  board.takeState(state(4, 500, { status: "hammered" }));
+  assert.equal(board.standing("1"), "leading");
+  board.takeState(state(5, 500, { status: "sold" }));
+  assert.equal(board.standing("1"), "won");
+});
+
+test("a lot that sold above the bid, or did not sell, is not won", () => {
+  for (const close of [state(9, 550, { status: "sold" }), state(9, 100, { status: "passed" })]) {
+    const board = new Board();
+    board.takeReceipt(receipt(2, 500));
+    board.takeState(close);
+    assert.equal(board.standing("1"), "lost");
+  }
+});
+
+test("matching the leader's maximum does not lead", () => {
+  const board = new Board();
+  board.takeReceipt(receipt(3, 200, "outbid"));
+  board.takeState(state(3, 200));
+  assert.equal(board.standing("1"), "outbid");
+});
+
+test("the current lot follows turns, not arrival", () => {
+  const board = new Board();
+  board.takeState(state(2, 100, { lot: "2", turn: 5 }));
+  board.takeState(state(9, 100, { lot: "1", turn: 4 }));
+  assert.equal(board.current, "2");
+});

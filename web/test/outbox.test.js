@@ -1,0 +1,89 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Http } from "../src/client/http.js";
+import { Outbox } from "../src/client/outbox.js";
+
+const BID = /** @type {const} */ ({ sale: "s", lot: "27/A", amount: 100, kind: "exact" });
+
+/**
+ * A device whose requests get these answers in turn; null is a broken connection.
+ * @param {import("node:test").TestContext} t
+ * @param {(Response | null)[]} answers
+ */
+function device(t, answers) {
+  /** @type {Map<string, string>} */
+  const saved = new Map();
+  /** @type {{url: string, key: string, saved: number}[]} */
+  const sent = [];
+  t.mock.method(Math, "random", () => 0);
+  t.mock.method(globalThis, "fetch", async (/** @type {string} */ url, /** @type {any} */ init) => {
+    sent.push({ url, key: init.headers["idempotency-key"], saved: saved.size });
+    return answers.shift() ?? Promise.reject(new TypeError("offline"));
+  });
+  /** @type {ConstructorParameters<typeof Outbox>[1]} */
+  const storage = {
+    get length() {
+      return saved.size;
+    },
+    key: (index) => [...saved.keys()][index],
+    getItem: (name) => saved.get(name) ?? null,
+    setItem: (name, value) => saved.set(name, value),
+    removeItem: (name) => saved.delete(name),
+  };
+  /** @type {unknown[]} */
+  const heard = [];
+  /** @param {string} bidder */
+  const visit = (bidder) => {
+    const outbox = new Outbox(new Http(["http://one", "http://two"]), storage, [bidder]);
+    outbox.onreceipt = ({ receipt }) => heard.push(receipt);
+    outbox.onproblem = (_, { code }) => heard.push(code);
+    return outbox;
+  };
+  return { saved, sent, heard, storage, visit };
+}
+
+const problem = (/** @type {number} */ status, /** @type {string} */ code) =>
+  Response.json({ code, detail: code }, { status });
+const receipt = () => Response.json({ receipt: "r1" }, { status: 201 });
+
+test("a bid is saved first, then sent under one key through each gateway until answered", async (t) => {
+  const portal = new Response("<h1>Hotel wifi</h1>");
+  const { saved, sent, heard, visit } = device(t, [
+    null,
+    problem(503, "outcome_unknown"),
+    portal,
+    null,
+    null,
+    receipt(),
+  ]);
+  await visit("a").place(BID);
+  assert.deepEqual(heard, ["r1"]);
+  assert.equal(sent.length, 6);
+  assert.equal(sent[0].saved, 1);
+  assert.equal(new Set(sent.map(({ key }) => key)).size, 1);
+  assert.equal(sent[1].url, "http://two/v1/sales/s/lots/27%2FA/bids");
+  assert.equal(saved.size, 0);
+});
+
+test("a refusal is final", async (t) => {
+  const { saved, sent, heard, visit } = device(t, [problem(409, "too_low")]);
+  await visit("a").place(BID);
+  assert.deepEqual([heard, sent.length, saved.size], [["too_low"], 1, 0]);
+});
+
+test("a bid cut short by an expired token waits for the same bidder's next visit", async (t) => {
+  const { sent, heard, visit } = device(t, [problem(401, "token_expired"), receipt()]);
+  await visit("a").place(BID);
+  await visit("someone else").resume();
+  assert.equal(sent.length, 1);
+  await visit("a").resume();
+  assert.deepEqual(heard, ["token_expired", "r1"]);
+  assert.equal(sent[1].key, sent[0].key);
+});
+
+test("a bid that cannot be saved is not sent", (t) => {
+  const { sent, storage, visit } = device(t, []);
+  storage.setItem = () => assert.fail("storage is full");
+  assert.throws(() => visit("a").place(BID), /storage is full/);
+  assert.deepEqual(sent, []);
+});
