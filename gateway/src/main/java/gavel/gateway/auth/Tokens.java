@@ -129,17 +129,17 @@ public final class Tokens {
   }
 
   private static SignedJWT parse(String token) throws ParseException {
-try {
-  SignedJWT jwt = SignedJWT.parse(token);
-  jwt.getJWTClaimsSet();
-  return jwt;
-} catch (RuntimeException e) {
-  // Nimbus does not report all malformed input as such: a header of "null", for one.
-  throw new ParseException(e.toString(), 0);
-}
-}
+    try {
+      SignedJWT jwt = SignedJWT.parse(token);
+      jwt.getJWTClaimsSet();
+      return jwt;
+    } catch (RuntimeException e) {
+      // Nimbus does not report all malformed input as such: a header of "null", for one.
+      throw new ParseException(e.toString(), 0);
+    }
+  }
 
-private boolean isSignedHere(SignedJWT jwt) throws JOSEException {
+  private boolean isSignedHere(SignedJWT jwt) throws JOSEException {
     if (!jwt.getHeader().getAlgorithm().equals(JWSAlgorithm.HS256)) {
       return false;
     }

@@ -58,7 +58,7 @@ class AccessApiTest extends ApiFixture {
     for (Route route : GUARDED) {
       if (route.segments().contains("{sale}")) {
         Role role = route.role() == Role.BIDDER ? Role.BIDDER : Role.ADMIN;
-int forStaff = route.segments().getLast().equals("{sale}") ? 409 : 404;
+        int forStaff = route.segments().getLast().equals("{sale}") ? 409 : 404;
         assertThat(ask(route, token("rival", "alice", role)).status())
             .as("%s %s", route.method(), route.path())
             .isEqualTo(role == Role.BIDDER ? 403 : forStaff);

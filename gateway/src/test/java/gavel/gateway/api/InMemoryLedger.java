@@ -48,10 +48,11 @@ final class InMemoryLedger implements Loop, Network {
   private long order;
 
   InMemoryLedger() {
-every(200, () -> machine.apply(1, wallMillis(), List.of(AuctionMachine.closeDue(1_000))));
-}
+    every(200, () -> machine.apply(1, wallMillis(), List.of(AuctionMachine.closeDue(1_000))));
+  }
 
-@Override public long nanos() {
+  @Override
+  public long nanos() {
     return now;
   }
 
@@ -86,7 +87,6 @@ every(200, () -> machine.apply(1, wallMillis(), List.of(AuctionMachine.closeDue(
   void pass(long millis) {
     long end = millis() + millis;
     runUntil(() -> millis() >= end);
-    
   }
 
   @Override

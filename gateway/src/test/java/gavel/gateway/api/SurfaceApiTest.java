@@ -90,7 +90,7 @@ class SurfaceApiTest extends ApiFixture {
       {"GET", LOT + "/history?after=1", ""},
     };
     String[] pieces =
-        "' \\ % / { } [ ] , : 0 - . & ? null 1e999 %ff \\ud800 \\u0000 9999".split(" ");
+        "' \\ % / { } [ ] , : 0 - . & ? null 1e999 %ff \\ud800 \\u0000 9999".split(" ", -1);
     var random = new Random(1);
     for (int i = 0; i < Integer.getInteger("gavel.fuzz", 3_000); i++) {
       String[] request = requests[random.nextInt(requests.length)].clone();
