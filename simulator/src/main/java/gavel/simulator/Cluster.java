@@ -1,6 +1,7 @@
 package gavel.simulator;
 
 import com.google.protobuf.ByteString;
+import gavel.directory.Shards;
 import gavel.ledger.disk.Database;
 import gavel.protocol.directory.ReplicaStatus;
 import java.util.ArrayList;
@@ -60,7 +61,9 @@ final class Cluster {
       Map<String, ReplicaStatus> replicas = shard.getValue();
       ReplicaStatus owner = ownerAmong(replicas);
       // A shard that lost a founder before it formed is given up, and never has an owner.
-      boolean abandoned = replicas.values().stream().allMatch(r -> r.getToken() == 0);
+      boolean abandoned =
+          shard.getKey() != Shards.DIRECTORY
+              && replicas.values().stream().allMatch(r -> r.getToken() == 0);
       if (owner == null ? !abandoned : !allLevel(replicas, owner)) {
         return "shard " + shard.getKey() + " is " + replicas;
       }
