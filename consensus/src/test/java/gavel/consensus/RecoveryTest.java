@@ -176,17 +176,19 @@ class RecoveryTest {
   /** Against "ask the members that the old disk names". */
   @Test
   void anOldDiskIsLedToTodaysMembers() {
+    // Answers arrive in name order, so the lagging C offers its log before the tombstones do.
+    group = Group.of("ADE");
     int oldDisk = group.machine("A").savesOnDisk();
-    group.replace("B", "D");
-    group.replace("C", "E");
-    group.cut("A", "E");
+    group.replace("D", "B");
+    group.replace("E", "C");
+    group.cut("A", "C");
     group.propose("A", "bid");
 
     group.machine("A").rollBack(oldDisk);
     group.machine("A").start();
     group.heal();
-    group.cut("D", "ABCE");
-    assertThat(group.raft("A").membership().getVotersList()).containsExactly("A", "B", "C");
+    group.cut("B", "ACDE");
+    assertThat(group.raft("A").membership().getVotersList()).containsExactly("A", "D", "E");
     group.run(5 * ELECTION_TICKS);
 
     assertThat(group.raft("A").proven()).isFalse();
