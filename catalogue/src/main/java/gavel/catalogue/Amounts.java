@@ -51,7 +51,7 @@ final class Amounts {
             .filter(Objects::nonNull)
             .distinct()
             .toList();
-    decimalComma = told || shown.size() != 1 ? hints.decimalComma() : shown.getFirst();
+    decimalComma = (told || shown.size() != 1) ? hints.decimalComma() : shown.getFirst();
     commaGroups = shown.isEmpty() && digits < 3;
     for (Field field : fields) {
       String mark = Currencies.in(table.cell(table.header(), field).text());
@@ -106,7 +106,7 @@ final class Amounts {
   private BigDecimal major(String figures) throws Unreadable {
     BigDecimal point = reading(WITH_POINT, figures);
     BigDecimal comma = reading(WITH_COMMA, figures);
-    boolean twoWays = point != null && comma != null && !point.equals(comma);
+    boolean twoWays = point != null && comma != null && point.compareTo(comma) != 0;
     BigDecimal value;
     if (decimalComma != null && (told || twoWays)) {
       value = decimalComma ? comma : point;

@@ -48,7 +48,7 @@ final class ClosingTimes {
             .filter(Objects::nonNull)
             .distinct()
             .toList();
-    dayFirst = hints.dayFirst() != null || shown.size() != 1 ? hints.dayFirst() : shown.getFirst();
+    dayFirst = (hints.dayFirst() != null || shown.size() != 1) ? hints.dayFirst() : shown.getFirst();
   }
 
   /** Unix milliseconds. */
@@ -129,7 +129,7 @@ final class ClosingTimes {
   }
 
   private static @Nullable Boolean showsDayFirst(int first, int second) {
-    return first > 12 || second > 12 ? Boolean.valueOf(first > 12) : null;
+    return (first > 12 || second > 12) ? Boolean.valueOf(first > 12) : null;
   }
 
   private static Month month(String name) throws Unreadable {
