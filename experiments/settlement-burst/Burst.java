@@ -1,14 +1,18 @@
+import gavel.accounts.JdkSink;
 import gavel.accounts.WebhookSink;
+import gavel.ports.SettlementSink;
 import gavel.ports.SettlementSink.Outcome;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.Settlement;
 
-/** Sends 20,000 new settlements to a running receiver. Arguments: URL SECRETS_FILE IN_FLIGHT. */
+/** Sends 20,000 new settlements to a running receiver. Arguments: SENDER URL SECRETS_FILE IN_FLIGHT. */
 void main(String[] args) throws Exception {
   var secrets = new Properties();
-  secrets.load(Files.newBufferedReader(Path.of(args[1])));
-  int count = 20_000, window = Integer.parseInt(args[2]);
-  var sink = new WebhookSink(URI.create(args[0]), List.of(secrets.getProperty("webhook")));
+  secrets.load(Files.newBufferedReader(Path.of(args[2])));
+  int count = 20_000, window = Integer.parseInt(args[3]);
+  URI url = URI.create(args[1]);
+  List<String> keys = List.of(secrets.getProperty("webhook"));
+  SettlementSink sink = args[0].equals("jdk") ? new JdkSink(url, keys) : new WebhookSink(url, keys);
   var room = new Semaphore(window);
   var booked = new AtomicInteger();
   var sold =

@@ -1,24 +1,24 @@
 package gavel.accounts;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.ports.SettlementSink;
 import gavel.protocol.auction.Settlement;
+import io.netty.channel.EventLoop;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.Future;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,14 +29,11 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
   private static final int MAX_IN_FLIGHT = 4096;
 
-  private final URI url;
   private final Signatures signatures;
-  private final Duration timeout;
   private final Semaphore room = new Semaphore(MAX_IN_FLIGHT);
-  private final AtomicBoolean failing = new AtomicBoolean();
-  private final ExecutorService thread =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("webhooks").daemon().factory());
-  private final CompletableFuture<HttpClient> client;
+  private final EventLoop loop;
+  private final Poster poster;
+  private boolean failing;
 
   public WebhookSink(URI url, List<String> secrets) {
     this(url, secrets, TIMEOUT);
@@ -44,21 +41,14 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
 
   WebhookSink(URI url, List<String> secrets, Duration timeout) {
     if (!Set.of("http", "https").contains(String.valueOf(url.getScheme()))
-        || url.getHost() == null) {
-      throw new IllegalArgumentException("the accounts URL must start with http:// or https://");
+        || url.getHost() == null
+        || url.getUserInfo() != null) {
+      throw new IllegalArgumentException("the accounts URL must be like https://HOST/PATH");
     }
-    this.url = url;
-    this.signatures = new Signatures(secrets);
-    this.timeout = timeout;
-    // Loading the trust store is slow, and a ledger's start must not wait for it.
-    this.client =
-        CompletableFuture.supplyAsync(
-            HttpClient.newBuilder()
-                    .version(HttpClient.Version.HTTP_1_1)
-                    .connectTimeout(timeout)
-                    .executor(thread)
-                ::build,
-            thread);
+    signatures = new Signatures(secrets);
+    var thread = new DefaultThreadFactory("webhooks", /* daemon= */ true);
+    loop = new MultiThreadIoEventLoopGroup(1, thread, NioIoHandler.newFactory()).next();
+    poster = new Poster(url, loop, timeout);
   }
 
   @Override
@@ -67,52 +57,45 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
       done.accept(Outcome.FAILED);
       return;
     }
-    client
-        .thenComposeAsync(http -> post(http, new Fence(shard, token), settlement), thread)
-        .exceptionally(error -> failed(String.valueOf(error.getCause())))
-        .thenAccept(
-            outcome -> {
-              room.release();
-              done.accept(outcome);
-            });
+    loop.execute(
+        () -> {
+          Future<Integer> status = post(new Fence(shard, token), settlement);
+          status.addListener(
+              _ -> {
+                room.release();
+                done.accept(status.isSuccess() ? outcome(status.getNow()) : failed(status.cause()));
+              });
+        });
   }
 
-  private CompletableFuture<Outcome> post(HttpClient http, Fence fence, ByteString settlement) {
-    Charge charge;
+  private Future<Integer> post(Fence fence, ByteString settlement) {
     try {
-      charge = Charge.of(Settlement.parseFrom(settlement));
-    } catch (InvalidProtocolBufferException e) {
-      return CompletableFuture.failedFuture(e);
+      return poster.post(request(Charge.of(Settlement.parseFrom(settlement)), fence));
+    } catch (InvalidProtocolBufferException | RuntimeException e) {
+      return loop.newFailedFuture(e);
     }
-    var exchange = http.sendAsync(request(charge, fence), BodyHandlers.discarding());
-    // The request's own timeout would not cover a body that never ends.
-    var outcome =
-        exchange
-            .thenApply(response -> outcome(charge, response.statusCode()))
-            .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS);
-    outcome.whenComplete((_, _) -> exchange.cancel(true));
-    return outcome;
   }
 
-  private HttpRequest request(Charge charge, Fence fence) {
+  private FullHttpRequest request(Charge charge, Fence fence) {
     String id = charge.id();
     String body = Json.MAPPER.writeValueAsString(charge);
     long now = Instant.now().getEpochSecond();
-    return HttpRequest.newBuilder(url)
-        .header("Content-Type", "application/json")
-        .header("Idempotency-Key", id)
-        .header(Signatures.ID, id)
-        .header(Signatures.TIMESTAMP, Long.toString(now))
-        .header(Signatures.OF_BODY, signatures.sign(id, now, body))
-        .header(Fence.HEADER, fence.header())
-        .header(Signatures.OF_FENCE, signatures.sign(id, now, fence.header()))
-        .POST(BodyPublishers.ofString(body))
-        .build();
+    FullHttpRequest request = poster.request(body.getBytes(UTF_8));
+    request
+        .headers()
+        .add("Idempotency-Key", id)
+        .add(Signatures.ID, id)
+        .add(Signatures.TIMESTAMP, Long.toString(now))
+        .add(Signatures.OF_BODY, signatures.sign(id, now, body))
+        .add(Fence.HEADER, fence.header())
+        .add(Signatures.OF_FENCE, signatures.sign(id, now, fence.header()));
+    return request;
   }
 
-  private Outcome outcome(Charge charge, int status) {
+  private Outcome outcome(int status) {
     if (status / 100 == 2) {
-      if (failing.getAndSet(false)) {
+      if (failing) {
+        failing = false;
         LOG.info("the accounts system is taking settlements again");
       }
       return Outcome.BOOKED;
@@ -120,24 +103,23 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
     return switch (status) {
       case Deliveries.FENCED -> Outcome.FENCED;
       case Deliveries.BODY_DIFFERS -> Outcome.CONFLICT;
-      default -> failed("HTTP " + status + " for " + charge.id());
+      case 401 -> failed("HTTP 401; compare the webhook secrets and the clocks");
+      default -> failed("HTTP " + status);
     };
   }
 
   /** Logs once for each outage, not for each of its thousands of attempts. */
-  private Outcome failed(String cause) {
-    if (!failing.getAndSet(true)) {
-      LOG.atWarn()
-          .addKeyValue("host", url.getHost())
-          .addKeyValue("cause", cause)
-          .log("the accounts system is not taking settlements");
+  private Outcome failed(Object cause) {
+    if (!failing) {
+      failing = true;
+      LOG.atWarn().addKeyValue("cause", cause).log("the accounts system is not taking settlements");
     }
     return Outcome.FAILED;
   }
 
-  /** Attempts that are under way, and any later ones, fail. */
+  /** Attempts that are under way fail. There must be no later ones. */
   @Override
   public void close() {
-    client.thenAccept(HttpClient::shutdownNow);
+    loop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
   }
 }

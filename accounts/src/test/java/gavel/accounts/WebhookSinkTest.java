@@ -15,6 +15,8 @@ import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import gavel.ports.SettlementSink.Outcome;
 import java.io.IOException;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -115,6 +117,25 @@ class WebhookSinkTest {
   private static void assertTimesOut(URI url) throws Exception {
     try (var sink = new WebhookSink(url, List.of(SECRET), Duration.ofMillis(300))) {
       assertThat(deliver(sink, 1, 1, sold(1)).get()).isEqualTo(Outcome.FAILED);
+    }
+  }
+
+  @Test
+  void neverTakesAStrayAnswerForTheNextSettlements() throws Exception {
+    String ok = "HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n";
+    try (var listener = new ServerSocket(0, 5, ANY_PORT.getAddress());
+        var sink =
+            new WebhookSink(
+                URI.create("http://127.0.0.1:" + listener.getLocalPort()), List.of(SECRET))) {
+      var first = deliver(sink, 1, 1, sold(1));
+      var second = first.thenCompose(_ -> deliver(sink, 1, 1, sold(2)));
+      try (Socket stuttering = listener.accept()) {
+        assertThat(stuttering.getInputStream().read()).isEqualTo('P');
+        stuttering.getOutputStream().write((ok + ok).getBytes(UTF_8));
+        listener.accept().close();
+      }
+      assertThat(List.of(first.get(), second.get()))
+          .containsExactly(Outcome.BOOKED, Outcome.FAILED);
     }
   }
 

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads CSV and its relatives. The separator is the one that reveals the header. */
 final class TextFile {
-  private static final String SEPARATORS = ",\t;|";
+  private static final List<Character> SEPARATORS = List.of(',', '\t', ';', '|');
 
   private TextFile() {}
 
@@ -28,7 +28,7 @@ final class TextFile {
     String content = text.startsWith("\uFEFF") ? text.substring(1) : text;
     char best = ',';
     int bestScore = 0;
-    for (char separator : SEPARATORS.toCharArray()) {
+    for (char separator : SEPARATORS) {
       int score = headings.score(opening(content, separator));
       if (score > bestScore) {
         best = separator;
