@@ -124,13 +124,12 @@ final class Director {
   }
 
   private void report(NodeStatus status, Consumer<Answer> reply) {
-    NodeRecord node = status.getNode();
-    NodeStatus rival = roster.status(node.getName());
-    if (rival != null && !rival.getNode().getAddress().equals(node.getAddress())) {
+    NodeRecord known = records.node(status.getNode().getName());
+    if (known != null
+        && !known.getAddress().equals(status.getNode().getAddress())
+        && !roster.mayMove(known.getName(), status.getNode().getAddress())) {
       reply.accept(
-          Answers.refused(
-              "%s is already running at %s"
-                  .formatted(node.getName(), rival.getNode().getAddress())));
+          Answers.refused(known.getName() + " is already running at " + known.getAddress()));
       return;
     }
     roster.heard(status);

@@ -5,13 +5,9 @@ import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.NodeStatus;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Tells the directory's owner how this node is, and passes the orders it gets to the mover. */
 final class Reporter {
-  private static final Logger LOG = LoggerFactory.getLogger(Reporter.class);
-
   private final Loop loop;
   private final Records copy;
   private final DirectoryClient client;
@@ -19,7 +15,7 @@ final class Reporter {
   private List<?> lastShape = List.of();
   private long due = Long.MIN_VALUE;
   private boolean waiting;
-  private String refusal = "";
+  private long refusedSince = Long.MAX_VALUE;
 
   Reporter(Loop loop, Records copy, DirectoryClient client, Mover mover) {
     this.loop = loop;
@@ -46,11 +42,15 @@ final class Reporter {
   private void answered(Answer answer) {
     waiting = false;
     if (answer.getStatus() == Answer.Status.REFUSED) {
-      if (!answer.getDetail().equals(refusal)) {
-        LOG.atError().addKeyValue("cause", answer.getDetail()).log("refused by the directory");
+      refusedSince = Math.min(refusedSince, loop.millis());
+      // Two processes under one name would vote twice. A node that has only moved gets in sooner.
+      if (loop.millis() - refusedSince > 2 * Roster.silenceMillis(copy)) {
+        throw new IllegalStateException(answer.getDetail());
       }
-      refusal = answer.getDetail();
-    } else if (answer.getStatus() != Answer.Status.OK || answer.hasOrders()) {
+      return;
+    }
+    refusedSince = Long.MAX_VALUE;
+    if (answer.getStatus() != Answer.Status.OK || answer.hasOrders()) {
       due = Long.MIN_VALUE;
       mover.obey(answer.getOrders());
     }

@@ -53,6 +53,11 @@ final class Roster {
     return Math.max(250, 5L * records.nodes().size());
   }
 
+  /** After this long without a report, a node is no longer up. */
+  static long silenceMillis(Records records) {
+    return 2 * reportPeriodMillis(records) + 1500;
+  }
+
   void heard(NodeStatus status) {
     long now = clock.getAsLong();
     String name = status.getNode().getName();
@@ -120,12 +125,18 @@ final class Roster {
         : Placement.Health.LOST;
   }
 
+  /** A name takes a new address only once its old one has had time to report, and has not. */
+  boolean mayMove(String node, String address) {
+    NodeStatus current = status(node);
+    return current == null ? !fresh(since) : current.getNode().getAddress().equals(address);
+  }
+
   /** Whether nodes have stopped joining and returning, so that a balance struck now would last. */
   boolean settled() {
     return !fresh(lastArrival);
   }
 
   private boolean fresh(long at) {
-    return clock.getAsLong() - at < 2 * reportPeriodMillis(records) + 1500;
+    return clock.getAsLong() - at < silenceMillis(records);
   }
 }

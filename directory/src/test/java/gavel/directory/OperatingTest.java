@@ -2,6 +2,7 @@ package gavel.directory;
 
 import static gavel.directory.ToyCluster.REPLACE_AFTER_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.directory.ToyCluster.Group;
 import gavel.ports.Link;
@@ -157,6 +158,35 @@ class OperatingTest {
     cluster.runUntil(1000, done::get);
     cluster.run(2 * Planner.QUIET_MILLIS);
     assertThat(cluster.groups.values()).noneMatch(group -> group.leader.equals("n0001"));
+  }
+
+  @Test
+  void aSecondProcessUnderALiveNameStops() {
+    ToyCluster cluster = serving(3, 3, 1);
+    cluster.add(2);
+    cluster.run(1000);
+    twinOf(cluster, "n0003", "elsewhere:1").start();
+    assertThatThrownBy(() -> cluster.run(10_000)).hasMessage("n0003 is already running at n0003:1");
+    assertThat(cluster.node(0).agent.addressOf("n0003")).isEqualTo("n0003:1");
+  }
+
+  @Test
+  void aNodeMayComeBackAtAnotherAddress() {
+    ToyCluster cluster = serving(4, 3, 1);
+    cluster.node(3).kill();
+    twinOf(cluster, "n0003", "elsewhere:1").start();
+    cluster.run(10_000);
+    assertThat(cluster.node(0).agent.addressOf("n0003")).isEqualTo("elsewhere:1");
+  }
+
+  private static ToyNode twinOf(ToyCluster cluster, String name, String address) {
+    Settings old = cluster.node(name).settings;
+    ToyNode twin =
+        new ToyNode(
+            cluster,
+            new Settings(name, address, "", old.seeds(), List.of(), 3, 4, REPLACE_AFTER_MILLIS));
+    cluster.nodes.put("elsewhere", twin);
+    return twin;
   }
 
   @Test
