@@ -75,7 +75,7 @@ Slices are timed rather than counted, because a TLS write or a socket with many 
 
 With the optimising compiler on, the first storm's p99 was 553 and 444 ms, against 196 and 176 ms with C1 alone, and
 admission took 7.3-7.6 s against 3.2 s: it shares the one core, and is still compiling long after a short rehearsal. So
-gateways run C1 alone. The cost is in bids: 60,000 took 0.93-1.29 s of CPU under C1, and 0.85-0.86 s in the last storms
+gateways run C1 alone. The cost is in bids: once warm, 60,000 took 0.93-1.29 s of CPU under C1, and 0.85-0.86 s in the last storms
 under C2. The profile of a bid is flat, with JSON the largest part at 17%.
 
 | Rehearsal | Start, on one core | Receipt p99 in the first storm |
@@ -98,7 +98,7 @@ its stand-in owner, so that it warms the same classes that real bids will use.
 
 A connection keeps about 1.6 KB of heap. ZGC's resident figure is the handshakes' garbage. It has the better receipts, but
 misses the memory target, and one of its major cycles took 0.6 s on the lane's core. Serial had the smallest footprint
-(1.8 KB) and fast laps, but with a large young generation it held receipts for 220 ms, and it has no concurrent way to
+(1.8 KB) and fast laps, but one run with its default young generation held a receipt for 220 ms, and it has no concurrent way to
 collect the old one. G1's weak point is admission: it pauses 15-35 ms about three times a second while 4,000 connections a
 second arrive.
 
