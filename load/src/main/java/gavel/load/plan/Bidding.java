@@ -12,6 +12,9 @@ final class Bidding {
   /** How long before the extended end each sniper aims, in microseconds. */
   private static final long[] SNIPERS = {25_000, 5_000, 1_000, 0, -1_000, -20_000};
 
+  /** A shorter turn is sent in one write, since a quarter of it would be no lull to speak of. */
+  private static final long SHORTEST_SPREAD_TURN = 20_000;
+
   private static final long UNBEATABLE = 1_000_000_000_000L;
 
   private final Plan plan;
@@ -85,7 +88,7 @@ final class Bidding {
     for (int i = 0; i < firsts; i++) {
       long even = plan.micros() * i / firsts;
       long turn = even / length;
-      long due = turn * length + even % length * 3 / 4;
+      long due = turn * length + (length < SHORTEST_SPREAD_TURN ? 0 : even % length * 3 / 4);
       // A copy comes too late to overtake the turn that it repeats.
       Mishap mishap = random.nextInt(firsts - i) < copies ? Mishap.LOST_REPLY : Mishap.NONE;
       long again = within(due + 2 * length, random.nextLong(400_000), plan.micros());

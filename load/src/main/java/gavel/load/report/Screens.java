@@ -30,11 +30,13 @@ final class Screens {
       watchers += moves.watchers();
       long[] rows = moves.rows();
       long time = 0;
+      long from = 0;
       for (int row = 0; row < rows.length; row += 4) {
         time += rows[row];
+        from += rows[row + 1];
         var edges = edgesByTime.computeIfAbsent(time, _ -> new TreeMap<>());
-        edges.merge(firstAbove(versions, rows[row + 1]), rows[row + 3], Long::sum);
-        edges.merge(firstAbove(versions, rows[row + 1] + rows[row + 2]), -rows[row + 3], Long::sum);
+        edges.merge(firstAbove(versions, from), rows[row + 3], Long::sum);
+        edges.merge(firstAbove(versions, from + rows[row + 2]), -rows[row + 3], Long::sum);
       }
     }
     long[] reached = new long[versions.length];

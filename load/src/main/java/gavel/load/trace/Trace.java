@@ -9,7 +9,9 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Gatherers;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 
@@ -66,13 +68,20 @@ public record Trace(
   public record Notice(String type, int bidder, int lot, long version, long at) {}
 
   /** A state of a lot that some connection was shown, and the first time that one was. */
-  public record Sighting(int lot, State state, long at) {}
+  public record Sighting(int lot, State state, long at) {
+    private static final Sighting ZERO = new Sighting(0, new State(0, "", 0, 0, 0, false, 0), 0);
+
+    /** Adds another's numbers to this one's, or with a sign of -1 takes them away. */
+    private Sighting shift(int sign, Sighting other) {
+      State by = other.state;
+      return new Sighting(lot, new State(state.version() + sign * by.version(), state.status(), state.price() + sign * by.price(), state.ask() + sign * by.ask(), state.bids() + sign * by.bids(), state.reserveMet(), state.endsAt() + sign * by.endsAt()), at + sign * other.at);
+    }
+  }
 
   /**
    * How one cohort's watchers moved from version to version of one lot.
    *
-   * @param rows groups of four: microseconds since the previous group (or since the start), the
-   *     version left (-1 for none), the rise in version, and how many watchers made that move
+   * @param rows groups of four: the time, the version left (-1 for none), the rise in version, and how many watchers made that move. The first two are differences from the previous group.
    */
   @SuppressWarnings("ArrayRecordComponent") // Millions of numbers, and never compared.
   public record Moves(int lot, Cohort cohort, int watchers, long[] rows) {}
@@ -96,16 +105,28 @@ public record Trace(
     }
   }
 
+  /** In the file each sighting is the difference from the one before, which compresses better. */
   public void write(Path folder) throws IOException {
     Path file = folder.resolve(share.name() + SUFFIX);
     try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(file), 1 << 16)) {
-      Json.MAPPER.writeValue(out, this);
+      List<Sighting> differences = new ArrayList<>();
+      Sighting previous = Sighting.ZERO;
+      for (Sighting sighting : sightings) {
+        differences.add(sighting.shift(-1, previous));
+        previous = sighting;
+      }
+      Json.MAPPER.writeValue(out, with(differences));
     }
   }
 
   public static Trace read(Path file) throws IOException {
     try (InputStream in = new GZIPInputStream(Files.newInputStream(file), 1 << 16)) {
-      return Json.MAPPER.readValue(in, Trace.class);
+      Trace stored = Json.MAPPER.readValue(in, Trace.class);
+      return stored.with(stored.sightings.stream().gather(Gatherers.scan(() -> Sighting.ZERO, (sum, next) -> next.shift(1, sum))).toList());
     }
+  }
+
+  private Trace with(List<Sighting> other) {
+    return new Trace(plan, share, clockUncertainty, longestPass, bids, notices, other, moves, links, violations);
   }
 }

@@ -50,6 +50,7 @@ final class Census {
     long[] relative = Arrays.copyOf(rows, size);
     for (int row = 4; row < size; row += 4) {
       relative[row] -= rows[row - 4];
+      relative[row + 1] -= rows[row - 3];
     }
     return new Moves(lot, cohort, watchers, relative);
   }

@@ -29,6 +29,7 @@ import tools.jackson.databind.JsonNode;
 final class Messages {
   private static final int CACHE_SLOTS = 4096;
   private static final int MOST_VIOLATIONS = 100;
+  private static final long TICK_MICROS = 250;
   private static final int REHEARSALS = 2_000;
 
   /**
@@ -114,7 +115,7 @@ final class Messages {
             .getOrDefault(json.path("lot").asString(""), -1);
     State state = type.equals("lot") ? State.of(json) : null;
     if (state != null) {
-      firstSeen.putIfAbsent(new Seen(lot, state), reactor.now() - start);
+      firstSeen.putIfAbsent(new Seen(lot, state), Math.ceilDiv(reactor.now() - start, TICK_MICROS) * TICK_MICROS);
     }
     return new Message(
         bytes,

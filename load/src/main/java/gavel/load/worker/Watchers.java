@@ -47,8 +47,8 @@ final class Watchers implements Crowd {
             assignment.target().addresses(),
             messages,
             new SplittableRandom(workload.plan().seed() + share.index()));
-    // Between machines a finer tick would be lost in the clocks' error, and only fatten the trace.
-    this.tick = assignment.clockUncertainty().isZero() ? 250 : 1000;
+    // Coarser with more workers, to keep their traces small in all.
+    this.tick = share.count() <= 32 ? 250 : share.count() <= 200 ? 1_000 : 2_000;
     // Each worker's watchers sit on few gateways, so they see the same few messages.
     int size = Math.ceilDiv(workload.watchers() - share.index(), share.count());
     for (int i = 0; i < size; i++) {

@@ -30,12 +30,14 @@ class MeasurementTest {
     for (int watcher = 0; watcher < 10; watcher++) {
       LongStream.Builder rows = LongStream.builder();
       long held = -1;
+      long heldBefore = 0;
       long time = 0;
       int change = 0;
       for (int move = random.nextInt(12); move > 0; move--) {
         long wait = random.nextInt(3);
         long rise = random.nextInt(1, 7);
-        rows.add(wait).add(held).add(rise).add(1);
+        rows.add(wait).add(held - heldBefore).add(rise).add(1);
+        heldBefore = held;
         time += wait;
         held += rise;
         for (; change < versions.length && versions[change] <= held; change++) {
