@@ -74,14 +74,25 @@ public record Trace(
     /** Adds another's numbers to this one's, or with a sign of -1 takes them away. */
     private Sighting shift(int sign, Sighting other) {
       State by = other.state;
-      return new Sighting(lot, new State(state.version() + sign * by.version(), state.status(), state.price() + sign * by.price(), state.ask() + sign * by.ask(), state.bids() + sign * by.bids(), state.reserveMet(), state.endsAt() + sign * by.endsAt()), at + sign * other.at);
+      return new Sighting(
+          lot,
+          new State(
+              state.version() + sign * by.version(),
+              state.status(),
+              state.price() + sign * by.price(),
+              state.ask() + sign * by.ask(),
+              state.bids() + sign * by.bids(),
+              state.reserveMet(),
+              state.endsAt() + sign * by.endsAt()),
+          at + sign * other.at);
     }
   }
 
   /**
    * How one cohort's watchers moved from version to version of one lot.
    *
-   * @param rows groups of four: the time, the version left (-1 for none), the rise in version, and how many watchers made that move. The first two are differences from the previous group.
+   * @param rows groups of four: the time, the version left (-1 for none), the rise in version, and
+   *     how many watchers made that move. The first two are differences from the previous group.
    */
   @SuppressWarnings("ArrayRecordComponent") // Millions of numbers, and never compared.
   public record Moves(int lot, Cohort cohort, int watchers, long[] rows) {}
@@ -122,11 +133,15 @@ public record Trace(
   public static Trace read(Path file) throws IOException {
     try (InputStream in = new GZIPInputStream(Files.newInputStream(file), 1 << 16)) {
       Trace stored = Json.MAPPER.readValue(in, Trace.class);
-      return stored.with(stored.sightings.stream().gather(Gatherers.scan(() -> Sighting.ZERO, (sum, next) -> next.shift(1, sum))).toList());
+      return stored.with(
+          stored.sightings.stream()
+              .gather(Gatherers.scan(() -> Sighting.ZERO, (sum, next) -> next.shift(1, sum)))
+              .toList());
     }
   }
 
   private Trace with(List<Sighting> other) {
-    return new Trace(plan, share, clockUncertainty, longestPass, bids, notices, other, moves, links, violations);
+    return new Trace(
+        plan, share, clockUncertainty, longestPass, bids, notices, other, moves, links, violations);
   }
 }

@@ -3,6 +3,10 @@ package gavel.load.worker;
 import gavel.load.plan.Cohort;
 import gavel.load.trace.Trace.Moves;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
 
 /**
  * Counts one cohort's moves between the versions of one lot. Watchers who make the same move in the
@@ -11,6 +15,8 @@ import java.util.Arrays;
 final class Census {
   /** How many rows back a match is looked for: gateways' threads sweep side by side. */
   private static final int LOOK_BACK = 4;
+
+  private record Move(long time, long from, long rise) {}
 
   private final int lot;
   private final Cohort cohort;
@@ -47,11 +53,22 @@ final class Census {
   }
 
   Moves moves() {
-    long[] relative = Arrays.copyOf(rows, size);
-    for (int row = 4; row < size; row += 4) {
-      relative[row] -= rows[row - 4];
-      relative[row + 1] -= rows[row - 3];
+    Map<Move, Long> merged =
+        new TreeMap<>(
+            Comparator.comparingLong(Move::time)
+                .thenComparingLong(Move::from)
+                .thenComparingLong(Move::rise));
+    for (int row = 0; row < size; row += 4) {
+      merged.merge(new Move(rows[row], rows[row + 1], rows[row + 2]), rows[row + 3], Long::sum);
     }
-    return new Moves(lot, cohort, watchers, relative);
+    LongStream.Builder out = LongStream.builder();
+    Move previous = new Move(0, 0, 0);
+    for (Map.Entry<Move, Long> entry : merged.entrySet()) {
+      Move move = entry.getKey();
+      out.add(move.time() - previous.time()).add(move.from() - previous.from());
+      out.add(move.rise()).add(entry.getValue());
+      previous = move;
+    }
+    return new Moves(lot, cohort, watchers, out.build().toArray());
   }
 }

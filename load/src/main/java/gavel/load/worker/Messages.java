@@ -115,7 +115,8 @@ final class Messages {
             .getOrDefault(json.path("lot").asString(""), -1);
     State state = type.equals("lot") ? State.of(json) : null;
     if (state != null) {
-      firstSeen.putIfAbsent(new Seen(lot, state), Math.ceilDiv(reactor.now() - start, TICK_MICROS) * TICK_MICROS);
+      firstSeen.putIfAbsent(
+          new Seen(lot, state), Math.ceilDiv(reactor.now() - start, TICK_MICROS) * TICK_MICROS);
     }
     return new Message(
         bytes,
