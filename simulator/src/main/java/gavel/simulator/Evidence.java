@@ -138,6 +138,6 @@ final class Evidence {
   }
 
   private Sightings of(Lot lot) {
-    return lots.computeIfAbsent(lot, unused -> new Sightings());
+    return lots.computeIfAbsent(lot, _ -> new Sightings());
   }
 }

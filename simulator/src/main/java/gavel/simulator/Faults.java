@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.stream.Stream;
 
 /**
@@ -59,7 +60,7 @@ final class Faults {
   private final Machine scapegoat;
   private final List<Machine> badClocks;
   private final Map<Machine, List<SimDisk.Image>> backups = new LinkedHashMap<>();
-  private final List<Runnable> repairs = new ArrayList<>();
+  private final SequencedMap<Object, Runnable> repairs = new LinkedHashMap<>();
   private List<Machine> badDisks;
   private int injected;
 
@@ -94,7 +95,7 @@ final class Faults {
 
   void repairAll() {
     while (!repairs.isEmpty()) {
-      repairs.removeFirst().run();
+      repairs.pollFirstEntry().getValue().run();
     }
   }
 
@@ -251,14 +252,13 @@ final class Faults {
   }
 
   private void repairLater(Runnable repair) {
-    // A new object, so that two equal repairs stay two.
-    Runnable once = repair::run;
-    repairs.add(once);
+    Object ticket = new Object();
+    repairs.put(ticket, repair);
     world.after(
         world.spread(20, LONGEST_MILLIS),
         () -> {
-          if (repairs.remove(once)) {
-            once.run();
+          if (repairs.remove(ticket) != null) {
+            repair.run();
           }
         });
   }

@@ -65,7 +65,7 @@ final class Staff {
     terms.addPremiumBuilder().setBps(2500);
     firstLots.add(new Lot(sale, "1"));
     working++;
-    demand(sale, Command.newBuilder().setPutSale(terms), unused -> stock(sale, live, lengthMillis));
+    demand(sale, Command.newBuilder().setPutSale(terms), _ -> stock(sale, live, lengthMillis));
   }
 
   void pauseASale(long millis) {
