@@ -3,7 +3,9 @@ package gavel.catalogue;
 import gavel.auction.Limits;
 import gavel.protocol.auction.SaleView;
 import java.math.BigDecimal;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
@@ -24,12 +26,14 @@ final class Amounts {
   private static final Pattern WITH_POINT = figures("[,'’\\h]", "\\.");
   private static final Pattern WITH_COMMA = figures("[.'’\\h]", ",");
   private static final Pattern RANGE = Pattern.compile("(?<![.,-])[-–—](?=.*\\d)|\\bto\\b");
-  private static final Pattern SIGN = Pattern.compile("\\p{Sc}\\h*");
-  private static final Set<String> NOTHING =
-      Set.of("-", "–", "—", "n/a", "na", "none", "nil", "null", "no reserve", "nr", "n/r");
+  private static final Pattern NOTHING = Pattern.compile("(?i)\\p{Sc}?\\h*[-–—]|n/?[ar]|none|nil|null|no reserve");
 
   private final Currencies currency;
   private final int digits;
+
+  /** A catalogue repeats a few hundred amounts. */
+  private final Map<Cell, Long> known = new HashMap<>();
+
   private final boolean told;
   private final @Nullable Boolean decimalComma;
 
@@ -45,8 +49,7 @@ final class Amounts {
     told = hints.decimalComma() != null;
     List<Boolean> shown =
         table
-            .cells(fields)
-            .flatMap(Amounts::ends)
+            .cells(fields).distinct().flatMap(Amounts::ends)
             .map(Amounts::showsDecimalComma)
             .filter(Objects::nonNull)
             .distinct()
@@ -78,11 +81,19 @@ final class Amounts {
 
   /** An amount that may be left out with a dash or a word. */
   @Nullable Long optional(Cell cell) throws Unreadable {
-    String bare = SIGN.matcher(cell.text()).replaceAll("").toLowerCase(Locale.ROOT);
-    return NOTHING.contains(bare) ? null : read(cell);
+    return NOTHING.matcher(cell.text()).matches() ? null : read(cell);
   }
 
   long read(Cell cell) throws Unreadable {
+    Long minor = known.get(cell);
+    if (minor == null) {
+      minor = parse(cell);
+      known.put(cell, minor);
+    }
+    return minor;
+  }
+
+  private long parse(Cell cell) throws Unreadable {
     Matcher parts = PARTS.matcher(cell.text());
     if (cell.text().length() > MAX_CHARS || !parts.matches()) {
       throw cell.text().contains("E+")

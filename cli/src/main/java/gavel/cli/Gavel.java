@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
+import java.util.List;
 import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -30,8 +31,9 @@ import picocli.CommandLine.UnmatchedArgumentException;
     versionProvider = Gavel.Version.class,
     showDefaultValues = true,
     sortOptions = false,
-    usageHelpAutoWidth = true,
-    subcommands = {
+    usageHelpAutoWidth = true)
+public final class Gavel {
+  private static final List<Class<?>> COMMANDS = List.of(
       UpCommand.class,
       DownCommand.class,
       StartCommand.class,
@@ -47,20 +49,31 @@ import picocli.CommandLine.UnmatchedArgumentException;
       LedgerCommand.class,
       GatewayCommand.class,
       AccountsCommand.class,
-      SecretsCommand.class,
-    })
-public final class Gavel {
+      SecretsCommand.class);
+
   private Gavel() {}
 
   public static void main(String[] args) {
+    var gavel = new CommandLine(new Gavel());
+    commandsFor(args).forEach(gavel::addSubcommand);
     System.exit(
-        new CommandLine(new Gavel())
+        gavel
             .registerConverter(InetSocketAddress.class, Addresses::convert)
             .setCaseInsensitiveEnumValuesAllowed(true)
             .setOverwrittenOptionsAllowed(true)
             .setParameterExceptionHandler(Gavel::misused)
             .setExecutionExceptionHandler(Gavel::failed)
             .execute(args));
+  }
+
+  /** Only the command that is named, if one is: loading them all would slow every start. */
+  private static List<Class<?>> commandsFor(String[] args) {
+    for (Class<?> command : COMMANDS) {
+      if (args.length > 0 && command.getAnnotation(Command.class).name().equals(args[0])) {
+        return List.of(command);
+      }
+    }
+    return COMMANDS;
   }
 
   private static int misused(ParameterException error, String[] args) {

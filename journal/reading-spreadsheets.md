@@ -1,0 +1,68 @@
+# Reading a house's spreadsheet
+
+## The problem
+
+A misread catalogue is worse than a refused one. Once a lot has a bid its opening price is fixed, and once it has closed
+it never reopens. Yet a house that is refused for saving a file in Excel's ordinary way will not come back. So the rule
+is: read every spelling that has one meaning, and refuse by cell whatever has two.
+
+## Encodings
+
+Houses' files are usually Windows-1252, and otherwise UTF-8 or UTF-16. Strict UTF-8 with an `--encoding` option is never
+wrong, but refuses the commonest file. So I compared detectors on 2,000 generated catalogues of 2 to 201 lots
+(`experiments/encoding-detectors`), counting files that came out as the wrong text:
+
+| Detector | Windows-1252 | UTF-8 | UTF-16 |
+|---|---|---|---|
+| juniversalchardet 2.5.2 | 443 | 0 | 0 |
+| ICU 79.1 | 13 | 0 | 0 |
+| ICU, choosing only among Unicode and Windows-1252 | 0 | 0 | 0 |
+
+I had expected the small, purpose-built detector to be enough. A catalogue is nearly all ASCII, and a few scattered `£`
+and `è` are too little for statistics over dozens of encodings. Narrowed ICU is in the product. It costs a 15 MB jar and
+a method that ICU marks as internal, and a Cyrillic or Japanese legacy file is read as Western unless its encoding is
+named.
+
+## Separators and the header
+
+Counting separators fails on a title above the header, and on descriptions full of commas. Instead the opening rows are
+parsed with each separator, and the one that yields a row with the most known headings wins. That one rule also finds the
+header, the right sheet of a workbook, and Excel's `sep=;` line.
+
+Unknown columns are left out, since real files have dozens. But a lot whose "Seller's reserve" was left out would sell
+below its reserve, so a heading that resembles a missing reserve, status or limit is refused.
+
+## What a file can prove about itself
+
+`1.200` and `01/07/2030` each have two readings. Always asking would be safe and tiresome; going by the currency or the
+server's locale would be a silent guess. Other cells usually settle it: one `2,50` proves a decimal comma, and one
+`13/07` proves that days come first. If they prove nothing, or both, the cell is refused. Two conventions are taken on
+trust: `1,200` is twelve hundred in a currency with two decimals, and a date with dots has its day first.
+
+## What generated variants found
+
+A separately written generator saved four small samples again in 254 ways. Nothing crashed. These were silent misreads,
+now fixed and tested:
+
+- A row of totals in a bidder list became an approved bidder called `Total`, with the sum of the paddles as its paddle.
+  Catalogues had been safe only by luck, because such a row has no title.
+- Lot `1.0`, from a number format, would have been a different lot from `1`; so would one in full-width digits.
+- A Mac's decomposed accents and no-break spaces made titles that looked the same and compared as changed.
+
+It also counts `1.0000E+04` as an ordinary way to write an amount. That stays refused: Excel writes such a cell as it is
+shown, so digits may be gone.
+
+## All or none beyond 10,000 rows
+
+One log entry holds 10,000 lots, because applying an entry holds up every other sale on that node. Staging parts in the
+ledger and publishing them with one last entry would make any size atomic, but that last entry would have to create every
+timer at once, or every read would have to know about half-imported lots. I did not build it. A longer file is tried in
+full as a dry run first, so a fault in the file saves nothing; only a failure of the cluster, or a first bid on a lot
+that the file changes, can stop it between parts, and the answer then says so.
+
+## Where the time went
+
+On a VM at a load of 45 to 60, `gavel import` of 10,000 lots first took 2.3 to 4.2 s, and a file of three lots took 1.6 s
+of that: most of the cost was the command's own start. An AOT cache saved about 0.4 s, but needs a training run in every
+build and one cache for each set of JVM flags. Changing from the JDK's `HttpClient` to `HttpURLConnection` saved about as
+much for nothing, so the cache was dropped.
