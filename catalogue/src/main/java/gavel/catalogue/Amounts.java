@@ -6,9 +6,7 @@ import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Locale;
 import java.util.Objects;
-import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -26,7 +24,8 @@ final class Amounts {
   private static final Pattern WITH_POINT = figures("[,'’\\h]", "\\.");
   private static final Pattern WITH_COMMA = figures("[.'’\\h]", ",");
   private static final Pattern RANGE = Pattern.compile("(?<![.,-])[-–—](?=.*\\d)|\\bto\\b");
-  private static final Pattern NOTHING = Pattern.compile("(?i)\\p{Sc}?\\h*[-–—]|n/?[ar]|none|nil|null|no reserve");
+  private static final Pattern NOTHING =
+      Pattern.compile("(?i)\\p{Sc}?\\h*[-–—]|n/?[ar]|none|nil|null|no reserve");
 
   private final Currencies currency;
   private final int digits;
@@ -49,7 +48,9 @@ final class Amounts {
     told = hints.decimalComma() != null;
     List<Boolean> shown =
         table
-            .cells(fields).distinct().flatMap(Amounts::ends)
+            .cells(fields)
+            .distinct()
+            .flatMap(Amounts::ends)
             .map(Amounts::showsDecimalComma)
             .filter(Objects::nonNull)
             .distinct()

@@ -48,7 +48,8 @@ final class ClosingTimes {
             .filter(Objects::nonNull)
             .distinct()
             .toList();
-    dayFirst = (hints.dayFirst() != null || shown.size() != 1) ? hints.dayFirst() : shown.getFirst();
+    dayFirst =
+        (hints.dayFirst() != null || shown.size() != 1) ? hints.dayFirst() : shown.getFirst();
   }
 
   /** Unix milliseconds. */

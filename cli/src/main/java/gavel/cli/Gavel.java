@@ -33,23 +33,24 @@ import picocli.CommandLine.UnmatchedArgumentException;
     sortOptions = false,
     usageHelpAutoWidth = true)
 public final class Gavel {
-  private static final List<Class<?>> COMMANDS = List.of(
-      UpCommand.class,
-      DownCommand.class,
-      StartCommand.class,
-      StatusCommand.class,
-      DrainCommand.class,
-      RestartCommand.class,
-      VouchCommand.class,
-      BackupCommand.class,
-      RestoreCommand.class,
-      ImportCommand.class,
-      TokenCommand.class,
-      LoadCommand.class,
-      LedgerCommand.class,
-      GatewayCommand.class,
-      AccountsCommand.class,
-      SecretsCommand.class);
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          UpCommand.class,
+          DownCommand.class,
+          StartCommand.class,
+          StatusCommand.class,
+          DrainCommand.class,
+          RestartCommand.class,
+          VouchCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
+          ImportCommand.class,
+          TokenCommand.class,
+          LoadCommand.class,
+          LedgerCommand.class,
+          GatewayCommand.class,
+          AccountsCommand.class,
+          SecretsCommand.class);
 
   private Gavel() {}
 
