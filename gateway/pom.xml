@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>gavel</groupId>
+      <artifactId>auction</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>gavel</groupId>
       <artifactId>routing</artifactId>
       <version>${project.version}</version>
     </dependency>

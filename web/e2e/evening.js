@@ -98,6 +98,7 @@ async function bidFromATunnel({ cluster }, bob) {
   await tap(bob, "Bid £240");
   await sees(bob, ".banner", "Prices and clocks may be out of date");
   await sees(bob, ".answer", "Sending your bid of £240");
+  await sees(bob, ".standing", "When last heard");
   await fits(bob, "bidder-offline");
   await bob.goto("about:blank");
   await bob.unrouteAll({ behavior: "wait" });
@@ -185,12 +186,19 @@ async function passSecondLot({ alice, clerk, room }) {
   await clerk.keyboard.type("p");
   await sees(alice, ".standing", "This lot was passed: its reserve was not met");
 
-  await clerk.keyboard.type("n");
+  await clerk.keyboard.type("g10\n");
   await sees(clerk, ".block h2", "bureau");
-  await clerk.keyboard.type("bbb");
+  await clerk.getByRole("dialog").waitFor({ state: "detached" });
+await clerk.keyboard.type("bbb");
   await sees(room, ".price", "£900");
   await sees(clerk, ".price", "£900");
-  await clerk.keyboard.type("w");
+  await clerk.keyboard.type("v");
+  await clerk.getByLabel("Reason").fill("Disputed bid");
+  await clerk.keyboard.press("Enter");
+  await sees(room, ".eyebrow", "Lot 10-R");
+  await sees(clerk, ".block", /Lot 10-R.*No bids yet/);
+  await clerk.getByRole("dialog").waitFor({ state: "detached" });
+await clerk.keyboard.type("w");
   await clerk.getByLabel("Reason").fill("Woodworm");
   await clerk.keyboard.press("Enter");
   await sees(room, ".status", "Withdrawn");
@@ -218,13 +226,25 @@ async function account({ staff, bob }) {
   const rows = readFileSync(await (await download).path(), "utf8")
     .trim()
     .split("\r\n");
-  assert.equal(rows.length, 4);
+  assert.equal(rows.length, 5);
   assert.match(rows[1], /^1,Sèvres porcelain vase,sold,bob,\d+,280.00,67.20,13.44,360.64,GBP,/);
   assert.ok(rows[2].startsWith(`2,'${MARKUP},passed,`));
 
   await staff.getByRole("link", { name: "Sèvres" }).click();
   await staff.getByRole("img", { name: "The price rose from £100 to £280" }).waitFor();
   await fits(staff, "staff-audit");
+  await press(staff, "Adjust");
+  await staff.getByLabel("The right paddle").fill("1");
+  await staff.getByLabel("Reason").fill("Wrong paddle");
+  await staff.keyboard.press("Enter");
+  await sees(staff, "tr", /adjusted.*alice.*Wrong paddle/);
+  await openTab(staff, "Terms");
+  await press(staff, "Save terms");
+  await sees(staff, ".note", "Saved.");
+  await fits(staff, "staff-terms");
+  await openTab(staff, "History");
+  await sees(staff, "tr", "sale created");
+  assert.equal(await staff.getByText("sale changed").count(), 0);
   await openTab(staff, "Lots");
   await sees(staff, "th", "Reserve");
   await fits(staff, "staff-lots");

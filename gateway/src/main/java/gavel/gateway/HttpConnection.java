@@ -132,7 +132,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (!admitted) {
       throw new Problem(503, "overloaded", "this gateway has no room for another connection");
     }
-    requireFit(request, HttpUtil.getContentLength(request, 0L));
+    lane.api().requireFit(request, HttpUtil.getContentLength(request, 0L));
     head = request;
     body = Unpooled.buffer(0);
     if (HttpUtil.is100ContinueExpected(request)) {
@@ -142,7 +142,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void gather(HttpRequest request, HttpContent content) {
-    requireFit(request, (long) body.readableBytes() + content.content().readableBytes());
+    lane.api().requireFit(request, (long) body.readableBytes() + content.content().readableBytes());
     if (!hold(body.readableBytes() + content.content().readableBytes())) {
       throw noRoom();
     }
@@ -169,12 +169,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       lane.handle(channel, whole, response -> respond(response, keepAlive));
     } finally {
       whole.release();
-    }
-  }
-
-  private static void requireFit(HttpRequest request, long bytes) {
-    if (bytes > 0 && bytes > Api.maxBody(request)) {
-      throw Problem.tooLarge("the body is over this request's " + Api.maxBody(request) + " bytes");
     }
   }
 

@@ -31,6 +31,10 @@ final class Lane {
     this.metrics = metrics;
   }
 
+  Api.Lane api() {
+    return api;
+  }
+
   Limits limits() {
     return limits;
   }

@@ -39,11 +39,6 @@ public final class Api implements AutoCloseable {
     this.tokens = tokens;
   }
 
-  /** The most bytes that this request's body may have. */
-  public static int maxBody(HttpRequest request) {
-    return Routes.maxBody(request);
-  }
-
   public static FullHttpResponse response(Problem problem) {
     return Responses.of(Answer.of(problem));
   }
@@ -60,6 +55,20 @@ public final class Api implements AutoCloseable {
   /** The interface as one lane sees it. Used only on that lane's loop. */
   public record Lane(
       GatewayConfig config, Tokens tokens, Executor workers, Router router, Loop loop) {
+    /**
+     * Refuses a body that has reached this size. Only staff may send a large one, and that is
+     * checked before it is read, so strangers cannot fill the room that imports need.
+     */
+    public void requireFit(HttpRequest head, long bytes) {
+      if (bytes > Route.SMALL_BODY) {
+        int most = Routes.find(head.method(), Target.parse(head.uri())).maxBody();
+        if (bytes > most) {
+          throw Problem.tooLarge("the body is over this request's " + most + " bytes");
+        }
+        var _ = new Request(head, new byte[0], tokens);
+      }
+    }
+
     /** Replies exactly once, now or later. The request may be released when this returns. */
     public void handle(FullHttpRequest request, Consumer<FullHttpResponse> reply) {
       Call.start(this, request, reply);

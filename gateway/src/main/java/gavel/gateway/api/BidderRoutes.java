@@ -1,5 +1,6 @@
 package gavel.gateway.api;
 
+import gavel.auction.Limits;
 import gavel.gateway.auth.Role;
 import gavel.gateway.json.BidderJson;
 import gavel.gateway.json.Fields;
@@ -42,7 +43,7 @@ final class BidderRoutes {
 
   private static Command putBidders(Request request) {
     var bidders = PutBidders.newBuilder().setDryRun(request.flag("dry_run"));
-    for (Fields bidder : Fields.parseArray(request.body(), LotRoutes.MAX_BATCH)) {
+    for (Fields bidder : Fields.parseArray(request.body(), Limits.MAX_LIST)) {
       bidder.only("bidder", "name", "email", "status", "paddle", "limit", "clear_limit");
       bidders.addBidders(BidderJson.spec(bidder.id("bidder"), bidder));
     }

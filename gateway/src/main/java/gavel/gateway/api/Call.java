@@ -12,6 +12,7 @@ import gavel.protocol.directory.Answer.Status;
 import gavel.protocol.directory.Ask;
 import gavel.routing.Failure;
 import gavel.routing.Outcome;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
@@ -48,7 +49,7 @@ final class Call {
       return;
     }
     try {
-      var request = new Request(http, lane.tokens());
+      var request = new Request(http, ByteBufUtil.getBytes(http.content()), lane.tokens());
       request.route().handler().accept(new Call(lane, request, reply));
     } catch (Problem problem) {
       FullHttpResponse response = Api.response(problem);

@@ -2,6 +2,7 @@ package gavel.gateway.api;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import gavel.auction.Limits;
 import gavel.catalogue.Fault;
 import gavel.catalogue.Listing;
 import gavel.gateway.json.Bids;
@@ -56,7 +57,7 @@ final class Import<T extends MessageLite> {
     var bounds = new ArrayList<>(List.of(0));
     long bytes = 0;
     for (int i = 0; i < items.size(); i++) {
-      if (i - bounds.getLast() == LotRoutes.MAX_BATCH || bytes > MAX_PART_BYTES) {
+      if (i - bounds.getLast() == Limits.MAX_LIST || bytes > MAX_PART_BYTES) {
         bounds.add(i);
         bytes = 0;
       }

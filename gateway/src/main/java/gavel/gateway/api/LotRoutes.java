@@ -1,6 +1,7 @@
 package gavel.gateway.api;
 
 import com.google.protobuf.ByteString;
+import gavel.auction.Limits;
 import gavel.gateway.json.Answer;
 import gavel.gateway.json.Bids;
 import gavel.gateway.json.Fields;
@@ -18,7 +19,6 @@ import io.netty.handler.codec.http.FullHttpResponse;
 
 /** Cataloguing lots, reading them and bidding on them. */
 final class LotRoutes {
-  static final int MAX_BATCH = 10_000;
 
   private LotRoutes() {}
 
@@ -102,7 +102,7 @@ final class LotRoutes {
   private static Command putLots(Request request, SaleView sale) {
     var zone = SaleJson.zone(sale);
     var lots = PutLots.newBuilder().setDryRun(request.flag("dry_run"));
-    for (Fields lot : Fields.parseArray(request.body(), MAX_BATCH)) {
+    for (Fields lot : Fields.parseArray(request.body(), Limits.MAX_LIST)) {
       lots.addLots(LotJson.spec(lot.id("lot"), lot, zone));
     }
     return request.command().setPutLots(lots).build();

@@ -11,10 +11,9 @@ import gavel.gateway.json.Fields;
 import gavel.gateway.json.Problem;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Query;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpRequest;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.List;
@@ -33,7 +32,8 @@ final class Request {
   private final @Nullable Caller caller;
   private final byte[] body;
 
-  Request(FullHttpRequest request, Tokens tokens) {
+  Request(HttpRequest request, byte[] body, Tokens tokens) {
+    this.body = body;
     this.tokens = tokens;
     target = Target.parse(request.uri());
     route = Routes.find(request.method(), target);
@@ -47,7 +47,6 @@ final class Request {
     if (target.segments().getFirst().equals("v1")) {
       target.query().forEach(this::checkParameter);
     }
-    body = ByteBufUtil.getBytes(request.content());
   }
 
   private void checkParameter(String name, List<String> values) {

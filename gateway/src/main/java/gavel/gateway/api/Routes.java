@@ -11,7 +11,6 @@ import static io.netty.handler.codec.http.HttpMethod.PUT;
 import gavel.gateway.auth.Role;
 import gavel.gateway.json.Problem;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpRequest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -107,14 +106,5 @@ final class Routes {
             .filter(route -> route.matches(target.segments()))
             .map(route -> route.method().name())
             .toList());
-  }
-
-  static int maxBody(HttpRequest request) {
-    try {
-      return find(request.method(), Target.parse(request.uri())).maxBody();
-    } catch (Problem unroutable) {
-      // It is refused for that, once its body has been read.
-      return Route.SMALL_BODY;
-    }
   }
 }

@@ -2,6 +2,7 @@ package gavel.gateway.json;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import gavel.auction.Limits;
 import gavel.gateway.auth.Caller;
 import gavel.gateway.auth.Role;
 import gavel.protocol.auction.Bid;
@@ -12,7 +13,7 @@ import java.util.List;
 
 /** A bid's way in and out, shared by HTTP and the stream. */
 public final class Bids {
-  public static final int MAX_KEY_CHARS = 255;
+  public static final int MAX_KEY_CHARS = Limits.MAX_KEY;
 
   private static final List<BidKind> KINDS = List.of(BidKind.EXACT, BidKind.MAX);
 

@@ -1,10 +1,13 @@
 package gavel.gateway.json;
 
+import gavel.auction.Limits;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -14,13 +17,15 @@ import tools.jackson.databind.json.JsonMapper;
  */
 public final class Fields {
   /** The largest whole number that JavaScript holds exactly. */
-  public static final long MAX_MONEY = (1L << 53) - 1;
+  public static final long MAX_MONEY = Limits.MAX_AMOUNT;
 
-  public static final int MAX_ID_CHARS = 128;
   public static final int MAX_LINE_CHARS = 1_000;
   public static final int MAX_PROSE_CHARS = 20_000;
 
-  private static final JsonMapper MAPPER = new JsonMapper(Json.FACTORY.copy());
+  private static final JsonMapper MAPPER =
+      JsonMapper.builder(Json.FACTORY.copy())
+          .enable(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY)
+          .build();
 
   private final JsonNode node;
   private final String path;
@@ -44,8 +49,8 @@ public final class Fields {
 
   /** Checks the id of a sale, lot or bidder. */
   public static String checkId(String name, String id) {
-    checkText(name, id, MAX_ID_CHARS);
-    if (id.equals(".") || id.equals("..") || id.chars().anyMatch(Character::isISOControl)) {
+    checkText(name, id, Limits.MAX_ID);
+    if (id.equals(".") || id.equals("..") || !Limits.isId(id)) {
       throw Problem.invalid(name + " may not be '.' or '..', or hold control characters");
     }
     return id;
@@ -68,7 +73,7 @@ public final class Fields {
 
   /** Refuses every field but these. */
   public Fields only(String... known) {
-    List<String> allowed = List.of(known);
+    List<String> allowed = Arrays.asList(known);
     for (String name : node.propertyNames()) {
       if (!allowed.contains(name)) {
         String shown = name.length() > 64 ? name.substring(0, 64) : name;

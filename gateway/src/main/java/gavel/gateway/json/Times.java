@@ -3,35 +3,26 @@ package gavel.gateway.json;
 import gavel.catalogue.LocalTimes;
 import java.time.DateTimeException;
 import java.time.Instant;
-import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.DateTimeParseException;
 import org.jspecify.annotations.Nullable;
 
 /** RFC 3339 times, and local times in a sale's zone. */
 public final class Times {
-  private static final int DAY = 86_400_000;
+  private static final DateTimeFormatter UTC =
+      new DateTimeFormatterBuilder().appendInstant(3).toFormatter();
   private static final Instant EARLIEST = Instant.parse("2000-01-01T00:00:00Z");
   private static final Instant LATEST = Instant.parse("3000-01-01T00:00:00Z");
 
   private Times() {}
 
-  /** UTC, always with milliseconds. Every receipt has two, so this avoids a DateTimeFormatter. */
+  /** UTC, always with milliseconds. */
   public static String format(long unixMillis) {
-    var text = new StringBuilder(24).append(LocalDate.ofEpochDay(Math.floorDiv(unixMillis, DAY)));
-    int ofDay = Math.floorMod(unixMillis, DAY);
-    twoDigits(text.append('T'), ofDay / 3_600_000);
-    twoDigits(text.append(':'), ofDay / 60_000 % 60);
-    twoDigits(text.append(':'), ofDay / 1000 % 60);
-    twoDigits(text.append('.').append(ofDay / 100 % 10), ofDay % 100);
-    return text.append('Z').toString();
-  }
-
-  private static void twoDigits(StringBuilder text, int value) {
-    text.append((char) ('0' + value / 10)).append((char) ('0' + value % 10));
+    return UTC.format(Instant.ofEpochMilli(unixMillis));
   }
 
   /**

@@ -1,8 +1,12 @@
 package gavel.gateway.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.gateway.auth.Role;
+import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpVersion;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -95,6 +99,17 @@ class AccessApiTest extends ApiFixture {
     post("/v1/tokens", admin, "{'bidder':'b','role':'admin'}").is(400);
     ledger.pass(6_000);
     get("/v1/me", brief).is(401, "code=token_expired");
+  }
+
+  @Test
+  void aLargeBodyIsReadOnlyFromStaffWhoMaySendOne() {
+    var head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, SALE + "/catalogue");
+    assertThatThrownBy(() -> gateway.requireFit(head, 1 << 20)).hasMessageContaining("token");
+    head.headers().set("Authorization", "Bearer " + bidder("a"));
+    assertThatThrownBy(() -> gateway.requireFit(head, 1 << 20)).hasMessageContaining("admin");
+    head.headers().set("Authorization", "Bearer " + admin);
+    gateway.requireFit(head, 32 << 20);
+    assertThatThrownBy(() -> gateway.requireFit(head, (32 << 20) + 1)).hasMessageContaining("over");
   }
 
   @Test
