@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** Sales in JSON. Only shapes are checked here: the ledger applies the rules. */
 public final class SaleJson {
   private static final int MAX_BANDS = 100;
-  private static final long MAX_BPS = 1_000_000;
+  private static final long MAX_BPS = 10_000;
   private static final long DAY_MS = 86_400_000;
 
   private SaleJson() {}
