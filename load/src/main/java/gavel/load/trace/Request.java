@@ -16,6 +16,7 @@ public record Request(Purpose purpose, long due, List<Attempt> attempts) {
   /**
    * One message on the wire and its answer.
    *
+   * @param gateway its index, or -1 if the bidder had no connection to send on
    * @param status the HTTP status or its equivalent on the stream; zero if no answer came
    * @param code {@code receipt}, an error's code, or {@code disconnected}
    */

@@ -174,17 +174,12 @@ final class Bidders implements Crowd {
     if (!pair.get(sending.line).ready()) {
       sending.line ^= 1;
     }
+    sending.sentAt = reactor.now();
     if (pair.get(sending.line).ready()) {
-      sending.sentAt = reactor.now();
       pair.get(sending.line).send(sending);
     } else {
-      retry(sending);
+      ended(sending, -1, false, 0, Line.DISCONNECTED, "");
     }
-  }
-
-  private void retry(Sending sending) {
-    sending.line ^= 1;
-    reactor.at(network.backoff(++sending.failures), () -> send(sending));
   }
 
   private void ended(
@@ -195,7 +190,8 @@ final class Bidders implements Crowd {
         .attempts()
         .add(new Attempt(sending.sentAt - start, gateway, http, now, status, code, body));
     if ((status == 0 || Answer.isTemporary(status)) && !sending.placed.abandoned()) {
-      retry(sending);
+      sending.line ^= 1;
+      reactor.at(network.backoff(++sending.failures), () -> send(sending));
     } else {
       ended++;
     }
