@@ -44,6 +44,7 @@ final class SimDatabase implements Database {
     }
 
     /** Returns the opposite changes. */
+    @SuppressWarnings("ReferenceEquality") // A deletion is marked by identity.
     private Changes apply(Changes changes) {
       NavigableMap<byte[], byte[]> space = space(changes.space());
       NavigableMap<byte[], byte[]> before = noPairs();
