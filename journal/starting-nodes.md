@@ -18,7 +18,7 @@ but not with a different number of ledgers.
 ## A pid is not a process
 
 `cluster.json` outlives a reboot, after which its pids belong to strangers. A recorded start time would tell them apart,
-but it shifts when the wall clock is stepped, which the fault tests do. The command line does not: a process is the
+but it shifts when the wall clock is stepped. The command line does not: a process is the
 node only if it names that node's options file. The same check reads an unreaped zombie as stopped. A killed process
 loses its command line before it frees its ports, so the check for a busy port waits two seconds before it complains.
 
