@@ -7,7 +7,10 @@ import ch.qos.logback.classic.encoder.PatternLayoutEncoder;
 import ch.qos.logback.classic.spi.Configurator;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.ConsoleAppender;
+import ch.qos.logback.core.filter.Filter;
 import ch.qos.logback.core.spi.ContextAwareBase;
+import ch.qos.logback.core.spi.FilterReply;
+import gavel.storage.LedgerProcess;
 
 /** Logs one logfmt line for each event, stack trace included, to standard error. */
 public final class Logging extends ContextAwareBase implements Configurator {
@@ -27,11 +30,21 @@ public final class Logging extends ContextAwareBase implements Configurator {
     appender.setContext(context);
     appender.setTarget("System.err");
     appender.setEncoder(encoder);
+    appender.addFilter(new WithoutRehearsals());
     appender.start();
 
     Logger root = context.getLogger(Logger.ROOT_LOGGER_NAME);
     root.setLevel(Level.toLevel(System.getenv("GAVEL_LOG"), Level.INFO));
     root.addAppender(appender);
     return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
+  }
+
+  private static final class WithoutRehearsals extends Filter<ILoggingEvent> {
+    @Override
+    public FilterReply decide(ILoggingEvent event) {
+      return event.getThreadName().startsWith(LedgerProcess.REHEARSAL_THREADS)
+          ? FilterReply.DENY
+          : FilterReply.NEUTRAL;
+    }
   }
 }

@@ -1,0 +1,118 @@
+package gavel.storage;
+
+import gavel.ledger.LedgerNode;
+import gavel.ledger.disk.DamagedDiskException;
+import gavel.ledger.disk.Disk;
+import gavel.ports.Link;
+import gavel.ports.SettlementSink;
+import gavel.transport.Identity;
+import gavel.transport.NettyLoop;
+import gavel.transport.NettyNetwork;
+import gavel.transport.Sockets;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A {@link LedgerNode} on a thread, a data folder and a listening socket. */
+final class LedgerServer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(LedgerServer.class);
+
+  private final DataFolder folder;
+  private final Consumer<Throwable> onFailure;
+  private final EventLoopGroup threads;
+  private final NettyLoop loop;
+  private final NettyNetwork network;
+  private final Opened opened;
+
+  private record Opened(SegmentLog log, RocksDatabase database, LedgerNode node) {}
+
+  /** Returns once the node is listening. A damaged disk is set aside, and the node starts empty. */
+  LedgerServer(
+      String thread, LedgerConfig config, SettlementSink accounts, Consumer<Throwable> onFailure)
+      throws IOException {
+    this.onFailure = onFailure;
+    folder = new DataFolder(config.dataDir());
+    threads = Sockets.loops(thread, 1);
+    loop = new NettyLoop(threads.next(), this::failed);
+    var place = config.settings().place();
+    network =
+        new NettyNetwork(
+            loop, new Identity(place.name(), Link.Role.LEDGER, place.address(), config.secrets()));
+    Opened first;
+    try {
+      first = open(config, accounts);
+    } catch (DamagedDiskException damage) {
+      folder.markDamaged(String.valueOf(damage.getMessage()));
+      LOG.atError().addKeyValue("cause", damage.getMessage()).log("the data folder is damaged");
+      first = open(config, accounts);
+    }
+    opened = first;
+    network.listen(config.listen(), opened.node());
+  }
+
+  private Opened open(LedgerConfig config, SettlementSink accounts) throws IOException {
+    if (folder.isMarkedDamaged()) {
+      folder.setAside();
+      LOG.atError()
+          .addKeyValue("kept_in", folder.setAsideTo())
+          .log("starting empty, to catch up from the other replicas");
+    }
+    var witness = new MappedWitness(MappedWitness.pathFor(config.witnessDir(), config.dataDir()));
+    var database = new RocksDatabase(folder.state(), loop::execute, this::failed);
+    var settings = config.settings();
+    var log = new SegmentLog(folder.log(), settings.segmentBytes(), loop::execute, this::failed);
+    var disk = new Disk(log, database, witness);
+    var random = new SplittableRandom(new SecureRandom().nextLong());
+    try {
+      var node =
+          CompletableFuture.supplyAsync(
+              () -> new LedgerNode(settings, loop, random, network, disk, accounts),
+              loop.eventLoop());
+      return new Opened(log, database, node.join());
+    } catch (CompletionException e) {
+      log.close();
+      database.close();
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+
+  /** Asks the node something on its own thread. */
+  <T> CompletableFuture<T> ask(Function<LedgerNode, T> question) {
+    return CompletableFuture.supplyAsync(() -> question.apply(opened.node()), loop::execute);
+  }
+
+  private void failed(Throwable failure) {
+    try {
+      if (failure instanceof DamagedDiskException) {
+        folder.markDamaged(String.valueOf(failure.getMessage()));
+      }
+    } catch (IOException e) {
+      failure.addSuppressed(e);
+    }
+    onFailure.accept(failure);
+  }
+
+  /** Gives this node's shards to other replicas, waiting a few seconds at most. */
+  void handOver() {
+    var handedOver = new CompletableFuture<Boolean>();
+    loop.execute(() -> opened.node().agent().handOver(() -> handedOver.complete(true)));
+    handedOver.completeOnTimeout(false, 5, TimeUnit.SECONDS).join();
+  }
+
+  @Override
+  public void close() throws IOException {
+    network.close();
+    threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+    opened.log().close();
+    opened.database().close();
+    folder.close();
+  }
+}
