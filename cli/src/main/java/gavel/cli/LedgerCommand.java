@@ -111,7 +111,14 @@ final class LedgerCommand implements Callable<Integer> {
     var ledger = LedgerProcess.start(config, new WebhookSink(accounts, secrets.webhook()));
     if (monitor != null) {
       // It answers until the process ends, through the hand-over too.
-      var _ = new LedgerMonitor(monitor, question -> ledger.ask(it -> question.apply(it.agent())));
+      var _ =
+          new LedgerMonitor(
+              monitor,
+              () ->
+                  ledger.ask(
+                      it ->
+                          new LedgerMonitor.Sample(
+                              it.agent().status(), it.agent().ready() && ledger.isWarm())));
     }
     return NodeOptions.serve(name, ledger);
   }

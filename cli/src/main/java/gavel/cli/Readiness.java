@@ -31,6 +31,13 @@ final class Readiness implements AutoCloseable {
     return ledgersAre(NodeView::getCaughtUp);
   }
 
+  boolean ledgersWarm() {
+    return started.stream()
+        .filter(node -> node.role() == Role.LEDGER)
+        .map(node -> "http://" + Addresses.LOOPBACK + ":" + Ports.monitoring(node.port()))
+        .allMatch(monitor -> new Api(monitor, "").get("/readyz").ok());
+  }
+
   boolean othersServe() {
     while (!unready.isEmpty() && new Api(unready.element().url(), "").get("/readyz").ok()) {
       unready.remove();

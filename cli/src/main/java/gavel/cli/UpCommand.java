@@ -17,6 +17,7 @@ import picocli.CommandLine.Option;
     description = "Starts, restarts or grows a cluster of separate processes on this machine.")
 final class UpCommand implements Callable<Integer> {
   private static final Duration LONGEST_START = Duration.ofMinutes(3);
+  private static final Duration USUAL_WARM_UP = Duration.ofSeconds(10);
   private static final Duration USUAL_CATCH_UP = Duration.ofSeconds(15);
 
   @Mixin ClusterFolder folder;
@@ -70,6 +71,7 @@ final class UpCommand implements Callable<Integer> {
               .formatted(folder.path(), planned.gateways().getFirst()));
     }
     LocalCluster.requireFreePorts(stopped);
+    boolean isNew = !planned.formed();
     owned = cluster.launch(stopped);
     for (Node node : owned) {
       processes.awaitLaunched(node);
@@ -81,6 +83,10 @@ final class UpCommand implements Callable<Integer> {
       await(processes, "the gateways and the accounts receiver", readiness::othersServe);
       if (!Poll.until(USUAL_CATCH_UP, readiness::ledgersCaughtUp)) {
         System.out.println("Some ledgers are still catching up; 'gavel status' shows which.");
+      }
+      // A restarted cluster has bidders waiting. A new one may as well be fast from its first bid.
+      if (isNew) {
+        Poll.until(USUAL_WARM_UP, readiness::ledgersWarm);
       }
     }
     if (planned.demo()) {

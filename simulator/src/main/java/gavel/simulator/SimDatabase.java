@@ -48,14 +48,13 @@ final class SimDatabase implements Database {
     private Changes apply(Changes changes) {
       NavigableMap<byte[], byte[]> space = space(changes.space());
       NavigableMap<byte[], byte[]> before = noPairs();
-      changes
-          .pairs()
-          .forEach(
-              (key, value) -> {
-                byte[] old = value == DELETED ? space.remove(key) : space.put(key, value);
-                before.put(key, old == null ? DELETED : old);
-              });
-      return new Changes(changes.space(), before);
+      for (var pair : changes.pairs()) {
+        byte[] key = pair.getKey();
+        byte[] old =
+            pair.getValue() == DELETED ? space.remove(key) : space.put(key, pair.getValue());
+        before.putIfAbsent(key, old == null ? DELETED : old);
+      }
+      return new Changes(changes.space(), before.entrySet());
     }
   }
 
@@ -130,7 +129,7 @@ final class SimDatabase implements Database {
         () -> {
           NavigableMap<byte[], byte[]> deletions = noPairs();
           contents.space(space).keySet().forEach(key -> deletions.put(key, DELETED));
-          contents.write(List.of(new Changes(space, deletions)));
+          contents.write(List.of(new Changes(space, deletions.entrySet())));
         });
   }
 

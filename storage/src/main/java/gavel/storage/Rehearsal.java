@@ -50,7 +50,8 @@ final class Rehearsal {
     var rehearsal = new Rehearsal(scratch);
     EventLoopGroup threads = Sockets.loops(REHEARSAL_THREADS, 1);
     try {
-      return rehearsal.run(new NettyLoop(threads.next(), rehearsal.answered::completeExceptionally));
+      return rehearsal.run(
+          new NettyLoop(threads.next(), rehearsal.answered::completeExceptionally));
     } finally {
       threads.shutdownGracefully(0, 1, TimeUnit.SECONDS);
       for (LedgerServer server : rehearsal.servers) {
@@ -67,7 +68,10 @@ final class Rehearsal {
       try (var free = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
         addresses.add((InetSocketAddress) free.getLocalSocketAddress());
         nodes.add(
-            Node.newBuilder().setName("r" + i).setAddress("127.0.0.1:" + free.getLocalPort()).build());
+            Node.newBuilder()
+                .setName("r" + i)
+                .setAddress("127.0.0.1:" + free.getLocalPort())
+                .build());
       }
     }
     for (int i = 0; i < NODES; i++) {

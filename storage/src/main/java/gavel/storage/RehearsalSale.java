@@ -19,10 +19,10 @@ import java.util.concurrent.CompletableFuture;
 /** The traffic of a {@link Rehearsal}: winning, losing and repeated bids, reads, and closes. */
 final class RehearsalSale implements Watcher {
   private static final String NAME = "rehearsal";
-  private static final int BIDS = Integer.getInteger("rehearse.bids", 20_000);
+  private static final int BIDS = 15_000;
   private static final int AT_ONCE = 12;
   private static final int BIDDERS = 2000;
-  private static final int CLOSING_LOTS = 600;
+  private static final int CLOSING_LOTS = 2000;
   private static final Topic HOT = Topic.newBuilder().setSale(NAME).setLot("0").build();
 
   private final Loop loop;
@@ -69,7 +69,7 @@ final class RehearsalSale implements Watcher {
               .setLot(Integer.toString(lot))
               .setTitle(NAME)
               .setOpening(10)
-              .setEndsAt(now + (lot == 0 ? 5500 : 800 + lot)));
+              .setEndsAt(now + (lot == 0 ? 5500 : 600 + lot / 4)));
     }
     router.command(
         NAME,

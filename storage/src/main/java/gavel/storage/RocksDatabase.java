@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -147,7 +148,10 @@ public final class RocksDatabase implements Database, AutoCloseable {
   private void writeNow(List<Changes> changes) {
     try (var batch = new WriteBatch()) {
       for (Changes space : changes) {
-        for (var pair : space.pairs().entrySet()) {
+        // A hot lot is rewritten by every entry, and the memtable takes keys in order faster.
+        var latest = new TreeMap<byte[], byte[]>(Arrays::compareUnsigned);
+        space.pairs().forEach(pair -> latest.put(pair.getKey(), pair.getValue()));
+        for (var pair : latest.entrySet()) {
           byte[] key = prefixed(space.space(), pair.getKey());
           if (pair.getValue() == DELETED) {
             batch.delete(key);

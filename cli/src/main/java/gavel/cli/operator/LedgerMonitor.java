@@ -1,7 +1,6 @@
 package gavel.cli.operator;
 
 import com.sun.net.httpserver.HttpExchange;
-import gavel.directory.Agent;
 import gavel.protocol.directory.NodeStatus;
 import gavel.protocol.directory.ReplicaStatus;
 import io.prometheus.metrics.exporter.httpserver.HTTPServer;
@@ -20,7 +19,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import java.util.function.ToLongFunction;
 
 /** A ledger node's {@code /metrics}, {@code /healthz} and {@code /readyz}. */
@@ -32,7 +30,7 @@ public final class LedgerMonitor implements AutoCloseable {
 
   /** Takes a sample on the node's own thread. */
   public interface Source {
-    CompletableFuture<Sample> ask(Function<Agent, Sample> question);
+    CompletableFuture<Sample> ask();
   }
 
   private final Source source;
@@ -63,7 +61,7 @@ public final class LedgerMonitor implements AutoCloseable {
   /** Empty if the node's loop is stuck. */
   private Optional<Sample> sample() {
     return source
-        .ask(agent -> new Sample(agent.status(), agent.ready()))
+        .ask()
         .thenApply(Optional::of)
         .completeOnTimeout(Optional.empty(), PATIENCE_SECONDS, TimeUnit.SECONDS)
         .join();

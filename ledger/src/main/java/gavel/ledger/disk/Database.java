@@ -1,7 +1,7 @@
 package gavel.ledger.disk;
 
 import java.util.List;
-import java.util.NavigableMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * durable one. Any failure to read or write stops the node.
  */
 public interface Database {
-  /** Stands for a deletion in a map of changes. Compared by identity. */
+  /** Stands for a deletion among changes. Compared by identity. */
   @SuppressWarnings("MutablePublicArray")
   byte[] DELETED = new byte[0];
 
@@ -33,8 +33,8 @@ public interface Database {
   /** Deletes a whole space, after earlier writes. */
   void clear(long space);
 
-  /** New values, or {@link #DELETED}, for keys of one space. */
-  record Changes(long space, NavigableMap<byte[], byte[]> pairs) {}
+  /** New values, or {@link #DELETED}, for keys of one space. A key's last value wins. */
+  record Changes(long space, Iterable<Map.Entry<byte[], byte[]>> pairs) {}
 
   /** Walks pairs in key order. It starts before the first. */
   interface Cursor extends AutoCloseable {

@@ -1,8 +1,6 @@
 package gavel.ledger.disk;
 
 import gavel.ports.Store;
-import java.util.Arrays;
-import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -11,8 +9,8 @@ public final class Space implements Store {
   private final long id;
   private final Database database;
   private final Spaces spaces;
-  private NavigableMap<byte[], byte[]> fresh = newChanges();
-  private NavigableMap<byte[], byte[]> writing = newChanges();
+  private Unwritten fresh = new Unwritten();
+  private Unwritten writing = new Unwritten();
 
   Space(long id, Database database, Spaces spaces) {
     this.id = id;
@@ -38,7 +36,7 @@ public final class Space implements Store {
 
   @Override
   public void put(byte[] key, byte[] value) {
-    spaces.changed(this, fresh.isEmpty(), key.length + value.length);
+    spaces.changed(this, fresh.writes().isEmpty(), key.length + value.length);
     fresh.put(key, value);
   }
 
@@ -49,8 +47,9 @@ public final class Space implements Store {
 
   @Override
   public void scan(byte[] from, byte[] to, Visitor visitor) {
-    var written = new OverlayCursor(database.cursor(id, from, to), writing.subMap(from, to));
-    try (var cursor = new OverlayCursor(written, fresh.subMap(from, to))) {
+    var written =
+        new OverlayCursor(database.cursor(id, from, to), writing.sorted().subMap(from, to));
+    try (var cursor = new OverlayCursor(written, fresh.sorted().subMap(from, to))) {
       boolean wanted = true;
       while (wanted && cursor.next()) {
         wanted = visitor.visit(cursor.key(), cursor.value());
@@ -60,22 +59,18 @@ public final class Space implements Store {
 
   /** Every pair as it is now, whatever is written later. */
   public Database.Cursor snapshot() {
-    var changes = new TreeMap<>(writing);
-    changes.putAll(fresh);
+    var changes = new TreeMap<>(writing.sorted());
+    changes.putAll(fresh.sorted());
     return new OverlayCursor(database.cursor(id, new byte[0], null), changes);
   }
 
   Database.Changes startWrite() {
     writing = fresh;
-    fresh = newChanges();
-    return new Database.Changes(id, writing);
+    fresh = new Unwritten();
+    return new Database.Changes(id, writing.writes());
   }
 
   void finishWrite() {
-    writing = newChanges();
-  }
-
-  private static NavigableMap<byte[], byte[]> newChanges() {
-    return new TreeMap<>(Arrays::compareUnsigned);
+    writing = new Unwritten();
   }
 }

@@ -13,7 +13,7 @@ public final class Spaces {
   public static final long LOCAL = 0;
 
   private static final long REPLAY_BYTES = 4L << 20;
-  private static final long GATHER_NANOS = 4_000_000;
+  private static final long GATHER_NANOS = 20_000_000;
   private static final long BUSY_BYTES = 32L << 20;
   private static final long MAX_BYTES = 256L << 20;
 
