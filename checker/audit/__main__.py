@@ -1,0 +1,80 @@
+"""Records a run against a Gavel cluster, or judges a record. Exits with 1 on a violation."""
+
+import argparse
+import asyncio
+import random
+from concurrent.futures import ProcessPoolExecutor
+from multiprocessing import get_context
+from pathlib import Path
+
+from .bidders import run_bidders
+from .clerk import conduct, follow_owner
+from .judge import judge
+from .record import Clock, Recorder
+from .staff import Options, collect, prepare
+
+
+async def record(options: Options) -> None:
+    plan = await prepare(options)
+    print(f"seed {options.seed}; bids start at {plan.start:.1f}", flush=True)
+    recorder = Recorder(options.out, "staff")
+    loop = asyncio.get_running_loop()
+    with ProcessPoolExecutor(options.workers, get_context("spawn")) as pool:
+        owners = asyncio.gather(*(follow_owner(plan, sale, recorder) for sale in plan.sales))
+        await asyncio.gather(
+            *(loop.run_in_executor(pool, run_bidders, plan, i) for i in range(options.workers)),
+            *(conduct(plan, sale, recorder) for sale in plan.sales if sale.terms["kind"] == "live"),
+        )
+    owners.cancel()
+    await asyncio.gather(owners, return_exceptions=True)
+    recorder.close()
+    await asyncio.gather(*(collect(options, sale) for sale in plan.sales))
+
+
+def _arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python3 -m audit", description=__doc__)
+    commands = parser.add_subparsers(dest="command", required=True)
+    run = commands.add_parser("record", help="bid, watch and write down what happens")
+    run.add_argument("--gateways", required=True, metavar="URL,URL")
+    run.add_argument("--accounts", required=True, metavar="URL")
+    run.add_argument("--token-file", required=True, type=Path, help="holds an admin's token")
+    run.add_argument("--seconds", type=float, default=60, help="over which lots fall due")
+    run.add_argument(
+        "--patience", type=float, default=180, help="seconds more, for time given back"
+    )
+    run.add_argument("--rate", type=float, default=3000, help="new bids a second")
+    run.add_argument("--sales", type=int, default=12)
+    run.add_argument("--seed", type=int, default=random.randrange(10**9))
+    verdict = commands.add_parser("judge", help="check a record against the promises")
+    verdict.add_argument("--phases", type=Path, help="lines of a Unix time and a name")
+    for command in (run, verdict):
+        command.add_argument("out", type=Path, help="the record's folder")
+        command.add_argument("--workers", type=int, default=4, help="processes")
+    return parser.parse_args()
+
+
+def main() -> int:
+    given = _arguments()
+    if given.command == "judge":
+        lines = given.phases.read_text().splitlines() if given.phases else []
+        marks = [(float(at), name) for at, name in (line.split(maxsplit=1) for line in lines)]
+        return 1 if judge(given.out, marks, given.workers) else 0
+    options = Options(
+        gateways=given.gateways.split(","),
+        accounts=given.accounts,
+        token=given.token_file.read_text().strip(),
+        out=given.out,
+        seconds=given.seconds,
+        patience=given.patience,
+        rate=given.rate,
+        sales=given.sales,
+        workers=given.workers,
+        seed=given.seed,
+        clock=Clock(),
+    )
+    asyncio.run(record(options))
+    return 0
+
+
+if __name__ == "__main__":
+    raise SystemExit(main())

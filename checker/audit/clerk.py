@@ -1,0 +1,59 @@
+"""Staff during a run: a clerk on each live sale's rostrum, and a note of who owns each sale."""
+
+import asyncio
+import itertools
+import json
+import random
+
+from .net import Http
+from .record import CLOSED, NO_ANSWER, Attempt, Json, Note, Recorder
+from .staff import FLOOR_BIDDER, Plan, Sale, Staff
+
+CLERK = "clerk"
+
+
+def _next_action(state: Json, chance: random.Random, on_block_s: float) -> Json:
+    if state["status"] == "upcoming":
+        return {"action": "open"}
+    if state["status"] == "hammered":
+        return {"action": "reopen" if chance.random() < 0.3 else "confirm"}
+    if on_block_s < 1.5:
+        return {"action": "bid", "amount": state["ask"], "bidder": FLOOR_BIDDER, "source": "floor"}
+    if on_block_s < 2.5 and not state.get("fair_warning_ends_at"):
+        return {"action": "fair_warning"}
+    return {"action": "hammer" if state["price"] and state["reserve_met"] else "pass"}
+
+
+async def conduct(plan: Plan, sale: Sale, recorder: Recorder) -> None:
+    """A clerk's attempts record the version that the clerk saw as their amount."""
+    options, now = plan.options, plan.options.clock.now
+    staff = Staff(options.gateways, options)
+    gateways = itertools.cycle([Http(url) for url in options.gateways])
+    chance = random.Random(f"{options.seed}/{sale.name}")
+    keys = (f"clerk-{number}" for number in itertools.count())
+    await asyncio.sleep(plan.start - now())
+    for lot in sale.lots:
+        path, began = f"{sale.path}/lots/{lot}", now()
+        while (state := await staff.call("GET", path))["status"] not in CLOSED:
+            action = _next_action(state, chance, now() - began) | {"version": state["version"]}
+            request = (lot, CLERK, key := next(keys), state["version"], action["action"], "")
+            answers = 0
+            while answers < 2:
+                sent, gateway = now(), next(gateways)
+                if sent > plan.deadline:
+                    return
+                answer = await gateway.call("POST", f"{path}/rostrum", options.token, action, key)
+                recorder.add(sale.name, Attempt(*request, sent, now(), *answer))
+                answers += answer[0] not in (NO_ANSWER, 429, 503)
+                await asyncio.sleep(0.1)
+
+
+async def follow_owner(plan: Plan, sale: Sale, recorder: Recorder) -> None:
+    last = None
+    for gateway in itertools.cycle([Http(url) for url in plan.options.gateways]):
+        status, text = await gateway.call("GET", f"{sale.path}/owner", plan.options.token)
+        if status == 200 and (owner := json.loads(text))["fencing_token"] != last:
+            last = owner["fencing_token"]
+            at = plan.options.clock.now()
+            recorder.add(sale.name, Note("owner", at, str(owner["shard"]), owner["node"], last))
+        await asyncio.sleep(0.25)

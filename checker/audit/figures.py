@@ -1,0 +1,79 @@
+"""What faults cost. These are reported for each phase of a run, and never asserted."""
+
+from bisect import bisect_right
+from collections import Counter
+from dataclasses import dataclass, field
+
+from .clerk import CLERK
+from .record import CLOSED, NO_ANSWER, SaleRecord, millis
+
+
+@dataclass
+class Phase:
+    counts: Counter[str] = field(default_factory=Counter)
+    worst_ms: dict[str, int] = field(default_factory=dict)
+    owners: dict[tuple[str, int], tuple[float, str]] = field(default_factory=dict)
+
+    def took(self, what: str, seconds: float) -> None:
+        self.worst_ms[what] = max(self.worst_ms.get(what, 0), round(seconds * 1000))
+
+    def merge(self, other: "Phase") -> None:
+        self.counts += other.counts
+        for what, worst in other.worst_ms.items():
+            self.took(what, worst / 1000)
+        for token, first_seen in other.owners.items():
+            self.owners[token] = min(first_seen, self.owners.get(token, first_seen))
+
+    def __str__(self) -> str:
+        owners = sorted((at, *token, node) for token, (at, node) in self.owners.items())
+        lines = {
+            "counts": [f"{what} {count}" for what, count in sorted(self.counts.items())],
+            "worst ms": [f"{what} {worst}" for what, worst in sorted(self.worst_ms.items())],
+            "tokens": [f"{at % 1000:.1f}s {s}/{token} {node}" for at, s, token, node in owners],
+        }
+        return "\n".join(f"  {name}: {', '.join(line)}" for name, line in lines.items() if line)
+
+
+def measure(record: SaleRecord, starts: list[float]) -> list[Phase]:
+    """Splits the run at `starts`, which is sorted and begins before the run does."""
+    phases = [Phase() for _ in starts]
+
+    def phase(at: float) -> Phase:
+        return phases[bisect_right(starts, at) - 1]
+
+    decided = []
+    for (sender, _), attempts in record.attempts_by_key().items():
+        answers = [attempt for attempt in attempts if attempt.settles]
+        if answers and sender != CLERK:
+            first = min(answers, key=lambda attempt: attempt.done)
+            decided.append((first.done, attempts[0].sent))
+            phase(first.done).counts["receipts" if first.status == 201 else "refusals"] += 1
+            phase(attempts[0].sent).took("wait", first.done - attempts[0].sent)
+    decided.sort(reverse=True)
+    waiting_since = float("inf")
+    for (done, sent), (previous, _) in zip(decided, decided[1:]):
+        waiting_since = min(waiting_since, sent)
+        began = max(previous, waiting_since)
+        phase(began).took("gap", done - began)
+    for attempt in record.attempts:
+        if not attempt.settles and attempt.status != 422:
+            phase(attempt.done).counts[attempt.code] += 1
+            if attempt.status != NO_ANSWER:
+                phase(attempt.done).took("error", attempt.done - attempt.sent)
+    closed = set()
+    for sighting in sorted(record.sightings, key=lambda sighting: sighting.seen):
+        if sighting.status in CLOSED and sighting.lot not in closed:
+            closed.add(sighting.lot)
+            phase(sighting.seen).counts["closes"] += 1
+            if sighting.ends_at:
+                late = sighting.seen - millis(sighting.ends_at) / 1000
+                phase(sighting.seen).took("close late", late)
+                phase(sighting.seen).took("close early", -late)
+    for note in record.notes:
+        if note.what == "owner":
+            phase(note.at).owners[note.lot, int(note.value)] = (note.at, note.who)
+        elif note.what == "current_again":
+            phase(note.at).took("current again", note.value)
+        elif note.what == "stale":
+            phase(note.at).counts["stale"] += 1
+    return phases

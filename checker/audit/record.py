@@ -1,0 +1,146 @@
+"""What a run writes down: a folder for each sale, holding lines of JSON."""
+
+import json
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from datetime import datetime, timezone
+from pathlib import Path
+from typing import Any, NamedTuple, TextIO
+
+Json = dict[str, Any]
+
+CLOSED = ("sold", "passed", "withdrawn", "void")
+NO_ANSWER = 0
+
+
+class Clock:
+    """Unix time that every process of a run agrees on, and that no step of the wall clock moves."""
+
+    def __init__(self) -> None:
+        self._offset = time.time() - time.monotonic()
+
+    def now(self) -> float:
+        return time.monotonic() + self._offset
+
+
+def millis(stamp: str) -> int:
+    return round(datetime.fromisoformat(stamp).timestamp() * 1000)
+
+
+def rfc3339(seconds: float) -> str:
+    return datetime.fromtimestamp(seconds, timezone.utc).isoformat(timespec="milliseconds")
+
+
+class Attempt(NamedTuple):
+    """One sending of a bid, or of a clerk's action, whose name is then the `kind`."""
+
+    lot: str
+    sender: str
+    key: str
+    amount: int
+    kind: str
+    stream: str  # Empty over HTTP.
+    sent: float
+    done: float
+    status: int
+    body: str  # The answer as it came, or why there was none.
+
+    @property
+    def settles(self) -> bool:
+        return self.status in (200, 201, 409)
+
+    @property
+    def code(self) -> str:
+        return self.body if self.status == NO_ANSWER else str(json.loads(self.body).get("code"))
+
+
+class Sighting(NamedTuple):
+    """A lot's state, from a stream or a GET."""
+
+    lot: str
+    stream: str
+    asked: float | None  # When the GET or the watch was sent; None for a later update.
+    since: int
+    seen: float
+    version: int
+    status: str
+    price: int | None
+    ask: int
+    ends_at: str | None
+
+    @staticmethod
+    def of(state: Json, stream: str, asked: float | None, since: int, seen: float) -> "Sighting":
+        shown = (state[name] for name in ("version", "status", "price", "ask", "ends_at"))
+        return Sighting(state["lot"], stream, asked, since, seen, *shown)
+
+
+class Note(NamedTuple):
+    """Anything rarer: `won`, `stale`, `abandoned`, `still_waiting`, `current_again` or `owner`."""
+
+    what: str
+    at: float
+    lot: str = ""
+    who: str = ""
+    value: float = 0
+
+
+class Recorder:
+    """One process's share of the record."""
+
+    def __init__(self, folder: Path, name: str) -> None:
+        self._folder = folder
+        self._name = name
+        self._files: dict[str, TextIO] = {}
+
+    def add(self, sale: str, entry: Attempt | Sighting | Note) -> None:
+        if sale not in self._files:
+            self._files[sale] = (self._folder / sale / f"{self._name}.jsonl").open("w")
+        self._files[sale].write(json.dumps([type(entry).__name__, *entry]) + "\n")
+
+    def close(self) -> None:
+        for file in self._files.values():
+            file.close()
+
+
+@dataclass
+class SaleRecord:
+    """What was asked of one sale, what clients saw, and what staff could read afterwards."""
+
+    terms: Json
+    lots: dict[str, Json]
+    histories: dict[str, list[Json]]
+    states: dict[str, Json]
+    settlements: dict[str, Json]
+    bookings: list[Json]
+    attempts: list[Attempt] = field(default_factory=list)
+    sightings: list[Sighting] = field(default_factory=list)
+    notes: list[Note] = field(default_factory=list)
+
+    @staticmethod
+    def load(folder: Path) -> "SaleRecord":
+        record = SaleRecord(**json.loads((folder / "final.json").read_text()))
+        for kind, *values in _lines(folder):
+            if kind == "Attempt":
+                record.attempts.append(Attempt(*values))
+            elif kind == "Sighting":
+                record.sightings.append(Sighting(*values))
+            else:
+                record.notes.append(Note(*values))
+        record.attempts.sort(key=lambda attempt: attempt.sent)
+        return record
+
+    def attempts_by_key(self) -> dict[tuple[str, str], list[Attempt]]:
+        keys: dict[tuple[str, str], list[Attempt]] = {}
+        for attempt in self.attempts:
+            keys.setdefault((attempt.sender, attempt.key), []).append(attempt)
+        return keys
+
+    def close_of(self, lot: str) -> Json | None:
+        return next((event for event in self.histories[lot] if event["type"] == "closed"), None)
+
+
+def _lines(folder: Path) -> Iterator[list[Any]]:
+    for path in sorted(folder.glob("*.jsonl")):
+        with path.open() as file:
+            yield from map(json.loads, file)

@@ -1,0 +1,130 @@
+"""Promise 6, right answers: each history is replayed by the rules and compared with what was shown."""
+
+from bisect import bisect_right
+from collections import defaultdict
+from collections.abc import Iterator
+from copy import copy
+from itertools import groupby
+
+from .record import Json, SaleRecord, Sighting, millis
+from .rules import Lot
+
+ROSTRUM = {"opened": "open", "fair_warning": "open", "hammered": "hammered", "reopened": "open"}
+
+
+def _end(stamp: str | None) -> int | None:
+    return millis(stamp) if stamp else None
+
+
+def _apply(lot: Lot, event: Json) -> str | None:
+    """Moves the lot on by one event, and says what is wrong with the event, if anything."""
+    kind = event["type"]
+    if kind in ("bid_accepted", "bid_refused"):
+        told, at = event.get("code") or event["standing"], millis(event["at"])
+        if told in ("over_limit", "stale_version") and not lot.bar(event["kind"], at):
+            return None
+        due = lot.bid(event["bidder"], event["amount"], event["kind"], at)
+        return None if due == told else f"should be {due}"
+    if kind in ROSTRUM:
+        lot.status = ROSTRUM[kind]
+        lot.version += 1
+    elif kind == "closed":
+        lot.status = "sold" if lot.sells else "passed"
+        lot.version += 1
+        if lot.sells and event["bidder"] != lot.leader:
+            return f"should go to {lot.leader}"
+    return None
+
+
+def _replay(record: SaleRecord, name: str) -> Iterator[tuple[Json, Lot, str | None]]:
+    lot = Lot.new(record.terms, record.lots[name])
+    for event in record.histories[name]:
+        end = _end(event.get("ends_at"))
+        trial = copy(lot)
+        fault = _apply(trial, event)
+        if event["version"] > trial.version or end != trial.ends_at:
+            # Time given back has no event: it shows only as more versions and a later end.
+            if lot.ends_at and end and end > lot.ends_at:
+                trial = copy(lot)
+                trial.ends_at = end
+                fault = _apply(trial, event)
+                trial.version = max(trial.version + 1, event["version"])
+        lot = trial
+        due = (lot.version, lot.status, lot.price, lot.ends_at)
+        if due != (event["version"], event["status"], event["price"], end):
+            fault = fault or f"should leave version, status, price and end as {due}"
+        yield event, lot, fault
+        if fault:
+            return
+
+
+def histories_follow_the_rules(record: SaleRecord) -> Iterator[str]:
+    for name, events in record.histories.items():
+        if not events or any(a["at"] > b["at"] for a, b in zip(events, events[1:])):
+            yield f"lot {name} has no history, or its time goes back"
+        for event, _, fault in _replay(record, name):
+            if fault:
+                yield f"lot {name}: {event} {fault}"
+
+
+def screens_match_the_history(record: SaleRecord) -> Iterator[str]:
+    shown: dict[str, dict[int, Sighting]] = defaultdict(dict)
+    finals = [Sighting.of(state, "", None, 0, 0) for state in record.states.values() if state]
+    for sighting in record.sightings + finals:
+        first = shown[sighting.lot].setdefault(sighting.version, sighting)
+        if first[-4:] != sighting[-4:]:
+            yield f"one version has two states: {first} and {sighting}"
+    for name in record.lots:
+        replayed = list(_replay(record, name))
+        if not replayed or replayed[-1][2]:
+            continue
+        states = [lot for _, lot, _ in replayed]
+        versions = [lot.version for lot in states]
+        if record.close_of(name) and record.states[name].get("version") != versions[-1]:
+            yield f"lot {name} ends as {record.states[name]}, but its history as {states[-1]}"
+        for sighting in shown[name].values():
+            index = bisect_right(versions, sighting.version)
+            if not _fits(sighting, states[index - 1], states[min(index, len(states) - 1)]):
+                yield f"the history never had {sighting}"
+    for note in record.notes:
+        if note.what == "won" and record.settlements[note.lot].get("buyer") != note.who:
+            yield f"{note.who} was wrongly told that they won lot {note.lot}"
+
+
+def _fits(sighting: Sighting, before: Lot, after: Lot) -> bool:
+    if (sighting.status, sighting.price, sighting.ask) != (before.status, before.price, before.ask):
+        return False
+    end = _end(sighting.ends_at)
+    if sighting.version == before.version:
+        return end == before.ends_at
+    return (before.ends_at or 0) < (end or 0) <= (after.ends_at or 0)
+
+
+def limits_hold(record: SaleRecord) -> Iterator[str]:
+    """Only stamps order the events of different lots, so events with one stamp are taken together."""
+    if not (limit := record.terms.get("default_limit")):
+        return
+    steps = [(e, name, lot) for name in record.lots for e, lot, _ in _replay(record, name)]
+    steps.sort(key=lambda step: millis(step[0]["at"]))
+    holder: dict[str, str] = {}
+    stakes: dict[str, dict[str, int]] = defaultdict(dict)
+    for at, group in groupby(steps, key=lambda step: millis(step[0]["at"])):
+        together = list(group)
+        involved = {event["bidder"] for event, _, _ in together if event.get("bidder")}
+        peaks = {bidder: dict(stakes[bidder]) for bidder in involved}
+        for _, name, lot in together:
+            stakes[holder.pop(name, "")].pop(name, None)
+            if lot.leader and lot.price and lot.status != "passed":
+                holder[name] = lot.leader
+                stake = lot.price if lot.status == "sold" else lot.maximum
+                stakes[lot.leader][name] = stake
+                if lot.leader in peaks:
+                    peaks[lot.leader][name] = max(stake, peaks[lot.leader].get(name, 0))
+        for bidder in involved:
+            if sum(stakes[bidder].values()) > limit:
+                yield f"at {at} {bidder} is over the limit of {limit}: {stakes[bidder]}"
+        for event, name, _ in together:
+            if event.get("code") == "over_limit":
+                elsewhere = sum(v for lot, v in peaks[event["bidder"]].items() if lot != name)
+                if elsewhere + event["amount"] <= limit:
+                    yield f"lot {name}: {event} is within the limit, with {elsewhere} elsewhere"

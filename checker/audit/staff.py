@@ -1,0 +1,161 @@
+"""The house's side of a run: creating the sales before it, and reading their records after it."""
+
+import asyncio
+import json
+import random
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from .net import Http
+from .record import NO_ANSWER, Clock, Json, rfc3339
+
+BIDDERS_PER_WORKER = 12
+FLOOR_BIDDER = "floor"
+LOT_SPACING_S = 2.0
+LIVE_LOT_S = 4.0
+LEAD_IN_S = 8.0
+
+TABLE = [{"from": 0, "step": 10}, {"from": 2000, "step": 25}]
+STYLES: list[Json] = [
+    {"increments": TABLE, "soft_close_ms": 1000},
+    {"increments": TABLE},
+    {"increments": "saleroom", "soft_close_ms": 500},
+    {"increments": TABLE, "registration": "approval", "default_limit": 4000},
+    {"increments": "saleroom"},
+    {"increments": TABLE, "kind": "live"},
+]
+COMMON_TERMS: Json = {
+    "title": "Checker's sale",
+    "currency": "GBP",
+    "kind": "timed",
+    "registration": "open",
+    "soft_close_ms": 0,
+    "premium": [{"from": 0, "bps": 2525}, {"from": 1500, "bps": 1225}],
+    "tax_bps": 2000,
+}
+
+
+@dataclass
+class Options:
+    gateways: list[str]
+    accounts: str
+    token: str
+    out: Path
+    seconds: float
+    patience: float
+    rate: float
+    sales: int
+    workers: int
+    seed: int
+    clock: Clock
+
+
+@dataclass
+class Sale:
+    name: str
+    terms: Json
+    lots: dict[str, Json]
+
+    @property
+    def path(self) -> str:
+        return f"/v1/sales/{self.name}"
+
+
+@dataclass
+class Plan:
+    options: Options
+    sales: list[Sale]
+    tokens: dict[str, str]
+    start: float
+
+    @property
+    def deadline(self) -> float:
+        return self.start + self.options.seconds + self.options.patience
+
+
+class Staff:
+    """Calls that are safe to repeat, sent to each server in turn until one answers."""
+
+    def __init__(self, urls: list[str], options: Options) -> None:
+        self._servers = [Http(url) for url in urls]
+        self._options = options
+
+    async def call(self, method: str, path: str, body: object = None) -> Any:
+        """Returns the answer, or None for a GET of something that does not exist."""
+        give_up = self._options.clock.now() + self._options.patience
+        while True:
+            status, text = await self._servers[0].call(method, path, self._options.token, body)
+            if status in (200, 201):
+                return json.loads(text)
+            if status == 404 and method == "GET":
+                return None
+            if status not in (NO_ANSWER, 429, 503) or self._options.clock.now() > give_up:
+                raise RuntimeError(f"{method} {path}: {status} {text}")
+            self._servers.append(self._servers.pop(0))
+            await asyncio.sleep(0.2)
+
+    async def pages(self, path: str, field: str) -> list[Json]:
+        items: list[Json] = []
+        page = await self.call("GET", path)
+        while page is not None:
+            items += page[field]
+            if page["next"] is None:
+                break
+            page = await self.call("GET", f"{path}&after={page['next']}")
+        return items
+
+
+def _sale(options: Options, index: int, start: float, chance: random.Random) -> Sale:
+    terms = COMMON_TERMS | STYLES[index % len(STYLES)]
+    live = terms["kind"] == "live"
+    lots: dict[str, Json] = {}
+    for number in range(1, int(options.seconds / (LIVE_LOT_S if live else LOT_SPACING_S)) + 1):
+        spec: Json = {"lot": str(number), "title": f"Lot {number}", "opening": 100}
+        if not live:
+            spec["ends_at"] = rfc3339(start + LOT_SPACING_S * (number + index / options.sales))
+        if chance.random() < 0.3:
+            spec["reserve"] = chance.choice([505, 2000, 10**15])
+        lots[spec["lot"]] = spec
+    return Sale(f"check-{options.seed}-{index}", terms, lots)
+
+
+async def prepare(options: Options) -> Plan:
+    staff = Staff(options.gateways, options)
+    bidders = [f"b{number}" for number in range(options.workers * BIDDERS_PER_WORKER)]
+    tokens = {b: (await staff.call("POST", "/v1/tokens", {"bidder": b}))["token"] for b in bidders}
+    start = options.clock.now() + LEAD_IN_S
+    chance = random.Random(options.seed)
+    sales = [_sale(options, index, start, chance) for index in range(options.sales)]
+    for sale in sales:
+        (options.out / sale.name).mkdir(parents=True)
+        await staff.call("PUT", sale.path, sale.terms)
+        await staff.call("POST", f"{sale.path}/lots", list(sale.lots.values()))
+        registrations = [{"bidder": bidder} for bidder in [*bidders, FLOOR_BIDDER]]
+        await staff.call("POST", f"{sale.path}/bidders", registrations)
+    return Plan(options, sales, tokens, start)
+
+
+async def collect(options: Options, sale: Sale) -> None:
+    staff = Staff(options.gateways, options)
+    give_up = options.clock.now() + options.patience
+    histories, states, settlements = {}, {}, {}
+    for lot in sale.lots:
+        path = f"{sale.path}/lots/{lot}"
+        settlement = await staff.call("GET", f"{path}/settlement")
+        while settlement and settlement["status"] != "settled" and options.clock.now() < give_up:
+            await asyncio.sleep(0.5)
+            settlement = await staff.call("GET", f"{path}/settlement")
+        settlements[lot] = settlement or {}
+        histories[lot] = await staff.pages(f"{path}/history?limit=1000", "events")
+        states[lot] = await staff.call("GET", path) or {}
+    accounts = Staff([options.accounts], options)
+    final = {
+        "terms": sale.terms,
+        "lots": sale.lots,
+        "histories": histories,
+        "states": states,
+        "settlements": settlements,
+        "bookings": await accounts.pages(f"/v1/settlements?sale={sale.name}", "settlements"),
+    }
+    (options.out / sale.name / "final.json").write_text(json.dumps(final))

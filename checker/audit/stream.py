@@ -1,0 +1,149 @@
+"""A client's view of the sales, and the streams that feed it and carry its bids."""
+
+import asyncio
+import json
+import random
+import uuid
+
+from .net import BROKEN, PATIENCE_S, WebSocket
+from .record import CLOSED, NO_ANSWER, Json, Note, Recorder, Sighting
+from .staff import Plan
+
+LOTS_IN_PLAY = 3
+Answer = tuple[int, str, float]
+
+
+class View:
+    """The newest state of each lot that this process has been shown."""
+
+    def __init__(self, plan: Plan, recorder: Recorder) -> None:
+        self.now = plan.options.clock.now
+        self.recorder = recorder
+        self.newest: dict[tuple[str, str], Sighting] = {}
+        self.unclosed = {sale.name: list(sale.lots) for sale in plan.sales}
+
+    def saw(self, sale: str, sighting: Sighting) -> None:
+        self.recorder.add(sale, sighting)
+        known = self.newest.get((sale, sighting.lot))
+        if known is None or known.version < sighting.version:
+            self.newest[sale, sighting.lot] = sighting
+        if sighting.status in CLOSED and sighting.lot in self.unclosed[sale]:
+            self.unclosed[sale].remove(sighting.lot)
+
+    def in_play(self) -> list[tuple[str, str]]:
+        return [(sale, lot) for sale, lots in self.unclosed.items() for lot in lots[:LOTS_IN_PLAY]]
+
+
+class Stream:
+    """A connection that is opened again, to the next of its gateways, whenever it ends."""
+
+    def __init__(
+        self, view: View, urls: list[str], bidder: str = "", token: str = "", watches: bool = False
+    ) -> None:
+        self.name = ""
+        self.socket: WebSocket | None = None
+        self.watching: set[tuple[str, str]] = set()
+        self._view = view
+        self._urls = list(urls)
+        self._bidder = bidder
+        self._token = token
+        self._watches = watches
+        self._asked: dict[tuple[str, str], tuple[float, int]] = {}
+        self._waiting: dict[str, asyncio.Future[Answer]] = {}
+        self._heard = 0.0
+        self._lost_at: float | None = None
+
+    async def run(self, chance: random.Random, lifetime: float = float("inf")) -> None:
+        while True:
+            self._urls.append(self._urls.pop(0))
+            try:
+                socket = await WebSocket.open(self._urls[0], "/v1/stream")
+            except BROKEN:
+                await asyncio.sleep(0.2)
+                continue
+            self.socket, self.name, self._heard = socket, uuid.uuid4().hex[:12], self._view.now()
+            if self._token:
+                socket.send({"type": "auth", "token": self._token})
+            leave_at = self._view.now() + lifetime * chance.uniform(0.5, 1.5)
+            tending = asyncio.create_task(self._tend(socket, chance, leave_at))
+            try:
+                async for text in socket.messages():
+                    self._receive(text)
+            except BROKEN:
+                pass
+            finally:
+                tending.cancel()
+                self._hang_up(socket, on_purpose=self._view.now() >= leave_at)
+
+    def _hang_up(self, socket: WebSocket, on_purpose: bool) -> None:
+        socket.close()
+        self.socket = None
+        self.watching.clear()
+        self._asked.clear()
+        if len(self._urls) > 1 and not on_purpose:
+            self._lost_at = self._lost_at or self._heard
+        for key in list(self._waiting):
+            self._answer(key, NO_ANSWER, "connection_lost")
+
+    async def _tend(self, socket: WebSocket, chance: random.Random, leave_at: float) -> None:
+        while self._view.now() < min(leave_at, self._heard + PATIENCE_S):
+            if self._view.now() > self._heard + 1:
+                socket.send({"type": "ping"})
+            for sale, lot in self._view.in_play() if self._watches else []:
+                if (sale, lot) not in self.watching:
+                    self._watch(socket, sale, lot, with_since=chance.random() < 0.5)
+            await asyncio.sleep(0.1)
+        socket.close()
+
+    def _watch(self, socket: WebSocket, sale: str, lot: str, with_since: bool) -> None:
+        message: Json = {"type": "watch", "sale": sale, "lot": lot}
+        if with_since and (known := self._view.newest.get((sale, lot))):
+            message["since"] = known.version
+        self.watching.add((sale, lot))
+        self._asked[sale, lot] = (self._view.now(), message.get("since", 0))
+        socket.send(message)
+
+    def _receive(self, text: str) -> None:
+        self._heard = now = self._view.now()
+        message = json.loads(text)
+        kind, sale, lot = message["type"], message.get("sale"), message.get("lot")
+        if kind == "lot":
+            self._receive_state(sale, lot, message)
+        elif kind == "receipt":
+            self._answer(message["key"], 201, text)
+        elif kind == "error" and "key" in message:
+            self._answer(message["key"], message["status"], text)
+        elif kind in ("won", "stale"):
+            self._view.recorder.add(sale, Note(kind, now, lot, self._bidder))
+        elif kind == "error":
+            print(f"an error that answers no bid: {text}", flush=True)
+
+    def _receive_state(self, sale: str, lot: str, state: Json) -> None:
+        asked, since = self._asked.pop((sale, lot), (None, 0))
+        self._view.saw(sale, Sighting.of(state, self.name, asked, since, self._heard))
+        if self._lost_at and not self._asked:
+            wait = self._heard - self._lost_at
+            self._view.recorder.add(sale, Note("current_again", self._lost_at, value=wait))
+            self._lost_at = None
+        if state["status"] in CLOSED and self.socket:
+            self.watching.discard((sale, lot))
+            self.socket.send({"type": "unwatch", "sale": sale, "lot": lot})
+
+    def _answer(self, key: str, status: int, text: str) -> None:
+        if (future := self._waiting.pop(key, None)) and not future.done():
+            future.set_result((status, text, self._view.now()))
+
+    def can_take(self, key: str) -> bool:
+        return self.socket is not None and key not in self._waiting
+
+    async def bid(self, message: Json) -> Answer:
+        assert self.socket
+        future: asyncio.Future[Answer] = asyncio.Future()
+        self._waiting[message["key"]] = future
+        self.socket.send({"type": "bid", **message})
+        # The key stays taken after a timeout, so a late answer is never read as another copy's.
+        try:
+            async with asyncio.timeout(PATIENCE_S):
+                return await future
+        except TimeoutError:
+            return NO_ANSWER, "silence", self._view.now()

@@ -1,0 +1,163 @@
+"""Each test plants one violation in a faultless record, and names the check that must find it."""
+
+import unittest
+
+from audit.figures import measure
+from audit.judge import violations
+from audit.record import Note, rfc3339
+
+from .sample import T, attempt, bid, faultless, sighting
+
+NO_QUORUM = '{"code": "no_quorum"}'
+
+
+class Planted(unittest.TestCase):
+    def setUp(self) -> None:
+        self.record = faultless()
+        self.history = self.record.histories["1"]
+        self.attempts = self.record.attempts
+        self.without_quorum: list[tuple[float, float]] = []
+
+    def assert_found(self, check: str, words: str) -> None:
+        self.assertIn(words, "\n".join(violations(self.record, self.without_quorum)[check]))
+
+    def test_nothing_is_found_in_a_faultless_record(self) -> None:
+        self.assertEqual([], sum(violations(self.record, []).values(), []))
+
+    def test_lost_receipt(self) -> None:
+        del self.history[2]
+        self.assert_found("1 answers are kept", "missing from the history")
+
+    def test_receipt_that_differs_from_the_history(self) -> None:
+        self.attempts[1] = attempt(self.history[2] | {"price": 150}, 0.2)
+        self.assert_found("1 answers are kept", "differs")
+
+    def test_key_decided_twice(self) -> None:
+        self.history.append(self.history[-1])
+        self.assert_found("1 answers are kept", "decided 2 times")
+
+    def test_bid_that_nobody_sent(self) -> None:
+        del self.attempts[0]
+        self.assert_found("1 answers are kept", "nobody sent")
+
+    def test_retry_with_another_answer(self) -> None:
+        self.attempts.append(attempt(self.history[1] | {"version": 3}, 2, stream="s"))
+        self.assert_found("1 retries repeat", "answered differently")
+
+    def test_retry_with_other_bytes(self) -> None:
+        self.attempts.append(self.attempts[0]._replace(body=self.attempts[0].body + " "))
+        self.assert_found("1 retries repeat", "other bytes")
+
+    def test_reused_key_that_is_not_refused(self) -> None:
+        self.attempts.append(self.attempts[0]._replace(amount=999))
+        self.assert_found("1 retries repeat", "422")
+
+    def test_bid_logged_ahead_of_one_already_answered(self) -> None:
+        self.attempts[1] = attempt(self.history[2], 0.05)
+        self.assert_found("1 bids keep their order", "answered before")
+
+    def test_stream_that_goes_back(self) -> None:
+        self.record.sightings.append(sighting(0.3, 2))
+        self.assert_found("2 streams move forward", "version 2 after 3")
+
+    def test_state_older_than_a_receipt_on_its_stream(self) -> None:
+        self.attempts[1] = attempt(self.history[2], 0.2, stream="t")
+        self.record.sightings.append(sighting(0.3, 2, "t"))
+        self.assert_found("2 streams move forward", "version 2 after 3")
+
+    def test_state_older_than_since(self) -> None:
+        self.record.sightings.append(sighting(0.3, 2, "t")._replace(since=3))
+        self.assert_found("2 streams move forward", "version 2 after 3")
+
+    def test_stream_that_misses_the_close(self) -> None:
+        self.record.notes.append(Note("still_waiting", T + 9, "1", "t"))
+        self.assert_found("2 streams move forward", "never showed the close")
+
+    def test_stale_read(self) -> None:
+        self.record.sightings.append(sighting(0.31, 2, "", asked=T + 0.3))
+        self.assert_found("2 reads are fresh", "after version 3")
+
+    def test_two_closes(self) -> None:
+        self.history.append(self.history[3])
+        self.assert_found("3 lots close once", "2 closes")
+
+    def test_no_close(self) -> None:
+        del self.history[3]
+        self.assert_found("3 lots close once", "0 closes")
+
+    def test_bid_accepted_after_the_close(self) -> None:
+        self.history[4] = bid(1.2, 5, 210, "B2", 300, standing="leading")
+        self.assert_found("3 lots close once", "changed after its close")
+
+    def test_close_stamped_before_the_end(self) -> None:
+        self.history[3]["at"] = rfc3339(T + 0.999)
+        self.assert_found("3 lots close once", "before its end")
+
+    def test_close_by_a_fast_clock(self) -> None:
+        self.record.sightings.append(sighting(0.5, 4, "t"))
+        self.assert_found("3 lots close once", "500 ms early")
+
+    def test_outage_that_sells_a_lot(self) -> None:
+        self.history[3]["at"] = self.history[4]["at"] = rfc3339(T + 9)
+        self.assert_found("3 outages sell nothing", "800 ms into a gap")
+
+    def test_booked_twice(self) -> None:
+        self.record.bookings *= 2
+        self.assert_found("4 closes settle once", "booked 2 times")
+
+    def test_never_booked(self) -> None:
+        self.record.bookings.clear()
+        self.assert_found("4 closes settle once", "its bookings are []")
+
+    def test_wrong_total(self) -> None:
+        self.record.settlements["1"]["total"] += 1
+        self.assert_found("4 closes settle once", "its settlement is")
+
+    def test_no_quorum_for_a_bid_that_was_recorded(self) -> None:
+        self.attempts[0] = self.attempts[0]._replace(status=503, body=NO_QUORUM)
+        self.assert_found("5 refusals are honest", "said not to be recorded")
+        self.assert_found("5 refusals are honest", "no retry ever resolved")
+
+    def test_decision_without_a_quorum(self) -> None:
+        self.without_quorum.append((T + 0.15, T + 0.5))
+        self.assert_found("5 refusals are honest", "without a quorum")
+
+    def test_wrong_price(self) -> None:
+        self.history[2]["price"] = 150
+        self.assert_found("6 histories follow the rules", "should leave")
+
+    def test_end_that_moves_earlier(self) -> None:
+        self.history[2]["ends_at"] = rfc3339(T + 0.9)
+        self.assert_found("6 histories follow the rules", "should leave")
+
+    def test_bid_accepted_at_the_end(self) -> None:
+        self.history[2]["at"] = rfc3339(T + 1)
+        self.assert_found("6 histories follow the rules", "should be closed")
+
+    def test_wrong_winner(self) -> None:
+        self.history[3]["bidder"] = "B"
+        self.assert_found("6 histories follow the rules", "should go to A")
+
+    def test_state_that_never_was(self) -> None:
+        self.record.sightings[1] = sighting(0.25, 3)._replace(price=150)
+        self.assert_found("6 screens match the history", "never had")
+
+    def test_one_version_with_two_clocks(self) -> None:
+        self.record.sightings.append(sighting(0.3, 3)._replace(ends_at=rfc3339(T + 3)))
+        self.assert_found("6 screens match the history", "two states")
+
+    def test_loser_told_that_they_won(self) -> None:
+        self.record.notes.append(Note("won", T + 2, "1", "B"))
+        self.assert_found("6 screens match the history", "B was wrongly told")
+
+    def test_limit_passed(self) -> None:
+        self.record.terms["default_limit"] = 199
+        self.assert_found("6 limits hold", "over the limit")
+
+    def test_limit_refusal_without_cause(self) -> None:
+        self.history.insert(3, bid(0.3, 3, 160, "C1", 200, code="over_limit"))
+        self.assert_found("6 limits hold", "within the limit")
+
+    def test_a_gap_counts_only_while_a_bid_waits(self) -> None:
+        self.attempts[2] = self.attempts[2]._replace(done=T + 1.7)
+        self.assertEqual(500, measure(self.record, [0])[0].worst_ms["gap"])
