@@ -129,7 +129,8 @@ def reads_are_fresh(record: SaleRecord) -> Iterator[str]:
     highest: dict[str, list[int]] = {}
     for lot, versions in shown.items():
         versions.sort()
-        highest[lot] = [0, *accumulate((version for _, version in versions), max)]
+        in_order = (version for _, version in versions)
+        highest[lot] = list(accumulate(in_order, lambda a, b: max(a, b), initial=0))
     for sighting in record.sightings:
         if sighting.asked is not None:
             known = highest[sighting.lot][bisect_left(shown[sighting.lot], (sighting.asked, 0))]
