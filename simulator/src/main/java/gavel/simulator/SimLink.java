@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SimLink implements Link {
   static final int TICK_MILLIS = 500;
+  private static final int KEEP_ALIVE_TICKS = 2;
   private static final int SILENT_TICKS = 5;
   private static final int WRITABLE_MESSAGES = 64;
 
@@ -126,7 +127,9 @@ final class SimLink implements Link {
             && peer.process.isRunning()
             && network.passes(peer(), process.name);
     silentTicks = heard ? 0 : silentTicks + 1;
-    if (silentTicks >= SILENT_TICKS) {
+    // A machine that has rebooted answers an old connection's next keep-alive with a reset.
+    boolean reset = silentTicks >= KEEP_ALIVE_TICKS && network.hasRestarted(peer.process, process);
+    if (reset || silentTicks >= SILENT_TICKS) {
       close();
     }
     peer.retransmit();
@@ -171,6 +174,8 @@ final class SimLink implements Link {
         () -> {
           if (network.passes(process.name, peer())) {
             other().process.run(arrival);
+          } else if (peerRole() == Role.GATEWAY && open && !severed) {
+            transmit(arrival);
           }
         });
   }

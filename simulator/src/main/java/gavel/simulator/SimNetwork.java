@@ -55,6 +55,13 @@ final class SimNetwork {
     return true;
   }
 
+  /** Whether {@code asker} can reach a newer process in the place of {@code old}. */
+  boolean hasRestarted(SimProcess old, SimProcess asker) {
+    return !old.equals(processes.get(old.name))
+        && passes(asker.name, old.name)
+        && passes(old.name, asker.name);
+  }
+
   long delayNanos() {
     return world.between(30, weather.delayMicros()) * 1000L;
   }
