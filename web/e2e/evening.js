@@ -189,7 +189,7 @@ async function passSecondLot({ alice, clerk, room }) {
   await clerk.keyboard.type("g10\n");
   await sees(clerk, ".block h2", "bureau");
   await clerk.getByRole("dialog").waitFor({ state: "detached" });
-await clerk.keyboard.type("bbb");
+  await clerk.keyboard.type("bbb");
   await sees(room, ".price", "£900");
   await sees(clerk, ".price", "£900");
   await clerk.keyboard.type("v");
@@ -198,7 +198,7 @@ await clerk.keyboard.type("bbb");
   await sees(room, ".eyebrow", "Lot 10-R");
   await sees(clerk, ".block", /Lot 10-R.*No bids yet/);
   await clerk.getByRole("dialog").waitFor({ state: "detached" });
-await clerk.keyboard.type("w");
+  await clerk.keyboard.type("w");
   await clerk.getByLabel("Reason").fill("Woodworm");
   await clerk.keyboard.press("Enter");
   await sees(room, ".status", "Withdrawn");

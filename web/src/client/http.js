@@ -15,7 +15,8 @@ export class Problem extends Error {
 
   /** Whether asking again may get another answer. */
   get passing() {
-    return this.status === 0 || this.status >= 500 || this.code === "rate_limited";
+    const limited = this.status === 429 && this.code !== "too_many_keys";
+return this.status === 0 || this.status >= 500 || limited;
   }
 }
 

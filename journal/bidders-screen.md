@@ -1,0 +1,42 @@
+# What a bidder's screen may claim
+
+**Problem.** A phone gets states from the stream, receipts over HTTP, notices, and lists of its own bids, in any
+order and with gaps. It must never say "leading" or "won" wrongly, and lot states name no leader.
+
+**Options for the standing.** Only the last was built.
+
+| Option | Fault |
+|---|---|
+| Believe the last receipt or notice | A bid that led and was beaten between two writes gets no notice, and nor does one beaten during a reconnect |
+| Take a state without a notice to mean "not leading" | It flickers between the two messages, and is wrong once the token has expired and notices stop |
+| Ask the server after each new state | One read for each bidder and version, in the middle of a storm |
+| **Work it out from the price** | |
+
+Under the rules, a leader with a maximum M is overtaken exactly when the price passes M: a tie stays with them at M,
+and any higher bid prices the lot above it. So `Board` keeps the newest thing it was told about the bidder, with its
+version, and their highest bid; a newer state with a higher price means outbid. A test feeds it all 120 orders of five
+old messages. The rule can err towards "outbid", when the bidder has raised their maximum from another device, so the page
+reads their bids again whenever a lead ends, a notice comes, or it reconnects.
+
+**Bids go over HTTP** although a stream is open. A request has its own time-out and its own choice of gateway, so a bid
+does not wait the six seconds that it takes to call a silent socket dead. Each bid is one item in the device's storage,
+written before it is sent. An unanswered bid is sent again at the next visit however late that is, because dropping it
+would not make it unplaced.
+
+**One tap, and a moving price.** A button that bids the ask can change under a finger. Disabling it after each change
+would make it useless on a hot lot, and bidding the older amount would earn a refusal. A tap within 400 ms of a change
+opens the confirmation instead, with the amount fixed. The 400 ms is a guess at reaction time, not a measurement.
+
+**The clerk types ahead.** Each command names the version on the screen, so the second of two quick floor bids would be
+refused as stale. The console lets a command follow on from the clerk's own unbroken run of commands, and from nothing
+else. The first version allowed a run of only one, and the browser test's third quick bid was refused.
+
+**What the browser showed.**
+- Offline, the page showed a green "You are leading" under the warning banner. It now says "When last heard", in grey.
+- "Next lot" skipped the first lot, because a live sale has a current lot before any is opened.
+- On a phone, tables that scrolled sideways hid the Approve button and an invoice's totals. Rows now wrap as labelled values.
+
+**No framework and no build step**, so that a JDK and Maven are all that Gavel needs. Elements are built by one function
+that makes only text nodes from strings, the linter forbids `innerHTML`, and the policy allows no inline script. The cost is
+that the page works out premium and tax a second time, in JavaScript, to show a total before the bid; both versions are
+tested on the same examples.

@@ -1,0 +1,33 @@
+# Tokens verify on the lane, and never wait
+
+**Problem.** A gateway's lane serves thousands of sockets, so checking a token must not wait for anything. A house's
+identity provider publishes its keys over HTTPS, rotates them, and is sometimes down.
+
+**Options.** Only the last was built.
+
+| Option | Why not |
+|---|---|
+| Nimbus's remote key source | It fetches on the calling thread when it meets an unknown key, and anyone can send one |
+| Asynchronous verification | A stream's `auth` and the bids behind it would have to be queued in order, for a case that comes once a rotation |
+| Exchanging the provider's token for one of ours | One more step for every outside client, and our token would outlive the provider's |
+| **Answer from the keys in hand, and fetch in the background** | The first token under a new key gets a 503, which HTTP clients already retry |
+
+Fetches are at least 10 s apart, so unknown keys cannot make a gateway flood the provider. A failed fetch keeps the
+old keys. There is no timer: a token that finds the keys five minutes old starts the fetch, and is itself judged by
+the old ones. With the five minutes for which a verified token is remembered, a withdrawn key works for about ten
+minutes on a busy gateway, and on an idle one for five minutes from its next use.
+
+**The house comes from configuration**, never from a provider's claims, and the role from `gavel_role`. Providers
+often put `"role": "admin"` in tokens for their own purposes.
+
+**The demo's sign-in** picks the guest's name itself and limits the token to one demo sale. Letting the visitor type
+a name would let anyone bid as anyone. It makes no clerks, because any web page can call a gateway on loopback.
+
+**What went wrong.**
+- A token whose header is the JSON `null` makes Nimbus 10.10 throw `NullPointerException`, not `ParseException`. A
+  test of malformed tokens found it, and it is now a 401.
+- Import bodies of up to 32 MiB were first read whole and only then checked for a token, so a stranger could use up
+  the gateway's room for bodies. A body over 256 KiB now has its token and role checked before more is read.
+
+**Left out.** One token cannot be revoked, since that needs shared state on the path of every bid. A declined
+registration stops a bidder, because the sale's own log checks it.
