@@ -191,15 +191,15 @@ test("a London sale typed as ending at 19:00 in July ends at 18:00 UTC", async (
 });
 
 test("amounts typed for a new sale follow the ledger's decimal places", async () => {
-const page = await browser.device();
-await page.goto(`${gateways[0]}/staff#token=${staff.token}`);
-await page.getByLabel(/^Id/).fill("dinars");
-await page.getByLabel("Title").fill("Dinars");
-await page.getByLabel("Currency").fill("IQD");
-await page.getByLabel("Spending limit").fill("5000");
-await press(page, "Create sale");
-await sees(page, "h3", "Catalogue");
-assert.equal((await staff.get("/v1/sales/dinars")).default_limit, 5_000_000);
+  const page = await browser.device();
+  await page.goto(`${gateways[0]}/staff#token=${staff.token}`);
+  await page.getByLabel(/^Id/).fill("dinars");
+  await page.getByLabel("Title").fill("Dinars");
+  await page.getByLabel("Currency").fill("IQD");
+  await page.getByLabel("Spending limit").fill("5000");
+  await press(page, "Create sale");
+  await sees(page, "h3", "Catalogue");
+  assert.equal((await staff.get("/v1/sales/dinars")).default_limit, 5_000_000);
 });
 
 test("a page whose gateway dies carries on through another", async () => {
@@ -213,5 +213,5 @@ test("a page whose gateway dies carries on through another", async () => {
   await sees(page, ".price", "£110");
   await sees(page, ".standing", "You have been outbid");
   await page.locator(".banner:empty").waitFor({ state: "attached" });
-cluster.start("gateway-2");
+  cluster.start("gateway-2");
 });

@@ -16,7 +16,7 @@ export class Problem extends Error {
   /** Whether asking again may get another answer. */
   get passing() {
     const limited = this.status === 429 && this.code !== "too_many_keys";
-return this.status === 0 || this.status >= 500 || limited;
+    return this.status === 0 || this.status >= 500 || limited;
   }
 }
 
