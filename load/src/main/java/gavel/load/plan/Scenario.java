@@ -7,6 +7,7 @@ public enum Scenario {
   HOT_LOT(20_000, 3, 1, 0),
   ALL_ACCEPTED(20_000, 3, 1, 0),
   EVENING(20_000, 30, 40, 0),
+  STEADY(100_000, 5, 40, 0),
   MASS_CLOSE(2_000, 3, 1, 20_000);
 
   public final int bids;

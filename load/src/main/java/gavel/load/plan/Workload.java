@@ -32,7 +32,7 @@ public final class Workload {
 
   public Workload(Plan plan) {
     this.plan = plan;
-    if (plan.scenario() == Scenario.EVENING) {
+    if (plan.scenario() == Scenario.EVENING || plan.scenario() == Scenario.STEADY) {
       addEvening(plan.sales(), plan.watchers(), plan.bidders(), plan.bids(), true);
     } else {
       addHotLot();
@@ -69,7 +69,8 @@ public final class Workload {
       int saleBids = share(bids, before, after);
       int[] indexes = new int[LOTS_A_SALE];
       for (int i = 0; i < LOTS_A_SALE; i++) {
-        long endsAt = (long) (plan.micros() * (i + random.nextDouble(0.5, 1)) / LOTS_A_SALE);
+        long staggered = (long) (plan.micros() * (i + random.nextDouble(0.5, 1)) / LOTS_A_SALE);
+        long endsAt = plan.scenario() == Scenario.STEADY ? plan.micros() : staggered;
         long reserve = random.nextInt(3) == 0 ? OPENING + random.nextLong(1, 40_000) : 0;
         Lot lot = addLot(room, Integer.toString(i + 1), reserve, endsAt, measured);
         int lotBids = share(saleBids, (double) i / LOTS_A_SALE, (i + 1.0) / LOTS_A_SALE);

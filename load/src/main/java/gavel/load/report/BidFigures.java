@@ -34,6 +34,7 @@ final class BidFigures {
   private int unanswered;
   private long slowestError;
   private long lastAcceptance;
+  private long lastAnswer;
 
   BidFigures(Recording recording, Timeline timeline) {
     this.timeline = timeline;
@@ -86,6 +87,7 @@ final class BidFigures {
     }
     lag.add(request.attempts().getFirst().sent() - request.due(), 1);
     waits.add(new Wait(request.due(), answer.ended()));
+    lastAnswer = Math.max(lastAnswer, answer.ended());
     if (request.purpose() == Purpose.COPY) {
       repeated++;
     } else if (answer.status() == 201) {
@@ -124,6 +126,7 @@ final class BidFigures {
     figures.put("lost_requests", lostRequests);
     figures.put("background_bids", background);
     figures.put("accepted_per_s", acceptances.count() * 1_000_000 / Math.max(1, lastAcceptance));
+    figures.put("answered_per_s", waits.size() * 1_000_000L / Math.max(1, lastAnswer));
   }
 
   void addTimes(Figures figures) {
