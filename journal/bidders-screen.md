@@ -33,6 +33,8 @@ else. The first version allowed a run of only one, and the browser test's third 
 
 **What the browser showed.**
 - Offline, the page showed a green "You are leading" under the warning banner. It now says "When last heard", in grey.
+- The browser gives Iraqi dinars no decimal places and ISO 4217 gives three, so a limit typed for a new sale would have
+  been a thousand times too small. The form now reads amounts with the places that the ledger answers with.
 - "Next lot" skipped the first lot, because a live sale has a current lot before any is opened.
 - On a phone, tables that scrolled sideways hid the Approve button and an invoice's totals. Rows now wrap as labelled values.
 

@@ -9,7 +9,8 @@ each lesser role, a token for another sale and another house's admin without any
 
 The OpenAPI document is kept apart from the code. Generating it would make the two agree by construction and prove nothing.
 Instead every answer that any API test gets, and every body that is taken, is validated against it with unknown members
-forbidden, and its paths, roles and parameters must equal the table's.
+forbidden, and its paths, roles and parameters must equal the table's. A run of 100,000 mangled requests found the two at odds: `"limit": null` was
+taken as "no change", where its sender may well have meant "no limit". It is now refused.
 
 **Slow work.** Large bodies, results over 8 KiB and exports go to two worker threads behind a queue of 256. A command's
 result is the exception, and is always rendered on the lane: a full queue would otherwise answer "not recorded" for a

@@ -39,6 +39,10 @@ public final class BidderJson {
     if (fields.has("status")) {
       spec.setStatus(fields.choice("status", STATUSES));
     }
+    if (fields.isNull("limit")) {
+      // It could mean either "no limit" or "no change".
+      throw Problem.invalid(fields.nameOf("limit") + " may not be null; clear_limit removes it");
+    }
     if (fields.has("limit")) {
       spec.setLimit(fields.number("limit", 0, Fields.MAX_MONEY));
     }

@@ -87,6 +87,10 @@ public final class Fields {
     return node.hasNonNull(name);
   }
 
+  public boolean isNull(String name) {
+    return node.path(name).isNull();
+  }
+
   public boolean isText(String name) {
     return node.path(name).isString();
   }

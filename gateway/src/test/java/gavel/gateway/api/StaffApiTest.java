@@ -103,6 +103,7 @@ class StaffApiTest extends ApiFixture {
     put(SALE + "/my/registration", bidder("a"), "{'status':'approved'}").is(400);
     bid("a", "1", "{'amount':10000}").is(409, "code=not_approved");
     put(SALE + "/bidders/a", admin, "{'status':'approved','limit':15000,'reason':'known'}").is(200);
+    put(SALE + "/bidders/a", admin, "{'limit':null}").refuses(400, "invalid", "clear_limit");
     bid("a", "2", "{'amount':20000}").is(409, "code=over_limit");
     bid("a", "3", "{'amount':10000}").is(201);
     get(SALE + "/my/registration", bidder("a")).is(200, "committed=10000", "limit=15000");
