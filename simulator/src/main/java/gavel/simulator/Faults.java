@@ -20,6 +20,7 @@ final class Faults {
     PARTITION,
     PAUSE,
     PAUSE_ALL,
+    OLD_OWNER_WAKES,
     CRASH,
     CRASH_AT_BOOKING,
     POWER_LOSS,
@@ -106,6 +107,7 @@ final class Faults {
       case PARTITION -> partition();
       case PAUSE -> pause(processes(List.of(target())));
       case PAUSE_ALL -> pause(processes(cluster.machines));
+      case OLD_OWNER_WAKES -> wakeInTheDark();
       case CRASH -> stop(target(), true);
       case CRASH_AT_BOOKING -> crashAtBooking();
       case POWER_LOSS -> stop(target(), false);
@@ -175,6 +177,20 @@ final class Faults {
   private void pause(List<SimProcess> processes) {
     processes.forEach(SimProcess::pause);
     repairLater(() -> processes.forEach(SimProcess::resume));
+  }
+
+  /** Pauses a node, which then wakes where only one gateway, as ignorant as itself, can hear it. */
+  private void wakeInTheDark() {
+    Machine machine = target();
+    List<String> dark = List.of(machine.name, world.pick(cluster.gateways).process.name);
+    List<String> rest = everyone().stream().filter(name -> !dark.contains(name)).toList();
+    var cuts = List.of(new SimNetwork.Cut(dark, rest), new SimNetwork.Cut(rest, dark));
+    List<SimProcess> asleep = processes(List.of(machine));
+    cuts.forEach(cluster.network::cut);
+    asleep.forEach(SimProcess::pause);
+    int nap = world.between(500, 2000);
+    repairAfter(nap, () -> asleep.forEach(SimProcess::resume));
+    repairAfter(nap + 500, () -> cuts.forEach(cluster.network::mend));
   }
 
   private static List<SimProcess> processes(List<Machine> machines) {
@@ -252,10 +268,14 @@ final class Faults {
   }
 
   private void repairLater(Runnable repair) {
+    repairAfter(world.spread(20, LONGEST_MILLIS), repair);
+  }
+
+  private void repairAfter(long millis, Runnable repair) {
     Object ticket = new Object();
     repairs.put(ticket, repair);
     world.after(
-        world.spread(20, LONGEST_MILLIS),
+        millis,
         () -> {
           if (repairs.remove(ticket) != null) {
             repair.run();

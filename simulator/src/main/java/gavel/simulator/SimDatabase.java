@@ -26,6 +26,8 @@ final class SimDatabase implements Database {
       while (undo.size() > kept) {
         undo.removeLast().reversed().forEach(this::apply);
       }
+      // Undurable writes live only in the process, so whatever outlived it is on the disk.
+      undo.clear();
     }
 
     Contents copy() {
