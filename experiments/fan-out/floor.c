@@ -16,7 +16,7 @@ static int admit(int listener) {
   char bytes[1024];
   int fd = accept(listener, 0, 0), on = 1;
   setsockopt(fd, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
-  if (read(fd, bytes, sizeof bytes) < 0 || write(fd, "101", 3) < 0 || read(fd, bytes, sizeof bytes) < 0)
+  if (read(fd, bytes, sizeof bytes) < 0 || write(fd, "101\r\n\r\n", 7) < 0 || read(fd, bytes, sizeof bytes) < 0)
     exit(1);
   return fd;
 }
