@@ -67,8 +67,8 @@ public record ClusterFile(
       return "http://" + address;
     }
 
-    int port() {
-      return Addresses.parse(address).getPort();
+    String monitorAddress() {
+      return Addresses.LOOPBACK + ":" + Ports.monitoring(Addresses.parse(address).getPort());
     }
   }
 

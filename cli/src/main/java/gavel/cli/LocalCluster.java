@@ -55,7 +55,7 @@ public final class LocalCluster {
     for (Node node : nodes) {
       Ports.requireFree(Addresses.parse(node.address()));
       if (node.role() == Role.LEDGER) {
-        Ports.requireFree(new InetSocketAddress(Addresses.LOOPBACK, Ports.monitoring(node.port())));
+        Ports.requireFree(Addresses.parse(node.monitorAddress()));
       }
     }
   }

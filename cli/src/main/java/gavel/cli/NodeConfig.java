@@ -44,7 +44,7 @@ final class NodeConfig {
     add("--seed", named(seeds(cluster)));
     add("--replicas", cluster.replicas());
     add("--accounts", cluster.accounts() + "/v1/settlements");
-    add("--monitor", Addresses.LOOPBACK + ":" + Ports.monitoring(node.port()));
+    add("--monitor", node.monitorAddress());
     if (node.witness() != null) {
       add("--witness", node.witness());
     }
