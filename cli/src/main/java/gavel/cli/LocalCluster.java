@@ -4,7 +4,6 @@ import gavel.cli.ClusterFile.Node;
 import gavel.cli.ClusterFile.Role;
 import java.io.Closeable;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 
