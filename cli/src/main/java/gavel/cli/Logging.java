@@ -11,6 +11,7 @@ import ch.qos.logback.core.filter.Filter;
 import ch.qos.logback.core.spi.ContextAwareBase;
 import ch.qos.logback.core.spi.FilterReply;
 import gavel.storage.LedgerProcess;
+import org.slf4j.LoggerFactory;
 
 /** Logs one logfmt line for each event, stack trace included, to standard error. */
 public final class Logging extends ContextAwareBase implements Configurator {
@@ -18,6 +19,10 @@ public final class Logging extends ContextAwareBase implements Configurator {
       "time=%d{yyyy-MM-dd'T'HH:mm:ss.SSSX,UTC} level=%level logger=%logger{0}"
           + " msg=\"%replace(%replace(%msg%replace(%ex){'^(?=.)', ' '}){'[\"\\\\]', '\\\\$0'})"
           + "{'[\\r\\n]\\s*', '\\\\n'}\"%replace(%kvp){'^(?=.)|[\\r\\n]', ' '}%nopex%n";
+
+  static void onlyErrorsFrom(String name) {
+    ((Logger) LoggerFactory.getLogger(name)).setLevel(Level.ERROR);
+  }
 
   @Override
   public ExecutionStatus configure(LoggerContext context) {
@@ -40,6 +45,10 @@ public final class Logging extends ContextAwareBase implements Configurator {
   }
 
   private static final class WithoutRehearsals extends Filter<ILoggingEvent> {
+    static void onlyErrorsFrom(String name) {
+      ((Logger) LoggerFactory.getLogger(name)).setLevel(Level.ERROR);
+    }
+
     @Override
     public FilterReply decide(ILoggingEvent event) {
       return event.getThreadName().startsWith(LedgerProcess.REHEARSAL_THREADS)

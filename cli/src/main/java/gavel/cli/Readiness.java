@@ -18,6 +18,8 @@ final class Readiness implements AutoCloseable {
   private final Queue<Node> unready = new ArrayDeque<>();
 
   Readiness(ClusterFolder folder, List<Node> started) throws IOException {
+    // A node that is slow to answer while it starts is no cause for a warning.
+    Logging.onlyErrorsFrom("gavel.transport");
     this.ledgers = Ledgers.of(folder);
     this.started = started;
     started.stream().filter(node -> node.role() != Role.LEDGER).forEach(unready::add);
@@ -34,7 +36,7 @@ final class Readiness implements AutoCloseable {
   boolean ledgersWarm() {
     return started.stream()
         .filter(node -> node.role() == Role.LEDGER)
-        .map(node -> "http://" + Addresses.LOOPBACK + ":" + Ports.monitoring(node.port()))
+        .map(node -> "http://" + node.monitorAddress())
         .allMatch(monitor -> new Api(monitor, "").get("/readyz").ok());
   }
 

@@ -2,6 +2,7 @@ package gavel.cli;
 
 import static gavel.cli.Run.gavel;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import gavel.cli.ClusterFile.Node;
 import java.io.IOException;
@@ -183,8 +184,10 @@ class LocalClusterIT {
             .redirectOutput(printed.toFile())
             .start();
     try {
-      Poll.until(PATIENCE.multipliedBy(2), () -> !up.isAlive() || printed.toFile().length() > 200);
-      assertThat(printed).content().contains("Gavel is up. Ledgers: 4");
+      Poll.until(
+          PATIENCE.multipliedBy(2),
+          () -> !up.isAlive() || contentOf(printed.toFile()).contains("Ctrl-C"));
+      assertThat(printed).content().contains("Gavel is up. Ledgers: 4").doesNotContain("level=");
       assertThat(folder.read().gateways()).isEqualTo(first.gateways());
       assertThat(folder.read().staffToken()).isEqualTo(first.staffToken());
       assertThat(bid(1, 10_000).body()).isEqualTo(receipt);
