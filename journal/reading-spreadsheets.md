@@ -66,3 +66,7 @@ On a VM at a load of 45 to 60, `gavel import` of 10,000 lots first took 2.3 to 4
 of that: most of the cost was the command's own start. An AOT cache saved about 0.4 s, but needs a training run in every
 build and one cache for each set of JVM flags. Changing from the JDK's `HttpClient` to `HttpURLConnection` saved about as
 much for nothing, so the cache was dropped.
+
+Loading only the subcommand that is named, and reading each distinct amount once, brought four imports in a row on a new
+cluster to 2.7, 1.9, 1.7 and 1.6 s, and 100,000 lots to 9.6 s, at a load of 68. The first is the slowest because the
+gateway and the ledger have not yet compiled this code.

@@ -45,10 +45,6 @@ public final class Logging extends ContextAwareBase implements Configurator {
   }
 
   private static final class WithoutRehearsals extends Filter<ILoggingEvent> {
-    static void onlyErrorsFrom(String name) {
-      ((Logger) LoggerFactory.getLogger(name)).setLevel(Level.ERROR);
-    }
-
     @Override
     public FilterReply decide(ILoggingEvent event) {
       return event.getThreadName().startsWith(LedgerProcess.REHEARSAL_THREADS)

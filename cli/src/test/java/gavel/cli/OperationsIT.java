@@ -199,8 +199,7 @@ class OperationsIT {
   }
 
   private HttpResponse<String> monitor(String path) throws Exception {
-    int port = Ports.monitoring(cluster.node("ledger-1").port());
-    URI url = URI.create("http://" + Addresses.LOOPBACK + ":" + port + path);
+    URI url = URI.create("http://" + cluster.node("ledger-1").monitorAddress() + path);
     return HTTP.send(HttpRequest.newBuilder(url).build(), BodyHandlers.ofString());
   }
 }
