@@ -35,7 +35,7 @@ record Scenario(
     double variety = world.pick(List.of(0.2, 0.5, 1.0));
     return new Scenario(
         replicas,
-        IntStream.rangeClosed(1, nodes).mapToObj(i -> "ledger-" + i).toList(),
+        names(nodes),
         world.pick(List.of(1500L, 60_000L)),
         world.spread(4_000, 1_000_000),
         world.spread(500, 200_000),
@@ -49,6 +49,27 @@ record Scenario(
             .filter(kind -> !oneBadMachine || Faults.LOCAL.contains(kind))
             .filter(_ -> world.chance(variety))
             .toList());
+  }
+
+  /** Many nodes and brisk bidding, with faults that each strike one node and often overlap. */
+  static Scenario large(int nodes) {
+    return new Scenario(
+        3,
+        names(nodes),
+        5000,
+        1_000_000,
+        200_000,
+        50_000,
+        new SimNetwork.Weather(2000, 0, 0),
+        false,
+        15_000,
+        Math.ceilDiv(1000, nodes),
+        Math.ceilDiv(300_000, nodes + 300),
+        Faults.LOCAL);
+  }
+
+  private static List<String> names(int nodes) {
+    return IntStream.rangeClosed(1, nodes).mapToObj(i -> "ledger-" + i).toList();
   }
 
   /** The most machines whose disks, or whose clocks, may be wrong. */

@@ -40,9 +40,9 @@ final class Simulation {
   private final Faults faults;
   private boolean storming;
 
-  private Simulation(World world) {
+  private Simulation(World world, Scenario scenario) {
     this.world = world;
-    scenario = Scenario.draw(world);
+    this.scenario = scenario;
     evidence = new Evidence(world, !scenario.faults().contains(Faults.Kind.CLOCK_STEP));
     cluster = new Cluster(world, scenario, evidence);
     clients = new Clients(world, cluster.gateways);
@@ -53,8 +53,20 @@ final class Simulation {
 
   /** Runs a seed, and tells {@code trace} of every message and fault. */
   static Report run(long seed, @Nullable Consumer<String> trace) {
-    Simulation simulation = new Simulation(new World(seed, trace));
+    World world = new World(seed, trace);
+    return run(seed, new Simulation(world, Scenario.draw(world)), _ -> {});
+  }
+
+  /** Forms a cluster of this many ledger nodes, and runs a sale for every two of them. */
+  static Report runLarge(long seed, int nodes) {
+    World world = new World(seed, null);
+    world.allow(nodes / 3);
+    return run(seed, new Simulation(world, Scenario.large(nodes)), Simulation::fill);
+  }
+
+  private static Report run(long seed, Simulation simulation, Consumer<Simulation> setUp) {
     try {
+      setUp.accept(simulation);
       simulation.storm();
       simulation.calm();
       return simulation.report(seed, null, "");
@@ -63,6 +75,13 @@ final class Simulation {
     } catch (RuntimeException crash) {
       var top = List.of(crash.getStackTrace()).stream().limit(8).toList();
       return simulation.report(seed, Check.NO_CRASH, crash + " at " + top);
+    }
+  }
+
+  private void fill() {
+    await(cluster::isWhole, () -> "the cluster did not form");
+    for (int i = 0; i < scenario.ledgers().size() / 2; i++) {
+      staff.openSale(false, scenario.stormMillis());
     }
   }
 

@@ -31,6 +31,7 @@ final class World {
   private final PriorityQueue<Event> queue = new PriorityQueue<>();
   private final SplittableRandom random;
   private final @Nullable Consumer<String> trace;
+  private long maxEvents = MAX_EVENTS;
   private long now;
   private long scheduled;
   private long fingerprint;
@@ -38,6 +39,11 @@ final class World {
   World(long seed, @Nullable Consumer<String> trace) {
     this.random = new SplittableRandom(seed);
     this.trace = trace;
+  }
+
+  /** Raises the ceiling on events, for a run that is this many times the usual size. */
+  void allow(int times) {
+    maxEvents = MAX_EVENTS * times;
   }
 
   long nanos() {
@@ -64,7 +70,7 @@ final class World {
       now = event.at();
       fingerprint = 31 * fingerprint + now + event.order();
       event.task().run();
-      Check.PROGRESS.require(scheduled < MAX_EVENTS, () -> "something is spinning");
+      Check.PROGRESS.require(scheduled < maxEvents, () -> "something is spinning");
     }
     now = until;
   }

@@ -19,6 +19,16 @@ class SimulationTest {
   }
 
   @Test
+  void aLargeClusterFormsAndKeepsThePromises() {
+    int nodes = Integer.getInteger("gavel.simulator.nodes", 24);
+    Report report = Simulation.runLarge(0, nodes);
+    assertThat(report.broken()).as(report.detail()).isNull();
+    assertThat(report.bookings()).isGreaterThanOrEqualTo(nodes);
+    assertThat(report.receipts()).isGreaterThan(nodes);
+    assertThat(report.faults()).isGreaterThan(10);
+  }
+
+  @Test
   void aSeedReplaysExactly() {
     List<Report> reports = Seeds.run(0, 12);
     assertThat(Seeds.run(0, 12)).isEqualTo(reports);
