@@ -53,7 +53,9 @@ final class SimDatabase implements Database {
       for (var pair : changes.pairs()) {
         byte[] key = pair.getKey();
         byte[] old =
-            pair.getValue() == DELETED ? space.remove(key) : space.put(key, pair.getValue());
+            Database.isDeleted(pair.getValue())
+                ? space.remove(key)
+                : space.put(key, pair.getValue());
         before.putIfAbsent(key, old == null ? DELETED : old);
       }
       return new Changes(changes.space(), before.entrySet());

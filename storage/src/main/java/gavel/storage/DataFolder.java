@@ -24,7 +24,7 @@ final class DataFolder implements AutoCloseable {
     }
     Files.createDirectories(log());
     SegmentLog.sync(root);
-    SegmentLog.sync(root.toAbsolutePath().getParent());
+    SegmentLog.sync(root.resolve(".."));
   }
 
   Path log() {

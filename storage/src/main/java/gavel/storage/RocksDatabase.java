@@ -153,7 +153,7 @@ public final class RocksDatabase implements Database, AutoCloseable {
         space.pairs().forEach(pair -> latest.put(pair.getKey(), pair.getValue()));
         for (var pair : latest.entrySet()) {
           byte[] key = prefixed(space.space(), pair.getKey());
-          if (pair.getValue() == DELETED) {
+          if (Database.isDeleted(pair.getValue())) {
             batch.delete(key);
           } else {
             batch.put(key, pair.getValue());

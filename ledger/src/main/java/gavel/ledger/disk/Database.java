@@ -7,12 +7,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * The applied state of all of a node's shards, each in its own numbered space of keys. Writes take
  * effect in order and in the background. A crash keeps some prefix of them that includes the last
- * durable one. Any failure to read or write stops the node.
+ * durable one, and what the next start finds is itself durable. Any failure to read or write stops
+ * the node.
  */
 public interface Database {
   /** Stands for a deletion among changes. Compared by identity. */
   @SuppressWarnings("MutablePublicArray")
   byte[] DELETED = new byte[0];
+
+  @SuppressWarnings("ReferenceEquality")
+  static boolean isDeleted(byte[] value) {
+    return value == DELETED;
+  }
 
   byte @Nullable [] get(long space, byte[] key);
 

@@ -49,7 +49,7 @@ final class OverlayCursor implements Database.Cursor {
       key = requireNonNull(nextChange).getKey();
       value = nextChange.getValue();
       nextChange = null;
-      if (value != Database.DELETED) {
+      if (!Database.isDeleted(value)) {
         return true;
       }
     }

@@ -31,7 +31,7 @@ public final class Space implements Store {
     if (value == null) {
       return database.get(id, key);
     }
-    return value == Database.DELETED ? null : value;
+    return Database.isDeleted(value) ? null : value;
   }
 
   @Override
