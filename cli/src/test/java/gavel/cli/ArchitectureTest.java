@@ -55,8 +55,8 @@ class ArchitectureTest {
     "accounts,  protocol ports",
     "catalogue, protocol auction",
     "ledger,    protocol ports consensus auction directory",
-    "storage,   protocol ports directory ledger transport",
-    "gateway,   protocol ports routing transport catalogue",
+    "storage,   protocol ports directory routing ledger transport",
+    "gateway,   protocol ports auction routing transport catalogue",
     "client,    client",
     "load,      client",
   })
