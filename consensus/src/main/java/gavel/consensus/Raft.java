@@ -41,11 +41,21 @@ public final class Raft {
 
   /** Returns the work that has built up. Allocates nothing when there is none. */
   public Ready poll() {
+    return poll(Long.MAX_VALUE);
+  }
+
+  /** Like {@link #poll()}, but stops handing out entries to apply once they reach this size. */
+  public Ready poll(long applyBytes) {
     replica.conduct().flush();
-    List<Entry> committed = log.takeCommitted();
+    List<Entry> committed = log.takeCommitted(applyBytes);
     List<Long> reads =
         replica.conduct() instanceof Leader leader ? leader.takeConfirmedReads() : List.of();
     return replica.outbox.drain(committed, reads);
+  }
+
+  /** Whether another poll would hand out entries to apply. */
+  public boolean hasUnapplied() {
+    return log.hasUnapplied();
   }
 
   /** Reports that the save with this id, and every earlier one, is synced. */

@@ -202,14 +202,26 @@ final class RaftLog {
     commit = Math.max(commit, index);
   }
 
-  List<Entry> takeCommitted() {
-    long through = Math.min(commit, synced);
-    if (through <= applied) {
+  List<Entry> takeCommitted(long maxBytes) {
+    if (!hasUnapplied()) {
       return List.of();
+    }
+    long through = applied;
+    long bytes = 0;
+    for (Entry entry : range(applied, Math.min(commit, synced))) {
+      through++;
+      bytes += entry.getSerializedSize();
+      if (bytes >= maxBytes) {
+        break;
+      }
     }
     List<Entry> taken = List.copyOf(range(applied, through));
     applied = through;
     return taken;
+  }
+
+  boolean hasUnapplied() {
+    return Math.min(commit, synced) > applied;
   }
 
   boolean hasUnsaved() {

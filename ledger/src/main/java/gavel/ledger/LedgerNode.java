@@ -36,6 +36,7 @@ public final class LedgerNode implements Link.Listener {
   private final Loop loop;
   private final Peers peers;
   private final WallClocks wallClocks;
+  private final Patience patience;
   private final Publisher publisher;
   private final Replicas replicas;
   private final GatewayRequests requests;
@@ -66,10 +67,20 @@ public final class LedgerNode implements Link.Listener {
     var journal = new Journal(name, disk, recovered, spaces, random, settings.segmentBytes());
     peers = new Peers(loop, network, this, peer -> agent().addressOf(peer));
     wallClocks = new WallClocks(loop, name);
+    patience = new Patience(loop, settings.electionMillis());
     publisher = new Publisher(loop, this::beat);
     var services =
         new Services(
-            settings, loop, random, journal, spaces, peers, wallClocks, publisher, accounts);
+            settings,
+            loop,
+            random,
+            journal,
+            spaces,
+            peers,
+            wallClocks,
+            patience,
+            publisher,
+            accounts);
     replicas = new Replicas(services, recovered);
     requests = new GatewayRequests(replicas, peers);
     exports = new Exports(replicas, settings.snapshotChunkBytes());
@@ -143,7 +154,7 @@ public final class LedgerNode implements Link.Listener {
               .acknowledged(peer, message.getSnapshotAck());
       case PULSE -> {
         peers.heardFrom(peer);
-        wallClocks.heard(peer, message.getPulse().getWallTime());
+        patience.late(wallClocks.heard(peer, message.getPulse().getWallTime()) - PULSE_MILLIS);
       }
       default -> {}
     }

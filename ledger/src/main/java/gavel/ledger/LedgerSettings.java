@@ -6,7 +6,7 @@ import gavel.directory.Settings;
  * How a ledger node runs.
  *
  * @param place its name and its place in the cluster
- * @param electionMillis the silence after which a follower stands for owner
+ * @param electionMillis the silence after which a follower stands for owner, on a calm machine
  * @param segmentBytes how much log is written between checkpoints
  * @param logMemoryBytes how much log is kept in memory for lagging replicas, over all shards
  * @param snapshotChunkBytes the size of each piece of a streamed snapshot

@@ -28,6 +28,9 @@ final class Replica {
   private static final int MAX_APPEND_BYTES = 256 << 10;
   private static final int MAX_INFLIGHT = 64;
 
+  /** A backlog is applied this much at a time, with heartbeats answered in between. */
+  private static final int APPLY_BYTES = 48 << 10;
+
   private final int shard;
   private final Services services;
   private final Consumer<Replica> scheduler;
@@ -85,7 +88,8 @@ final class Replica {
     wake();
   }
 
-  void tick(boolean diskStalled) {
+  void tick(boolean diskStalled, int electionTicks) {
+    raft.setElectionTicks(electionTicks);
     raft.setStalled(diskStalled);
     sender.tick();
     receiver.tick();
@@ -102,7 +106,10 @@ final class Replica {
     if (owner != null) {
       owner.propose();
     }
-    Ready ready = raft.poll();
+    Ready ready = raft.poll(isFarBehind() ? Long.MAX_VALUE : APPLY_BYTES);
+    if (raft.hasUnapplied()) {
+      wake();
+    }
     if (ready.save() != null) {
       List<Space> unused = List.copyOf(replaced);
       replaced.clear();
@@ -122,6 +129,13 @@ final class Replica {
           .send(outgoing.to(), Message.newBuilder().setReplication(replication).build());
     }
     return ready;
+  }
+
+  /**
+   * A replica that applies more slowly than the log grows must stop reading until it catches up.
+   */
+  private boolean isFarBehind() {
+    return raft.logBytes() > 2 * services.settings().logMemoryBytes();
   }
 
   /** The second half of a turn. */

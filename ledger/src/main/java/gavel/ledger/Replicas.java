@@ -33,6 +33,7 @@ final class Replicas {
   private boolean turnQueued;
   private long syncsAtLastTick;
   private int ticksInOneSync;
+  private long lastTickAt;
 
   Replicas(Services services, Recovered recovered) {
     this.services = services;
@@ -42,6 +43,7 @@ final class Replicas {
   /** Every replica takes part in the first turn, so the first sync records which are unproven. */
   void start() {
     byShard.values().forEach(this::wake);
+    lastTickAt = services.loop().millis();
     services.loop().every(TICK_MILLIS, this::tick);
   }
 
@@ -77,8 +79,12 @@ final class Replicas {
     if (stalled != wasStalled) {
       LOG.warn(stalled ? "the disk has stalled; giving up shards" : "the disk is syncing again");
     }
+    long now = services.loop().millis();
+    services.patience().late(now - lastTickAt - TICK_MILLIS);
+    lastTickAt = now;
+    int electionTicks = services.patience().electionMillis() / TICK_MILLIS;
     for (Replica replica : byShard.values()) {
-      replica.tick(stalled);
+      replica.tick(stalled, electionTicks);
     }
     limitLogMemory();
   }
@@ -108,7 +114,6 @@ final class Replicas {
   private void turn() {
     List<Replica> batch = List.copyOf(awake);
     awake.clear();
-    turnQueued = false;
     List<Ready> work = new ArrayList<>(batch.size());
     for (Replica replica : batch) {
       work.add(replica.saveAndSend());
@@ -119,6 +124,10 @@ final class Replicas {
     }
     for (int i = 0; i < batch.size(); i++) {
       batch.get(i).applyAndAnswer(work.get(i));
+    }
+    turnQueued = !awake.isEmpty();
+    if (turnQueued) {
+      services.loop().schedule(0, this::turn);
     }
   }
 }

@@ -15,5 +15,6 @@ record Services(
     Spaces spaces,
     Peers peers,
     WallClocks wallClocks,
+    Patience patience,
     Publisher publisher,
     SettlementSink accounts) {}

@@ -21,10 +21,15 @@ final class WallClocks {
     this.self = self;
   }
 
-  /** Delay makes a peer's clock look slow, which can only make closes late. */
-  void heard(String peer, long wallMillis) {
+  /**
+   * Takes a reading. Delay makes a peer's clock look slow, which can only make closes late.
+   *
+   * @return the time since that peer's last reading, or 0
+   */
+  long heard(String peer, long wallMillis) {
     long now = loop.millis();
-    peers.put(peer, new Reading(wallMillis - now, now));
+    Reading last = peers.put(peer, new Reading(wallMillis - now, now));
+    return last == null ? 0 : now - last.takenAt();
   }
 
   void forget(String peer) {

@@ -2,7 +2,6 @@ package gavel.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.ports.Loop;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
@@ -55,25 +54,5 @@ class ShardClockTest {
       clock.adjust(offsets, 3);
       assertThat(clock.now()).isGreaterThan(before);
     }
-  }
-
-  private static final class StillLoop implements Loop {
-    long millis;
-
-    @Override
-    public long nanos() {
-      return millis * 1_000_000;
-    }
-
-    @Override
-    public long wallMillis() {
-      throw new AssertionError("the shard's clock must not read one machine's");
-    }
-
-    @Override
-    public void execute(Runnable task) {}
-
-    @Override
-    public void schedule(long delayNanos, Runnable task) {}
   }
 }
