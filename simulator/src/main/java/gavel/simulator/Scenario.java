@@ -65,7 +65,8 @@ record Scenario(
         15_000,
         Math.ceilDiv(1000, nodes),
         Math.ceilDiv(300_000, nodes + 300),
-        Faults.LOCAL);
+        // Rolling back needs a copy of every disk at every fault.
+        Faults.LOCAL.stream().filter(kind -> kind != Faults.Kind.DISK_ROLLBACK).toList());
   }
 
   private static List<String> names(int nodes) {
