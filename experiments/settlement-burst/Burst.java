@@ -24,7 +24,7 @@ void main(String[] args) throws Exception {
   for (int i = 1; i <= count; i++) {
     room.acquire();
     sold.setId("st_" + UUID.randomUUID().toString().replace("-", "")).setSequence(i).setLot("" + i);
-    sink.deliver(1, 1, sold.build().toByteString(), outcome -> {
+    sink.deliver(1, 1, System.currentTimeMillis(), sold.build().toByteString(), outcome -> {
       booked.addAndGet(outcome == Outcome.BOOKED ? 1 : 0);
       room.release();
     });

@@ -62,7 +62,7 @@ public final class JdkSink implements SettlementSink, AutoCloseable {
   }
 
   @Override
-  public void deliver(int shard, long token, ByteString settlement, Consumer<Outcome> done) {
+  public void deliver(int shard, long token, long time, ByteString settlement, Consumer<Outcome> done) {
     if (!room.tryAcquire()) {
       done.accept(Outcome.FAILED);
       return;

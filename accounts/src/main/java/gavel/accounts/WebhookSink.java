@@ -14,7 +14,6 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import java.net.URI;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
@@ -52,14 +51,15 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
   }
 
   @Override
-  public void deliver(int shard, long token, ByteString settlement, Consumer<Outcome> done) {
+  public void deliver(
+      int shard, long token, long time, ByteString settlement, Consumer<Outcome> done) {
     if (!room.tryAcquire()) {
       done.accept(Outcome.FAILED);
       return;
     }
     loop.execute(
         () -> {
-          Future<Integer> status = post(new Fence(shard, token), settlement);
+          Future<Integer> status = post(new Fence(shard, token), time / 1000, settlement);
           status.addListener(
               _ -> {
                 room.release();
@@ -68,18 +68,17 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
         });
   }
 
-  private Future<Integer> post(Fence fence, ByteString settlement) {
+  private Future<Integer> post(Fence fence, long now, ByteString settlement) {
     try {
-      return poster.post(request(Charge.of(Settlement.parseFrom(settlement)), fence));
+      return poster.post(request(Charge.of(Settlement.parseFrom(settlement)), fence, now));
     } catch (InvalidProtocolBufferException | RuntimeException e) {
       return loop.newFailedFuture(e);
     }
   }
 
-  private FullHttpRequest request(Charge charge, Fence fence) {
+  private FullHttpRequest request(Charge charge, Fence fence, long now) {
     String id = charge.id();
     String body = Json.MAPPER.writeValueAsString(charge);
-    long now = Instant.now().getEpochSecond();
     FullHttpRequest request = poster.request(body.getBytes(UTF_8));
     request
         .headers()

@@ -43,7 +43,12 @@ final class Samples {
   static CompletableFuture<Outcome> deliver(
       SettlementSink sink, int shard, long token, Settlement.Builder settlement) {
     var outcome = new CompletableFuture<Outcome>();
-    sink.deliver(shard, token, settlement.build().toByteString(), outcome::complete);
+    sink.deliver(
+        shard,
+        token,
+        System.currentTimeMillis(),
+        settlement.build().toByteString(),
+        outcome::complete);
     return outcome;
   }
 }

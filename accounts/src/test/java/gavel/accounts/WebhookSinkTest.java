@@ -47,6 +47,21 @@ class WebhookSinkTest {
   }
 
   @Test
+  void stampsTheSignatureWithTheShardsTimeAndNotThisMachines() throws Exception {
+    var headers = new CompletableFuture<Headers>();
+    URI url =
+        serve(
+            exchange -> {
+              headers.complete(exchange.getRequestHeaders());
+              exchange.sendResponseHeaders(204, -1);
+            });
+    try (var sink = new WebhookSink(url, List.of(SECRET))) {
+      sink.deliver(1, 1, 1_234_567_890, sold(1).build().toByteString(), _ -> {});
+      assertThat(headers.get().get("webhook-timestamp")).containsExactly("1234567");
+    }
+  }
+
+  @Test
   void sendsFixedBytesThatAnyStandardVerifierAcceptsWithEitherSecret() throws Exception {
     record Seen(Headers headers, String body) {}
     var request = new CompletableFuture<Seen>();

@@ -87,6 +87,7 @@ final class Settler {
           .deliver(
               replica.shard(),
               token,
+              replica.clock().now(),
               settlement.toByteString(),
               outcome -> services.loop().execute(() -> delivered(settlement, outcome)));
     }

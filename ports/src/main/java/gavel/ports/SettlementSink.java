@@ -19,8 +19,9 @@ public interface SettlementSink {
   /**
    * Makes one attempt without blocking.
    *
+   * @param time the shard's time in Unix milliseconds, since this machine's clock may be wrong
    * @param settlement an auction Settlement
    * @param done called once, on any thread
    */
-  void deliver(int shard, long token, ByteString settlement, Consumer<Outcome> done);
+  void deliver(int shard, long token, long time, ByteString settlement, Consumer<Outcome> done);
 }

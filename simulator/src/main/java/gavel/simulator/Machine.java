@@ -58,7 +58,7 @@ final class Machine {
             world.split(),
             process,
             disk.open(process),
-            (shard, token, body, done) -> receiver.deliver(name, shard, token, body, done));
+            (shard, token, _, body, done) -> receiver.deliver(name, shard, token, body, done));
     process.acceptor = node;
     running = new Running(process, node);
     process.onRunning = evidence::ledgerRuns;

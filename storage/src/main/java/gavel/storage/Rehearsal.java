@@ -33,7 +33,7 @@ final class Rehearsal {
   private static final int NODES = 3;
   private static final int PATIENCE_SECONDS = 60;
   private static final SettlementSink NO_ACCOUNTS =
-      (_, _, _, done) -> done.accept(SettlementSink.Outcome.BOOKED);
+      (_, _, _, _, done) -> done.accept(SettlementSink.Outcome.BOOKED);
 
   private final Path scratch;
   private final List<String> secrets = List.of(UUID.randomUUID().toString());
