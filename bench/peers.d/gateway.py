@@ -74,6 +74,8 @@ def storm(rig: Rig, folder: Path, seed: int, gateways: int) -> Storm:
         watch = json.dumps({"type": "watch", "sale": sale, "lot": "1"})
         with crowd(rig, "plain", "/v1/stream", watch) as watchers:
             kb_each = watchers.join(rig.watchers, server)
+            if time.time() > start - 3:
+                raise SystemExit("peers: this machine is too busy to connect in time")
             gavel(*load, "--part", "1/1", "--out", traces)
             resident_mb = resident_kb(server) // 1024
             changes = changes_in(traces)
