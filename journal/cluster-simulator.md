@@ -46,7 +46,7 @@ creation, and that nothing read server time; both were added.
 ready for sales, once it had an owner. One founder's disk had stalled, and it lost power having synced
 nothing of the shard. Another founder's disk was then rolled back. Recovery rightly refuses to go on
 when most voters are blank, and the directory no longer told anyone to found the shard. No receipt was
-lost, but the shard never took a bid again. A shard now counts as formed only when every founder is
+lost, but the shard never had an owner again. A shard now counts as formed only when every founder is
 proven and holds its log.
 
 It turned up by accident, as the "catch" of a planted bug that could not have caused it. A planted bug
