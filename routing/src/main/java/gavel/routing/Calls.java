@@ -12,8 +12,8 @@ import java.util.SequencedMap;
 
 /** The calls in flight: forwards each to its shard's owner, and again to each later owner. */
 final class Calls implements Locator.Listener {
-  /** Leaves a tick and the way back to the client inside the promised 3 s. */
-  static final long PATIENCE_MILLIS = 2700;
+  /** Leaves the rest of the promised 3 s for the queues on either side of a busy lane. */
+  static final long PATIENCE_MILLIS = 2300;
 
   /** For each kind of call, so that reads cannot crowd out bids. */
   static final int MAX_CALLS = 65_536;
