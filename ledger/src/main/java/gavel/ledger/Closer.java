@@ -8,15 +8,19 @@ import gavel.ports.Loop;
  * committed, so an owner that is cut off can never log a close ahead of the outage's record.
  */
 final class Closer {
-  /** One such batch is in flight at a time, so a backlog of closes shares the log with bids. */
+  /** Few enough that a backlog of closes shares the log, and the loop, with bids. */
   private static final int CLOSES_PER_ENTRY = 200;
+
+  /** In a backlog, one batch is applied while the next is replicated. */
+  private static final int BATCHES_IN_FLIGHT = 2;
 
   private static final long TICK_ENTRY_MILLIS = 1000;
 
   private final AuctionMachine auction;
   private final Replica replica;
   private final Loop loop;
-  private boolean closing;
+  private int closing;
+  private boolean backlog;
   private boolean alarmSet;
 
   Closer(AuctionMachine auction, Replica replica, Loop loop) {
@@ -34,9 +38,9 @@ final class Closer {
     long deadline = auction.nextDeadline();
     long now = replica.clock().now();
     if (deadline <= replica.state().stamp()) {
-      if (!closing) {
-        closing = true;
-        owner.enqueue(AuctionMachine.closeDue(CLOSES_PER_ENTRY), (_, _) -> closing = false);
+      if (closing < (backlog ? BATCHES_IN_FLIGHT : 1)) {
+        closing++;
+        owner.enqueue(AuctionMachine.closeDue(CLOSES_PER_ENTRY), (_, _) -> closed());
       }
     } else if (deadline <= now) {
       return lastStamp < deadline;
@@ -50,5 +54,10 @@ final class Closer {
           });
     }
     return auction.needsTicks() && now - lastStamp >= TICK_ENTRY_MILLIS;
+  }
+
+  private void closed() {
+    closing--;
+    backlog = auction.nextDeadline() <= replica.state().stamp();
   }
 }
