@@ -101,6 +101,7 @@ final class LedgerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    LedgerProcess.preload();
     Secrets secrets = node.secrets();
     var settings = LedgerSettings.of(place(), electionMillis);
     var config = new LedgerConfig(settings, listen, data, witness, secrets.cluster());

@@ -12,6 +12,8 @@ import java.util.List;
 
 /** A ledger node's folder, locked against a second process. */
 final class DataFolder implements AutoCloseable {
+  private static final String STATE = "state";
+
   private final Path root;
   private final FileChannel lock;
 
@@ -27,12 +29,17 @@ final class DataFolder implements AutoCloseable {
     SegmentLog.sync(root.resolve(".."));
   }
 
+  /** Whether a node has run in the folder before. */
+  static boolean hasState(Path root) {
+    return Files.exists(root.resolve(STATE));
+  }
+
   Path log() {
     return root.resolve("log");
   }
 
   Path state() {
-    return root.resolve("state");
+    return root.resolve(STATE);
   }
 
   /** Where the last damaged log and state are kept for an operator to look at. */

@@ -2,9 +2,12 @@ package gavel.storage;
 
 import gavel.ledger.LedgerNode;
 import gavel.ports.SettlementSink;
+import gavel.transport.NettyNetwork;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,6 +22,9 @@ public final class LedgerProcess implements AutoCloseable {
   /** EX_SOFTWARE. */
   private static final int FAILED = 70;
 
+  private static final int LONGEST_WAIT_SECONDS = 20;
+  private static final int QUIET_COMMANDS_A_SECOND = 20;
+
   private final LedgerServer server;
   private final Thread rehearsal;
 
@@ -30,11 +36,48 @@ public final class LedgerProcess implements AutoCloseable {
   /** Returns once the node is serving. It warms up in the background. */
   public static LedgerProcess start(LedgerConfig config, SettlementSink accounts)
       throws IOException {
+    NettyNetwork.preload(config.listen());
+    boolean restarting = DataFolder.hasState(config.dataDir());
     RocksDatabase.loadLibrary();
     var server = new LedgerServer("ledger", config, accounts, LedgerProcess::halt);
     Path scratch = config.dataDir().resolve("rehearsal");
-    return new LedgerProcess(
-        server, Thread.ofPlatform().name("warm-up").daemon().start(() -> rehearse(scratch)));
+    Runnable warmUp =
+        () -> {
+          if (!restarting || awaitLull(server)) {
+            rehearse(scratch);
+          }
+        };
+    return new LedgerProcess(server, Thread.ofPlatform().name("warm-up").daemon().start(warmUp));
+  }
+
+  /** Starts unpacking the database's library, which {@link #start} would otherwise wait for. */
+  public static void preload() {
+    // Any failure happens again in start, which reports it.
+    Thread.startVirtualThread(
+        new FutureTask<>(
+            () -> {
+              RocksDatabase.loadLibrary();
+              return null;
+            }));
+  }
+
+  /**
+   * After a restart, bidders and a backlog are waiting, and they come first.
+   *
+   * @return false if real traffic has kept the node busy, and so has warmed it
+   */
+  private static boolean awaitLull(LedgerServer server) {
+    long before = 0;
+    for (int second = 0; second < LONGEST_WAIT_SECONDS; second++) {
+      LockSupport.parkNanos(1_000_000_000);
+      long commands = server.ask(LedgerNode::commands).join();
+      boolean quiet = commands - before <= QUIET_COMMANDS_A_SECOND;
+      if (quiet && second > 1 && server.ask(node -> node.agent().ready()).join()) {
+        return true;
+      }
+      before = commands;
+    }
+    return before < RehearsalSale.BIDS;
   }
 
   private static void rehearse(Path scratch) {

@@ -19,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
 /** The traffic of a {@link Rehearsal}: winning, losing and repeated bids, reads, and closes. */
 final class RehearsalSale implements Watcher {
   private static final String NAME = "rehearsal";
-  private static final int BIDS = 15_000;
+  static final int BIDS = 15_000;
   private static final int AT_ONCE = 12;
   private static final int BIDDERS = 2000;
   private static final int CLOSING_LOTS = 2000;

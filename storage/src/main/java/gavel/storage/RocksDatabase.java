@@ -63,7 +63,7 @@ public final class RocksDatabase implements Database, AutoCloseable {
   }
 
   /** Loads RocksDB without leaving a copy of its library behind each time a node is killed. */
-  public static void loadLibrary() throws IOException {
+  public static synchronized void loadLibrary() throws IOException {
     Path folder = Files.createTempDirectory("gavel-rocksdb");
     NativeLibraryLoader.getInstance().loadLibrary(folder.toString());
     RocksDB.loadLibrary();

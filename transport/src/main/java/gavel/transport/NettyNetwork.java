@@ -18,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,14 @@ public final class NettyNetwork implements Network, AutoCloseable {
     this.self = self;
     this.plaintext = plaintext;
     scheduleTick();
+  }
+
+  /** Loads in the background what {@link #listen} will need for this address. */
+  public static void preload(InetSocketAddress address) {
+    if (!address.isUnresolved() && !address.getAddress().isLoopbackAddress()) {
+      // Any failure happens again in listen, which reports it.
+      Thread.startVirtualThread(new FutureTask<>(Tls::listener));
+    }
   }
 
   /** Call on the loop. */
