@@ -54,7 +54,7 @@ final class Follower implements Conduct {
   }
 
   private void restartTimer() {
-    deadline = replica.now() + replica.settings.electionTicks() + turn();
+    deadline = replica.now() + replica.excusedTicks() + replica.settings.electionTicks() + turn();
   }
 
   /** Voters stand one after another by name, so that they do not split the vote. */
@@ -127,6 +127,7 @@ final class Follower implements Conduct {
       case HEARTBEAT -> heartbeat(from, message);
       case SNAPSHOT -> toAcknowledge = Math.max(toAcknowledge, message.getSnapshot().getIndex());
       case RESIGN -> peerLost(from);
+      case BUSY_TICKS -> restartTimer();
       case TAKE_OVER -> {
         if (replica.mayStand()) {
           replica.become(Candidate.takingOver(replica));

@@ -90,6 +90,7 @@ final class Leader implements Conduct {
   @Override
   public void tick() {
     if (replica.now() - electedAt >= replica.settings.electionTicks()
+        && replica.excusedTicks() == 0
         && !hasLiveQuorum(log.membership())) {
       resign();
     } else if (replica.now() >= transferDeadline) {

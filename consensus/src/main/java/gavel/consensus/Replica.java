@@ -33,6 +33,7 @@ final class Replica {
   private Conduct conduct = new Removed();
   private long now;
   private long surveyRound;
+  private long excusedUntil;
 
   Replica(RaftSettings settings, SavedState saved, long applied, RandomGenerator random) {
     this.settings = settings;
@@ -76,6 +77,11 @@ final class Replica {
   /** Ticks since the start. */
   long now() {
     return now;
+  }
+
+  /** How much longer a member has asked for silence not to be counted. */
+  long excusedTicks() {
+    return Math.max(0, excusedUntil - now);
   }
 
   long nextSurveyRound() {
@@ -153,6 +159,12 @@ final class Replica {
   void step(String from, RaftMessage message) {
     switch (message.getBodyCase()) {
       case APPEND, HEARTBEAT -> hearLeader(from, message);
+      case BUSY_TICKS -> {
+        if (conduct.role() == Role.LEADER || from.equals(conduct.leader())) {
+          excusedUntil = Math.max(excusedUntil, now + message.getBusyTicks());
+          conduct.receive(from, message);
+        }
+      }
       case TAKE_OVER, RESIGN -> {
         if (message.getTerm() == term()) {
           conduct.receive(from, message);

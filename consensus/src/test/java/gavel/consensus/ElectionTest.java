@@ -40,6 +40,35 @@ class ElectionTest {
   }
 
   @Test
+  void announcedSilenceDeposesNobodyUntilItOverruns() {
+    announceBusy(5 * ELECTION_TICKS);
+    group.cut("A", "BC");
+
+    group.run(5 * ELECTION_TICKS - 1);
+    assertThat(group.leaders()).isEqualTo("A");
+    group.run(ELECTION_TICKS + 1);
+    assertThat(group.leaders()).isEqualTo("B");
+  }
+
+  @Test
+  void aLeaderKilledWhileBusyIsReplacedWithoutATick() {
+    announceBusy(5 * ELECTION_TICKS);
+    group.machine("A").crash();
+
+    group.raft("B").peerLost("A");
+    group.raft("C").peerLost("A");
+    group.settle();
+
+    assertThat(group.leaders()).isEqualTo("B");
+  }
+
+  private void announceBusy(int ticks) {
+    for (String member : Group.names("ABC")) {
+      group.raft(member).step("A", RaftMessage.newBuilder().setBusyTicks(ticks).build());
+    }
+  }
+
+  @Test
   void theLongerLogStandsOutOfTurn() {
     group.cut("A", "B");
     group.propose("A", "bid");

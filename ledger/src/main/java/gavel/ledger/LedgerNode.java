@@ -40,6 +40,7 @@ public final class LedgerNode implements Link.Listener {
   private final Publisher publisher;
   private final Replicas replicas;
   private final GatewayRequests requests;
+  private final LargeEntries largeEntries;
   private final Exports exports;
   private final Agent agent;
 
@@ -80,9 +81,11 @@ public final class LedgerNode implements Link.Listener {
             wallClocks,
             patience,
             publisher,
+            this::expectEntry,
             accounts);
     replicas = new Replicas(services, recovered);
     requests = new GatewayRequests(replicas, peers);
+    largeEntries = new LargeEntries(name, replicas, peers);
     exports = new Exports(replicas, settings.snapshotChunkBytes());
     var host = new DirectoryHost(replicas, peers);
     agent = new Agent(loop, random, settings.place(), spaces.open(Spaces.LOCAL), host);
@@ -97,6 +100,11 @@ public final class LedgerNode implements Link.Listener {
   /** This node's part in the control plane. */
   public Agent agent() {
     return agent;
+  }
+
+  /** The commands applied since the node started, over all shards. */
+  public long commands() {
+    return replicas.all().stream().mapToLong(Replica::commands).sum();
   }
 
   /** A shard's whole applied state as it is now, or null if this node has no replica of it. */
@@ -121,6 +129,7 @@ public final class LedgerNode implements Link.Listener {
   public void received(Link link, Message message) {
     Publisher.Gateway gateway = publisher.gateway(link);
     if (gateway != null && message.hasRequest()) {
+      expectEntry(message.getRequest().getCommand().size());
       requests.handle(gateway, message.getRequest());
     } else if (gateway != null && message.hasUnwatch()) {
       requests.handle(gateway, message.getUnwatch());
@@ -134,6 +143,10 @@ public final class LedgerNode implements Link.Listener {
     } else if (link.peerRole() == Link.Role.LEDGER) {
       fromPeer(link.peer(), message);
     }
+  }
+
+  private void expectEntry(int bytes) {
+    largeEntries.expect(bytes);
   }
 
   private void fromPeer(String peer, Message message) {

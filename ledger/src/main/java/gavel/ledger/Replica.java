@@ -141,6 +141,7 @@ final class Replica {
   /** The second half of a turn. */
   void applyAndAnswer(Ready ready) {
     for (Entry entry : ready.committed()) {
+      services.expectEntry().accept(entry.getCommand().size());
       List<ByteString> results = state.apply(entry);
       appliedTerm = entry.getTerm();
       commands += results.size();

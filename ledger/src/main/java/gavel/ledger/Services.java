@@ -4,6 +4,7 @@ import gavel.ledger.disk.Journal;
 import gavel.ledger.disk.Spaces;
 import gavel.ports.Loop;
 import gavel.ports.SettlementSink;
+import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 
 /** What all the replicas on a node share. */
@@ -17,4 +18,5 @@ record Services(
     WallClocks wallClocks,
     Patience patience,
     Publisher publisher,
+    IntConsumer expectEntry,
     SettlementSink accounts) {}
