@@ -14,7 +14,10 @@ public final class Spaces {
 
   private static final long REPLAY_BYTES = 4L << 20;
   private static final long GATHER_NANOS = 20_000_000;
-  private static final long BUSY_BYTES = 32L << 20;
+
+  /** More than the largest catalogue, so that saving one gets nobody's bid refused. */
+  private static final long BUSY_BYTES = 48L << 20;
+
   private static final long MAX_BYTES = 256L << 20;
 
   private final Loop loop;
