@@ -13,9 +13,9 @@ from typing import Any
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parent.parent
 
-# The server's, the watchers', and those of everything else.
+# The server keeps off the first and last cores, which tend to take a disk's interrupts.
 CPUS = sorted(os.sched_getaffinity(0))
-SERVER_CPUS, WATCHER_CPUS, OTHER_CPUS = CPUS[-1:], CPUS[-5:-2], CPUS[:-5]
+SERVER_CPUS, WATCHER_CPUS, OTHER_CPUS = CPUS[2:3], CPUS[4:7], CPUS[7:]
 
 
 @dataclass

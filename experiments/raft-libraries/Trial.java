@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
 /** Measures one system once: Trial SEED FIRST_PORT CORES_A_NODE FOLDER NODE_COMMAND... */
 public final class Trial {
   private static final int STORM_RATE = 6_667;
-  private static final int PAUSES = 3;
+  private static final int PAUSES = 2;
 
   private final List<Process> nodes = new ArrayList<>();
   private final SplittableRandom random;
@@ -38,7 +38,7 @@ public final class Trial {
 
   private String latencyAndFaults() throws Exception {
     Client client = start("paced");
-    client.pace(3 * STORM_RATE, 8);
+    client.pace(3 * STORM_RATE, 7);
     client.pace(STORM_RATE, 1);
     long term = client.term();
     Client.Phase steady = client.pace(STORM_RATE, 4);
@@ -71,7 +71,7 @@ public final class Trial {
 
   private String throughput() throws Exception {
     Client client = start("flooded");
-    client.saturate(5);
+    client.saturate(4);
     return "most_per_s=%.0fk".formatted(client.saturate(3) / 1000);
   }
 
