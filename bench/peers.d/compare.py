@@ -49,8 +49,8 @@ def main() -> None:
     parser.add_argument("--watchers", type=int, default=12_500)
     parser.add_argument("--port", type=int, default=14_000, help="the first of 210")
     options = parser.parse_args()
-    if len(CPUS) < 8:
-        parser.error("needs at least eight cores")
+    if len(CPUS) < 12:
+        parser.error("needs at least twelve cores")
     gateway.gavel("--version")
     os.sched_setaffinity(0, OTHER_CPUS)
     # Not under /tmp, which may be in memory, where a sync costs nothing.
