@@ -1,0 +1,101 @@
+package gavel.cli;
+
+import static gavel.cli.Run.gavel;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.client.Answer;
+import gavel.client.Bid;
+import gavel.client.GavelClient;
+import gavel.client.Json;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import picocli.CommandLine;
+import tools.jackson.databind.JsonNode;
+
+/** Opens the data that each release left on disk, as made by {@code src/test/stored/write}. */
+class StoredDataIT {
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final String LOTS = "/v1/sales/spring/lots/";
+
+  @TempDir Path dir;
+
+  static List<Path> archives() throws IOException {
+    try (var files = Files.list(Path.of("src/test/stored"))) {
+      return files.filter(file -> file.toString().endsWith(".tar.gz")).sorted().toList();
+    }
+  }
+
+  @AfterEach
+  void down() throws Exception {
+    gavel("down", "--dir", dir).succeeded();
+  }
+
+  @ParameterizedTest
+  @MethodSource("archives")
+  void lotsKeysAndSettlementsAreAllThere(Path archive) throws Exception {
+    Run.of(Run.command(Path.of("tar"), "-xf", archive, "-C", dir)).succeeded();
+    int port = FreePorts.range();
+    gavel(
+            "up",
+            "--dir",
+            dir,
+            "--port",
+            port,
+            "--ledgers=1",
+            "--gateways=1",
+            "--no-demo",
+            "--detach")
+        .succeeded();
+    ClusterFile cluster =
+        CommandLine.populateCommand(new ClusterFolder(), "--dir", dir.toString()).read();
+    var staff = new Api(cluster.gateways().getFirst(), cluster.staffToken());
+    var accounts = new Api(cluster.accounts(), cluster.staffToken());
+
+    try (var client =
+        new GavelClient(List.of(URI.create(cluster.gateways().getFirst())), PATIENCE)) {
+      String ann = token("ann");
+      String bob = token("bob");
+      assertThat(client.bid(ann, maximum(50_000)).json()).isEqualTo(saved("receipt"));
+      assertThat(client.bid(bob, maximum(10_000)).json()).isEqualTo(saved("refusal"));
+      assertThat(staff.get(LOTS + "3/history").body()).isEqualTo(saved("history"));
+
+      // Ann's secret maximum still defends the lot, and her two wins still count against her limit.
+      assertThat(client.bid(bob, maximum(30_000)).json().path("price").asLong()).isEqualTo(32_000);
+      Answer over = client.bid(ann, maximum(85_000));
+      assertThat(over.json().path("code").asString()).isEqualTo("over_limit");
+
+      assertThat(staff.get("/v1/sales/timed").body().path("lots").asInt()).isEqualTo(900);
+      JsonNode rug = staff.get("/v1/sales/timed/lots/900/entry").body();
+      assertThat(rug.path("status").asString()).isEqualTo("open");
+      assertThat(rug.path("description").asString()).isEqualTo("d".repeat(19_000));
+    }
+
+    Poll.Condition settled =
+        () -> staff.get(LOTS + "2/settlement").body().path("status").asString("").equals("settled");
+    assertThat(Poll.until(PATIENCE, settled)).isTrue();
+    JsonNode books = accounts.get("/v1/settlements?sale=spring").body().path("settlements");
+    assertThat(books.findValuesAsString("lot")).containsExactly("1", "2");
+    assertThat(books.get(1).get("id")).isEqualTo(saved("settlement").get("id"));
+    assertThat(books.get(1).path("total").asLong()).isEqualTo(12_880);
+  }
+
+  private static Bid maximum(long amount) {
+    return new Bid("spring", "3", "3-" + amount, amount, Bid.Kind.MAX);
+  }
+
+  private String token(String bidder) throws Exception {
+    return gavel("token", bidder, "--role", "bidder", "--dir", dir).succeeded().strip();
+  }
+
+  private JsonNode saved(String name) {
+    return Json.MAPPER.readTree(dir.resolve(name + ".json"));
+  }
+}
