@@ -58,7 +58,8 @@ One log entry holds 10,000 lots, because applying an entry holds up every other 
 ledger and publishing them with one last entry would make any size atomic, but that last entry would have to create every
 timer at once, or every read would have to know about half-imported lots. I did not build it. A longer file is tried in
 full as a dry run first, so a fault in the file saves nothing; only a failure of the cluster, or a first bid on a lot
-that the file changes, can stop it between parts, and the answer then says so.
+that the file changes, can stop it between parts, and the answer then says so. At first one 503 was enough to stop it,
+which left half a catalogue after a three-second outage. A part is now sent again under its key, up to 20 times a file.
 
 ## Where the time went
 

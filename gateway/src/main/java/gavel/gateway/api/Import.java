@@ -20,10 +20,13 @@ import java.util.UUID;
 
 /**
  * Sends one file's rows to the sale. A file that fits one command is saved whole or not at all. A
- * longer one is first tried in full as a dry run, and then saved part by part.
+ * longer one is first tried in full as a dry run, and then saved part by part, through a short
+ * outage if need be.
  */
 final class Import<T extends MessageLite> {
   private static final int MAX_PART_BYTES = 16 << 20;
+  private static final int MAX_RETRIES = 20;
+  private static final long RETRY_NANOS = 500_000_000;
 
   interface Commands<T> {
     Command.Builder of(List<T> items, boolean dryRun);
@@ -36,7 +39,9 @@ final class Import<T extends MessageLite> {
   private final List<Step> steps = new ArrayList<>();
   private final List<Fault> faults = new ArrayList<>();
   private final Imported.Builder total = Imported.newBuilder();
+  private final boolean inParts;
   private int next;
+  private int retries;
 
   /** Encodes every command, so it belongs on a worker. */
   Import(Call call, Listing<T> listing, Commands<T> commands, boolean dryRun) {
@@ -44,7 +49,8 @@ final class Import<T extends MessageLite> {
     this.listing = listing;
     total.setDryRun(dryRun);
     List<Integer> bounds = bounds(listing.items());
-    if (dryRun || bounds.size() > 2) {
+    inParts = bounds.size() > 2;
+    if (dryRun || inParts) {
       plan(bounds, commands, /* saves= */ false);
     }
     if (!dryRun) {
@@ -88,19 +94,28 @@ final class Import<T extends MessageLite> {
     } else if (next == steps.size()) {
       finish();
     } else {
-      Step step = steps.get(next++);
-      call.lane()
-          .router()
-          .command(
-              call.request().sale(),
-              step.command(),
-              outcome -> call.step(() -> answered(step, outcome)));
+      send(steps.get(next++));
     }
+  }
+
+  private void send(Step step) {
+    call.lane()
+        .router()
+        .command(
+            call.request().sale(),
+            step.command(),
+            outcome -> call.step(() -> answered(step, outcome)));
   }
 
   private void answered(Step step, Outcome<ByteString> outcome) {
     switch (outcome) {
-      case Outcome.Failed<ByteString>(Failure why) -> throw stopped(step, Problem.of(why));
+      case Outcome.Failed<ByteString>(Failure why) -> {
+        if (!inParts || !step.saves() || retries++ == MAX_RETRIES) {
+          throw stopped(step, Problem.of(why));
+        }
+        // Giving up would leave half a catalogue. The part keeps its key, so it is saved once.
+        call.lane().loop().schedule(RETRY_NANOS, () -> send(step));
+      }
       case Outcome.Done<ByteString>(ByteString bytes) -> {
         Result result = Bids.result(bytes);
         if (result.hasRefusal()) {
@@ -108,9 +123,9 @@ final class Import<T extends MessageLite> {
         } else if (step.counts()) {
           count(result.getImported());
         }
+        proceed();
       }
     }
-    proceed();
   }
 
   private void refused(Step step, Refusal refusal) {

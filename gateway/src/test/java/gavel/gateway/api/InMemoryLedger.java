@@ -37,6 +37,9 @@ final class InMemoryLedger implements Loop, Network {
   /** Whether it has vanished. */
   boolean gone;
 
+  /** Runs after each command is applied, and before it is answered. */
+  Runnable afterCommand = () -> {};
+
   private record Task(long due, long order, Runnable work) {}
 
   private final AuctionMachine machine =
@@ -125,7 +128,12 @@ final class InMemoryLedger implements Loop, Network {
 
   private ByteString result(Request request) {
     return switch (request.getBodyCase()) {
-      case COMMAND -> machine.apply(1, wallMillis(), List.of(request.getCommand())).getFirst();
+      case COMMAND -> {
+        ByteString result =
+            machine.apply(1, wallMillis(), List.of(request.getCommand())).getFirst();
+        afterCommand.run();
+        yield result;
+      }
       case QUERY -> machine.query(request.getQuery());
       case WATCH, BODY_NOT_SET ->
           Objects.requireNonNullElse(
