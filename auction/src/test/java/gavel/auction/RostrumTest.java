@@ -10,18 +10,24 @@ import static gavel.auction.Saleroom.pounds;
 import static gavel.auction.Saleroom.terms;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.protocol.auction.Adjust;
 import gavel.protocol.auction.BidSource;
 import gavel.protocol.auction.BidderSpec;
+import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.LotView;
 import gavel.protocol.auction.LowerReserve;
+import gavel.protocol.auction.Pause;
 import gavel.protocol.auction.Reoffer;
 import gavel.protocol.auction.Result;
+import gavel.protocol.auction.Resume;
 import gavel.protocol.auction.Rostrum;
 import gavel.protocol.auction.SaleTerms;
 import gavel.protocol.auction.Settlement;
 import gavel.protocol.auction.Withdraw;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class RostrumTest {
@@ -219,6 +225,45 @@ class RostrumTest {
 
     accepted(clerk(on("1", Rostrum.Action.HAMMER)));
     assertThat(room.end("1")).isZero();
+  }
+
+  @Test
+  void everyStaffActionIsInTheHistoryWithWhoAndWhy() {
+    Consumer<Command.Builder> act =
+        command -> accepted(room.send(command.setActor(ADMIN.toBuilder().setReason("asked"))));
+    var lower = LowerReserve.newBuilder().setLot("2").setReserve(pounds(100));
+    act.accept(room.staff().setPutBidder(BidderSpec.newBuilder().setBidder("R").setPaddle(7)));
+    act.accept(room.staff().setPause(Pause.getDefaultInstance()));
+    act.accept(room.staff().setResume(Resume.getDefaultInstance()));
+    act.accept(room.staff().setLowerReserve(lower));
+    act.accept(room.staff().setRostrum(on("2", Rostrum.Action.OPEN)));
+    act.accept(room.staff().setRostrum(on("2", Rostrum.Action.ASK).setAmount(pounds(120))));
+    act.accept(
+        room.staff().setRostrum(on("2", Rostrum.Action.BID).setAmount(pounds(120)).setPaddle(7)));
+    Stream.of("FAIR_WARNING", "HAMMER", "REOPEN", "HAMMER", "CONFIRM")
+        .map(Rostrum.Action::valueOf)
+        .forEach(action -> act.accept(room.staff().setRostrum(on("2", action))));
+    act.accept(room.staff().setAdjust(Adjust.newBuilder().setLot("2").setHammer(pounds(110))));
+    act.accept(room.staff().setWithdraw(Withdraw.newBuilder().setLot("1")));
+
+    assertThat(Stream.of("", "2", "1").flatMap(lot -> room.history(lot).stream().skip(1)))
+        .allMatch(event -> event.getBy().equals("alice") && event.getReason().equals("asked"))
+        .extracting(Event::getType)
+        .containsExactly(
+            Event.Type.BIDDER_CHANGED,
+            Event.Type.PAUSED,
+            Event.Type.RESUMED,
+            Event.Type.RESERVE_LOWERED,
+            Event.Type.OPENED,
+            Event.Type.ASK_SET,
+            Event.Type.BID_ACCEPTED,
+            Event.Type.FAIR_WARNING,
+            Event.Type.HAMMERED,
+            Event.Type.REOPENED,
+            Event.Type.HAMMERED,
+            Event.Type.CLOSED,
+            Event.Type.ADJUSTED,
+            Event.Type.CLOSED);
   }
 
   /** A command from a clerk who is looking at the lot as it is now. */

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -74,6 +75,32 @@ class SegmentLogTest {
     run(log -> append(log, -1, -2, -3));
     Files.delete(segments().get(1));
     assertThatThrownBy(this::marks).hasMessageContaining("lacks batch 2");
+  }
+
+  @Test
+  void randomDamageIsReportedOrCostsOnlyTheEndButIsNeverRead() throws IOException {
+    run(log -> append(log, -1, 2, 3, 4));
+    Path segment = segments().getLast();
+    byte[] sound = Files.readAllBytes(segment);
+    var random = new Random(1);
+    int reported = 0;
+    for (int round = 0; round < 300; round++) {
+      byte[] bytes = sound.clone();
+      int first = random.nextInt(4);
+      for (int changes = 1 + random.nextInt(3); changes > 0; changes--) {
+        bytes[random.nextInt(first, 4) * Frame.SECTOR + random.nextInt(32)] =
+            (byte) random.nextInt();
+      }
+      Files.write(segment, bytes);
+      try {
+        List<Long> marks = marks();
+        assertThat(marks).hasSizeGreaterThanOrEqualTo(first);
+        assertThat(marks).isEqualTo(List.of(1L, 2L, 3L, 4L).subList(0, marks.size()));
+      } catch (DamagedDiskException expected) {
+        reported++;
+      }
+    }
+    assertThat(reported).isBetween(1, 299);
   }
 
   /** Appends batches with these marks. A negative one has a checkpoint. */

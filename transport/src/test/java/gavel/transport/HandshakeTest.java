@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import gavel.ports.Link;
 import gavel.protocol.handshake.Greeting;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class HandshakeTest {
@@ -45,6 +47,23 @@ class HandshakeTest {
     byte[] newer = Greeting.newBuilder().setVersion(99).build().toByteArray();
     assertThatThrownBy(() -> listener.prove(newer, CERTIFICATE))
         .hasMessage("it speaks wire format 99 and this node speaks " + Handshake.WIRE_VERSION);
+  }
+
+  @Test
+  void noAlteredGreetingIsBelieved() throws IOException {
+    byte[] proof = dialer.prove(listener.greeting(), CERTIFICATE);
+    var random = new Random(1);
+    for (int round = 0; round < 2_000; round++) {
+      byte[] whole = dialer.greeting();
+      byte[] greeting = Arrays.copyOf(whole, random.nextInt(1, 2 * whole.length));
+      greeting[random.nextInt(greeting.length)] ^= (byte) random.nextInt(1, 256);
+      assertThatThrownBy(
+              () -> {
+                listener.prove(greeting, CERTIFICATE);
+                listener.verify(proof);
+              })
+          .isInstanceOf(IOException.class);
+    }
   }
 
   private void assertRefused(byte[] proof) {
