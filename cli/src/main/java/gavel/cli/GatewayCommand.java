@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -103,6 +104,11 @@ final class GatewayCommand implements Callable<Integer> {
             Limits.DEFAULT.withConnections(connections),
             !noWarmUp);
     Ports.requireFree(listen);
+    if (tls == null && !listen.getAddress().isLoopbackAddress()) {
+      LoggerFactory.getLogger("Node")
+          .warn(
+              "tokens cross the network in the clear; give --tls-cert, or put a TLS proxy in front");
+    }
     return NodeOptions.serve(name, Gateway.start(config));
   }
 }
