@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { join } from "node:path";
+import axe from "axe-core";
 import { chromium } from "playwright-core";
 
 /** @import { Page } from "playwright-core" */
@@ -64,7 +65,8 @@ export function press(page, name) {
 }
 
 /**
- * Checks that a page fits a phone and a laptop. SHOTS names a folder for pictures of both.
+ * Checks that a page fits a phone and a laptop, and breaks none of axe's accessibility rules on
+ * either. SHOTS names a folder for pictures of both.
  * @param {Page} page
  * @param {string} name
  */
@@ -75,7 +77,20 @@ export async function fits(page, name) {
       await page.screenshot({ path: join(process.env.SHOTS, `${name}-${size}.png`) });
     const width = await page.evaluate(() => document.documentElement.scrollWidth);
     assert.ok(width <= viewport.width, `${name} scrolls sideways on a ${size}`);
+    assert.deepEqual(await barriers(page), [], `${name} on a ${size}`);
   }
+}
+
+/** @param {Page} page */
+async function barriers(page) {
+  await page.evaluate(axe.source);
+  // On paper the masthead and its heading are hidden.
+  const rules = '{"page-has-heading-one": {enabled: !matchMedia("print").matches}}';
+  /** @type {axe.AxeResults} */
+  const { violations } = await page.evaluate(`axe.run({rules: ${rules}})`);
+  return violations.flatMap(({ id, nodes }) =>
+    nodes.map((node) => `${id} at ${node.target}: ${node.failureSummary}`),
+  );
 }
 
 /**

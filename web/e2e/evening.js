@@ -38,6 +38,10 @@ function openTab(staff, name) {
  */
 async function prepare({ cluster }, staff) {
   await staff.goto(`${cluster.gateways[0]}/staff`);
+  await staff.getByLabel("Token").fill("not a token");
+  await press(staff, "Sign in");
+  await sees(staff, "[role=alert]", "token");
+  await fits(staff, "staff-sign-in");
   await staff.getByLabel("Token").fill(`${cluster.staff.token}`);
   await press(staff, "Sign in");
   await staff.getByLabel(/^Id/).fill("evening");
@@ -245,6 +249,7 @@ async function account({ staff, bob }) {
   await openTab(staff, "History");
   await sees(staff, "tr", "sale created");
   assert.equal(await staff.getByText("sale changed").count(), 0);
+  await fits(staff, "staff-history");
   await openTab(staff, "Lots");
   await sees(staff, "th", "Reserve");
   await fits(staff, "staff-lots");

@@ -75,6 +75,28 @@ test("two guests on different gateways bid against each other in the demo", asyn
 
 test("a house runs an evening, from catalogue to invoices", () => runEvening({ cluster, browser }));
 
+test("a bid needs only the keyboard, and what comes of it is announced", async () => {
+  const lot = await timedSale("keyboard");
+  await lot.start();
+  const page = await lot.open(await browser.device(), "a");
+  /** @param {import("playwright-core").Locator} control */
+  const tabTo = async (control) => {
+    await control.waitFor();
+    for (let stops = 0; !(await control.evaluate((it) => it.matches(":focus"))); stops++) {
+      assert.ok(stops < 10, `Tab does not reach ${control}`);
+      await page.keyboard.press("Tab");
+    }
+  };
+  await tabTo(page.getByLabel("Your maximum"));
+  await page.keyboard.type("200\n");
+  await tabTo(page.getByRole("button", { name: "Confirm" }));
+  await page.keyboard.press("Enter");
+  await sees(page, "[role=status]", "Your maximum of £200 is saved");
+  await lot.bidUpTo("b", 300);
+  await sees(page, "[role=status]", "You have been outbid");
+  await sees(page, "[aria-live]", "£220");
+});
+
 test("old states and a late receipt never take the screen back", async () => {
   const lot = await timedSale("disorder");
   const page = await browser.device();
