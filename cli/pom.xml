@@ -9,6 +9,10 @@
   <artifactId>cli</artifactId>
   <description>The gavel command</description>
 
+  <properties>
+    <excludedGroups>faults</excludedGroups>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>gavel</groupId>
@@ -140,6 +144,13 @@
   </build>
 
   <profiles>
+    <!-- Adds the long tests that inject faults into real processes. -->
+    <profile>
+      <id>faults</id>
+      <properties>
+        <excludedGroups />
+      </properties>
+    </profile>
     <!-- Writes cli/target/gavel-VERSION.tar.gz. -->
     <profile>
       <id>release</id>
