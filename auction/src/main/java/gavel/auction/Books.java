@@ -23,6 +23,9 @@ final class Books {
 
   private record InSale(String sale, String id) {}
 
+  /** A lot may have folded clock changes that only this copy of its sale has worked out. */
+  private record InCopy(Sale sale, String id) {}
+
   final Records records;
   final Shard shard;
   final Clocks clocks;
@@ -30,7 +33,7 @@ final class Books {
 
   private final Capacity capacity;
   private final SequencedMap<String, Sale> sales = leastRecentlyUsedFirst();
-  private final SequencedMap<InSale, Lot> lots = leastRecentlyUsedFirst();
+  private final SequencedMap<InCopy, Lot> lots = leastRecentlyUsedFirst();
   private final SequencedMap<InSale, Bidder> bidders = leastRecentlyUsedFirst();
   private final List<Sale> salesInEntry = new ArrayList<>();
   private int keyHashes;
@@ -81,7 +84,7 @@ final class Books {
   }
 
   @Nullable Lot findLot(Sale sale, String id) {
-    var name = new InSale(sale.id, id);
+    var name = new InCopy(sale, id);
     Lot lot = lots.get(name);
     if (lot == null) {
       LotRecord record =
@@ -103,7 +106,7 @@ final class Books {
 
   Lot createLot(Sale sale, LotRecord.Builder record) {
     var lot = new Lot(record.setClockChanges(sale.state.getClockChanges()));
-    lots.put(new InSale(sale.id, lot.id()), lot);
+    lots.put(new InCopy(sale, lot.id()), lot);
     sale.changed(lot);
     return lot;
   }

@@ -28,14 +28,15 @@ final class Clocks {
     var state = sale.state;
     while (state.getOutages() < shard.state.getOutages()) {
       long number = state.getOutages() + 1;
-      if (sale.isPaused() || state.getFirstTimer().isEmpty()) {
-        // With no clock running, only a restore matters.
-        if (shard.state.getLastRestore() >= number) {
-          fold(sale, shard.outage(shard.state.getLastRestore()));
-        }
+      // With no clock running, only a restore matters.
+      boolean running = !state.getFirstTimer().isEmpty();
+      if (sale.isPaused() || (!running && shard.state.getLastRestore() < number)) {
         state.setOutages(shard.state.getOutages());
       } else {
-        fold(sale, shard.outage(number));
+        Outage outage = shard.outage(number);
+        if (running || outage.getRestore()) {
+          fold(sale, outage);
+        }
         state.setOutages(number);
       }
     }

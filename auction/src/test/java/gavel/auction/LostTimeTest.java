@@ -8,9 +8,11 @@ import static gavel.auction.Saleroom.lot;
 import static gavel.auction.Saleroom.terms;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.ports.MemoryStore;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.LotView;
 import gavel.protocol.auction.Pause;
+import gavel.protocol.auction.SaleTerms;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -173,5 +175,30 @@ class LostTimeTest {
     room.entry(AuctionMachine.restored(Shard.MAX_EPOCH));
     accepted(room.max("B", "1", 300));
     assertThat(room.end("1")).isEqualTo(at("23:32:00"));
+  }
+
+  @Test
+  void aSaleThatLeavesMemoryBeforeItsLotsGivesTheSameTimeBack() {
+    room.tickUntil(at("19:59:30"));
+    room.failOver(5 * MINUTE);
+    var forgetful =
+        new AuctionMachine(
+            ((MemoryStore) room.store).copy(),
+            AuctionMachine.Listener.NONE,
+            new Books.Capacity(0, 100, 100, 100));
+    for (int read = 0; read < 2; read++) {
+      assertThat(forgetful.view(Saleroom.SALE, "1")).isEqualTo(room.view("1").toByteString());
+    }
+    assertThat(forgetful.view(Saleroom.SALE, "2")).isEqualTo(room.view("2").toByteString());
+  }
+
+  @Test
+  void aSaleRestoredTwiceIsPausedFromTheFirstTimeEvenIfNobodyLooked() {
+    Saleroom live = Saleroom.of(terms().setKind(SaleTerms.Kind.LIVE), lot("1").clearEndsAt());
+    long first = live.now;
+    live.entry(AuctionMachine.restored(1));
+    live.now += MINUTE;
+    live.entry(AuctionMachine.restored(2));
+    assertThat(live.view("1").getPausedAt()).isEqualTo(first);
   }
 }
