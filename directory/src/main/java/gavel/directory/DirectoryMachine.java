@@ -116,7 +116,11 @@ public final class DirectoryMachine implements StateMachine {
         && sale.getShard() != Shards.DIRECTORY
         && shard != null
         && shard.getState() == State.FORMED) {
-      write(shard.toBuilder().setSales(shard.getSales() + 1));
+      boolean sole = shard.getSales() == 0 || shard.getSoleHouse().equals(sale.getHouse());
+      write(
+          shard.toBuilder()
+              .setSales(shard.getSales() + 1)
+              .setSoleHouse(sole ? sale.getHouse() : ""));
       records.write(Fact.newBuilder().setSale(sale));
     }
   }

@@ -3,13 +3,17 @@ package gavel.directory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.ports.MemoryStore;
+import gavel.protocol.directory.Change;
 import gavel.protocol.directory.Fact;
 import gavel.protocol.directory.Facts;
 import gavel.protocol.directory.NodeRecord;
 import gavel.protocol.directory.SaleRecord;
+import gavel.protocol.directory.ShardRecord;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RecordsTest {
@@ -69,5 +73,24 @@ class RecordsTest {
       facts.addAll(records.since(at).getFactsList());
     }
     return facts;
+  }
+
+  @Test
+  void aShardHasASoleHouseOnlyUntilAnotherJoinsIt() {
+    var store = new MemoryStore();
+    var machine = new DirectoryMachine(store);
+    List<Fact> shards =
+        IntStream.of(0, 1)
+            .mapToObj(
+                id -> Fact.newBuilder().setShard(ShardRecord.newBuilder().setShard(id)).build())
+            .toList();
+    machine.apply(1, 0, Epochs.rebuild(1, shards, "n").stream().map(Change::toByteString).toList());
+    List<String> sole = new ArrayList<>();
+    for (String house : List.of("north", "north", "south", "north")) {
+      var sale = SaleRecord.newBuilder().setSale("s" + sole.size()).setHouse(house).setShard(1);
+      machine.apply(1, 0, List.of(Change.newBuilder().setPlace(sale).build().toByteString()));
+      sole.add(Objects.requireNonNull(new Records(store).shard(1)).getSoleHouse());
+    }
+    assertThat(sole).containsExactly("north", "north", "", "");
   }
 }

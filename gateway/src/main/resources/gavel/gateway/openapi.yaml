@@ -1291,8 +1291,8 @@ components:
         owned: {type: integer, format: int64}
     Shard:
       type: object
-      required:
-        [shard, owner, fencing_token, replicas, behind, lag, sales, open_lots, unsettled_lots]
+      description: The counts of sales and lots are given only if all its sales are the caller's house's.
+      required: [shard, owner, fencing_token, replicas, behind, lag]
       additionalProperties: false
       properties:
         shard: {type: integer, format: int64}

@@ -5,6 +5,7 @@ import gavel.gateway.json.Json;
 import gavel.gateway.json.Problem;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.ClusterStatus;
+import gavel.protocol.directory.ShardRecord;
 
 /** This gateway, and the cluster behind it. */
 final class ClusterRoutes {
@@ -17,13 +18,15 @@ final class ClusterRoutes {
   }
 
   static void status(Call call) {
+    String house = call.request().caller().house();
     call.ask(
         Ask.newBuilder().setClusterStatus(Ask.Empty.getDefaultInstance()).build(),
         answer ->
-            call.offLane(() -> Responses.ok(out -> status(out, answer.getCluster())), call::reply));
+            call.offLane(
+                () -> Responses.ok(out -> status(out, answer.getCluster(), house)), call::reply));
   }
 
-  private static void status(Json out, ClusterStatus cluster) {
+  private static void status(Json out, ClusterStatus cluster, String house) {
     out.objects(
         "nodes",
         cluster.getNodesList(),
@@ -35,19 +38,23 @@ final class ClusterRoutes {
                 .flag("draining", node.getNode().getDraining())
                 .number("replicas", node.getReplicas())
                 .number("owned", node.getOwned()));
-    out.objects(
-        "shards",
-        cluster.getShardsList(),
-        (item, shard) ->
-            item.number("shard", shard.getRecord().getShard())
-                .textOrNull("owner", shard.getOwner())
-                .number("fencing_token", shard.getToken())
-                .texts("replicas", shard.getRecord().getVotersList())
-                .texts("behind", shard.getBehindList())
-                .number("lag", shard.getLag())
-                .number("sales", shard.getRecord().getSales())
-                .number("open_lots", shard.getOpenLots())
-                .number("unsettled_lots", shard.getUnsettledLots()));
+    out.objects("shards", cluster.getShardsList(), (item, shard) -> shard(item, shard, house));
+  }
+
+  private static void shard(Json out, ClusterStatus.ShardView shard, String house) {
+    ShardRecord record = shard.getRecord();
+    out.number("shard", record.getShard())
+        .textOrNull("owner", shard.getOwner())
+        .number("fencing_token", shard.getToken())
+        .texts("replicas", record.getVotersList())
+        .texts("behind", shard.getBehindList())
+        .number("lag", shard.getLag());
+    // The counts cover the whole shard, and would tell of other houses' trade.
+    if (record.getSoleHouse().equals(house)) {
+      out.number("sales", record.getSales())
+          .number("open_lots", shard.getOpenLots())
+          .number("unsettled_lots", shard.getUnsettledLots());
+    }
   }
 
   static void health(Call call) {

@@ -155,7 +155,13 @@ final class InMemoryLedger implements Loop, Network {
       answer.getSalesBuilder().addAllSales(sales);
     } else {
       answer.getClusterBuilder().addNodesBuilder().getNodeBuilder().setName(NODE.getName());
-      answer.getClusterBuilder().addShardsBuilder().setOwner(NODE.getName());
+      answer
+          .getClusterBuilder()
+          .addShardsBuilder()
+          .setOwner(NODE.getName())
+          .setOpenLots(7)
+          .getRecordBuilder()
+          .setSoleHouse("h");
     }
     return Control.newBuilder().setId(control.getId()).setAnswer(answer);
   }

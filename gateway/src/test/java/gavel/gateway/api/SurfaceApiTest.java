@@ -107,4 +107,12 @@ class SurfaceApiTest extends ApiFixture {
           .isLessThan(500);
     }
   }
+
+  @Test
+  void aShardsLotsAreCountedOnlyForTheHouseThatHasItAlone() {
+    get("/v1/cluster", admin).is(200, "shards/0/open_lots=7");
+    assertThat(get("/v1/cluster", token("rival", "rex", Role.ADMIN)).text())
+        .contains("ledger-1")
+        .doesNotContain("sales", "lots");
+  }
 }
