@@ -35,7 +35,10 @@ final class Placement {
     LOST
   }
 
-  record Member(String name, String zone, Health health, boolean draining) {}
+  /**
+   * @param stalled whether it has lately failed to catch up with a replica that it was given
+   */
+  record Member(String name, String zone, Health health, boolean draining, boolean stalled) {}
 
   /**
    * @param owner empty if it has none
@@ -57,7 +60,7 @@ final class Placement {
     }
 
     boolean available() {
-      return member.health == Health.UP && !member.draining;
+      return member.health == Health.UP && !member.draining && !member.stalled;
     }
   }
 
@@ -107,7 +110,7 @@ final class Placement {
         slot.held.add(shard);
         count(slot, record, 1);
         if (Shards.moving(record) && !record.getVotersList().contains(name)) {
-          progressing &= slot.member.health == Health.UP;
+          progressing &= slot.member.health == Health.UP && !slot.member.stalled;
           slot.receiving |= progressing;
         }
       }
@@ -133,8 +136,10 @@ final class Placement {
     for (String name : record.getWantedList()) {
       Member member = slot(name).member;
       boolean gone = member.draining || (member.health == Health.LOST && !outage);
-      // A move under way is redirected only if it is the newcomer that has gone.
-      if (gone && !(Shards.moving(record) && record.getVotersList().contains(name))) {
+      // A move under way is redirected only if it is the newcomer that has gone, or has stalled.
+      if (Shards.moving(record)
+          ? !record.getVotersList().contains(name) && (gone || member.stalled)
+          : gone) {
         leaver = name;
       }
     }

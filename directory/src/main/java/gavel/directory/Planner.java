@@ -30,6 +30,7 @@ final class Planner {
   private final Records records;
   private final Roster roster;
   private final LongSupplier clock;
+  private final Stalls stalls;
   private final Map<Integer, Transfer> transfers = new TreeMap<>();
   private final Map<Integer, Double> newSales = new TreeMap<>();
   private long lastDecay;
@@ -38,6 +39,7 @@ final class Planner {
     this.records = records;
     this.roster = roster;
     this.clock = clock;
+    stalls = new Stalls(clock);
     lastDecay = clock.getAsLong();
   }
 
@@ -49,6 +51,7 @@ final class Planner {
     List<Placement.Shard> shards = new ArrayList<>();
     for (ShardRecord shard : records.shards()) {
       Roster.Owned owned = roster.owned(shard.getShard());
+      stalls.observe(shard, owned != null);
       shards.add(
           owned == null
               ? new Placement.Shard(shard, "", false)
@@ -63,7 +66,11 @@ final class Planner {
 
   private Placement.Member member(NodeRecord node) {
     return new Placement.Member(
-        node.getName(), node.getZone(), roster.health(node.getName()), node.getDraining());
+        node.getName(),
+        node.getZone(),
+        roster.health(node.getName()),
+        node.getDraining(),
+        stalls.avoids(node.getName()));
   }
 
   /** Plans transfers, but not while earlier ones have yet to show in the reports. */

@@ -202,4 +202,28 @@ class OperatingTest {
     }
     assertThat(cluster.saleGroups().stream().filter(g -> g.token > 0)).hasSizeGreaterThan(54);
   }
+
+  @Test
+  void aNodeThatNeverCatchesUpDoesNotHoldUpRepairs() {
+    ToyCluster cluster = serving(4, 3, 1);
+    cluster.add(1);
+    cluster.node(4).catchUpMillis = Long.MAX_VALUE / 2;
+    cluster.runUntil(60_000, () -> cluster.learnersAdded > 0);
+    cluster.node(3).kill();
+    cluster.runUntil(
+        10 * 60_000,
+        () ->
+            cluster.groups.values().stream().noneMatch(g -> g.voters.contains(ToyCluster.name(3))));
+    assertThat(cluster.groups.values()).allMatch(group -> group.voters.size() == 3);
+  }
+
+  @Test
+  void aMoveThatIsOnlySlowStillEnds() {
+    ToyCluster cluster = serving(3, 3, 1);
+    List<Group> old = cluster.saleGroups();
+    cluster.add(1);
+    cluster.node(3).catchUpMillis = 5 * 60_000;
+    cluster.runUntil(
+        60 * 60_000, () -> old.stream().anyMatch(g -> g.voters.contains(ToyCluster.name(3))));
+  }
 }

@@ -26,6 +26,7 @@ final class ToyNode implements Host {
   final NavigableSet<Integer> held = new TreeSet<>();
   Agent agent;
   boolean up;
+  long catchUpMillis = CATCH_UP_MILLIS;
   long asksReceived;
 
   private final ToyCluster cluster;
@@ -177,7 +178,7 @@ final class ToyNode implements Host {
 
   @Override
   public void addLearner(int shard, String node) {
-    change(shard).learnersCurrentAt.put(node, cluster.now + CATCH_UP_MILLIS);
+    change(shard).learnersCurrentAt.put(node, cluster.now + cluster.node(node).catchUpMillis);
     cluster.node(node).held.add(shard);
     cluster.learnersAdded++;
   }
