@@ -78,3 +78,18 @@ test("a stale lot is so until it is sent again, or no longer watched", (t) => {
   assert.equal(stream.stale, false);
   assert.deepEqual(sockets[0].sent.at(-1), { type: "unwatch", sale: "s", lot: "1" });
 });
+
+test("a bidder who was outbid while away learns it from the first state, with no notice", (t) => {
+  const { stream, sockets } = connected(t);
+  const { board } = stream;
+  sockets[0].say({ type: "lot", lot: "1", version: 8, status: "open", price: 100 });
+  board.takeNotice(/** @type {any} */ ({ type: "leading", lot: "1", version: 8, price: 100 }));
+  assert.equal(board.standing("1"), "leading");
+  const onconnect = t.mock.method(stream, "onconnect");
+  sockets[0].onclose();
+  t.mock.timers.tick(1000);
+  sockets[1].accept();
+  sockets[1].say({ type: "lot", lot: "1", version: 9, status: "open", price: 110 });
+  assert.equal(board.standing("1"), "outbid");
+  assert.equal(onconnect.mock.callCount(), 1, "the page then reads the bidder's own bids");
+});
