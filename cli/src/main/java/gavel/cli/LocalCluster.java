@@ -42,6 +42,11 @@ public final class LocalCluster {
     new NodeProcesses(folder).stop(List.of(folder.read().node(name)));
   }
 
+  /** Whether a ledger node would serve a shard at full speed. */
+  public static boolean isWarm(Node ledger) {
+    return new Api("http://" + ledger.monitorAddress(), "").get("/readyz").ok();
+  }
+
   ClusterFile file() {
     return file;
   }

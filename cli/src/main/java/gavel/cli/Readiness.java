@@ -36,8 +36,7 @@ final class Readiness implements AutoCloseable {
   boolean ledgersWarm() {
     return started.stream()
         .filter(node -> node.role() == Role.LEDGER)
-        .map(node -> "http://" + node.monitorAddress())
-        .allMatch(monitor -> new Api(monitor, "").get("/readyz").ok());
+        .allMatch(LocalCluster::isWarm);
   }
 
   boolean othersServe() {

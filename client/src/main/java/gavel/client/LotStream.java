@@ -237,6 +237,7 @@ public final class LotStream implements AutoCloseable {
         case "lot" -> show(Json.MAPPER.treeToValue(message, LotState.class));
         case "stale" ->
             markStale(new LotId(message.path("sale").asString(), message.path("lot").asString()));
+        case "reconnect" -> lose();
         case "pong" -> {
           failures = 0;
           Ping ping = pings.remove(message.path("id").asLong());

@@ -48,8 +48,8 @@ public final class Gateway implements AutoCloseable {
   private static final int BACKLOG = 16_384;
   private static final Duration SHED_GAP = Duration.ofNanos(400_000);
 
-  /** Long enough for the last bid to be answered, and its stream to close. */
-  private static final Duration SHED_GRACE = Duration.ofSeconds(5);
+  /** Long enough for a warning, the last bid to be answered, and its stream to close. */
+  private static final Duration SHED_GRACE = Duration.ofSeconds(6);
 
   private final Limits limits;
   private final @Nullable SslContext tls;

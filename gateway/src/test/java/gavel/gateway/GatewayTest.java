@@ -95,6 +95,7 @@ class GatewayTest extends GatewayFixture {
     owner.heldRequests.acquire();
     Thread stopping = Thread.ofVirtual().start(gateway::close);
     expect(watcher, "close 1012");
+    expect(bidder, "reconnect");
     owner.resume();
     expect(bidder, "receipt 1 v2", "close 1012");
     watcher.close();

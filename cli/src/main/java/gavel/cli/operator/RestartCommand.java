@@ -36,7 +36,7 @@ public final class RestartCommand implements Callable<Integer> {
         boolean ledger = node.role() == ClusterFile.Role.LEDGER;
         Poll.Condition ready =
             ledger
-                ? () -> caughtUp(ledgers.survey(), node.name())
+                ? () -> caughtUp(ledgers.survey(), node.name()) && LocalCluster.isWarm(node)
                 : () -> StatusCommand.probe(List.of(node)).getFirst().caughtUp();
         if (ledger && ledgers.survey().node(node.name()).isEmpty()) {
           // It was drained and stopped.

@@ -36,7 +36,8 @@ public final class VouchCommand implements Callable<Integer> {
       required = true,
       paramLabel = "NODE",
       split = ",",
-      description = "The ledger nodes whose data will never come back.")
+      description =
+          "The ledger nodes whose data will never come back. Empty their folders before they run again.")
   List<String> lost = new ArrayList<>();
 
   @Override
@@ -61,6 +62,9 @@ public final class VouchCommand implements Callable<Integer> {
                 + " under their old names on empty folders, and vouch again");
       }
       out.println("Vouched for shards " + stuck + ". They have owners again.");
+      out.println(
+          "Empty the data folder of %s before it runs again: its old disk may contradict what these shards decide from now on."
+              .formatted(String.join(" and of ", lost)));
       return 0;
     }
   }

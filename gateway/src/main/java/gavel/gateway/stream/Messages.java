@@ -43,6 +43,10 @@ final class Messages {
                     .textOrNull("lot", topic.getLot())));
   }
 
+  static byte[] reconnect() {
+    return Frames.text(Json.object(out -> out.text("type", "reconnect")));
+  }
+
   static byte[] pong(String idAsJson, long serverTime) {
     String json =
         "{\"type\":\"pong\",\"id\":"

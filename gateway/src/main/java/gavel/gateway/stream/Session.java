@@ -44,6 +44,10 @@ final class Session {
     return bidder == null ? anonymous : bidder.allowance();
   }
 
+  boolean isBidder() {
+    return bidder != null;
+  }
+
   int bidsInFlight() {
     return bidsInFlight;
   }

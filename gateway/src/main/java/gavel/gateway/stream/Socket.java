@@ -34,6 +34,9 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> {
   private static final int BYTES_A_UNIT = 256;
   private static final long CLOSE_WAIT_NANOS = 2_000_000_000L;
 
+  /** Time for a bidder to open another stream before this one stops taking bids. */
+  private static final long NOTICE_NANOS = 1_000_000_000L;
+
   private enum State {
     OPEN,
     /** Taking no more messages, and waiting for the answers to bids. */
@@ -149,7 +152,17 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> {
     }
   }
 
-  void drain() {
+  /** Sends the client away. A bidder is warned first, since a bid may be on its way here. */
+  void shed() {
+    if (session.isBidder()) {
+      send(Messages.reconnect());
+      lane.loop.schedule(NOTICE_NANOS, this::drain);
+    } else {
+      drain();
+    }
+  }
+
+  private void drain() {
     if (state == State.OPEN) {
       state = State.DRAINING;
       pace();

@@ -96,7 +96,7 @@ public final class Streams {
   public void shed(long overNanos) {
     List<Socket> all = List.copyOf(sockets);
     for (int i = 0; i < all.size(); i++) {
-      loop.schedule(overNanos / all.size() * i, all.get(i)::drain);
+      loop.schedule(overNanos / all.size() * i, all.get(i)::shed);
     }
   }
 

@@ -18,6 +18,8 @@ public final class HttpSocket extends Connection {
 
   private static final Pattern LENGTH = Pattern.compile("(?i)\ncontent-length: *(\\d+)");
 
+  private static final Pattern LAST = Pattern.compile("(?i)\nconnection: *close");
+
   private final Listener listener;
 
   private HttpSocket(Reactor reactor, Listener listener) {
@@ -53,6 +55,9 @@ public final class HttpSocket extends Connection {
       return from;
     }
     listener.answered(Integer.parseInt(head, 9, 12, 10), new String(data, body, size, UTF_8));
+    if (LAST.matcher(head).find()) {
+      fail();
+    }
     return body + size;
   }
 

@@ -45,6 +45,10 @@ abstract class Device implements StreamSocket.Listener {
 
   abstract void onLoss();
 
+  boolean reconnects() {
+    return true;
+  }
+
   final void connect() {
     socket =
         StreamSocket.open(network.reactor(), network.gateways().get(gateway), receiveBuffer, this);
@@ -88,7 +92,9 @@ abstract class Device implements StreamSocket.Listener {
   public final void lost() {
     socket = null;
     onLoss();
-    gateway = network.another(gateway);
-    network.reactor().at(network.backoff(++failures), this::connect);
+    if (reconnects()) {
+      gateway = network.another(gateway);
+      network.reactor().at(network.backoff(++failures), this::connect);
+    }
   }
 }

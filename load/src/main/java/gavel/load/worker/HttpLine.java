@@ -79,7 +79,7 @@ final class HttpLine implements Line {
     @Override
     public void lost() {
       slots.remove(this);
-      if (sending != null && gateway == through) {
+      if (gateway == through) {
         gateway = network.another(gateway);
       }
       end(0, DISCONNECTED, "");

@@ -13,6 +13,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A bidder's signed-in WebSocket. */
 final class StreamLine extends Device implements Line {
@@ -23,6 +24,9 @@ final class StreamLine extends Device implements Line {
   private final Map<Integer, Long> newest = new HashMap<>();
   private List<Lot> watched = List.of();
   private boolean signedIn;
+
+  /** The stream that takes over when this one's gateway has said that it is stopping. */
+  private @Nullable StreamLine successor;
 
   StreamLine(
       Network network,
@@ -47,17 +51,29 @@ final class StreamLine extends Device implements Line {
 
   @Override
   public boolean ready() {
-    return signedIn;
+    return signedIn || (successor != null && successor.ready());
+  }
+
+  @Override
+  boolean reconnects() {
+    return successor == null;
   }
 
   @Override
   public void send(Sending sending) {
+    if (successor != null && successor.ready()) {
+      successor.send(sending);
+      return;
+    }
     inFlight.add(sending);
     send(sending.message());
   }
 
   @Override
   public void expire(long sentBefore) {
+    if (successor != null) {
+      successor.expire(sentBefore);
+    }
     if (!inFlight.isEmpty() && inFlight.element().sentAt < sentBefore) {
       drop();
     }
@@ -84,6 +100,10 @@ final class StreamLine extends Device implements Line {
         if (message.version() < floor) {
           network.messages().reject(Promise.ORDER, "a bidder who had seen " + floor, message);
         }
+      }
+      case "reconnect" -> {
+        successor = new StreamLine(network, network.another(gateway), token, listener, notices);
+        successor.watchAll(watched);
       }
       case "outbid", "won" -> notices.accept(message);
       default -> {}
