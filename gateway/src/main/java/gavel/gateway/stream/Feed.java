@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class Feed implements Watcher {
   private static final long RETRY_NANOS = 250_000_000;
 
+  /** Fewer than one slice of the sweep reaches. */
+  private static final int SMALL_AUDIENCE = 32;
+
   final Topic topic;
   private final Streams lane;
   private final Watch.Parked onlookers = new Watch.Parked();
@@ -127,7 +130,9 @@ final class Feed implements Watcher {
     lane.metrics.updates.inc();
     bidders.wake(Turn.FIRST);
     changeLeader(next);
-    onlookers.wake(Turn.IN_ORDER);
+    // A small audience need not wait behind another lot's crowd to hear of a close.
+    boolean quick = watches <= SMALL_AUDIENCE && Screen.isClosed(next.getStatus());
+    onlookers.wake(quick ? Turn.FIRST : Turn.IN_ORDER);
   }
 
   @Override

@@ -267,7 +267,7 @@ final class Screen {
     watch.standingVersion = view.getVersion();
   }
 
-  private static boolean isClosed(LotStatus status) {
+  static boolean isClosed(LotStatus status) {
     return switch (status) {
       case SOLD, PASSED, WITHDRAWN, VOID -> true;
       case OPEN, UPCOMING, HAMMERED, UNRECOGNIZED -> false;
