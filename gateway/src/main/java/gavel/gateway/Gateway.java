@@ -97,7 +97,7 @@ public final class Gateway implements AutoCloseable {
   /** Returns once the gateway is warm and listening. */
   public static Gateway start(GatewayConfig config) throws IOException {
     if (config.warmUp()) {
-      Rehearsal.run();
+      Rehearsal.run(config.tls());
     }
     return new Gateway(config);
   }

@@ -4,15 +4,20 @@ import gavel.gateway.auth.Role;
 import gavel.gateway.auth.Tokens;
 import gavel.protocol.auction.LotView;
 import gavel.protocol.wire.Topic;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import javax.net.SocketFactory;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a small storm through a second, private gateway, so that the JVM has loaded and compiled the
@@ -26,18 +31,20 @@ final class Rehearsal {
   private static final int BIDS_A_ROUND = 4;
 
   private final InetSocketAddress gateway;
+  private final SocketFactory sockets;
   private final Tokens tokens;
   private final List<BlockingStream> clients = new ArrayList<>();
   private String token = "";
   private int joined;
   private long bids;
 
-  private Rehearsal(InetSocketAddress gateway, Tokens tokens) {
+  private Rehearsal(InetSocketAddress gateway, SocketFactory sockets, Tokens tokens) {
+    this.sockets = sockets;
     this.gateway = gateway;
     this.tokens = tokens;
   }
 
-  static void run() throws IOException {
+  static void run(GatewayConfig.@Nullable Tls tls) throws IOException {
     String secret = UUID.randomUUID().toString();
     try (var owner = new StandInOwner()) {
       owner.lots.put(
@@ -51,14 +58,28 @@ final class Rehearsal {
               .setReserveMet(true)
               .setEndsAt(System.currentTimeMillis())
               .build());
-      try (var gateway = Gateway.start(config(owner.listen(secret), secret, 1, Limits.DEFAULT))) {
-        new Rehearsal(gateway.address(), new Tokens(List.of(secret))).storm();
+      var config = config(owner.listen(secret), secret, 1, Limits.DEFAULT, tls);
+      try (var gateway = Gateway.start(config)) {
+        var sockets = tls == null ? SocketFactory.getDefault() : secureSockets();
+        new Rehearsal(gateway.address(), sockets, new Tokens(List.of(secret))).storm();
       }
     }
   }
 
-  /** A plain gateway on a free loopback port. */
-  static GatewayConfig config(String owner, String secret, int lanes, Limits limits) {
+  /** They check no certificate: the server is this process, and its secret is a throwaway. */
+  private static SocketFactory secureSockets() throws IOException {
+    try {
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(null, InsecureTrustManagerFactory.INSTANCE.getTrustManagers(), null);
+      return context.getSocketFactory();
+    } catch (GeneralSecurityException e) {
+      throw new IOException("cannot rehearse TLS: " + e.getMessage(), e);
+    }
+  }
+
+  /** A gateway on a free loopback port. */
+  static GatewayConfig config(
+      String owner, String secret, int lanes, Limits limits, GatewayConfig.@Nullable Tls tls) {
     return new GatewayConfig(
         HOUSE,
         new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
@@ -67,7 +88,7 @@ final class Rehearsal {
         List.of(secret),
         List.of(),
         lanes,
-        null,
+        tls,
         false,
         List.of(),
         limits,
@@ -95,8 +116,12 @@ final class Rehearsal {
     }
   }
 
+  private Socket connect() throws IOException {
+    return sockets.createSocket(gateway.getAddress(), gateway.getPort());
+  }
+
   private void join() throws IOException {
-    var client = BlockingStream.open(gateway);
+    var client = new BlockingStream(connect());
     clients.add(client);
     token = tokens.issue(HOUSE, "b" + joined++, Role.BIDDER, Duration.ofHours(1));
     client.send(
@@ -120,7 +145,7 @@ final class Rehearsal {
         \r
         %s"""
             .formatted(token, body.length(), body);
-    try (var socket = new Socket(gateway.getAddress(), gateway.getPort())) {
+    try (var socket = connect()) {
       socket.getOutputStream().write(requests.getBytes(StandardCharsets.US_ASCII));
       socket.getInputStream().readAllBytes();
     }

@@ -31,7 +31,7 @@ abstract class GatewayFixture {
     ownerAddress = owner.listen(SECRET);
     owner.set(ScriptedOwner.lot("1", 1));
     owner.set(ScriptedOwner.lot("2", 1));
-    gateway = Gateway.start(Rehearsal.config(ownerAddress, SECRET, 1, Limits.DEFAULT));
+    gateway = Gateway.start(Rehearsal.config(ownerAddress, SECRET, 1, Limits.DEFAULT, null));
   }
 
   @AfterEach
@@ -45,7 +45,7 @@ abstract class GatewayFixture {
 
   void restart(int lanes, Limits limits) throws IOException {
     gateway.close();
-    gateway = Gateway.start(Rehearsal.config(ownerAddress, SECRET, lanes, limits));
+    gateway = Gateway.start(Rehearsal.config(ownerAddress, SECRET, lanes, limits, null));
   }
 
   /** A connected socket whose small buffer soon fills if it is not read. */

@@ -134,7 +134,7 @@ class GatewayTest extends GatewayFixture {
             Files.writeString(folder.resolve("key.pem"), identity.getPrivateKeyPEM()));
     gateway.close();
     gateway =
-        Gateway.start(config(new InetSocketAddress(gateway.address().getAddress(), 0), tls, false));
+        Gateway.start(config(new InetSocketAddress(gateway.address().getAddress(), 0), tls, true));
     SSLContext client = SSLContext.getInstance("TLS");
     client.init(null, new TrustManager[] {identity.toTrustManager()}, null);
     var stream =
