@@ -41,4 +41,8 @@ heartbeats meanwhile. The core now hands out 48 KB of entries a turn.
 The same checker pinned six JVMs and six busy loops to three cores for ten minutes, and counted five elections that no
 fault called for. The deposed owners had been silent for 0.2 to 1.8 s. A longer fixed timeout would lengthen every real
 failover, so the timeout now follows the evidence: after three stalls in two minutes it becomes four times the third
-longest, up to 1.4 s. The third longest, so that one or two real faults change nothing.
+longest. The third longest, so that one or two real faults change nothing.
+
+The first ceiling was 1.4 s, and it was wrong. On a machine with three or four runnable threads for each core, the
+checker then saw a paused owner cost 2.5 s and 210 errors, against 0.6 s before. A needless election costs bidders
+less than a slow one, so the ceiling is now 0.7 s. An owner that is kept off the CPU for longer does lose its shards.

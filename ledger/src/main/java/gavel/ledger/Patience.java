@@ -11,7 +11,9 @@ import java.util.Deque;
 final class Patience {
   private static final long MEMORY_MILLIS = 120_000;
   private static final int STALL_MULTIPLE = 4;
-  private static final int MAX_TIMEOUTS = 4;
+
+  /** Any more, and a paused owner would keep bidders waiting for over a second. */
+  private static final int MAX_TIMEOUTS = 2;
 
   /** Anything longer was a fault, and says nothing about how busy the machine is. */
   private static final long LONGEST_STALL_MILLIS = 2500;

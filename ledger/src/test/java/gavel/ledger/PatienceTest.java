@@ -27,7 +27,7 @@ class PatienceTest {
     stalls(150, 200, 900);
     assertThat(patience.electionMillis()).isEqualTo(600);
     stalls(900, 900);
-    assertThat(patience.electionMillis()).isEqualTo(1400);
+    assertThat(patience.electionMillis()).isEqualTo(700);
     loop.millis += 120_000;
     assertThat(patience.electionMillis()).isEqualTo(350);
   }
