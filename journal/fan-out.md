@@ -15,7 +15,7 @@ driven by the same client in the same rounds.
 
 **All figures here are rough.** The 32-core VM was shared with builds, at a load average of 3 to 45, and the floor's own
 p99 moved between 121 and 209 ms. Differences under about 20% mean little unless they repeated. The watchers were not
-signed in, and TLS was not measured.
+signed in. TLS was [measured later](tls-and-five-replicas.md).
 
 | Final settings, five rounds | Gateway | Floor in the same rounds |
 |---|---|---|
