@@ -5,7 +5,8 @@ Raft assumes that a disk never forgets: A and B commit a bid while C lags, B ret
 off, and B elects C. The bid's receipt is then a lie.
 
 **Options.** Four Java libraries were tried in throwaway prototypes measured before the build, on
-three JVMs with real syncs. The figures are theirs and were not measured again.
+three JVMs with real syncs. The figures are theirs; [raft-libraries.md](raft-libraries.md) times two of
+them beside the finished core.
 
 | | Ratis 3.3.0 | SOFAJRaft 1.4.1 | MicroRaft 0.9 | Aeron Cluster 1.49.3 |
 |---|---|---|---|---|
