@@ -209,11 +209,11 @@ final class RaftLog {
     long through = applied;
     long bytes = 0;
     for (Entry entry : range(applied, Math.min(commit, synced))) {
-      through++;
-      bytes += entry.getSerializedSize();
       if (bytes >= maxBytes) {
         break;
       }
+      through++;
+      bytes += entry.getSerializedSize();
     }
     List<Entry> taken = List.copyOf(range(applied, through));
     applied = through;

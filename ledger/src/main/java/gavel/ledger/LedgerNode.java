@@ -154,7 +154,7 @@ public final class LedgerNode implements Link.Listener {
       case REPLICATION ->
           replicas
               .getOrCreate(message.getReplication().getShard())
-              .drive(raft -> raft.step(peer, message.getReplication().getRaft()));
+              .receive(peer, message.getReplication().getRaft());
       case SNAPSHOT_CHUNK ->
           replicas
               .getOrCreate(message.getSnapshotChunk().getShard())

@@ -88,6 +88,15 @@ final class Replica {
     wake();
   }
 
+  /** A replica that applies more slowly than the log grows lets appends go, to be sent again. */
+  void receive(String from, RaftMessage message) {
+    boolean farBehind =
+        raft.hasUnapplied() && raft.logBytes() > 2 * services.settings().logMemoryBytes();
+    if (!(farBehind && message.hasAppend())) {
+      drive(core -> core.step(from, message));
+    }
+  }
+
   void tick(boolean diskStalled, int electionTicks) {
     raft.setElectionTicks(electionTicks);
     raft.setStalled(diskStalled);
@@ -106,8 +115,10 @@ final class Replica {
     if (owner != null) {
       owner.propose();
     }
-    Ready ready = raft.poll(isFarBehind() ? Long.MAX_VALUE : APPLY_BYTES);
-    if (raft.hasUnapplied()) {
+    // While the database is behind, applying waits for a later tick.
+    boolean mayApply = !services.spaces().isBehind();
+    Ready ready = raft.poll(mayApply ? APPLY_BYTES : 0);
+    if (mayApply && raft.hasUnapplied()) {
       wake();
     }
     if (ready.save() != null) {
@@ -129,13 +140,6 @@ final class Replica {
           .send(outgoing.to(), Message.newBuilder().setReplication(replication).build());
     }
     return ready;
-  }
-
-  /**
-   * A replica that applies more slowly than the log grows must stop reading until it catches up.
-   */
-  private boolean isFarBehind() {
-    return raft.logBytes() > 2 * services.settings().logMemoryBytes();
   }
 
   /** The second half of a turn. */
