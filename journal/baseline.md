@@ -20,3 +20,15 @@ crowd, fresh seeds, no pending timers:
 | 3 | 310, 841 ms | 146, 413 ms | 381 ms | 0 | 0 |
 
 Each ledger used 2.2 to 2.7 cores during the storm, for 7,400 bids a second. [warm-up.md](warm-up.md) follows that.
+
+With 50,000 watchers on 4 gateways the machine is not full. The same host, though at times short of CPU (run 1 of the
+baseline waited 98 s for it in all, and run 1 of the later commit 124 s):
+
+| | Baseline, three runs | Commit `151a41b`, alternated with it |
+|---|---|---|
+| Bid-to-screen p99 | 270, 181, 202 ms | 314, 215, 205 ms |
+| Receipt p99 | 89, 126, 122 ms | 90, 20, 20 ms |
+| Longest gap with `--fault kill-owner` | 131, 102, 108 ms | 75, 75, 58 ms |
+| Unanswered bids, errors and violations, with and without the kill | 0 | 0 |
+
+At this size the later work bought receipts and failover, and nothing in bid-to-screen.
