@@ -1,0 +1,57 @@
+# Journal
+
+One file for each design decision: the problem, the options with their numbers, what was chosen, and the wrong guesses.
+Figures here are as they were on the day. The current ones are in [docs/performance.md](../docs/performance.md), and the
+designs that lost are in [experiments/](../experiments).
+
+## The log
+
+- [Writing the Raft core](own-raft.md)
+- [The log beside two Raft libraries](raft-libraries.md)
+- [Recovering from empty and old disks](disk-recovery.md)
+- [The witness is one random number](witness.md)
+- [Fast failover](fast-failover.md)
+- [The log: segment files or RocksDB](log-storage.md)
+- [Shard time comes from a quorum of clocks](shard-time.md)
+
+## The rules
+
+- [Every command has a key, and the answer is the record](keys.md)
+- [Timers in sale time, and outages that fold in lazily](timer-index.md)
+- [What one bid costs the rules](bid-hot-path.md)
+- [Delivering a settlement once](settlement-delivery.md)
+- [Reading a house's spreadsheet](reading-spreadsheets.md)
+
+## Gateways and pages
+
+- [Fan-out](fan-out.md)
+- [Updates: owners push, or gateways pull](push-or-pull.md)
+- [Only a node's own word makes it an owner](routing-and-failover.md)
+- [One strict JSON reader, even for bids](bid-json.md)
+- [One table of routes, checked against one document](http-routes.md)
+- [Tokens verify on the lane, and never wait](tokens.md)
+- [What a bidder's screen may claim](bidders-screen.md)
+
+## Running a cluster
+
+- [The directory is copied everywhere, but only its owner gives orders](directory-copies.md)
+- [Placement: two pure functions and a lot of waiting](placement.md)
+- [Encrypted links with nothing to configure](link-security.md)
+- [Starting nodes](starting-nodes.md)
+- [A restore makes one node, and reads the books first](restore.md)
+
+## Speed
+
+- [Measuring bid-to-screen](measuring-latency.md)
+- [The baseline](baseline.md)
+- [The first storm meets a cold JVM](warm-up.md)
+- [The full storm on one machine](one-machine.md)
+- [Bid-to-screen beside nchan and NATS](peers.md)
+- [What TLS and five replicas cost](tls-and-five-replicas.md)
+
+## Checking it
+
+- [Checking the Raft core](checking-raft.md)
+- [The cluster simulator, and what it found](cluster-simulator.md)
+- [The checker and the faults](checker.md)
+- [A check from outside](independent-check.md)
