@@ -1,0 +1,70 @@
+# Restarts and backlogs of closes
+
+**Problem.** On a busy machine the first receipt came 6.2 s after a restart with 2 million timers, 20,000 lots
+took 2.6 s to close, other sales' closes were seen 300 ms late during a storm, and some 503s took over 3 s.
+
+## Where a restart goes
+
+Not to the timers. In one slow restart, on a machine at a load of 80, the ledgers were listening at 45.7 to 46.1 s
+past the minute and the first shard had an owner at 47.7 s. Shards then changed hands until 50.6 s, while each node
+applied its log again and rehearsed beside it. The rehearsals ended 13 to 19 s after the start.
+
+Before it listens, a ledger's profile is flat class loading: about a fifth each for the command line's parser,
+unpacking RocksDB's library, and Netty with the logger.
+
+| Option | Result |
+|---|---|
+| Rehearse after a restart only in a lull, and not at all if 20 s of real traffic came first | Kept |
+| Unpack RocksDB, and load TLS for a node beyond loopback, on other threads | Kept, and not timed apart |
+| [Announce large entries](large-entries.md), those applied again included | Kept |
+| An AOT cache (`experiments/aot-cache/train`) | Not kept; see below |
+| Load other libraries' classes in parallel too | Not tried: class initialisers that refer to each other can deadlock |
+
+I expected the AOT cache to be the largest gain. With one trained on a start alone, two runs each at a load of 85:
+
+| Until it listens | Without | With |
+|---|---|---|
+| Ledger, CPU | 2.06, 2.12 s | 1.85, 1.77 s |
+| Ledger, time | 2.4, 2.7 s | 2.2, 1.9 s |
+| Gateway, CPU | 2.84, 2.79 s | 2.19, 2.04 s |
+| Gateway, time | 3.4, 3.7 s | 2.2, 1.9 s |
+
+That is worth having, but each cache took over 10 s to make, is 35 to 50 MB, and fits only the JDK build that made
+it, so a release cannot carry one. It was not timed on a whole restart. It is the next thing to try.
+
+## Closes
+
+The owner kept one batch of 200 closes in flight, and so sat idle for a commit a hundred times. It now keeps two
+during a backlog. I expected that to halve the time; it took off a fifth. What remains is flat: a read and six
+writes a lot, its update to watchers, and its settlement, all on one loop and the quick compiler.
+
+`Timers.closeDue` showed in a storm's profile, but it was not why other sales' closes were late. In one storm
+the latest close was stamped after 51 ms and seen after 163 ms, which is about a lap of the gateway's sweep later.
+A close now goes ahead of the sweep if 32 or fewer on that lane watch the lot. It happens once a lot, so the hot
+lot pays little for it.
+
+## The 3 s for a 503
+
+The router's patience starts when a lane reads the bid, so it cannot count the time in a socket's buffer. It went
+from 2.7 to 2.3 s, which is still above the 2 s allowed for a takeover. A lane that is starved for longer than the
+other 0.7 s still misses.
+
+## Measured
+
+The `baseline` tag and commit 7d17ef5, alternately, on a 32-core EPYC VM. The second also has other work, such as
+applying a backlog in slices. Four clusters ran at once, each pinned with its load tool to its own cores and all on
+one disk, so these are upper bounds. The host was itself short of CPU in the first run of each. No run had a violation.
+
+| | `baseline` | 7d17ef5 |
+|---|---|---|
+| First receipt, 2 million timers, 10 cores | 7.0, 8.3, 6.2 s | 5.5, 3.9, 3.7 s |
+| First receipt, 2,000 timers, 10 cores | 6.8, 5.3, 4.8 s | 5.3, 3.4, 3.2 s |
+| Slowest error, 2 million timers | 3.23, 3.02, 3.05 s | 3.03, 2.50 s, none |
+| A ledger's peak memory, 2 million timers | 658, 766, 686 MB | 605, 715, 590 MB |
+| 20,000 lots closed, 8 cores | 3.3, 2.8, 2.7 s | 2.3, 2.1, 2.1 s |
+| 20,000 lots settled | 11.5, 9.0, 9.1 s | 7.6, 6.1, 6.1 s |
+
+    GATEWAYS=2 bench/storm hot-lot --fault restart --timers 2000000
+    GATEWAYS=2 bench/storm mass-close
+
+The cluster with 2 million timers was filled once and kept between runs.
