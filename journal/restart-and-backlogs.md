@@ -68,3 +68,7 @@ one disk, so these are upper bounds. The host was itself short of CPU in the fir
     GATEWAYS=2 bench/storm mass-close
 
 The cluster with 2 million timers was filled once and kept between runs.
+
+With all 32 cores and nothing else running, at commit 4956760, the first receipt took 2.4, 2.7 and 2.8 s with 2 million
+timers, and 3.7 and 2.3 s with 2,000. The 20,000 lots closed in 1.4, 1.4 and 1.2 s, and were settled in 2.8, 2.4 and
+2.2 s. The goals of 2 s for the first receipt and 0.5 s for the closes are not met.
