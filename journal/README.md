@@ -38,6 +38,8 @@ designs that lost are in [experiments/](../experiments).
 - [Placement: two pure functions and a lot of waiting](placement.md)
 - [Encrypted links with nothing to configure](link-security.md)
 - [Starting nodes](starting-nodes.md)
+- [Scaling out, with no machines to scale out on](scale.md)
+- [Direct links, or a relay tier](relay.md)
 - [Restarts and backlogs of closes](restart-and-backlogs.md)
 - [A catalogue is one entry](large-entries.md)
 - [A restore makes one node, and reads the books first](restore.md)

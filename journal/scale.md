@@ -1,0 +1,91 @@
+# Scaling out, with no machines to scale out on
+
+**The plan** was a series on separate virtual machines: the storm on 24 two-core gateways, a lost zone, 3, 12 and 48 ledger
+nodes, a million watchers, and 1,000 small nodes. **None of it ran.** Machines were asked for at least five times in an hour,
+once as few as six, and none could be started. What follows used one 32-vCPU machine, which was free of
+other work for eleven minutes. So most figures are single runs, and a million watchers were not tried: 300,000 already
+fill that machine. The current figures are in [docs/sizing.md](../docs/sizing.md).
+
+## What "uneven traffic" can mean
+
+A sale lives in one shard. If one crowd is spread over 640 sales as 1, 1/2, 1/3 and so on, the first sale gets 14% of the
+bids, and no number of nodes gives more than seven times one shard. The benchmark therefore adds whole evenings of 40
+uneven sales, each with its own checker. That is the kinder reading.
+
+The `evening` scenario closes lots all through the run, so most of its bids come early. `steady` was added to hold the rate
+nearly level.
+
+## Every scale-out run
+
+Three ledger nodes share one core, and a gateway and its bidders another. Times are in ms, for the worst unit. The runs of 3
+and 12 nodes shared the machine with the changes below, on separate cores. No run had a violation or an unanswered bid.
+
+| Nodes | Offered a second | Answered | Receipt p50 | p99 | Errors | Median busy: ledger cores, gateway cores |
+|---|---|---|---|---|---|---|
+| 3 | 3,000 | 2,932 | 49 | 258 | 0 | 97%, 98% |
+| 3 | 6,000 | 5,950 | 19 | 87 | 0 | 97%, 90% |
+| 3 | 12,000 | 11,170 | 305 | 888 | 0 | 88%, 99% |
+| 3 | 24,000 | 18,619 | 1,039 | 2,038 | 0 | 98%, 100% |
+| 12 | 12,000 | 10,127 | 95 | 4,383 | 16,226 | 99%, 99% |
+| 12 | 24,000 | 22,799 | 98 | 316 | 0 | 100%, 99% |
+| 12 | 48,000 | 41,324 | 182 | 1,405 | 0 | 100%, 100% |
+| 12 | 96,000 | 57,300 | 1,393 | 4,045 | 5,191 | 95%, 100% |
+| 48 | 48,000 | 40,990 | 113 | 2,189 | 0 | 99%, 97% |
+| 48 | 96,000 | 85,066 | 320 | 2,322 | 0 | 100%, 99% |
+| 48 | 384,000 | 120,368 | 3,490 | 10,404 | 601,641 | 89%, 100% |
+| 48, under a load average of 129 | 16,000 | 10,256 | 376 | 3,359 | 8 | 95%, 99% |
+
+The aim was 70% of linear. Twelve nodes reach 77% and 48 reach 40%, both measured in overload, where retries take a share.
+
+- **A wrong guess:** that CPU use would name the bottleneck. Batches form by themselves, so a starved core is full at 3,000
+  bids a second and at 18,000 alike. Only in overload do the sides part, and then the gateways' cores are the full ones.
+  They also run the load tool.
+- **The likely cause of the 40%** is that a gateway spreads the same bids over 16 times as many links, so its batches
+  shrink toward one bid a write. The 48 nodes also share a disk, and use every vCPU of a shared host. None of this was
+  profiled.
+- **Unexplained:** the 2 s tail at 48 nodes even at low rates, and the errors in the first run of 12 nodes. In that run the
+  bidders may not all have connected in time.
+
+## Changes under load
+
+| Run | Receipt p99 before, during, ms | Longest gap, ms | Errors |
+|---|---|---|---|
+| Doubling | 34, 261 | 61 | 0 |
+| Doubling, load average about 80 | 49, 307 | 59 | 0 |
+| Replacing a wiped node | 35, 77 | 58 | 0 |
+| The same, load average about 130 | 302, 423 | 79 | 0 |
+| Rolling restart | 23, 45 | 98 | 0 |
+| Zone killed | 12, 157 | 496 | 273 lost connections |
+| The same, a fifth of the bids, load average about 130 | 467, 676 | 245 | 0 |
+| Zone frozen | 21, 5,648 | 3,866 | 4,933 lost connections |
+| The same, a fifth of the bids, load average about 95 | 573, 5,632 | 4,067 | 1,295 lost connections |
+
+The aim was a p99 that at most doubles. The restart just meets it, replacing just misses, and doubling misses by far. Three
+new JVMs start and rehearse on the seven cores that serve the bids, which separate machines would avoid; whether that is
+the whole cause is unknown. The "before" runs are each cluster's first, which flatters the ratio.
+
+A frozen zone misses the 2 s wanted. The median bid is untouched, but a bidder on a frozen
+gateway waits out the client's 5 s. Keys make it safe to send a second copy elsewhere after a second. The clients do not.
+The longest gap there is mostly the quiet between the storm's end and those late retries, so it does not time the failover.
+
+After the kill, the last watcher took 10.7 s to be current. With no balancer a watcher picks gateways at random and backs off
+after each dead one, which probably explains it.
+
+## 1,000 nodes in the simulator
+
+The directory had met 999 nodes only over an ideal log. The cluster simulator now takes a size, and runs whole ledger nodes
+with one shard each and two gateways.
+
+| Nodes | Seed | Faults | Bids | Lots booked | Real time | Broken promises |
+|---|---|---|---|---|---|---|
+| 120 | 0 | 37 | 3,156 | 218 | 24 s | 0 |
+| 1,000 | 0 | 132 | 27,823 | 1,998 | 182 s | 0 |
+| 1,000 | 1 | 128 | 28,308 | 1,967 | 145 s | 0 |
+
+The first try at 1,000 ran out of 12 GB, because the roll-back fault copies every disk at every fault. Large runs now leave
+that fault out. The run of 120 still had it.
+
+## 20 million timers
+
+Loading them took 22 minutes on a busy machine. Restarts took 4.3-6.3 s, against 5.9-6.7 s with 2 million, all under a load
+average of 59 to 86. The noise is larger than any difference, and memory was the same.
