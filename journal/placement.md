@@ -55,7 +55,7 @@ shared, with a load average of 32 to 59, so the times say little; the counts are
 In the restart, 44 of 35,000 bids were in flight on a connection that a stopping gateway closed, and
 were answered on a retry.
 
-A rolling restart loses nothing, but does not keep receipt p99 within twice its usual figure. Two
+A rolling restart lost nothing, but as first built did not keep receipt p99 within twice its usual figure. Two
 more pairs of runs, on 3 ledgers and 2 gateways, each without and then with a restart:
 
 | Clients reach the gateways | Receipt p99 | Cut off in flight, then answered |
@@ -68,6 +68,6 @@ while the gateways restarted. In the second, all the delays above a second came 
 connections are shed within a second, and the load tool makes their TLS handshakes. Whether the tool
 or the balancer was the slow side was not established.
 
-**Left alone.** A move to a node that reports but cannot catch up never ends, and in a small cluster
-it uses the only slot. Declaring such a node lost by its peers' word was considered, but a shard with
-no quorum makes all its members look the same way. The operator drains it.
+A move to a node that reported but could not catch up never ended. Declaring such a node lost by its
+peers' word was considered, but a shard with no quorum makes all its members look the same way.
+[review.md](review.md) has what was done about that, and about the restart.

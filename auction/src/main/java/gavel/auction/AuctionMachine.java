@@ -35,6 +35,12 @@ public final class AuctionMachine implements StateMachine {
     default void settlementCreated() {}
   }
 
+  /**
+   * A short command can have a long answer, which is also stored under its key. Without a limit,
+   * one entry could need more memory than any replica has, at every start.
+   */
+  private static final int ANSWER_BYTES_AN_ENTRY = 1 << 20;
+
   private final Listener listener;
   private final Books books;
   private final Shard shard;
@@ -114,8 +120,10 @@ public final class AuctionMachine implements StateMachine {
     long closes = shard.state.getSettlements();
     shard.beginEntry(stamp);
     List<ByteString> results = new ArrayList<>(entry.size());
+    long answerBytes = 0;
     for (ByteString command : entry) {
-      results.add(apply(command));
+      results.add(apply(command, answerBytes >= ANSWER_BYTES_AN_ENTRY));
+      answerBytes += results.getLast().size();
     }
     List<Runnable> news = books.save(listener);
     shard.endEntry();
@@ -183,12 +191,18 @@ public final class AuctionMachine implements StateMachine {
     return shard.now();
   }
 
-  private ByteString apply(ByteString bytes) {
+  private ByteString apply(ByteString bytes, boolean entryFull) {
     Command command;
     try {
       command = Command.parseFrom(bytes);
     } catch (InvalidProtocolBufferException _) {
       return Code.INVALID.result("the command cannot be decoded").toByteString();
+    }
+    if (entryFull && !command.hasOwner() && !command.hasBid()) {
+      // Its key is not looked up, so an earlier copy may have been applied.
+      return Code.OUTCOME_UNKNOWN
+          .result("the shard is busy; retry with the same key")
+          .toByteString();
     }
     if (!command.hasOwner()) {
       return commands.apply(command);

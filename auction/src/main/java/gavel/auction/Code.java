@@ -40,7 +40,8 @@ enum Code {
   BOOKING_DIFFERS(409),
   TOO_LARGE(413),
   KEY_REUSED(422),
-  TOO_MANY_KEYS(429);
+  TOO_MANY_KEYS(429),
+  OUTCOME_UNKNOWN(503);
 
   private final int status;
   private final String code = name().toLowerCase(Locale.ROOT);

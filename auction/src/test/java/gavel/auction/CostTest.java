@@ -15,7 +15,9 @@ import gavel.ports.Store;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.LotSpec;
+import gavel.protocol.auction.LowerReserve;
 import gavel.protocol.auction.SaleTerms;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -110,5 +112,23 @@ class CostTest {
             return visitor.visit(key, value);
           });
     }
+  }
+
+  @Test
+  void shortCommandsWithLongAnswersCannotMakeAnEntryHuge() {
+    Saleroom room =
+        Saleroom.of(Saleroom.terms(), Saleroom.lot("1").setDescription("x".repeat(20_000)));
+    var lower = LowerReserve.newBuilder().setLot("1");
+    List<ByteString> entry = new ArrayList<>();
+    for (int i = 0; i < 500; i++) {
+      entry.add(room.staff().setLowerReserve(lower).build().toByteString());
+    }
+    entry.add(room.bid("A", "1", 20_000, BidKind.MAX).build().toByteString());
+
+    List<ByteString> results = room.machine.apply(1, room.now, entry);
+    assertThat(results.stream().mapToInt(ByteString::size).sum()).isLessThan(2 << 20);
+    assertThat(Saleroom.code(Saleroom.parse(results.get(499)))).isEqualTo("outcome_unknown");
+    assertThat(Saleroom.parse(results.getLast()).hasReceipt()).isTrue();
+    Saleroom.accepted(Saleroom.parse(room.entry(entry.get(499)).getFirst()));
   }
 }

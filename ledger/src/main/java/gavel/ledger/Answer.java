@@ -5,8 +5,6 @@ import gavel.protocol.wire.Reply;
 
 /** Hears, exactly once, how a command or a read ended. The result is empty unless it is OK. */
 interface Answer {
-  Answer IGNORED = (_, _) -> {};
-
   void give(Reply.Status status, ByteString result);
 
   default void fail(Reply.Status status) {
