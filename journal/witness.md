@@ -28,5 +28,10 @@ Three orderings matter, and the code states each.
    acknowledge that batch's entries with no new sync. The witness is moved up first. The first
    version missed this; it was found by rereading, not by a test.
 
-**What it does not cover.** Two machines that both run under one node name, each with its own
-witness; and a virtual machine restored together with its memory.
+**A hole found by reading.** The witness was first filed under the data folder's path alone. A node
+that ran for a while in a second folder, and was then started on the first, met a witness that matched
+its old disk. It is now filed under the node's name and address too, and both copies must agree. The
+name alone would be safe, but two clusters on one machine would keep spoiling each other's.
+
+**What it does not cover.** A node that changes both folder and address, or machine, and then returns to
+the old ones with no reboot between; and a virtual machine restored together with its memory.

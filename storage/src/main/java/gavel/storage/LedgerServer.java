@@ -65,7 +65,9 @@ final class LedgerServer implements AutoCloseable {
           .addKeyValue("kept_in", folder.setAsideTo())
           .log("starting empty, to catch up from the other replicas");
     }
-    var witness = new MappedWitness(MappedWitness.pathFor(config.witnessDir(), config.dataDir()));
+    var place = config.settings().place();
+    var witness =
+        new NodeWitness(config.witnessDir(), config.dataDir(), place.name(), place.address());
     var database = new RocksDatabase(folder.state(), loop::execute, this::failed);
     var settings = config.settings();
     var log = new SegmentLog(folder.log(), settings.segmentBytes(), loop::execute, this::failed);

@@ -29,8 +29,11 @@ public final class MappedWitness implements Witness {
 
   /** Where the node that uses {@code dataDir} keeps its witness, under {@code witnessDir}. */
   public static Path pathFor(Path witnessDir, Path dataDir) {
-    var id =
-        UUID.nameUUIDFromBytes(dataDir.toAbsolutePath().normalize().toString().getBytes(UTF_8));
+    return pathFor(witnessDir, dataDir.toAbsolutePath().normalize().toString());
+  }
+
+  static Path pathFor(Path witnessDir, String key) {
+    var id = UUID.nameUUIDFromBytes(key.getBytes(UTF_8));
     return witnessDir.resolve("gavel-" + System.getProperty("user.name")).resolve(id + ".witness");
   }
 
