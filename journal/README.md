@@ -26,6 +26,7 @@ designs that lost are in [experiments/](../experiments).
 
 - [Fan-out](fan-out.md)
 - [Updates: owners push, or gateways pull](push-or-pull.md)
+- [Direct links, or a relay tier](relay.md)
 - [Only a node's own word makes it an owner](routing-and-failover.md)
 - [One strict JSON reader, even for bids](bid-json.md)
 - [One table of routes, checked against one document](http-routes.md)
@@ -38,11 +39,8 @@ designs that lost are in [experiments/](../experiments).
 - [Placement: two pure functions and a lot of waiting](placement.md)
 - [Encrypted links with nothing to configure](link-security.md)
 - [Starting nodes](starting-nodes.md)
-- [Scaling out, with no machines to scale out on](scale.md)
-- [Direct links, or a relay tier](relay.md)
-- [Restarts and backlogs of closes](restart-and-backlogs.md)
-- [A catalogue is one entry](large-entries.md)
 - [A restore makes one node, and reads the books first](restore.md)
+- [Scaling out, with no machines to scale out on](scale.md)
 
 ## Speed
 
@@ -52,6 +50,8 @@ designs that lost are in [experiments/](../experiments).
 - [The full storm on one machine](one-machine.md)
 - [Bid-to-screen beside nchan and NATS](peers.md)
 - [What TLS and five replicas cost](tls-and-five-replicas.md)
+- [A catalogue is one entry](large-entries.md)
+- [Restarts and backlogs of closes](restart-and-backlogs.md)
 
 ## Checking it
 
@@ -59,3 +59,4 @@ designs that lost are in [experiments/](../experiments).
 - [The cluster simulator, and what it found](cluster-simulator.md)
 - [The checker and the faults](checker.md)
 - [A check from outside](independent-check.md)
+- [Reading the code against the promises](review.md)
