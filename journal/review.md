@@ -62,6 +62,10 @@ and leaves a gateway that closed an idle connection. A client that ignores `reco
 - `/v1/cluster` gave any house's staff each shard's counts of sales and lots, which for a shard with one sale describe
   that sale. They are now given only for shards that hold no other house's sales.
 - `gavel vouch` did not say that the lost node's folder must be emptied.
+- The witness was named after the data folder's path alone, so a node that came back to a folder it had left trusted
+  the old disk. [witness.md](witness.md) has the fix.
+- A replica far behind applied its whole backlog in one turn, which could have overrun the database's buffer at every
+  start. It now waits for the database, and lets appends go until it has caught up. This was not reproduced.
 - A bidder outbid while away gets no notice. The page already shows it, from the first state and from the bidder's own
   list, and a test now holds it to the first of these.
 
@@ -69,7 +73,5 @@ and leaves a gateway that closed an idle connection. A client that ignores `reco
 
 - The directory records a sale's house when it is placed. If that request is then refused as invalid and another house
   creates the id, the sale works but is missing from its house's list, and counts as the first house's in the status.
-- The witness is named after the data folder's path. A node that runs from a copy elsewhere, and then from the old path
-  again without a reboot, trusts the old disk.
 - An invoice is not paged, so one buyer with tens of thousands of lots could exceed a link's 40 MiB message.
 - HTTP reads have no rate limit for each client.
