@@ -47,15 +47,16 @@ final class NodeProcesses {
 
   /** Waits until the launcher has become the node's JVM. */
   void awaitLaunched(Node node) throws InterruptedException {
-    Poll.until(
-        LONGEST_LAUNCH,
-        () ->
-            withPid(node).isEmpty()
-                || find(node)
-                    .flatMap(process -> process.info().command())
-                    .filter(command -> command.endsWith("/java"))
-                    .isPresent());
+    // A process has no command line for a moment while it changes program, so that is read last.
+    Poll.until(LONGEST_LAUNCH, () -> withPid(node).isEmpty() || (isJvm(node) && isRunning(node)));
     requireRunning(node);
+  }
+
+  private static boolean isJvm(Node node) {
+    return withPid(node)
+        .flatMap(process -> process.info().command())
+        .filter(command -> command.endsWith("/java"))
+        .isPresent();
   }
 
   boolean isRunning(Node node) {
