@@ -120,7 +120,9 @@ start of run 14.
 | Clocks of some ledgers and a gateway moved by 1 h either way: early closes; latest close | none; 24 ms | none; 42 ms |
 | 5% packet loss: longest gap, with no election | 233 ms | 272 ms |
 
-In run 13 the ledger whose clock moved owned no shard at the time.
+In run 13 the ledger whose clock moved owned none of the checker's sales at the time. In run 14 the logs show planned
+hand-overs being retried about eight times a second towards a dead or frozen ledger. Those shards held none of the
+checker's sales, so what that costs bidders was not measured.
 
 Not covered: separate machines, duplicated or reordered packets, a merely slow disk, a slow receiver, and restarts with
 millions of timers.
