@@ -46,3 +46,6 @@ longest. The third longest, so that one or two real faults change nothing.
 The first ceiling was 1.4 s, and it was wrong. On a machine with three or four runnable threads for each core, the
 checker then saw a paused owner cost 2.5 s and 210 errors, against 0.6 s before. A needless election costs bidders
 less than a slow one, so the ceiling is now 0.7 s. An owner that is kept off the CPU for longer does lose its shards.
+
+The saturation run, repeated with the same seed, then had four needless failovers against five
+([independent-check.md](independent-check.md)). So the longer timeout is not shown to help, and the problem is open.
