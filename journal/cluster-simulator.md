@@ -60,13 +60,14 @@ Each was traced to its cause before the model was changed.
 |---|---|---|
 | A recorded refusal was lost | Just after a blackout no replica knows a commit, which was mistaken for "all level", so both copies were rolled back | A shard that has ever had a term must have an owner to count as whole |
 | A cluster never formed | Likewise before the first election: every founder lost its disk and its founding flag | The directory must have an owner |
-| A stamp lagged true time by 2 s | Two of three nodes were up and one had a slow clock. Shard time takes the slower, by design | Stamps may lag but never lead; wrong clocks now stay wrong in half the cases, and lots must still close |
+| A stamp lagged true time by 2 s | Two of three nodes were up and one had a slow clock. Shard time takes the slower, by design | Stamps may lag (by under 1 s when no clock is stepped) but never lead; wrong clocks now stay wrong in half the cases, and lots must still close |
 | A screen stayed behind | A late update vanished in a cut while its link lived on. TCP cannot do that, and the protocol does not repair it | It arrives after the cut, or the link breaks |
 | An error with one bad machine | The owner rebooted in 150 ms and was re-elected, while the gateway waited 2.5 s on the old connection. A real machine answers with a reset | The model resets after a second |
 | A healthy disk looked damaged | A deletion outlived one power cut and was undone by the next, after the node had reused the space's number | What outlives a crash is durable, as with RocksDB and no log of its own |
 
 The last two mark real assumptions. A single connection that is silently dropped, with its owner
-healthy, costs up to 2.5 s of a bid's 2.7 s. And the ledger needs whatever it reads from the state
+healthy, takes up to 2.5 s to notice, which is now longer than the router's 2.3 s of patience, so a
+bid can get an error for it. And the ledger needs whatever it reads from the state
 database at start-up to be durable.
 
 The run of 100,000 seeds was started four times: three ended on rows of this table, and the fourth is

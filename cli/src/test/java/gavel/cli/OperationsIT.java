@@ -140,7 +140,9 @@ class OperationsIT {
     gavel("vouch", "--lost", "ledger-9", "--dir", dir).failedWithOneLine("no answer from ledger-3");
     gavel("vouch", "--lost", "ledger-3", "--dir", dir).succeeded();
     assertThat(bid("di", "1", 4000, 201)).isEqualTo(receipt);
-    assertThat(monitor("/metrics").body()).contains("gavel_shard_proven{shard=\"0\"} 1.0");
+    assertThat(monitor("/metrics").body().lines().filter(l -> l.startsWith("gavel_shard_proven{")))
+        .isNotEmpty()
+        .allMatch(shard -> shard.endsWith(" 1.0"));
     // Readiness also waits for the warm-up, which starts only once the node serves.
     var ledger = new Api("http://" + cluster.node("ledger-1").monitorAddress(), "");
     assertThat(Poll.until(PATIENCE, () -> ledger.get("/readyz").ok())).isTrue();

@@ -46,7 +46,7 @@ class CommandRoutingTest extends RouterFixture {
     bid();
     a.token = 0;
     a.reply(theRequestAt(a), status(Reply.Status.NOT_OWNER).setOwner(FakeCluster.named("b")));
-    cluster.pass(Calls.PATIENCE_MILLIS - 100);
+    cluster.pass(2200);
     assertThat(heard).isEmpty();
     cluster.pass(200);
     assertThat(heard).containsExactly("NO_QUORUM");

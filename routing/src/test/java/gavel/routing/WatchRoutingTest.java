@@ -33,7 +33,7 @@ class WatchRoutingTest extends RouterFixture implements Watcher {
     router.confirm(LOT, this::hear);
     cluster.pass(2000);
     router.confirm(LOT, this::hear);
-    cluster.pass(Calls.PATIENCE_MILLIS - 100);
+    cluster.pass(2200);
     assertThat(heard).containsExactly("NO_QUORUM");
     cluster.pass(200);
     assertThat(heard).containsExactly("NO_QUORUM", "NO_QUORUM");

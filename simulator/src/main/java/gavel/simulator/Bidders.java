@@ -21,6 +21,7 @@ final class Bidders {
   static final class Bid {
     final Lot lot;
     final Command command;
+    final long madeAt;
 
     /** The receipt or recorded refusal, once there is one. */
     @Nullable Result answer;
@@ -28,9 +29,10 @@ final class Bidders {
     /** Attempts that were not, or not yet, answered with "not recorded". */
     int possiblyRecorded;
 
-    Bid(Lot lot, Command command) {
+    Bid(Lot lot, Command command, long madeAt) {
       this.lot = lot;
       this.command = command;
+      this.madeAt = madeAt;
     }
   }
 
@@ -67,7 +69,7 @@ final class Bidders {
         .setLot(lot.id())
         .setAmount(Math.max(STEP, ask + (long) STEP * world.between(-1, 4)))
         .setKind(world.chance(0.3) ? BidKind.MAX : BidKind.EXACT);
-    Bid bid = new Bid(lot, command.build());
+    Bid bid = new Bid(lot, command.build(), world.time());
     bids.add(bid);
     attempt(bid);
     if (world.chance(0.1)) {
@@ -143,7 +145,7 @@ final class Bidders {
       once.run();
     }
     if (result.hasReceipt()) {
-      evidence.accepted(result.getReceipt());
+      evidence.accepted(result.getReceipt(), bid.madeAt);
     }
   }
 }

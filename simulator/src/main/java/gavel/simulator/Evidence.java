@@ -15,6 +15,8 @@ final class Evidence {
   /** The most that the clock of a healthy machine is wrong. */
   static final int SKEW_MILLIS = 20;
 
+  private static final int MAX_LAG_MILLIS = 1000;
+
   /** The rules give back all of a gap over 2 s, but only some of the shorter ones. */
   private static final int LONG_OUTAGE_MILLIS = 2500;
 
@@ -91,8 +93,11 @@ final class Evidence {
     sighted(lot, view.getVersion(), view.getEndsAt());
   }
 
-  /** A stamp may lag, as when a slow clock is part of the only quorum, but never lead. */
-  void accepted(Receipt receipt) {
+  /** A stamp never leads. It may lag far only when a slow clock can be part of the only quorum. */
+  void accepted(Receipt receipt, long bidMadeAt) {
+    Check.TRUE_TIME.require(
+        !clocksAgree || receipt.getAt() > bidMadeAt - MAX_LAG_MILLIS,
+        () -> "the bid was made at " + bidMadeAt + ", but " + receipt);
     Check.TRUE_TIME.require(
         receipt.getAt() <= world.time() + SKEW_MILLIS,
         () -> "it is only " + world.time() + ", but " + receipt);
