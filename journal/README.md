@@ -11,6 +11,9 @@ designs that lost are in [experiments/](../experiments).
 - [Recovering from empty and old disks](disk-recovery.md)
 - [The witness is one random number](witness.md)
 - [Fast failover](fast-failover.md)
+- [Needless elections on a saturated machine](saturation.md)
+- [Catching up](catching-up.md)
+- [A slow disk, and bids that queue behind it](slow-disks.md)
 - [The log: segment files or RocksDB](log-storage.md)
 - [Shard time comes from a quorum of clocks](shard-time.md)
 
@@ -21,26 +24,41 @@ designs that lost are in [experiments/](../experiments).
 - [What one bid costs the rules](bid-hot-path.md)
 - [Delivering a settlement once](settlement-delivery.md)
 - [Reading a house's spreadsheet](reading-spreadsheets.md)
+- [A catalogue is one entry](large-entries.md)
+- [Staging an import, and committing it with one record](staged-imports.md)
+- [Invoices in short reads](invoices.md)
 
 ## Gateways and pages
 
 - [Fan-out](fan-out.md)
+- [A sweep needs its own congestion window](pacing.md)
 - [Updates: owners push, or gateways pull](push-or-pull.md)
 - [Direct links, or a relay tier](relay.md)
+- [One owner, 480 links, 200,000 bids in 3 s](busy-owner.md)
 - [Only a node's own word makes it an owner](routing-and-failover.md)
+- [Accepted bids a second on one lot](one-lot.md)
 - [One strict JSON reader, even for bids](bid-json.md)
 - [One table of routes, checked against one document](http-routes.md)
 - [Tokens verify on the lane, and never wait](tokens.md)
+- [Who is a client, for a rate limit](request-rates.md)
+- [Fuzzing: "never crashes" is too weak](fuzzing.md)
+- [Leaving a frozen gateway](frozen-gateways.md)
+- [Recovering from long outages](long-outages.md)
+- [A lane at the edge of its capacity](busy-lane.md)
 - [What a bidder's screen may claim](bidders-screen.md)
 
 ## Running a cluster
 
 - [The directory is copied everywhere, but only its owner gives orders](directory-copies.md)
 - [Placement: two pure functions and a lot of waiting](placement.md)
+- [Hundreds of nodes at once: the founders' one core](joining.md)
+- [Whose list a sale is in](sale-lists.md)
+- [Changes under load: heirs, cold nodes and gentle stops](changes-under-load.md)
 - [Encrypted links with nothing to configure](link-security.md)
+- [HTTP that is protected with nothing to configure](http-security.md)
 - [Starting nodes](starting-nodes.md)
 - [A restore makes one node, and reads the books first](restore.md)
-- [Scaling out, with no machines to scale out on](scale.md)
+- [Scaling out](scale.md)
 
 ## Speed
 
@@ -48,9 +66,10 @@ designs that lost are in [experiments/](../experiments).
 - [The baseline](baseline.md)
 - [The first storm meets a cold JVM](warm-up.md)
 - [The full storm on one machine](one-machine.md)
+- [What a write costs, and what the gateway adds](write-cost.md)
 - [Bid-to-screen beside nchan and NATS](peers.md)
 - [What TLS and five replicas cost](tls-and-five-replicas.md)
-- [A catalogue is one entry](large-entries.md)
+- [Timing every feature](timing-features.md)
 - [Restarts and backlogs of closes](restart-and-backlogs.md)
 
 ## Checking it

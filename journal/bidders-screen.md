@@ -42,3 +42,7 @@ else. The first version allowed a run of only one, and the browser test's third 
 that makes only text nodes from strings, the linter forbids `innerHTML`, and the policy allows no inline script. The cost is
 that the page works out premium and tax a second time, in JavaScript, to show a total before the bid; both versions are
 tested on the same examples.
+
+**A button that cannot be pressed was drawn at half opacity**, which the contrast rules excuse. Once, an import ended in the middle of the browser
+test's accessibility scan, which then judged the enabled button by the opacity that it had read earlier. Holding the page still would have cured the
+test. Such buttons now have colours of their own instead, at 4.8 to 1, since the label often says why a bid is barred.

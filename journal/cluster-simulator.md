@@ -60,15 +60,56 @@ Each was traced to its cause before the model was changed.
 |---|---|---|
 | A recorded refusal was lost | Just after a blackout no replica knows a commit, which was mistaken for "all level", so both copies were rolled back | A shard that has ever had a term must have an owner to count as whole |
 | A cluster never formed | Likewise before the first election: every founder lost its disk and its founding flag | The directory must have an owner |
+| A shard never found an owner | Two founders elected one before the third had saved anything, and one of the two was then wiped. The directory rightly gave the shard up, with no sale in it, but the check knew only of shards given up before their first term | It also takes the directory's word, which hides no loss: only a shard that never formed is given up, and only a formed one gets a sale. Seed 3929 at 5a7a457 passes with that change alone. The remaining replica goes on asking for pre-votes, which is harmless and has been left |
 | A stamp lagged true time by 2 s | Two of three nodes were up and one had a slow clock. Shard time takes the slower, by design | Stamps may lag (by under 1 s when no clock is stepped) but never lead; wrong clocks now stay wrong in half the cases, and lots must still close |
 | A screen stayed behind | A late update vanished in a cut while its link lived on. TCP cannot do that, and the protocol does not repair it | It arrives after the cut, or the link breaks |
 | An error with one bad machine | The owner rebooted in 150 ms and was re-elected, while the gateway waited 2.5 s on the old connection. A real machine answers with a reset | The model resets after a second |
 | A healthy disk looked damaged | A deletion outlived one power cut and was undone by the next, after the node had reused the space's number | What outlives a crash is durable, as with RocksDB and no log of its own |
 
 The last two mark real assumptions. A single connection that is silently dropped, with its owner
-healthy, takes up to 2.5 s to notice, which is now longer than the router's 2.3 s of patience, so a
-bid can get an error for it. And the ledger needs whatever it reads from the state
+healthy, took up to 2.5 s to notice, which is longer than the router's 2.3 s of patience, so a
+bid could get an error for it until the router learnt to [dial a second link](frozen-gateways.md). And the ledger needs whatever it reads from the state
 database at start-up to be durable.
 
-The run of 100,000 seeds was started four times: three ended on rows of this table, and the fourth is
-the one in [docs/testing.md](../docs/testing.md).
+The run of 100,000 seeds was started four times: three ended on rows of this table, and the fourth passed,
+at commit a681183: 1,644,517 faults, 29,057,910 bids, 5,611,179 receipts and 1,063,298 bookings, in 13 minutes
+on 12 cores of a busy, shared 32-core EPYC machine. With imports and silent drops added, seeds 0 to 19,999 passed at
+bbedc38. Seeds 200,000 to 253,999 passed at 0a74d33, with 891,110 faults and 15,705,363 bids.
+Seeds 300,000 to 319,999 passed at e7992d8, with 329,770 faults and 5,760,786 bids.
+
+## Snapshots that a crash can cut short
+
+The model database made each chunk of a snapshot durable at once, and ran background reads inline. The real one gathers chunks in a
+table file, which is neither readable nor durable until it is full or the last, and it has a thread each for writes, flushes, loads
+and reads. The model now has those four queues. A chunk finishes a file three times in ten, a crash takes the unfinished one, and one
+read in twenty is up to 0.5 s late.
+
+It exposed no bug in the product: seeds 0 to 9,999 passed at c2fb1a8, with 164,823 faults, 2,886,814 bids, 555,532 receipts and 120,682
+bookings. So did 6,500 seeds before the late reads were added. The 20 earlier planted bugs are still caught, the slowest at seed 516.
+
+| New planted bug | Caught |
+|---|---|
+| A snapshot is installed before its last file is finished | Seed 4 |
+| A start overlooks a half-loaded space, and gives its number out again | Seed 39 |
+| A stream closes its cursor on the loop, ahead of a waiting read | **Not in 5,000 seeds** at first, with late reads or without. Now seed 5 |
+
+Reads after the last pair never reach the database's cursor, so the third needs a stream that is given up while a read waits. No
+fault is aimed at that. Instead the model now refuses the close itself, if the cursor has been read off the loop and jobs still wait
+there. That is stricter than RocksDB, since the waiting job may be another cursor's, but the product closes behind them all. At 43fc112
+all 23 bugs were caught, the slowest at seed 520, and 10,000 seeds from 7,200,000 passed.
+
+## A second run of 100,000
+
+At f4e82c7, seeds from 400,000 stopped at 415307, and then at 445630. Each gave a bidder an error though only one machine was faulty,
+because [an outage was declared too soon](long-outages.md#every-retry-was-held-for-23-s). Runs of 10,000 and 20,000 seeds had missed it. With that
+fixed, at d3ce1b1, all of 400,000 to 499,999 passed: 1,648,833 faults, 28,951,241 bids, 5,654,498 receipts and 1,208,532 bookings.
+
+## A third run of 100,000
+
+After the changes to elections and slow disks, seeds from 8,200,000 stopped at 8211127: a bidder got `outcome_unknown` though only one machine was faulty. An owner
+lost power, came back and won its shard again. The gateways' old links were reset while it was briefly paused, so their redials went unanswered. A router dialled a
+second link only beside one that had worked, so they waited out the dial's 2 s. The flaw was not new; the changes had reshuffled the seeds. A lost SYN would do the same for 1 s.
+
+A router now dials again every 600 ms beside any unanswered link to a node that it has ever heard. A node that it has never heard is spared, since a thousand
+machines starting together can make a first handshake slow. All of 8,200,000 to 8,299,999 then passed at a66894f: 1,648,551 faults, 28,983,539 bids, 5,670,836
+receipts and 1,211,848 bookings.

@@ -1,5 +1,7 @@
 # A catalogue is one entry
 
+Lists are now [staged in small entries](staged-imports.md). The notice described here remains for logs that hold a whole one.
+
 **Problem.** A list of up to 10,000 lots is saved all or none, so it is one log entry, and every replica
 applies it in one turn of its loop. `experiments/large-import/run` posts such a list while another sale takes
 1,000 bids a second. On a 32-core machine that other builds held at a load of 100 to 120, one run:

@@ -28,7 +28,7 @@ together. Unpinned, the two had summed to about 25.
 **Where it stopped.** 300,000 watchers at 24 µs is 7.2 core-seconds a lap, or 225 ms on 32 perfectly shared cores with
 nothing left for the ledgers. So 250 ms is out of reach on this machine with the readers on it, unless the kernel's cost
 falls. The gateway's own part is too small to matter: [peers.md](peers.md) puts one core at 1.3 to 1.9 times a bare C
-loop. Untried: io_uring with registered descriptors, which the profile says could save about 5%.
+loop. io_uring was [tried later](write-cost.md), and saved nothing.
 
 ## Accepted bids a second
 
@@ -45,3 +45,18 @@ Every bid was answered, so the log itself decided 100,000 a second. The target o
 lane's profile is flat: JSON in and out is about a third, and the rest is Protobuf, Netty and allocation, all under the
 quick compiler. The next things to try are the optimising compiler on gateways with cores to spare, and a larger young
 generation. A run with one 3 s turn was a mistake: its single bidder hit the cap on keys at 20,000.
+
+## On a faster machine
+
+A later 32-vCPU machine, under Linux 7.3, made a write for about a third less, and the storm came under 250 ms. To keep that apart
+from [the gateway's own gains](write-cost.md), three builds ran in turn, three times, with `PIN=1`, no timers and one load tool.
+Each pair is a new cluster's first and second storm.
+
+| Build | Bid-to-screen p99, ms | Receipt p99, ms | Close lateness p99, ms |
+|---|---|---|---|
+| 41df0d0 | 183, 220; 200, 211; 216, 187 | 9, 9; 13, 9; 11, 8 | 14, 10; 16, 8; 19, 10 |
+| eb16b56, before those gains | 266, 244; 261, 255; 234, 218 | 16, 12; 18, 10; 24, 14 | 17, 9; 20, 12; 18, 8 |
+| The tag `baseline` | 395, 209; 280, 279; 264, 200 | 368, 16; 195, 20; 135, 14 | 524, 173; 320, 183; 302, 175 |
+
+So the code gave a sixth, and the machine more: the same eb16b56 had taken 327 to 448 ms on the one before. An hour later the host was busier, and 41df0d0 and later builds took 292 to 357 ms, while the bare loop went from about 89 to 112 ms. Alternated then, 41df0d0 took 348, 330 and 347 ms, and d3ce1b1 331, 324 and 318. A warm `baseline` is as quick to the
+screen as today's build, on loopback. What has been gained over it is the first storm, the closes, and [real networks](pacing.md).

@@ -46,6 +46,19 @@ No run had a violation or an unanswered bid. NATS ran with `GOGC=400`, which tra
 times nchan, and 1.9, 1.3 and 1.3 times the floor. With all the bids on its core it lost to nchan in every round. A further
 connection costs a fifth to a third of nchan's, but the JVM's fixed cost makes the whole process larger at this size.
 
+## After the sweep was made cheaper
+
+Commit 41df0d0, on a machine whose writes cost about a third less, under Linux 7.3. [write-cost.md](write-cost.md) has the changes.
+
+| Seed | Gavel, its share | Gavel, all bids | Floor | nchan | NATS |
+|---|---|---|---|---|---|
+| 193652180 | 116 | 149 | 82 | 202 (9/s) | 346 (5/s) |
+| 62979033 | 115 | 170 | 96 | 210 (8/s) | 285 (7/s) |
+| 787345094 | 107 | 140 | 89 | 194 (9/s) | 353 (5/s) |
+
+The gateway is at 0.57, 0.55 and 0.55 times nchan, and 1.4, 1.2 and 1.2 times the floor. It now beats nchan with all the bids on
+its core too. Half of nchan would be 1.1 to 1.2 times the floor. Two later single runs under a profiler took 153 and 187 ms.
+
 ## Wrong guess: the last core is the quiet one
 
 The first run put the server on the last core, and the gateway lost to nchan. `perf` on that core showed a disk worker,

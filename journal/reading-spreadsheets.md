@@ -52,14 +52,11 @@ now fixed and tested:
 It also counts `1.0000E+04` as an ordinary way to write an amount. That stays refused: Excel writes such a cell as it is
 shown, so digits may be gone.
 
-## All or none beyond 10,000 rows
+A later run, through a real gateway, wrote 132 variants of a catalogue and a list of bidders, and found no misread
+amount, time or id. It did show that a bidder's name kept a line break from its cell, which a title did not. It is now
+one line too.
 
-One log entry holds 10,000 lots, because applying an entry holds up every other sale on that node. Staging parts in the
-ledger and publishing them with one last entry would make any size atomic, but that last entry would have to create every
-timer at once, or every read would have to know about half-imported lots. I did not build it. A longer file is tried in
-full as a dry run first, so a fault in the file saves nothing; only a failure of the cluster, or a first bid on a lot
-that the file changes, can stop it between parts, and the answer then says so. At first one 503 was enough to stop it,
-which left half a catalogue after a three-second outage. A part is now sent again under its key, up to 20 times a file.
+How a long file is saved all or none is in [its own entry](staged-imports.md).
 
 ## Where the time went
 

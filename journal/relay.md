@@ -56,6 +56,16 @@ direct and 721 ms relayed. The load tool itself was up to 500 ms late, so it sho
 Direct links stay. They are about as fast or faster at one evening's rate, and add no process that can
 fail. The relay has no failover and cannot learn of new ledger nodes.
 
-For ten evenings on one lot this is the wrong choice, and the relay alone is not the cure. The next things to try are one
-link for each gateway instead of each lane, and a gateway that holds its next batch until the last is answered, so that
-batches grow when the owner is slow.
+For ten evenings on one lot this was the wrong choice as the owner then stood, and the relay alone was not the cure. The
+owner itself was changed instead, and the collapse explained: see [busy-owner.md](busy-owner.md). The table above is from
+before that.
+
+One run each afterwards, at 480 lanes and 200,000 bids, with no violation or unanswered bid:
+
+| Way | Owner's thread | Receipt p50; p99, ms | Bid-to-screen p50; p99, ms | Errors |
+|---|---|---|---|---|
+| Direct | 38% | 2,028; 3,809 | 394; 1,069 | 0 |
+| Relayed | 33% | 2,134; 3,910 | 524; 1,010 | 4 lost connections |
+
+The collapse is gone, and the relay no longer wins. The seconds that remain seem to be the one machine's, since the owner's
+thread was mostly idle and the load tool itself ran over 900 ms late at p99. That was not profiled.

@@ -38,6 +38,12 @@ The owner kept one batch of 200 closes in flight, and so sat idle for a commit a
 during a backlog. I expected that to halve the time; it took off a fifth. What remains is flat: a read and six
 writes a lot, its update to watchers, and its settlement, all on one loop and the quick compiler.
 
+In a later profile, settling took about 11% of that loop and closing 17%, so settlements were
+held for the first second of a backlog ([experiments/closes-first](../experiments/closes-first)). The last close was then seen
+after 1.33, 1.26 and 1.45 s, against 1.43, 1.53 and 1.34 s, and all were settled after 4.4, 4.5 and 2.9 s, against 3.5, 2.8
+and 2.4 s. The third of each had the optimising compiler, and the host was short of CPU in some. That is no clear gain and a
+likely loss, so it was undone. Since the compiler made no difference either, the limit may not be that loop at all.
+
 `Timers.closeDue` showed in a storm's profile, but it was not why other sales' closes were late. In one storm
 the latest close was stamped after 51 ms and seen after 163 ms, which is about a lap of the gateway's sweep later.
 A close now goes ahead of the sweep if 32 or fewer on that lane watch the lot. It happens once a lot, so the hot
@@ -48,6 +54,25 @@ lot pays little for it.
 The router's patience starts when a lane reads the bid, so it cannot count the time in a socket's buffer. It went
 from 2.7 to 2.3 s, which is still above the 2 s allowed for a takeover. A lane that is starved for longer than the
 other 0.7 s still misses.
+
+## Live bids during the backlog
+
+`--fault restart` now times the bids that are sent between the first receipt and the close of the last overdue lot. They
+are not fast. These runs had 2 million timers and about 9,500 overdue lots, with all six processes and the load tool on six
+cores of a busy machine, so they are rough. None had a violation or an unanswered bid.
+
+    gavel load steady --fault restart --timers 2000000 --watchers 200 --bids 12000 --seconds 12
+
+| At commit f29134f | First receipt | Backlog lasted a further | Receipt p50 | Receipt p99 |
+|---|---|---|---|---|
+| 200 closes an entry, as it is | 3.8, 4.5, 3.1 s | 2.4, 1.6, 2.5 s | 102, 308, 243 ms | 1,071, 690, 1,072 ms |
+| 50 closes an entry | 4.1, 4.9 s | 3.5, 4.4 s | 86, 882 ms | 943, 2,028 ms |
+| No backlog (`--closing 2`); bids of the first 2.5 s | 4.0, 4.0 s | | 160, 27 ms | 626, 415 ms |
+
+I expected bids to be waiting behind batches of closes, but smaller batches only made the backlog last longer. About half
+of the p99 is there with no backlog at all: cold JVMs meet the retries of every bid that the outage held up. Without a
+backlog the p99 is under 15 ms a second later; with one it stays in the hundreds for about two seconds. This has not been
+profiled or fixed, nor measured on a machine with cores to spare.
 
 ## Measured
 

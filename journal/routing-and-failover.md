@@ -35,7 +35,7 @@ Bids that arrive after that are never forwarded, so they get `no_quorum` and not
 
 ## No timers
 
-Every call has the same patience, 2.3 s, so the order of arrival is the order of deadlines. One
+Every call had the same patience, 2.3 s ([outages now shorten it](long-outages.md#every-retry-was-held-for-23-s)), so the order of arrival is the order of deadlines. One
 insertion-ordered map is both the table that replies are looked up in and the queue that a 50 ms tick
 expires from the front. A request's id is the call's serial number with a count of its forwardings in
 the low bits, so a reply to an old forwarding is recognised without being stored.

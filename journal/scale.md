@@ -1,4 +1,6 @@
-# Scaling out, with no machines to scale out on
+# Scaling out
+
+The first half of this file is from one machine. [The runs on separate machines](#on-separate-machines) came later.
 
 **The plan** was a series on separate virtual machines: the storm on 24 two-core gateways, a lost zone, 3, 12 and 48 ledger
 nodes, a million watchers, and 1,000 small nodes. **None of it ran.** Machines were asked for at least five times in an hour,
@@ -67,6 +69,7 @@ the whole cause is unknown. The "before" runs are each cluster's first, which fl
 A frozen zone misses the 2 s wanted. The median bid is untouched, but a bidder on a frozen
 gateway waits out the client's 5 s. Keys make it safe to send a second copy elsewhere after a second. The clients do not.
 The longest gap there is mostly the quiet between the storm's end and those late retries, so it does not time the failover.
+The clients have [since changed](frozen-gateways.md).
 
 After the kill, the last watcher took 10.7 s to be current. With no balancer a watcher picks gateways at random and backs off
 after each dead one, which probably explains it.
@@ -89,3 +92,43 @@ that fault out. The run of 120 still had it.
 
 Loading them took 22 minutes on a busy machine. Restarts took 4.3-6.3 s, against 5.9-6.7 s with 2 million, all under a load
 average of 59 to 86. The noise is larger than any difference, and memory was the same.
+
+## On separate machines
+
+Machines could be had on a later try: 171, then 1,000, then 346. [docs/sizing.md](../docs/sizing.md) has the tables. This
+is what they leave out.
+
+**The first thing that they showed** was that the sweep [overflowed the network](pacing.md), which no run on loopback could
+have. Unpaced, the storm took 2 to 5 s there, and paced it takes 0.3 to 0.5 s.
+
+**Scale-out** went from 77% and 40% of linear to 91% and 81%. So the 40% was mostly the shared machine, though the
+[owner's changes](busy-owner.md) came in between. Two cautions. "Linear" is 16 times what three nodes answered when offered
+40,000 a second; their p99 was then over a second and the load tool was 0.2 s late, so they were near their ceiling but
+not shown to be at it. And throughput flatters: at 4,000 a second a unit, the worst p99 was 70, 88 and 212 ms for 3, 12 and
+48 nodes. The guess is still that batches shrink as a gateway's bids spread over more links. The median ledger node sent
+1,000 packets a second in the small cluster and 6,000 in the large one.
+
+**A million watchers.** The aim was 300 ms with 200,000 bids. With 80 gateways a lap alone is too long. Halving the watchers
+on a gateway gave 189 ms in the ordinary storm, so 160 looked safe, and the first run agreed at 225 ms. The next two, on the
+same cluster, took 681 and 346 ms, nearly all of it before the receipt. Each run's sale lands on another shard, and so
+perhaps on a slower machine or a colder thread; which was not recorded. One run in three is a miss. The next step is to
+take work off the owner's thread, not to add gateways.
+
+**1,000 nodes.** The first storm was lost to the test itself: the machines took three minutes to receive the files, and its
+start time had passed. The second therefore ran 35 s after the ledger nodes started, with its sales created while shards
+were still being made, which the manual advises against. No promise was broken. The directory kept its first owner through
+the joining. 829 of the machines had one core; the other 171, which ran simulated bidders and the receiver, had up to eight.
+
+**The rolling restart** first cut off 69 bids, and left some watchers unconnected at the end. That script stopped a gateway
+every 10 s, though one takes about 20 s to drain and return, so up to three were down at once. One at a time, as the manual
+says, cut off one bid in 280,000.
+
+**A wrong guess about spikes.** Ten minutes of steady load had receipts of 300 to 600 ms about every 80 s, and compaction and
+the ledgers' collector were the suspects. The spikes came in pairs, one for each machine of bidders, and the load tool's own
+longest stall was 583 ms: its young generation, sized for a 3 s storm, was full of the record. Long runs now use ZGC. A second run, with
+larger ledger machines and a quarter of the watchers, had two spikes left, of 264 and 143 ms. The load tool's longest stall in
+it was 128 ms, so they are not shown to be its own.
+
+**Not explained.** Three-core gateways, which have two lanes, with two-core ledger nodes: p99 of 2,249, 803 and 672 ms when
+few bids win, with 83,876, 78 and 4,254 packets dropped, but 225 ms and no drops when nearly all win. Two things changed at
+once, and it was not followed up.

@@ -27,3 +27,9 @@ wait for a third machine across a network.
 A gateway that served HTTPS used to rehearse in plain text. On a busy machine its first request took 27, 24 and 40 ms, against
 11 ms for the second. Now that it rehearses with its own certificate, the first takes 11, 10 and 13 ms. It was listening after
 2.9-3.4 s, against 2.7-3.0 s before.
+
+## With direct writes
+
+The same three rounds at 41df0d0, on a faster machine, after [TLS writes left the pipeline](write-cost.md#tls-had-more-to-give). The
+figures are in [docs/performance.md](../docs/performance.md#tls-and-five-replicas). Bid-to-screen is still about 1.5 times as long,
+with the load tool's decrypting in it, but receipts no longer suffer.

@@ -28,6 +28,13 @@ a name would let anyone bid as anyone. It makes no clerks, because any web page 
   test of malformed tokens found it, and it is now a 401.
 - Import bodies of up to 32 MiB were first read whole and only then checked for a token, so a stranger could use up
   the gateway's room for bodies. A body over 256 KiB now has its token and role checked before more is read.
+- An unknown key was a 401 unless a fetch was under way. So a bidder whose provider changed its key within ten seconds
+  of the last fetch, or while it could not be reached, was told that a good token was bad, and the page asks for a new
+  sign-in on a 401. The unit test had this as its expected answer; it showed as wrong only when written as a bidder's
+  story, against a mock provider (`ExposedNodesIT`). Now only keys fetched after the token's `iat` (plus 5 s for skew)
+  can refuse it. A token without `iat` is judged by whether the last fetch succeeded.
+- "Which HTTP clients already retry", above, overlooked the stream. Neither stream client sent `auth` again after the
+  503, so the first bidder after a rotation watched with no outbid notices until their next reconnect. Both now do.
 
 **Left out.** One token cannot be revoked, since that needs shared state on the path of every bid. A declined
 registration stops a bidder, because the sale's own log checks it.

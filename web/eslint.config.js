@@ -17,5 +17,5 @@ export default [
       ],
     },
   },
-  { files: ["test/**", "e2e/**"], languageOptions: { globals: globals.node } },
+  { files: ["test/**", "e2e/**", "bench/**"], languageOptions: { globals: globals.node } },
 ];

@@ -1,82 +1,47 @@
 """The servers that only pass states on. Each is sent the changes of Gavel's storm."""
 
 import bisect
-import os
 import socket
-import subprocess
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass
 
-from rig import SERVER_CPUS, Crowd, Rig, Screens, connect, crowd, resident_kb, running
+import servers
+from rig import (
+    SECONDS_TO_SETTLE,
+    Crowd,
+    Rig,
+    Screens,
+    Server,
+    connect,
+    crowd,
+    memory,
+    under_test,
+)
 
-RATES = (3, 4, 5, 6, 7, 8, 9, 10, 12, 14, 17, 20, 25, 30, 40, 60, 100, 200)
-PACKAGES = ("nginx", "libnginx-mod-nchan", "nats-server")
-
-NGINX_CONF = """
-load_module {module};
-daemon off;
-master_process off;
-pid nginx.pid;
-error_log stderr error;
-events {{ worker_connections {connections}; }}
-http {{
-  access_log off;
-  client_body_temp_path tmp; proxy_temp_path tmp; fastcgi_temp_path tmp;
-  uwsgi_temp_path tmp; scgi_temp_path tmp;
-  nchan_message_buffer_length 1;
-  server {{
-    listen 127.0.0.1:{port} backlog=4096;
-    location = /sub {{ nchan_subscriber websocket; nchan_channel_id lot; }}
-    location = /pub {{ nchan_publisher websocket; nchan_channel_id lot; }}
-  }}
-}}
-"""
-
-NATS_CONF = """
-listen: 127.0.0.1:{publishers}
-ping_interval: "1h"
-websocket {{ listen: "127.0.0.1:{port}", no_tls: true, compression: false }}
-"""
+RATES = (2, 3, 4, 5, 6, 7, 8, 9, 10, 12, 14, 17, 20, 25, 30, 40, 60, 100, 200)
+# Across a network even one burst of writes may overflow a queue.
+RATES_APART = (1, 2, 3, 4, 5, 6, 8, 10, 14, 20, 30, 60, 200)
+EVERY_CHANGE = 10**9
+SECONDS_TO_DRAIN = 1
+SECONDS_A_RATE = 4
 
 
 @dataclass
-class Relayed:
-    """The figures at each publishing rate that was tried."""
-
-    by_rate: dict[int, Screens]
-    kb_each: float
-    resident_mb: int
-
-    def best(self) -> int:
-        return min(self.by_rate, key=lambda rate: self.by_rate[rate].p99)
+class Trial:
+    changes: list[int]
+    size: int
+    # On the monotonic clock.
+    deadline: float
 
 
-def unpack(rig: Rig) -> str:
-    """Fetches Debian's builds without installing them, and returns their versions."""
-    try:
-        # nchan uses the folder that nginx was built with, whatever it is told.
-        os.makedirs("/var/lib/nginx/body", exist_ok=True)
-    except PermissionError:
-        raise SystemExit("peers: first run: sudo mkdir -p /var/lib/nginx/body")
-    subprocess.run(["apt-get", "download", "-qq", *PACKAGES], cwd=rig.work, check=True)
-    packages = sorted(rig.work.glob("*.deb"))
-    for package in packages:
-        subprocess.run(["dpkg-deb", "-x", package, rig.work], check=True)
-    return ", ".join(package.stem.replace("%3a", ":") for package in packages)
-
-
-def nchan(rig: Rig, changes: list[int], size: int) -> Relayed:
-    module = next(rig.work.rglob("ngx_nchan_module.so"))
-    # nginx starts closing connections when under a sixteenth of them are free.
-    connections = rig.watchers * 9 // 8 + 100
-    conf = NGINX_CONF.format(module=module, connections=connections, port=rig.port)
-    (rig.work / "nginx.conf").write_text(conf)
-    command = (rig.work / "usr/sbin/nginx", "-p", rig.work, "-c", "nginx.conf")
+def nchan(rig: Rig, trial: Trial, workers: int) -> str:
+    size = trial.size
     with (
-        running(SERVER_CPUS, *command) as server,
-        connect(server, rig.port) as line,
-        crowd(rig, "plain", "/sub", "") as watchers,
+        under_test(rig, servers.nchan(rig, workers)) as server,
+        connect(rig.server_host, server.port) as line,
+        crowd(rig, server, "plain", "/sub", "") as watchers,
     ):
         upgrade(line)
 
@@ -84,69 +49,88 @@ def nchan(rig: Rig, changes: list[int], size: int) -> Relayed:
             head = b"\x81\xfe" + size.to_bytes(2, "big") + bytes(4)
             line.sendall(head + state(version, size))
 
-        return sweep(rig, server, watchers, changes, publish)
+        return f"nchan, workers {workers}: {sweep(rig, trial, server, watchers, publish)}"
 
 
-def nats(rig: Rig, changes: list[int], size: int) -> Relayed:
-    conf = rig.work / "nats.conf"
-    conf.write_text(NATS_CONF.format(publishers=rig.port + 1, port=rig.port))
-    program = os.environ.get("NATS_SERVER") or rig.work / "usr/sbin/nats-server"
-    # Collecting less often costs memory and saves time.
-    command = ("env", "GOGC=400", program, "-c", conf, "-l", rig.work / "nats.log")
-    hello = 'CONNECT {"verbose":false}\r\n'
+def nats(rig: Rig, trial: Trial, workers: int) -> str:
+    size, hello = trial.size, 'CONNECT {"verbose":false}\r\n'
     with (
-        running(SERVER_CPUS, *command) as server,
-        connect(server, rig.port + 1) as line,
-        crowd(rig, "nats", "/", hello + "SUB lot 1\r\nPING\r\n") as watchers,
+        under_test(rig, servers.nats(rig, workers)) as server,
+        connect(rig.server_host, server.port + 1) as line,
+        crowd(rig, server, "nats", "/", hello + "SUB lot 1\r\nPING\r\n") as watchers,
     ):
         line.sendall(hello.encode())
 
         def publish(version: int) -> None:
             line.sendall(b"PUB lot %d\r\n%s\r\n" % (size, state(version, size)))
 
-        return sweep(rig, server, watchers, changes, publish)
+        return f"nats, GOMAXPROCS {workers}: {sweep(rig, trial, server, watchers, publish)}"
 
 
-def floor(rig: Rig, changes: list[int], size: int) -> Screens:
-    """It always writes the newest version, so it is told of every change."""
-    command = (rig.work / "floor", rig.port, rig.watchers, size)
+def floor(rig: Rig, trial: Trial, workers: int) -> str:
+    """It has one thread. It always writes the newest version, so it can take every change."""
     with (
-        running(SERVER_CPUS, *command, stdout=subprocess.DEVNULL) as server,
-        connect(server, rig.port) as line,
-        crowd(rig, "plain", "/", "watch") as watchers,
+        under_test(rig, servers.floor(rig)) as server,
+        connect(rig.server_host, server.port) as line,
+        crowd(rig, server, "plain", "/", "watch") as watchers,
     ):
         upgrade(line)
-        line.sendall(b"publisher")
-        watchers.join(rig.watchers, server)
+        line.sendall(b"bytes %d\n" % trial.size)
         told = 1
 
         def publish(version: int) -> None:
             nonlocal told
             line.sendall(b"}" * (version - told))
             told = version
-            line.recv(1 << 20)
+            with suppress(BlockingIOError):
+                line.recv(1 << 20, socket.MSG_DONTWAIT)
 
-        return watchers.report(replay(changes, 2, 0, publish))
+        return f"floor: {sweep(rig, trial, server, watchers, publish, merges=True)}"
 
 
 def sweep(
     rig: Rig,
-    server: subprocess.Popen[str],
+    trial: Trial,
+    server: Server,
     watchers: Crowd,
-    changes: list[int],
     publish: Callable[[int], None],
-) -> Relayed:
-    """Raises the rate until the server is clearly past its best."""
-    relayed = Relayed({}, watchers.join(rig.watchers, server), 0)
+    merges: bool = False,
+) -> str:
+    """Raises the rate until the server is clearly past its best, and describes that best."""
+    kb_each = watchers.join(rig.watchers, server)
     watchers.report(replay([0, 10**9], 1, 0, publish))
-    for turn, rate in enumerate(RATES):
-        dues = replay(changes, 3 + turn * len(changes), 10**9 // rate, publish)
-        relayed.by_rate[rate] = watchers.report(dues)
-        if relayed.best() == rate:
-            relayed.resident_mb = resident_kb(server) // 1024
-        elif relayed.by_rate[rate].p99 > 1.5 * relayed.by_rate[relayed.best()].p99:
+    time.sleep(SECONDS_TO_SETTLE - SECONDS_TO_DRAIN)
+    screens: dict[int, Screens] = {}
+    resident_kb: dict[int, int] = {}
+
+    def attempt(rate: int) -> int:
+        """Returns the best rate so far."""
+        time.sleep(SECONDS_TO_DRAIN)
+        first = 3 + len(screens) * len(trial.changes)
+        dues = replay(trial.changes, first, 10**9 // rate, publish)
+        screens[rate], resident_kb[rate] = watchers.report(dues), server.resident_kb()
+        return min(screens, key=lambda rate: screens[rate].p99)
+
+    cut_short = previous = 0
+    for rate in RATES_APART if rig.apart else () if merges else RATES:
+        best = attempt(rate)
+        # One bad rate straight after the best may be chance.
+        if previous != best and screens[rate].p99 > 1.5 * screens[best].p99:
             break
-    return relayed
+        if cut_short := time.monotonic() + SECONDS_A_RATE * (1 + merges) > trial.deadline:
+            break
+        previous = rate
+    if merges:
+        best = attempt(EVERY_CHANGE)
+    tried = " ".join(f"{named(rate)}:{s.p99:.0f}" for rate, s in screens.items())
+    return (
+        f"{screens[best]} at rate {named(best)}{memory(kb_each, resident_kb[best])}; "
+        f"p99 by rate {tried}{', then out of time' if cut_short else ''}"
+    )
+
+
+def named(rate: int) -> str:
+    return "unlimited" if rate == EVERY_CHANGE else str(rate)
 
 
 def replay(

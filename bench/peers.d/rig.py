@@ -1,11 +1,12 @@
-"""What every server is measured with: its core, its watchers and its figures."""
+"""What every server is measured with: its cores, its watchers and its figures."""
 
 import os
+import signal
 import socket
 import subprocess
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -13,16 +14,52 @@ from typing import Any
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parent.parent
 
-# The server keeps off the first and last cores, which tend to take a disk's interrupts.
 CPUS = sorted(os.sched_getaffinity(0))
-SERVER_CPUS, WATCHER_CPUS, OTHER_CPUS = CPUS[2:3], CPUS[4:7], CPUS[7:]
+LOOPBACK, EVERY_ADDRESS = "127.0.0.1", "0.0.0.0"
+
+# Between the last watcher joining and the first change.
+SECONDS_TO_SETTLE = 3
 
 
 @dataclass
 class Rig:
     work: Path
+    tools: Path
+    launcher: Path
+    secrets: Path
+    # Whether the servers under test have a machine of their own.
+    apart: bool
+    server_host: str
+    ledger_host: str
     port: int
     watchers: int
+
+    @property
+    def ledgers(self) -> list[str]:
+        return [f"{self.ledger_host}:{self.port + 10 + i}" for i in range(3)]
+
+    @property
+    def watcher_cpus(self) -> list[int]:
+        return CPUS[:3] if self.apart else CPUS[4:7]
+
+    @property
+    def other_cpus(self) -> list[int]:
+        return CPUS[3:] if self.apart else CPUS[7:]
+
+
+@dataclass
+class Server:
+    port: int
+    command: list[object]
+    # Set while it runs on this machine.
+    process: subprocess.Popen[str] | None = None
+
+    def resident_kb(self) -> int:
+        """Zero for a server on another machine."""
+        if not self.process:
+            return 0
+        pages = int(Path(f"/proc/{self.process.pid}/statm").read_text().split()[1])
+        return pages * os.sysconf("SC_PAGE_SIZE") // 1024
 
 
 @dataclass
@@ -37,33 +74,54 @@ class Screens:
 
 
 @contextmanager
-def running(
-    cpus: list[int], *command: object, **options: Any
-) -> Iterator[subprocess.Popen[str]]:
+def running(cpus: list[int], *command: object, **options: Any) -> Iterator[subprocess.Popen[str]]:
     pinned = ["taskset", "-c", ",".join(map(str, cpus)), *map(str, command)]
-    with subprocess.Popen(pinned, text=True, **options) as process:
+    with subprocess.Popen(pinned, text=True, start_new_session=True, **options) as process:
         try:
             yield process
         finally:
-            process.kill()
+            # The whole group, for nginx's workers.
+            with suppress(ProcessLookupError):
+                os.killpg(process.pid, signal.SIGKILL)
 
 
-def connect(server: subprocess.Popen[str], port: int) -> socket.socket:
-    """Waits for the server to listen."""
-    deadline = time.monotonic() + 60
-    while server.poll() is None and time.monotonic() < deadline:
+@contextmanager
+def logged(rig: Rig, cpus: list[int], server: Server) -> Iterator[Server]:
+    """Runs a server, and shows the end of its output if it fails."""
+    path = rig.work / f"{server.port}.log"
+    with (
+        open(path, "w") as log,
+        running(cpus, *server.command, stdout=log, stderr=log) as server.process,
+    ):
         try:
-            line = socket.create_connection(("127.0.0.1", port))
+            yield server
+        finally:
+            if server.process.poll():
+                print(path.read_text()[-2000:])
+
+
+def under_test(rig: Rig, server: Server) -> AbstractContextManager[Server]:
+    # It keeps off the first and last cores, which tend to take a disk's interrupts.
+    return nullcontext(server) if rig.apart else logged(rig, CPUS[2:3], server)
+
+
+def connect(host: str, port: int) -> socket.socket:
+    """Waits for a server to listen."""
+    deadline = time.monotonic() + 60
+    while time.monotonic() < deadline:
+        try:
+            line = socket.create_connection((host, port))
             line.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             return line
         except ConnectionRefusedError:
             time.sleep(0.05)
-    raise SystemExit(f"peers: this did not start: {server.args!r}")
+    raise SystemExit(f"peers: nothing listens on {host}:{port}")
 
 
-def resident_kb(server: subprocess.Popen[str]) -> int:
-    pages = int(Path(f"/proc/{server.pid}/statm").read_text().split()[1])
-    return pages * os.sysconf("SC_PAGE_SIZE") // 1024
+def memory(kb_each: float, resident_kb: int) -> str:
+    if not resident_kb:
+        return ""
+    return f"; {kb_each:.1f} KB a connection, {resident_kb // 1024} MB"
 
 
 class Crowd:
@@ -72,13 +130,13 @@ class Crowd:
     def __init__(self, process: subprocess.Popen[str]) -> None:
         self.process = process
 
-    def join(self, count: int, server: subprocess.Popen[str]) -> float:
+    def join(self, count: int, server: Server) -> float:
         """Returns the server's KB for each connection after the first fifth."""
         resident = []
         for step in (count // 5, count):
             self.ask(f"join {step}")
             time.sleep(0.3)
-            resident.append(resident_kb(server))
+            resident.append(server.resident_kb())
         return (resident[1] - resident[0]) / (count - count // 5)
 
     def report(self, dues: dict[int, int]) -> Screens:
@@ -97,8 +155,10 @@ class Crowd:
 
 
 @contextmanager
-def crowd(rig: Rig, dialect: str, path: str, subscription: str) -> Iterator[Crowd]:
-    command = (rig.work / "watchers", dialect, rig.port, path, subscription)
+def crowd(rig: Rig, server: Server, dialect: str, path: str, subscription: str) -> Iterator[Crowd]:
+    where = (rig.server_host, server.port, path)
+    command = (rig.tools / "watchers", dialect, *where, subscription)
     pipe = subprocess.PIPE
-    with running(WATCHER_CPUS, *command, stdin=pipe, stdout=pipe) as process:
+    with running(rig.watcher_cpus, *command, stdin=pipe, stdout=pipe) as process:
         yield Crowd(process)
+        process.communicate()

@@ -1,6 +1,6 @@
-// The watchers of one lot, the same for every server. Talks only to loopback.
+// The watchers of one lot, the same for every server.
 //
-//   watchers plain|nats PORT PATH SUBSCRIPTION
+//   watchers plain|nats ADDRESS PORT PATH SUBSCRIPTION
 //
 // Obeys lines on its input, and answers each but "due" with one line:
 //
@@ -21,19 +21,22 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { READERS = 3, MAX_WATCHERS = 1 << 16, MAX_VERSIONS = 1 << 20, MAX_MOVES = 1 << 24 };
+#include "../../experiments/fan-out/pong.h"
+
+enum { READERS = 3, JOINERS = 16, MAX_WATCHERS = 1 << 16, MAX_VERSIONS = 1 << 20, MAX_MOVES = 1 << 24 };
 enum { BUCKETS = 100000, BUCKET_NS = 100000, PATIENCE_MS = 10000, MAX_FRAME = 2048 };
 
 typedef struct { int fd, kept; _Atomic long version; char rest[MAX_FRAME]; } Watcher;
 typedef struct { long from, to, at; } Move;
-typedef struct { int poller; _Atomic long moved; long counted; Move *moves; } Reader;
+typedef struct { int poller; _Atomic long moved; long counted; Move *moves; pthread_t thread; } Reader;
 
 static Watcher watchers[MAX_WATCHERS];
 static Reader readers[READERS];
 static long due[MAX_VERSIONS], pairs[BUCKETS];
-static int joined, nats, port;
+static int joined, wanted, nats;
+static struct sockaddr_in server = {AF_INET};
 static const char *path, *subscription;
-static _Atomic int payload;
+static _Atomic int payload, next_to_join, leaving;
 
 static void require(int ok, const char *otherwise) {
   if (!ok) fprintf(stderr, "watchers: %s\n", otherwise), exit(1);
@@ -70,8 +73,8 @@ static void join(Watcher *w, int index) {
   setsockopt(w->fd, SOL_SOCKET, SO_LINGER, &(struct linger){1, 0}, sizeof(struct linger));
   setsockopt(w->fd, SOL_SOCKET, SO_RCVTIMEO, &(struct timeval){10, 0}, sizeof(struct timeval));
   struct sockaddr_in from = {AF_INET, 0, {htonl(0x7F0E0001 + index % 16)}};
-  struct sockaddr_in to = {AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
-  require(!bind(w->fd, (void *)&from, sizeof from) && !connect(w->fd, (void *)&to, sizeof to),
+  if (server.sin_addr.s_addr != htonl(INADDR_LOOPBACK)) from.sin_addr.s_addr = INADDR_ANY;
+  require(!bind(w->fd, (void *)&from, sizeof from) && !connect(w->fd, (void *)&server, sizeof server),
           "cannot connect");
   dprintf(w->fd, "GET %s HTTP/1.1\r\nHost: localhost\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
           "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\nSec-WebSocket-Version: 13\r\n\r\n", path);
@@ -79,6 +82,22 @@ static void join(Watcher *w, int index) {
   if (*subscription) say(w->fd, subscription);
   if (nats) skip_past(w->fd, "PONG\r\n");
   epoll_ctl(readers[index % READERS].poller, EPOLL_CTL_ADD, w->fd, &(struct epoll_event){EPOLLIN, {w}});
+}
+
+// Several at once, since each join waits for a few round trips.
+static void *join_some(void *unused) {
+  for (int i; (i = next_to_join++) < wanted;) join(watchers + i, i);
+  return 0;
+}
+
+// Slowly, because a server that misses a reset keeps that watcher for the next round.
+static void leave(void) {
+  leaving = 1;
+  for (Reader *r = readers; r < readers + READERS; r++) pthread_join(r->thread, 0);
+  for (int i = 0; i < joined; i++) {
+    close(watchers[i].fd);
+    if (i % 16 == 0) usleep(1000);
+  }
 }
 
 // NATS may put several messages in a frame.
@@ -97,10 +116,13 @@ static void drain(Reader *r, Watcher *w) {
   long got = recv(w->fd, bytes + w->kept, sizeof bytes - w->kept, MSG_DONTWAIT), at = 0;
   require(got > 0, "the server dropped a watcher");
   long held = w->version;
-  for (got += w->kept; got - at >= 4;) {
+  for (got += w->kept; got - at >= 2;) {
     unsigned char *frame = (unsigned char *)bytes + at;
-    int head = frame[1] == 126 ? 4 : 2, size = frame[1] == 126 ? frame[2] << 8 | frame[3] : frame[1];
+    int head = frame[1] == 126 ? 4 : 2;
+    if (got - at < head) break;
+    int size = head == 4 ? frame[2] << 8 | frame[3] : frame[1];
     if (got - at < head + size) break;
+    require(answer_if_ping(w->fd, frame), "cannot answer a ping");
     held = newest_in(bytes + at + head, bytes + at + head + size, held);
     if (w == watchers && size > payload) payload = size;
     at += head + size;
@@ -112,8 +134,8 @@ static void drain(Reader *r, Watcher *w) {
 }
 
 // Polls, because on loopback the waking of a reader is charged to the server's core.
-static void *read_forever(void *reader) {
-  for (struct epoll_event events[256];;) {
+static void *read_all(void *reader) {
+  for (struct epoll_event events[256]; !leaving;) {
     int ready = epoll_wait(((Reader *)reader)->poller, events, 256, 0);
     for (int i = 0; i < ready; i++) drain(reader, events[i].data.ptr);
     if (ready < 32) usleep(150);
@@ -121,9 +143,9 @@ static void *read_forever(void *reader) {
   return 0;
 }
 
-static double quantile_ms(double wanted) {
+static double quantile_ms(double rank) {
   for (long bucket = 0, seen = 0; bucket < BUCKETS; bucket++)
-    if ((seen += pairs[bucket]) >= wanted) return (bucket + 1.0) * BUCKET_NS / 1e6;
+    if ((seen += pairs[bucket]) >= rank) return (bucket + 1.0) * BUCKET_NS / 1e6;
   return INFINITY;
 }
 
@@ -147,16 +169,22 @@ static void report(long changes, long last) {
 }
 
 int main(int argc, char **argv) {
-  require(argc == 5, "usage: watchers plain|nats PORT PATH SUBSCRIPTION");
-  nats = !strcmp(argv[1], "nats"), port = atoi(argv[2]), path = argv[3], subscription = argv[4];
+  require(argc == 6 && inet_aton(argv[2], &server.sin_addr),
+          "usage: watchers plain|nats ADDRESS PORT PATH SUBSCRIPTION");
+  nats = !strcmp(argv[1], "nats"), path = argv[4], subscription = argv[5];
+  server.sin_port = htons(atoi(argv[3]));
   for (Reader *r = readers; r < readers + READERS; r++) {
     *r = (Reader){.poller = epoll_create1(0), .moves = calloc(MAX_MOVES, sizeof(Move))};
-    pthread_create(&(pthread_t){0}, 0, read_forever, r);
+    pthread_create(&r->thread, 0, read_all, r);
   }
   long changes = 0, version = 0, count, nanos;
   for (char line[128]; fgets(line, sizeof line, stdin); fflush(stdout)) {
     if (sscanf(line, "join %ld", &count) == 1 && count <= MAX_WATCHERS) {
-      for (; joined < count; joined++) join(watchers + joined, joined);
+      pthread_t joiners[JOINERS];
+      next_to_join = joined, wanted = count;
+      for (int i = 0; i < JOINERS; i++) pthread_create(joiners + i, 0, join_some, 0);
+      for (int i = 0; i < JOINERS; i++) pthread_join(joiners[i], 0);
+      joined = count;
       puts("joined");
     } else if (sscanf(line, "due %ld %ld", &version, &nanos) == 2 && version < MAX_VERSIONS) {
       due[version] = nanos, changes++;
@@ -166,4 +194,5 @@ int main(int argc, char **argv) {
       changes = 0;
     }
   }
+  leave();
 }

@@ -12,6 +12,7 @@ from .clerk import conduct, follow_owner
 from .judge import judge
 from .record import Clock, Recorder
 from .staff import Options, collect, prepare
+from .tap import Tap
 
 
 async def record(options: Options) -> None:
@@ -47,8 +48,14 @@ def _arguments() -> argparse.Namespace:
     run.add_argument("--seed", type=int, default=random.randrange(10**9))
     verdict = commands.add_parser("judge", help="check a record against the promises")
     verdict.add_argument("--phases", type=Path, help="lines of a Unix time and a name")
-    for command in (run, verdict):
+    verdict.add_argument("--figures", type=Path, help="also write the verdict there, as JSON")
+    tap = commands.add_parser("tap", help="relay settlements to the receiver, and write them down")
+    tap.add_argument("--listen", required=True, metavar="HOST:PORT")
+    tap.add_argument("--accounts", required=True, metavar="URL")
+    tap.add_argument("--lose-replies-while", type=Path, metavar="FILE", help="this file exists")
+    for command in (run, verdict, tap):
         command.add_argument("out", type=Path, help="the record's folder")
+    for command in (run, verdict):
         command.add_argument("--workers", type=int, default=4, help="processes")
     return parser.parse_args()
 
@@ -58,7 +65,13 @@ def main() -> int:
     if given.command == "judge":
         lines = given.phases.read_text().splitlines() if given.phases else []
         marks = [(float(at), name) for at, name in (line.split(maxsplit=1) for line in lines)]
-        return 1 if judge(given.out, marks, given.workers) else 0
+        return 1 if judge(given.out, marks, given.workers, given.figures) else 0
+    if given.command == "tap":
+        host, port = given.listen.rsplit(":", 1)
+        asyncio.run(
+            Tap(given.out, given.accounts, given.lose_replies_while).listen(host, int(port))
+        )
+        return 0
     options = Options(
         gateways=given.gateways.split(","),
         accounts=given.accounts,

@@ -17,6 +17,7 @@ MAX_BIDS_IN_FLIGHT = 2000
 MAX_AMOUNT = 10**12
 LAST_RETRIES = 1000
 CONTEST_S = 1.5
+STALL_S = 0.05
 
 
 class Bid(NamedTuple):
@@ -57,6 +58,7 @@ class Bidders:
             background = [group.create_task(stream.run(self._chance)) for stream in streams]
             background.append(group.create_task(roamer.run(self._chance, lifetime=3)))
             background += [group.create_task(self._read(http)) for http in self._http]
+            background.append(group.create_task(self._note_stalls()))
             await asyncio.sleep(self._plan.start - self._now())
             await self._bid_until_all_close(group)
             for bid in self._chance.sample(self._settled, min(LAST_RETRIES, len(self._settled))):
@@ -83,8 +85,17 @@ class Bidders:
             if due > self._now() or number % 16 == 0:
                 await asyncio.sleep(due - self._now())
             sale = self._chance.choice(self._plan.sales)
-            if self._view.unclosed[sale.name] and len(self._in_flight) < MAX_BIDS_IN_FLIGHT:
+            if len(self._in_flight) >= MAX_BIDS_IN_FLIGHT:
+                self._recorder.add(sale.name, Note("unsent", self._now()))
+            elif self._view.unclosed[sale.name]:
                 self._start(group, self._place(self._invent(sale, f"k{self._index}-{number}")))
+
+    async def _note_stalls(self) -> None:
+        while True:
+            due = self._now() + STALL_S
+            await asyncio.sleep(STALL_S)
+            if (late := self._now() - due) > STALL_S:
+                self._recorder.add(self._plan.sales[0].name, Note("stall", due, value=late))
 
     async def _let_watchers_finish(self, streams: list[Stream]) -> None:
         give_up = self._now() + PATIENCE_S

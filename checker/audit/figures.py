@@ -1,11 +1,15 @@
 """What faults cost. These are reported for each phase of a run, and never asserted."""
 
+import json
 from bisect import bisect_right
 from collections import Counter
 from dataclasses import dataclass, field
 
 from .clerk import CLERK
 from .record import CLOSED, NO_ANSWER, SaleRecord, millis
+
+# A gap starts at the last message before its fault, so a little before that fault's phase.
+ONSET_S = 0.5
 
 
 @dataclass
@@ -49,12 +53,18 @@ def measure(record: SaleRecord, starts: list[float]) -> list[Phase]:
             decided.append((first.done, attempts[0].sent))
             phase(first.done).counts["receipts" if first.status == 201 else "refusals"] += 1
             phase(attempts[0].sent).took("wait", first.done - attempts[0].sent)
-    decided.sort(reverse=True)
+            if first.code == "closed" and (end := json.loads(first.body).get("ends_at")):
+                phase(first.sent).took("shut out", millis(end) / 1000 - first.sent)
+    decided.sort()
+    for start in starts[1:]:
+        if (index := bisect_right(decided, (start, 0))) < len(decided):
+            phase(start).took("first answer", decided[index][0] - start)
+    decided.reverse()
     waiting_since = float("inf")
     for (done, sent), (previous, _) in zip(decided, decided[1:]):
         waiting_since = min(waiting_since, sent)
         began = max(previous, waiting_since)
-        phase(began).took("gap", done - began)
+        phase(min(began + ONSET_S, done)).took("gap", done - began)
     for attempt in record.attempts:
         if not attempt.settles and attempt.status != 422:
             phase(attempt.done).counts[attempt.code] += 1
@@ -73,7 +83,9 @@ def measure(record: SaleRecord, starts: list[float]) -> list[Phase]:
         if note.what == "owner":
             phase(note.at).owners[note.lot, int(note.value)] = (note.at, note.who)
         elif note.what == "current_again":
-            phase(note.at).took("current again", note.value)
-        elif note.what == "stale":
-            phase(note.at).counts["stale"] += 1
+            phase(note.at + min(note.value, ONSET_S)).took("current again", note.value)
+        elif note.what == "stall":
+            phase(note.at).took("own stall", note.value)
+        elif note.what in ("stale", "unsent"):
+            phase(note.at).counts[note.what] += 1
     return phases

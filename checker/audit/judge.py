@@ -1,13 +1,14 @@
 """Runs every check on every sale of a record, and prints the verdict."""
 
+import json
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 
-from . import promises, replay
+from . import fencing, promises, replay, restore
 from .figures import Phase, measure
-from .promises import Window
-from .record import SaleRecord
+from .lost_time import lost_time_is_given_back
+from .record import Delivery, SaleRecord, Window
 
 EXAMPLES = 3
 
@@ -21,50 +22,87 @@ def violations(record: SaleRecord, without_quorum: list[Window]) -> dict[str, li
         "2 reads are fresh": promises.reads_are_fresh(record),
         "3 lots close once": promises.lots_close_once(record),
         "3 outages sell nothing": promises.outages_sell_nothing(record),
+        "3 lost time is given back": lost_time_is_given_back(record),
         "4 closes settle once": promises.closes_settle_once(record),
+        "4 books balance": promises.books_balance(record),
         "5 refusals are honest": promises.refusals_are_honest(record, without_quorum),
         "6 histories follow the rules": replay.histories_follow_the_rules(record),
         "6 screens match the history": replay.screens_match_the_history(record),
+        "6 notices are true": replay.notices_are_true(record),
         "6 limits hold": replay.limits_hold(record),
     }
     return {name: list(found) for name, found in checks.items()}
 
 
+def violations_of_a_restore(record: SaleRecord, lost: Window) -> dict[str, list[str]]:
+    kept = restore.outside(record, lost)
+    checks = {
+        "1 answers are kept": promises.answers_are_kept(kept),
+        "1 retries repeat": promises.retries_repeat(kept),
+        "2 streams move forward": promises.streams_move_forward(kept),
+        "2 reads are fresh": promises.reads_are_fresh(record),
+        "3 lots close once": promises.lots_close_once(kept),
+        "4 closes settle once": promises.closes_settle_once(record),
+        "4 books balance": promises.books_balance(record),
+    }
+    return {name: list(found) for name, found in checks.items()}
+
+
+def violations_on_the_wire(deliveries: list[Delivery]) -> dict[str, list[str]]:
+    return {
+        "4 deliveries repeat": list(fencing.deliveries_repeat(deliveries)),
+        "4 tokens fence": list(fencing.tokens_fence(deliveries)),
+    }
+
+
+def _windows(marks: list[tuple[float, str]], sign: str) -> list[Window]:
+    return [(at, end) for (at, name), (end, _) in zip(marks, marks[1:]) if name[0] == sign]
+
+
 def _judge_sale(
-    starts: list[float], without_quorum: list[Window], folder: Path
+    marks: list[tuple[float, str]], folder: Path
 ) -> tuple[dict[str, list[str]], list[Phase], int, int]:
     record = SaleRecord.load(folder)
     if not any(attempt.status == 201 for attempt in record.attempts) or not record.sightings:
         raise RuntimeError(f"{folder} holds no receipt or no state, so it proves nothing")
-    found = {
-        name: [f"{folder.name}: {sentence}" for sentence in sentences]
-        for name, sentences in violations(record, without_quorum).items()
-    }
+    if lost := _windows(marks, "~"):
+        found = violations_of_a_restore(record, lost[0])
+    else:
+        found = violations(record, _windows(marks, "!"))
+    found = {name: [f"{folder.name}: {one}" for one in some] for name, some in found.items()}
+    starts = [at for at, _ in marks]
     return found, measure(record, starts), len(record.attempts), len(record.sightings)
 
 
-def judge(out: Path, marks: list[tuple[float, str]], workers: int) -> int:
-    """Returns the number of violations. A phase whose name starts with `!` has no quorum."""
+def judge(out: Path, marks: list[tuple[float, str]], workers: int, figures: Path | None) -> int:
+    """Returns the number of violations.
+
+    A phase whose name starts with `!` has no quorum, and one with `~` is lost to a restore.
+    """
     marks = sorted([(0.0, "start"), *marks])
-    starts = [at for at, _ in marks]
-    without_quorum = [(at, end) for (at, name), end in zip(marks, starts[1:]) if name[0] == "!"]
     folders = sorted(path for path in out.iterdir() if path.is_dir())
     if not folders:
         raise RuntimeError(f"{out} holds no record")
     with ProcessPoolExecutor(workers) as pool:
-        sales = pool.map(partial(_judge_sale, starts, without_quorum), folders)
+        sales = pool.map(partial(_judge_sale, marks), folders)
         found, phases, attempts, sightings = zip(*sales)
+    wholes = []
     for index, (at, name) in enumerate(marks):
         whole = Phase()
         for of_sale in phases:
             whole.merge(of_sale[index])
         print(f"{name}, from {at % 1000:.1f}s\n{whole}")
+        wholes.append({"at": at, "name": name, "counts": whole.counts, "worst_ms": whole.worst_ms})
     print(f"{len(folders)} sales, {sum(attempts)} requests, {sum(sightings)} states")
-    total = 0
-    for name in found[0]:
-        sentences = [sentence for of_sale in found for sentence in of_sale[name]]
-        total += len(sentences)
+    verdict = {name: [one for of_sale in found for one in of_sale[name]] for name in found[0]}
+    if deliveries := Delivery.load(out):
+        print(fencing.summary(deliveries))
+        verdict |= violations_on_the_wire(deliveries)
+    for name, sentences in sorted(verdict.items()):
         print(f"{len(sentences):6} violations of: {name}")
         for sentence in sentences[:EXAMPLES]:
             print(f"         {sentence}")
-    return total
+    if figures:
+        summary = {"phases": wholes, "requests": sum(attempts), "violations": verdict}
+        figures.write_text(json.dumps(summary))
+    return sum(map(len, verdict.values()))

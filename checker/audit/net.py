@@ -4,12 +4,20 @@ import asyncio
 import base64
 import json
 import os
-from collections.abc import AsyncIterator
+import socket
+import sys
+from collections.abc import AsyncIterator, Iterator
+from contextlib import contextmanager
+from time import monotonic
+from typing import NamedTuple
 from urllib.parse import urlsplit
 
-from .record import NO_ANSWER, Json
+from .record import NO_ANSWER, REFUSED, Json
 
 PATIENCE_S = 5.0
+PROBE_AFTER_S = 3
+# A gateway closes a connection that has been idle for 75 s, and a request may cross that close.
+REUSE_WITHIN_S = 75 - PATIENCE_S
 BROKEN = (OSError, EOFError)
 Connection = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 
@@ -23,19 +31,36 @@ async def _connect(url: str) -> Connection:
     return await asyncio.open_connection(parts.hostname, port, ssl=secure or None)
 
 
+@contextmanager
+def _probing(writer: asyncio.StreamWriter) -> Iterator[None]:
+    """A killed server's machine sends one reset, which may be lost. A keep-alive probe draws
+    another, while a live server's machine acknowledges it, so that its silence stands."""
+    link = writer.get_extra_info("socket")
+    if sys.platform != "linux" or writer.is_closing():
+        yield
+        return
+    link.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, PROBE_AFTER_S)
+    link.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
+    link.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, True)
+    yield
+    if not writer.is_closing():
+        link.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, False)
+
+
 def _head(url: str, method: str, path: str, headers: dict[str, str]) -> bytes:
     lines = [f"{method} {path} HTTP/1.1", f"Host: {urlsplit(url).netloc}"]
     lines += [f"{name}: {value}" for name, value in headers.items()]
     return ("\r\n".join(lines) + "\r\n\r\n").encode()
 
 
-async def _read_head(reader: asyncio.StreamReader) -> tuple[int, dict[str, str]]:
-    first, *lines = (await reader.readuntil(b"\r\n\r\n")).decode().lower().strip().split("\r\n")
+async def read_head(reader: asyncio.StreamReader) -> tuple[list[str], dict[str, str]]:
+    """Returns the words of the first line, and the headers."""
+    first, *lines = (await reader.readuntil(b"\r\n\r\n")).decode().strip().split("\r\n")
     pairs = (line.partition(":") for line in lines)
-    return int(first.split()[1]), {name: value.strip() for name, _, value in pairs}
+    return first.split(), {name.lower(): value.strip() for name, _, value in pairs}
 
 
-async def _read_body(reader: asyncio.StreamReader, headers: dict[str, str]) -> bytes:
+async def read_body(reader: asyncio.StreamReader, headers: dict[str, str]) -> bytes:
     if headers.get("transfer-encoding") != "chunked":
         return await reader.readexactly(int(headers.get("content-length", 0)))
     body = b""
@@ -45,12 +70,18 @@ async def _read_body(reader: asyncio.StreamReader, headers: dict[str, str]) -> b
     return body
 
 
+class _Idle(NamedTuple):
+    reader: asyncio.StreamReader
+    writer: asyncio.StreamWriter
+    last_sent: float
+
+
 class Http:
     """A pool of connections to one server. It never sends a request twice by itself."""
 
     def __init__(self, url: str) -> None:
         self.url = url
-        self._idle: list[Connection] = []
+        self._idle: list[_Idle] = []
 
     async def call(
         self, method: str, path: str, token: str = "", body: object = None, key: str = ""
@@ -62,27 +93,42 @@ class Http:
             headers["Authorization"] = f"Bearer {token}"
         if key:
             headers["Idempotency-Key"] = key
+        return await self.send(method, path, headers, content)
+
+    async def send(
+        self, method: str, path: str, headers: dict[str, str], content: bytes
+    ) -> tuple[int, str]:
         try:
             async with asyncio.timeout(PATIENCE_S):
                 return await self._exchange(_head(self.url, method, path, headers) + content)
         except TimeoutError:
             return NO_ANSWER, "silence"
+        except ConnectionRefusedError:
+            return NO_ANSWER, REFUSED
         except BROKEN:
             return NO_ANSWER, "connection_lost"
 
+    async def _take(self) -> Connection:
+        while self._idle:
+            reader, writer, last_sent = self._idle.pop()
+            if not reader.at_eof() and monotonic() - last_sent < REUSE_WITHIN_S:
+                return reader, writer
+            writer.close()
+        return await _connect(self.url)
+
     async def _exchange(self, request: bytes) -> tuple[int, str]:
-        while self._idle and self._idle[-1][0].at_eof():
-            self._idle.pop()[1].close()
-        reader, writer = self._idle.pop() if self._idle else await _connect(self.url)
+        reader, writer = await self._take()
+        sent = monotonic()
         try:
-            writer.write(request)
-            status, headers = await _read_head(reader)
-            body = await _read_body(reader, headers)
+            with _probing(writer):
+                writer.write(request)
+                first, headers = await read_head(reader)
+                body = await read_body(reader, headers)
         except BaseException:
             writer.close()
             raise
-        self._idle.append((reader, writer))
-        return status, body.decode()
+        self._idle.append(_Idle(reader, writer, sent))
+        return int(first[1]), body.decode()
 
 
 class WebSocket:
@@ -100,10 +146,10 @@ class WebSocket:
         async with asyncio.timeout(PATIENCE_S):
             reader, writer = await _connect(url)
             writer.write(_head(url, "GET", path, headers))
-            status, _ = await _read_head(reader)
-        if status != 101:
+            first, _ = await read_head(reader)
+        if first[1] != "101":
             writer.close()
-            raise ConnectionError(f"the upgrade was answered with {status}")
+            raise ConnectionError(f"the upgrade was answered with {first[1]}")
         return WebSocket((reader, writer))
 
     def send(self, message: Json) -> None:

@@ -7,12 +7,12 @@ from collections.abc import Iterator
 from itertools import accumulate
 
 from .clerk import CLERK
-from .record import CLOSED, NO_ANSWER, Attempt, Json, SaleRecord, millis
+from .lost_time import LONG_MS, SLACK_MS, silences
+from .record import CLOSED, NO_ANSWER, Attempt, Json, SaleRecord, Window, millis
 from .rules import charges
 
 CLOCK_TOLERANCE_MS = 250
 NOT_RECORDED = ("no_quorum", "overloaded")
-Window = tuple[float, float]
 
 
 def _keyed_events(record: SaleRecord) -> dict[str, list[tuple[str, Json]]]:
@@ -159,18 +159,12 @@ def lots_close_once(record: SaleRecord) -> Iterator[str]:
 
 def outages_sell_nothing(record: SaleRecord) -> Iterator[str]:
     """Bids never stop, so 2 s in which a sale logs nothing is an outage, and no end may lie in it."""
-    stamps = sorted(
-        millis(event["at"])
-        for events in record.histories.values()
-        for event in events
-        if event["type"] != "lot_created"
-    )
+    outages = [silence for silence in silences(record) if silence.length >= LONG_MS]
     for lot in record.lots:
         if (close := record.close_of(lot)) and close.get("ends_at"):
             end = millis(close["ends_at"])
-            if 0 < (index := bisect_left(stamps, end)) < len(stamps):
-                began, ended = stamps[index - 1], stamps[index]
-                if ended - began >= 2000 and began + 500 < end < ended - 500:
+            for began, ended in outages:
+                if began + SLACK_MS < end < ended - SLACK_MS:
                     yield f"lot {lot} ended {end - began} ms into a gap of {ended - began}: {close}"
 
 
@@ -197,6 +191,15 @@ def closes_settle_once(record: SaleRecord) -> Iterator[str]:
     for name, count in Counter(booking["id"] for booking in record.bookings).items():
         if count > 1:
             yield f"settlement {name} was booked {count} times"
+
+
+def books_balance(record: SaleRecord) -> Iterator[str]:
+    for conflict in record.conflicts:
+        yield f"the receiver was sent a second body: {conflict}"
+    charged = sum(booking["total"] for booking in record.bookings)
+    owed = sum(row["balance"] for row in record.balances if row["account"].startswith("buyer:"))
+    if owed != charged or sum(row["balance"] for row in record.balances):
+        yield f"{charged} was charged, but the balances are {record.balances}"
 
 
 def refusals_are_honest(record: SaleRecord, without_quorum: list[Window]) -> Iterator[str]:

@@ -9,9 +9,12 @@ from pathlib import Path
 from typing import Any, NamedTuple, TextIO
 
 Json = dict[str, Any]
+Window = tuple[float, float]
 
 CLOSED = ("sold", "passed", "withdrawn", "void")
 NO_ANSWER = 0
+REFUSED = "connection_refused"
+DELIVERIES = "deliveries.jsonl"
 
 
 class Clock:
@@ -76,13 +79,38 @@ class Sighting(NamedTuple):
 
 
 class Note(NamedTuple):
-    """Anything rarer: `won`, `stale`, `abandoned`, `still_waiting`, `current_again` or `owner`."""
+    """Anything rarer: a notice, `stale`, `abandoned`, `still_waiting`, `current_again` or `owner`.
+
+    `unsent` and `stall` are the checker's own: a bid that it had no room for, and lateness.
+    """
 
     what: str
     at: float
     lot: str = ""
     who: str = ""
     value: float = 0
+
+
+class Delivery(NamedTuple):
+    """One posting of a settlement to the accounts receiver."""
+
+    at: float
+    source: str
+    shard: int
+    token: int
+    id: str
+    key: str
+    body: str
+    status: int
+    answer: str  # As it came, or why there was none.
+
+    @property
+    def confirmed(self) -> bool:
+        return 200 <= self.status < 300
+
+    @staticmethod
+    def load(out: Path) -> list["Delivery"]:
+        return [Delivery(*values) for values in _lines(out, DELIVERIES)]
 
 
 class Recorder:
@@ -113,6 +141,8 @@ class SaleRecord:
     states: dict[str, Json]
     settlements: dict[str, Json]
     bookings: list[Json]
+    conflicts: list[Json] = field(default_factory=list)
+    balances: list[Json] = field(default_factory=list)
     attempts: list[Attempt] = field(default_factory=list)
     sightings: list[Sighting] = field(default_factory=list)
     notes: list[Note] = field(default_factory=list)
@@ -120,7 +150,7 @@ class SaleRecord:
     @staticmethod
     def load(folder: Path) -> "SaleRecord":
         record = SaleRecord(**json.loads((folder / "final.json").read_text()))
-        for kind, *values in _lines(folder):
+        for kind, *values in _lines(folder, "*.jsonl"):
             if kind == "Attempt":
                 record.attempts.append(Attempt(*values))
             elif kind == "Sighting":
@@ -140,7 +170,7 @@ class SaleRecord:
         return next((event for event in self.histories[lot] if event["type"] == "closed"), None)
 
 
-def _lines(folder: Path) -> Iterator[list[Any]]:
-    for path in sorted(folder.glob("*.jsonl")):
+def _lines(folder: Path, pattern: str) -> Iterator[list[Any]]:
+    for path in sorted(folder.glob(pattern)):
         with path.open() as file:
             yield from map(json.loads, file)

@@ -9,6 +9,7 @@ from itertools import groupby
 from .record import Json, SaleRecord, Sighting, millis
 from .rules import Lot
 
+EPOCH = 2**32
 ROSTRUM = {"opened": "open", "fair_warning": "open", "hammered": "hammered", "reopened": "open"}
 
 
@@ -38,6 +39,9 @@ def _apply(lot: Lot, event: Json) -> str | None:
 
 def _replay(record: SaleRecord, name: str) -> Iterator[tuple[Json, Lot, str | None]]:
     lot = Lot.new(record.terms, record.lots[name])
+    # In a restored cluster even new lots start in its epoch, as its fencing tokens do.
+    token = next((int(note.value) for note in record.notes if note.what == "owner"), 0)
+    lot.version += token - token % EPOCH
     for event in record.histories[name]:
         end = _end(event.get("ends_at"))
         trial = copy(lot)
@@ -89,6 +93,16 @@ def screens_match_the_history(record: SaleRecord) -> Iterator[str]:
     for note in record.notes:
         if note.what == "won" and record.settlements[note.lot].get("buyer") != note.who:
             yield f"{note.who} was wrongly told that they won lot {note.lot}"
+
+
+def notices_are_true(record: SaleRecord) -> Iterator[str]:
+    states = {name: [lot for _, lot, _ in _replay(record, name)] for name in record.lots}
+    for note in record.notes:
+        if note.what in ("leading", "outbid"):
+            lots = states[note.lot]
+            leader = lots[bisect_right(lots, note.value, key=lambda lot: lot.version) - 1].leader
+            if (leader == note.who) != (note.what == "leading"):
+                yield f"{note} was sent, but {leader} led at that version"
 
 
 def _fits(sighting: Sighting, before: Lot, after: Lot) -> bool:

@@ -157,5 +157,7 @@ async def collect(options: Options, sale: Sale) -> None:
         "states": states,
         "settlements": settlements,
         "bookings": await accounts.pages(f"/v1/settlements?sale={sale.name}", "settlements"),
+        "conflicts": await accounts.pages(f"/v1/conflicts?sale={sale.name}", "conflicts"),
+        "balances": (await accounts.call("GET", f"/v1/balances?sale={sale.name}"))["balances"],
     }
     (options.out / sale.name / "final.json").write_text(json.dumps(final))

@@ -113,8 +113,9 @@ class Stream:
             self._answer(message["key"], 201, text)
         elif kind == "error" and "key" in message:
             self._answer(message["key"], message["status"], text)
-        elif kind in ("won", "stale"):
-            self._view.recorder.add(sale, Note(kind, now, lot, self._bidder))
+        elif kind in ("won", "leading", "outbid", "stale"):
+            note = Note(kind, now, lot, self._bidder, message.get("version", 0))
+            self._view.recorder.add(sale, note)
         elif kind == "error":
             print(f"an error that answers no bid: {text}", flush=True)
 

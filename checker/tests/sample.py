@@ -51,7 +51,8 @@ def faultless() -> SaleRecord:
         states={"1": state},
         settlements={"1": owed | {"status": "settled"}},
         bookings=[owed | {"lot": "1"}],
+        balances=[{"account": "buyer:A", "balance": 208}, {"account": "sellers", "balance": -208}],
         attempts=[attempt(history[1], 0.1), attempt(history[2], 0.2), attempt(history[4], 1.2)],
         sightings=[sighting(0.15, 2), sighting(0.25, 3), sighting(1.05, 4)],
-        notes=[Note("won", T + 1.05, "1", "A")],
+        notes=[Note("won", T + 1.05, "1", "A"), Note("outbid", T + 0.25, "1", "B", 3)],
     )

@@ -3,7 +3,7 @@
 import unittest
 
 from audit.figures import measure
-from audit.judge import violations
+from audit.judge import violations, violations_of_a_restore
 from audit.record import Note, rfc3339
 
 from .sample import T, attempt, bid, faultless, sighting
@@ -55,6 +55,18 @@ class Planted(unittest.TestCase):
     def test_bid_logged_ahead_of_one_already_answered(self) -> None:
         self.attempts[1] = attempt(self.history[2], 0.05)
         self.assert_found("1 bids keep their order", "answered before")
+
+    def test_false_notices(self) -> None:
+        self.record.notes += [Note("outbid", T, "1", "A", 3), Note("leading", T, "1", "B", 3)]
+        self.assertEqual(2, len(violations(self.record, [])["6 notices are true"]))
+
+    def test_buyer_who_is_charged_twice(self) -> None:
+        self.record.balances *= 2
+        self.assert_found("4 books balance", "208 was charged")
+
+    def test_conflict_at_the_receiver(self) -> None:
+        self.record.conflicts.append({"id": "x"})
+        self.assert_found("4 books balance", "second body")
 
     def test_stream_that_goes_back(self) -> None:
         self.record.sightings.append(sighting(0.3, 2))
@@ -134,6 +146,13 @@ class Planted(unittest.TestCase):
         self.history[2]["at"] = rfc3339(T + 1)
         self.assert_found("6 histories follow the rules", "should be closed")
 
+    def test_first_version_outside_the_epoch(self) -> None:
+        for event in self.history:
+            event["version"] += 2**32
+        self.assert_found("6 histories follow the rules", "should leave")
+        self.record.notes.append(Note("owner", T, value=2**32 + 3))
+        self.assertEqual([], violations(self.record, [])["6 histories follow the rules"])
+
     def test_wrong_winner(self) -> None:
         self.history[3]["bidder"] = "B"
         self.assert_found("6 histories follow the rules", "should go to A")
@@ -157,6 +176,22 @@ class Planted(unittest.TestCase):
     def test_limit_refusal_without_cause(self) -> None:
         self.history.insert(3, bid(0.3, 3, 160, "C1", 200, code="over_limit"))
         self.assert_found("6 limits hold", "within the limit")
+
+    def test_a_restore_may_lose_only_what_followed_the_backup(self) -> None:
+        del self.history[2]
+        after = violations_of_a_restore(self.record, (T + 0.15, T + 0.5))
+        before = violations_of_a_restore(self.record, (T + 0.3, T + 0.5))
+        self.assertEqual([], sum(after.values(), []))
+        self.assertIn("missing from the history", before["1 answers are kept"][0])
+
+    def test_a_restore_may_not_book_twice(self) -> None:
+        self.record.bookings *= 2
+        found = violations_of_a_restore(self.record, (T, T + 9))
+        self.assertIn("booked 2 times", found["4 closes settle once"][-1])
+
+    def test_a_bid_sent_in_time_and_refused_as_late_was_shut_out(self) -> None:
+        self.attempts[2] = self.attempts[2]._replace(sent=T + 0.7)
+        self.assertEqual(300, measure(self.record, [0])[0].worst_ms["shut out"])
 
     def test_a_gap_counts_only_while_a_bid_waits(self) -> None:
         self.attempts[2] = self.attempts[2]._replace(done=T + 1.7)

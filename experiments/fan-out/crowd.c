@@ -15,7 +15,9 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { READERS = 2, BUCKETS = 100000, BUCKET_NS = 50000, BUFFER = 1 << 16 };
+#include "pong.h"
+
+enum { READERS = 2, BUCKETS = 100000, BUCKET_NS = 50000, BUFFER = 1 << 16, SECONDS_TO_SETTLE = 3 };
 typedef struct { long count[BUCKETS]; } Histogram;
 typedef struct { int fd, kept; long version; char rest[512]; } Client;
 
@@ -80,10 +82,13 @@ static void drain(Client *c, Histogram *h, void (*take)(Client *, Histogram *, c
   memcpy(bytes, c->rest, c->kept);
   long got = recv(c->fd, bytes + c->kept, BUFFER - c->kept, MSG_DONTWAIT), at = 0;
   if (got <= 0) return;
-  for (got += c->kept; got - at >= 4;) {
+  for (got += c->kept; got - at >= 2;) {
     unsigned char *p = (unsigned char *)bytes + at;
-    int head = p[1] == 126 ? 4 : 2, size = p[1] == 126 ? p[2] << 8 | p[3] : p[1];
+    int head = p[1] == 126 ? 4 : 2;
+    if (got - at < head) break;
+    int size = head == 4 ? p[2] << 8 | p[3] : p[1];
     if (got - at < head + size) break;
+    require(answer_if_ping(c->fd, p), "pong");
     char *version = memmem(p + head, size, "\"version\":", 10);
     if (version) take(c, h, (char *)p + head, atol(version + 10));
     at += head + size;
@@ -150,6 +155,7 @@ int main(int argc, char **argv) {
   while (ready < watchers) usleep(1000);
   double admit = (now() - began) / 1e9;
   long after = resident_kb(argv[6]);
+  sleep(SECONDS_TO_SETTLE);
 
   double cpu = cpu_seconds(argv[6]);
   messages = 0, start = now();

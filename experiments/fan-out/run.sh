@@ -29,7 +29,7 @@ for flags in "$@"; do
   began=$(date +%s%3N)
   storms=$STORMS
   if [[ $flags == floor* ]]; then
-    launch "$SERVER_CPU" "$work/floor" "$PORT" "$WATCHERS" ${flags#floor}
+    launch "$SERVER_CPU" "$work/floor" "$PORT" "$WATCHERS" 127.0.0.1 ${flags#floor}
     storms=1
   else
     launch "$SERVER_CPU" "${java[@]}" $flags gavel.gateway.Bench gateway "$PORT" "$owner" "$WARM_UP"

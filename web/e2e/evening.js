@@ -222,6 +222,16 @@ async function account({ staff, bob }) {
   await fits(staff, "staff-invoices-print");
   await staff.emulateMedia({ media: null });
 
+  await openTab(staff, "Bidders");
+  await staff.getByLabel("Search bidders").fill("birch");
+  await staff
+    .locator("tr", { hasText: "Bob Birch" })
+    .getByRole("button", { name: "Invoice" })
+    .click();
+  await sees(staff, "button", "Print invoice");
+  await sees(staff, ".invoice", /Bob Birch.*£360.64/);
+  await fits(staff, "staff-one-invoice");
+
   await openTab(staff, "Results");
   await sees(staff, ".tiles", "£360.64");
   await fits(staff, "staff-results");

@@ -5,6 +5,8 @@ import { Http } from "../src/client/http.js";
 import { bidUpTo, fits, holdUp, press, sees, startBrowser, tap } from "./browser.js";
 import { startCluster } from "./cluster.js";
 import { runEvening } from "./evening.js";
+import { importThroughFaults, importWorkbook } from "./imports.js";
+import { listLotsClosedOutOfSight, searchLargeSale } from "./searches.js";
 
 /** @import { Page } from "playwright-core" */
 /** @typedef {{cluster: typeof cluster, browser: typeof browser}} World */
@@ -62,7 +64,7 @@ test("two guests on different gateways bid against each other in the demo", asyn
   const [one, two] = [await browser.device(), await browser.device()];
   await one.goto(gateways[0]);
   await two.goto(gateways[1]);
-  await press(one, /^Bid £/);
+  await tap(one, "Bid £800");
   await sees(one, ".standing", "You are leading");
   await tap(two, await one.locator(".tap").innerText());
   await sees(two, ".standing", "You are leading");
@@ -74,6 +76,12 @@ test("two guests on different gateways bid against each other in the demo", asyn
 });
 
 test("a house runs an evening, from catalogue to invoices", () => runEvening({ cluster, browser }));
+
+test("a workbook gives the same lots in the browser and by command", () =>
+  importWorkbook({ cluster, browser }));
+
+test("a long import is all or none when its gateway or owner dies, and shows its progress", () =>
+  importThroughFaults({ cluster, browser }));
 
 test("a bid needs only the keyboard, and what comes of it is announced", async () => {
   const lot = await timedSale("keyboard");
@@ -95,6 +103,47 @@ test("a bid needs only the keyboard, and what comes of it is announced", async (
   await lot.bidUpTo("b", 300);
   await sees(page, "[role=status]", "You have been outbid");
   await sees(page, "[aria-live]", "£220");
+});
+
+test("a tap within 400 ms of the button appearing or changing must be confirmed", async () => {
+  const lot = await timedSale("stray-tap");
+  await lot.start();
+  const page = await browser.device();
+  // The page's stopwatch moves only when this test moves it.
+  await page.addInitScript(() => void (performance.now = () => 10_000));
+  /** @param {number} millis */
+  const setStopwatch = (millis) =>
+    page.evaluate((now) => void (performance.now = () => now), 10_000 + millis);
+  /** @type {Set<number>} */
+  const sent = new Set();
+  page.on("request", (request) => {
+    if (request.method() === "POST" && request.url().endsWith("/bids"))
+      sent.add(request.postDataJSON().amount);
+  });
+  /** @param {string} amount */
+  const isAskedToConfirm = async (amount) => {
+    await press(page, `Bid ${amount}`);
+    assert.equal(await page.getByRole("button", { name: `Confirm ${amount}` }).count(), 1);
+    await press(page, "Cancel");
+  };
+
+  await lot.open(page, "a");
+  await sees(page, ".tap", "Bid £100");
+  await setStopwatch(399);
+  await isAskedToConfirm("£100");
+
+  await setStopwatch(1000);
+  await lot.bidUpTo("b", 100);
+  await sees(page, ".tap", "Bid £110");
+  await setStopwatch(1399);
+  await isAskedToConfirm("£110");
+  assert.deepEqual([...sent], []);
+
+  await setStopwatch(1400);
+  await press(page, "Bid £110");
+  assert.equal(await page.getByRole("dialog").count(), 0);
+  await sees(page, ".standing", "You are leading");
+  assert.deepEqual([...sent], [11_000]);
 });
 
 test("old states and a late receipt never take the screen back", async () => {
@@ -237,3 +286,9 @@ test("a page whose gateway dies carries on through another", async () => {
   await page.locator(".banner:empty").waitFor({ state: "attached" });
   cluster.start("gateway-2");
 });
+
+test("bidders and staff find their way in a sale too large to read whole", () =>
+  searchLargeSale({ cluster, browser }));
+
+test("the Closed tab lists lots that closed out of sight", () =>
+  listLotsClosedOutOfSight({ cluster, browser }));

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Money, parseDecimal } from "../src/shared/money.js";
+import { Money, parseDecimal } from "../src/common/money.js";
 
 /** @param {[from: number, bps: number][]} tiers */
 function pounds(tiers, tax_bps = 2000) {

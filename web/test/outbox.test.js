@@ -8,7 +8,7 @@ const BID = /** @type {const} */ ({ sale: "s", lot: "27/A", amount: 100, kind: "
 /**
  * A device whose requests get these answers in turn; null is a broken connection.
  * @param {import("node:test").TestContext} t
- * @param {(Response | null)[]} answers
+ * @param {(Response | Promise<Response> | null)[]} answers
  */
 function device(t, answers) {
   /** @type {Map<string, string>} */
@@ -33,8 +33,8 @@ function device(t, answers) {
   /** @type {unknown[]} */
   const heard = [];
   /** @param {string} bidder */
-  const visit = (bidder) => {
-    const outbox = new Outbox(new Http(["http://one", "http://two"]), storage, [bidder]);
+  const visit = (bidder, gateways = ["http://one", "http://two"]) => {
+    const outbox = new Outbox(new Http(gateways), storage, [bidder]);
     outbox.onreceipt = ({ receipt }) => heard.push(receipt);
     outbox.onproblem = (_, { code }) => heard.push(code);
     return outbox;
@@ -44,6 +44,8 @@ function device(t, answers) {
 
 const problem = (/** @type {number} */ status, /** @type {string} */ code) =>
   Response.json({ code, detail: code }, { status });
+/** @returns {Promise<Response>} */
+const silence = () => new Promise(() => {});
 const receipt = () => Response.json({ receipt: "r1" }, { status: 201 });
 
 test("a bid is saved first, then sent under one key through each gateway until answered", async (t) => {
@@ -86,4 +88,58 @@ test("a bid that cannot be saved is not sent", (t) => {
   storage.setItem = () => assert.fail("storage is full");
   assert.throws(() => visit("a").place(BID), /storage is full/);
   assert.deepEqual(sent, []);
+});
+
+test("copies of an unanswered bid go through the next gateways, and the first answer wins", async (t) => {
+  const { sent, heard, visit } = device(t, [silence(), silence(), receipt(), receipt()]);
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const outbox = visit("a", ["http://one", "http://two", "http://three"]);
+  const placed = outbox.place(BID);
+  t.mock.timers.tick(699);
+  assert.equal(sent.length, 1);
+  t.mock.timers.tick(1);
+  t.mock.timers.tick(700);
+  await placed;
+  assert.equal(new Set(sent.map(({ key }) => key)).size, 1);
+  await outbox.place(BID);
+  t.mock.timers.tick(5000);
+  assert.deepEqual(
+    sent.map(({ url }) => new URL(url).host),
+    ["one", "two", "three", "three"],
+  );
+  assert.deepEqual(heard, ["r1", "r1"]);
+});
+
+test("a copy that fails does not cut short a slow first attempt", async (t) => {
+  /** @type {(response: Response) => void} */
+  let answer = () => {};
+  const { sent, heard, visit } = device(t, [new Promise((resolve) => (answer = resolve)), null]);
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const placed = visit("a").place(BID);
+  t.mock.timers.tick(700);
+  await new Promise(setImmediate);
+  answer(receipt());
+  await placed;
+  assert.deepEqual([heard, sent.length], [["r1"], 2]);
+});
+
+test("failed bids are retried one at a time, and a new bid never waits for them", async (t) => {
+  const errors = Array.from({ length: 3 }, () => problem(503, "no_quorum"));
+  /** @type {(response: Response) => void} */
+  let answer = () => {};
+  const first = new Promise((resolve) => (answer = resolve));
+  const { sent, heard, visit } = device(t, [...errors, first, ...[1, 2, 3].map(receipt)]);
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const outbox = visit("a");
+  const placed = errors.map(() => outbox.place(BID));
+  for (let i = 0; i < 50; i++) {
+    await new Promise(setImmediate);
+    t.mock.timers.tick(1);
+  }
+  assert.equal(sent.length, 4);
+  await outbox.place(BID);
+  assert.deepEqual([heard.length, sent.length], [1, 5]);
+  answer(receipt());
+  await Promise.all(placed);
+  assert.deepEqual([heard.length, sent.length], [4, 7]);
 });

@@ -27,7 +27,9 @@ function connected(t) {
     send(text) {
       this.sent.push(JSON.parse(text));
     }
-    close() {}
+    close() {
+      this.readyState = 3;
+    }
     /** @param {object} message */
     say(message) {
       this.onmessage({ data: JSON.stringify(message) });
@@ -45,7 +47,10 @@ function connected(t) {
   stream.watch(["1"]);
   sockets[0].accept();
   sockets[0].say({ type: "lot", lot: "1", version: 7 });
-  return { stream, sockets };
+  const pass = (/** @type {number} */ ms) => {
+    for (let step = 0; step < ms; step += 10) t.mock.timers.tick(10);
+  };
+  return { stream, sockets, pass };
 }
 
 test("silence is a lost connection, and the next gateway is asked for nothing older", (t) => {
@@ -65,6 +70,13 @@ test("silence is a lost connection, and the next gateway is asked for nothing ol
   assert.equal(stream.stale, true, "until the lot is heard of again");
   sockets[1].say({ type: "lot", lot: "1", version: 7 });
   assert.equal(stream.stale, false);
+});
+
+test("a token whose key the gateway lacks is sent again", (t) => {
+  const { sockets, pass } = connected(t);
+  sockets[0].say({ type: "error", status: 503, code: "keys_unavailable" });
+  pass(1500);
+  assert.equal(sockets[0].sent.filter(({ type }) => type === "auth").length, 2);
 });
 
 test("a stale lot is so until it is sent again, or no longer watched", (t) => {
@@ -92,4 +104,42 @@ test("a bidder who was outbid while away learns it from the first state, with no
   sockets[1].say({ type: "lot", lot: "1", version: 9, status: "open", price: 110 });
   assert.equal(board.standing("1"), "outbid");
   assert.equal(onconnect.mock.callCount(), 1, "the page then reads the bidder's own bids");
+});
+
+test("two frozen gateways in a row are left behind in under 5 s", (t) => {
+  t.mock.method(Math, "random", () => 0.999);
+  const { stream, sockets, pass } = connected(t);
+  pass(4400);
+  assert.equal(sockets.length, 3);
+  sockets[2].accept();
+  sockets[2].say({ type: "lot", lot: "1", version: 8 });
+  assert.equal(stream.stale, false);
+  assert.deepEqual(
+    sockets.map(({ readyState }) => readyState),
+    [3, 3, 1],
+  );
+});
+
+test("a slow gateway that answers before another opens is kept", (t) => {
+  const { stream, sockets, pass } = connected(t);
+  pass(3500);
+  assert.equal(stream.stale, true);
+  sockets[0].say({ type: "pong", id: 2000, server_time: "2030-01-01T00:00:02.000Z" });
+  assert.deepEqual(sockets[0].sent.at(-1), { type: "watch", sale: "s", lot: "1", since: 7 });
+  sockets[0].say({ type: "lot", lot: "1", version: 7 });
+  pass(1900);
+  assert.equal(stream.stale, false);
+  assert.deepEqual(
+    sockets.map(({ readyState }) => readyState),
+    [1, 3],
+  );
+});
+
+test("a stream that keeps hearing of lots is not pinged for signs of life", (t) => {
+  const { sockets, pass } = connected(t);
+  for (let version = 8; version < 17; version++) {
+    pass(1000);
+    sockets[0].say({ type: "lot", lot: "1", version });
+  }
+  assert.equal(sockets[0].sent.filter(({ type }) => type === "ping").length, 1);
 });

@@ -2,6 +2,15 @@ import { backoff } from "./backoff.js";
 
 const TIMEOUT_MS = 8000;
 const ATTEMPTS = 4;
+/** Longer than most failovers take. */
+const COPY_AFTER_MS = 700;
+
+/**
+ * @typedef {object} Retrying
+ * @property {number} [attempts]
+ * @property {number} [copies] how many may join an unanswered attempt, each through the next gateway
+ * @property {() => Promise<unknown>} [beforeRetry] holds back each further attempt until it resolves
+ */
 
 /** An RFC 9457 problem from a gateway, or with status 0, no answer at all. */
 export class Problem extends Error {
@@ -57,7 +66,7 @@ export class Http {
    * @returns {Promise<any>}
    */
   get(target) {
-    return this.#send("GET", target, {}, ATTEMPTS);
+    return this.#send("GET", target, {});
   }
 
   /**
@@ -65,21 +74,25 @@ export class Http {
    * @param {"PUT" | "POST"} method
    * @param {string} target
    * @param {unknown} body
-   * @param {{key?: string, attempts?: number}} options
+   * @param {{key?: string} & Retrying} options
    * @returns {Promise<any>}
    */
-  write(method, target, body = {}, { key = newKey(), attempts = ATTEMPTS } = {}) {
+  write(method, target, body = {}, { key = newKey(), ...retrying } = {}) {
     const headers = { "content-type": "application/json", "idempotency-key": key };
-    return this.#send(method, target, { headers, body: JSON.stringify(body) }, attempts);
+    return this.#send(method, target, { headers, body: JSON.stringify(body) }, retrying);
   }
 
   /**
    * One page of a list.
    * @param {string} target
    * @param {string | null} after
+   * @param {string} filter as a query string
    */
-  page(target, after, limit = 1000) {
-    return this.get(`${target}?${new URLSearchParams({ limit: `${limit}`, after: after ?? "" })}`);
+  page(target, after, limit = 1000, filter = "") {
+    const query = new URLSearchParams(filter);
+    query.set("limit", `${limit}`);
+    query.set("after", after ?? "");
+    return this.get(`${target}?${query}`);
   }
 
   /**
@@ -103,43 +116,71 @@ export class Http {
    * @param {string} method
    * @param {string} target
    * @param {{headers?: Record<string, string>, body?: string}} request
-   * @param {number} attempts
+   * @param {Retrying} retrying
    */
-  async #send(method, target, request, attempts) {
+  async #send(method, target, request, { attempts = ATTEMPTS, copies = 0, beforeRetry } = {}) {
     for (let failures = 1; ; failures++) {
-      const turn = this.#turn;
-      try {
-        return await this.#attempt(method, target, request);
-      } catch (error) {
-        if (!(error instanceof Problem && error.passing) || failures >= attempts) throw error;
-        // Requests that fail together move on one gateway, not one each.
-        this.#turn = turn + 1;
-        await new Promise((resolve) => setTimeout(resolve, backoff(failures)));
-      }
+      const { turn, answer } = await this.#race(copies, (gateway, signal) =>
+        this.#attempt(method, gateway + target, request, signal),
+      );
+      const passing = answer instanceof Problem && answer.passing;
+      // Requests that fail together move on one gateway, not one each.
+      this.#turn = Math.max(this.#turn, passing ? turn + 1 : turn);
+      if (!(answer instanceof Problem)) return answer;
+      if (!passing || failures >= attempts) throw answer;
+      await new Promise((resolve) => setTimeout(resolve, backoff(failures)));
+      await beforeRetry?.();
     }
   }
 
   /**
-   * @param {string} method
-   * @param {string} target
-   * @param {{headers?: Record<string, string>, body?: string}} request
+   * The first answer that a gateway gives to an attempt or its copies, or else the last failure.
+   * @param {number} copies
+   * @param {(gateway: string, signal: AbortSignal) => Promise<any>} attempt
+   * @returns {Promise<{turn: number, answer: any}>}
    */
-  async #attempt(method, target, { headers, body }) {
+  #race(copies, attempt) {
+    const first = this.#turn;
+    const over = new AbortController();
+    let waiting = 0;
+    return new Promise((resolve) => {
+      const send = async (/** @type {number} */ turn) => {
+        const gateway = this.gateways[turn % this.gateways.length];
+        const timers = [setTimeout(() => over.abort(), TIMEOUT_MS)];
+        if (turn < first + copies) timers.push(setTimeout(() => send(turn + 1), COPY_AFTER_MS));
+        over.signal.addEventListener("abort", () => timers.forEach(clearTimeout));
+        waiting++;
+        const answer = await attempt(gateway, over.signal);
+        if (--waiting > 0 && answer instanceof Problem && answer.status === 0) return;
+        over.abort();
+        resolve({ turn, answer });
+      };
+      send(first);
+    });
+  }
+
+  /**
+   * @param {string} method
+   * @param {string} url
+   * @param {{headers?: Record<string, string>, body?: string}} request
+   * @param {AbortSignal} signal
+   * @returns {Promise<any>} the body, or a `Problem`
+   */
+  async #attempt(method, url, { headers, body }, signal) {
     let response, answer;
     try {
-      response = await fetch(this.gateway + target, {
+      response = await fetch(url, {
         method,
         body,
         headers: { ...headers, ...(this.token ? { authorization: `Bearer ${this.token}` } : {}) },
-        signal: AbortSignal.timeout(TIMEOUT_MS),
+        signal,
       });
       const isCsv = response.headers.get("content-type")?.startsWith("text/csv");
       // Anything else that is not JSON came from a proxy or a captive portal, and is no answer.
       answer = await (isCsv ? response.blob() : response.json());
     } catch {
-      throw new Problem({ status: 0, code: "unreachable", detail: "No gateway answered." });
+      return new Problem({ status: 0, code: "unreachable", detail: "No gateway answered." });
     }
-    if (!response.ok) throw new Problem({ ...answer, status: response.status });
-    return answer;
+    return response.ok ? answer : new Problem({ ...answer, status: response.status });
   }
 }

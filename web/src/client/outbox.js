@@ -5,11 +5,14 @@ import { newKey, path, Problem } from "./http.js";
 
 /**
  * Sends one bidder's bids. Each is saved with its key before it is sent, and sent again until it is
- * answered, so a reload or a lost reply neither loses nor repeats it.
+ * answered, so a reload or a lost reply neither loses nor repeats it. Failed bids are retried one
+ * at a time, so that retries do not grow with the length of an outage.
  */
 export class Outbox {
   /** @type {Map<string, KeyedBid>} */
   #sending = new Map();
+  /** Resolves when every bid that has failed so far is answered. @type {Promise<unknown>} */
+  #retried = Promise.resolve();
   #http;
   #storage;
   #prefix;
@@ -60,9 +63,17 @@ export class Outbox {
     const { sale, lot, key, amount, kind } = bid;
     this.#sending.set(key, bid);
     const target = path`/v1/sales/${sale}/lots/${lot}/bids`;
-    const answer = await this.#http
-      .write("POST", target, { amount, kind }, { key, attempts: Infinity })
+    /** @type {Promise<unknown> | undefined} */
+    let turn;
+    const beforeRetry = () => {
+      if (!turn) [turn, this.#retried] = [this.#retried, answered];
+      return turn;
+    };
+    /** @type {Promise<any>} */
+    const answered = this.#http
+      .write("POST", target, { amount, kind }, { key, attempts: Infinity, copies: 2, beforeRetry })
       .catch((/** @type {Problem} */ problem) => problem);
+    const answer = await answered;
     this.#sending.delete(key);
     // After a 401 an earlier copy may have won; the bidder's next sign-in will find out.
     if (!(answer instanceof Problem && answer.status === 401)) {

@@ -4,8 +4,16 @@ import { Clock } from "./clock.js";
 
 /** @import { Notice } from "./types.js" */
 
-const PING_MS = 2000;
-const SILENCE_MS = 6000;
+const CHECK_MS = 100;
+/** A stream is pinged when it has been quiet, and otherwise only for the clock's sake. */
+const QUIET_MS = 2000;
+const CLOCK_MS = 10_000;
+const SILENCE_MS = 3000;
+/** How long a gateway has to open a stream before the next is tried as well. */
+const HEAD_START_MS = 600;
+const OPEN_MS = 10_000;
+/** After a gateway says that it lacks the identity provider's keys. */
+const SIGN_IN_AGAIN_MS = 1000;
 const NOTICES = ["leading", "outbid", "won", "passed", "withdrawn", "void"];
 
 /** Stands for the sale's current lot in a list of lots to watch. */
@@ -25,6 +33,8 @@ export class Stream {
 
   /** @type {WebSocket | null} */
   #socket = null;
+  /** Attempts under way while there is no socket, or a silent one. @type {Set<WebSocket>} */
+  #opening = new Set();
   /** @type {Set<string>} */
   #watched = new Set();
   /** Lots not heard of since their owner, or the connection, was lost. @type {Set<string>} */
@@ -34,6 +44,9 @@ export class Stream {
   #turn = 0;
   #failures = 0;
   #heardAt = 0;
+  #pingedAt = 0;
+  /** Whether nothing has been heard since the last ping. */
+  #pinged = false;
   #gateways;
   #sale;
   #token;
@@ -50,7 +63,7 @@ export class Stream {
     this.#gateways = gateways;
     this.#sale = sale;
     this.#token = token;
-    this.#beat = setInterval(() => this.#check(), PING_MS);
+    this.#beat = setInterval(() => this.#check(), CHECK_MS);
     this.#connect();
   }
 
@@ -77,48 +90,96 @@ export class Stream {
 
   close() {
     clearInterval(this.#beat);
-    clearTimeout(this.#retry);
-    this.#drop();
+    this.#keep(null);
+    this.#doubt();
   }
 
   #connect() {
-    const gateway = this.#gateways[this.#turn % this.#gateways.length];
+    const turn = this.#turn++;
+    const gateway = this.#gateways[turn % this.#gateways.length];
     const socket = new WebSocket(`${gateway.replace(/^http/, "ws")}/v1/stream`);
-    this.#socket = socket;
-    this.#heardAt = performance.now();
+    this.#opening.add(socket);
+    const timeout = setTimeout(() => this.#opening.has(socket) && socket.close(), OPEN_MS);
     socket.onopen = () => {
-      if (this.#token) this.#send({ type: "auth", token: this.#token });
-      this.#ping();
-      for (const lot of this.#watched) this.#subscribe(lot);
+      clearTimeout(timeout);
+      this.#keep(socket);
+      this.#turn = turn + 1;
+      this.#heardAt = performance.now();
+      this.#signIn();
+      this.#resume();
     };
     socket.onmessage = (event) => this.#receive(JSON.parse(event.data));
-    socket.onclose = () => this.#reconnect();
+    socket.onclose = () => {
+      clearTimeout(timeout);
+      this.#opening.delete(socket);
+      if (socket === this.#socket) this.#socket = null;
+      this.#lookElsewhere();
+    };
+    this.#connectAfter(HEAD_START_MS);
   }
 
-  /** A dead link in a tunnel never closes, so silence counts as a close. */
+  /** @param {number} least */
+  #connectAfter(least) {
+    clearTimeout(this.#retry);
+    const wait = least + backoff(this.#failures + 1);
+    this.#retry = setTimeout(() => {
+      this.#failures++;
+      this.#connect();
+    }, wait);
+  }
+
+  /**
+   * A dead link in a tunnel never closes. But a poor signal looks the same, so a silent socket is
+   * kept until another opens.
+   */
   #check() {
-    if (!this.#socket) return;
-    if (performance.now() - this.#heardAt > SILENCE_MS) return this.#reconnect();
-    this.#ping();
-    for (const lot of this.#absent) if (this.#watched.has(lot)) this.#subscribe(lot);
-    this.#absent.clear();
+    if (!this.#socket || this.#retry) return;
+    const now = performance.now();
+    const quiet = now - this.#heardAt;
+    const sincePing = now - this.#pingedAt;
+    if (this.#pinged) {
+      if (quiet >= SILENCE_MS && sincePing >= SILENCE_MS - QUIET_MS) this.#lookElsewhere();
+    } else if (quiet >= QUIET_MS || sincePing >= CLOCK_MS) {
+      this.#ping();
+      for (const lot of this.#absent) if (this.#watched.has(lot)) this.#subscribe(lot);
+      this.#absent.clear();
+    }
   }
 
-  #reconnect() {
-    this.#drop();
-    this.#turn++;
-    this.#retry = setTimeout(() => this.#connect(), backoff(++this.#failures));
+  #lookElsewhere() {
+    this.#doubt();
+    this.#connectAfter(0);
     this.board.onchange();
   }
 
-  #drop() {
-    if (this.#socket) {
-      this.#socket.onopen = this.#socket.onmessage = this.#socket.onclose = null;
-      this.#socket.close();
-    }
-    this.#socket = null;
+  #doubt() {
     this.connected = false;
     this.#stale = new Set(this.#watched);
+  }
+
+  /**
+   * Closes every other socket, and stops looking for one.
+   * @param {WebSocket | null} kept
+   */
+  #keep(kept) {
+    clearTimeout(this.#retry);
+    this.#retry = undefined;
+    for (const socket of [this.#socket, ...this.#opening]) {
+      if (!socket || socket === kept) continue;
+      socket.onopen = socket.onmessage = socket.onclose = null;
+      socket.close();
+    }
+    this.#opening.clear();
+    this.#socket = kept;
+  }
+
+  #signIn() {
+    if (this.#token) this.#send({ type: "auth", token: this.#token });
+  }
+
+  #resume() {
+    this.#ping();
+    for (const lot of this.#watched) this.#subscribe(lot);
   }
 
   /** @param {string} lot */
@@ -128,7 +189,9 @@ export class Stream {
   }
 
   #ping() {
-    this.#send({ type: "ping", id: performance.now() });
+    this.#pinged = true;
+    this.#pingedAt = performance.now();
+    this.#send({ type: "ping", id: this.#pingedAt });
   }
 
   /** @param {object} message */
@@ -139,6 +202,11 @@ export class Stream {
   /** @param {any} message */
   #receive(message) {
     this.#heardAt = performance.now();
+    this.#pinged = false;
+    if (this.#retry) {
+      this.#keep(this.#socket);
+      this.#resume();
+    }
     if (message.type === "lot") {
       this.#stale.delete(message.turn ? CURRENT : message.lot);
 
@@ -152,6 +220,9 @@ export class Stream {
       // A sale with no lots has no current lot yet.
       this.#absent.add(message.lot ?? CURRENT);
       this.#stale.delete(message.lot ?? CURRENT);
+    } else if (message.code === "keys_unavailable") {
+      const socket = this.#socket;
+      setTimeout(() => socket === this.#socket && this.#signIn(), SIGN_IN_AGAIN_MS);
     } else if (NOTICES.includes(message.type)) {
       this.board.takeNotice(message);
       this.onnotice(message);

@@ -71,7 +71,8 @@
  *   status: "unregistered" | "pending" | "approved" | "declined", limit?: number,
  *   committed: number}} Registration
  * @typedef {{buyer: Registration, totals: Amounts,
- *   lines: (Amounts & {lot: string, title: string, adjusted: boolean})[]}} Invoice
+ *   lines: (Amounts & {lot: string, title: string, adjusted: boolean,
+ *   closed_at: string})[]}} Invoice
  * @typedef {{house: string, name: string, role: "bidder" | "viewer" | "clerk" | "admin"}} Me
  */
 

@@ -1,11 +1,13 @@
 import { path } from "../client/http.js";
-import { ask, badge, explain, field, h, select, table } from "../shared/dom.js";
-import { listing, smallButton, tiles } from "./parts.js";
+import { ask, badge, explain, field, h, select, table } from "../common/dom.js";
+import { searchable, smallButton, tiles } from "./parts.js";
 
 /** @import { Registration } from "../client/types.js" */
 /** @import { Desk } from "./main.js" */
 
 const LINK_DAYS = 30;
+/** @type {Record<string, string>} */
+const STATUSES = { approved: "Approved", pending: "Waiting", declined: "Declined" };
 
 /** @param {Desk} desk */
 export async function biddersView(desk) {
@@ -16,27 +18,33 @@ export async function biddersView(desk) {
   const row = (bidder) => [
     bidder.paddle,
     [bidder.name ?? bidder.bidder, h("div", { class: "quiet" }, bidder.email)],
-    badge(bidder.status),
+    badge(STATUSES[bidder.status], bidder.status),
     bidder.limit === undefined ? "–" : money.short(bidder.limit),
     money.short(bidder.committed),
     [
       bidder.status === "pending" &&
         smallButton("Approve", () => save(desk, bidder.bidder, { status: "approved" }).catch(tell)),
+      bidder.committed > 0 &&
+        smallButton(
+          "Invoice",
+          () => (location.hash = desk.home + path`/invoices/${bidder.bidder}`),
+        ),
       smallButton("Edit", () => edit(desk, bidder)),
       smallButton("Sign-in link", () => showLink(desk, bidder).catch(tell)),
     ],
   ];
   const headings = ["Paddle", "Bidder", "Status", ">Limit", ">Committed", ">Actions"];
+  const draw = (/** @type {Registration[]} */ all) => table("Bidders", headings, all.map(row));
+  const none = "Nobody has registered yet.";
+  const add = h("button", { onclick: () => edit(desk) }, "Add a bidder");
+  const list = { http, target: `${api}/bidders`, name: "bidders", none, draw };
   return [
     tiles({
       Registered: summary.bidders,
       "Can bid": summary.approved_bidders,
       Waiting: summary.pending_bidders,
     }),
-    h("div", {}, h("button", { onclick: () => edit(desk) }, "Add a bidder")),
-    await listing(http, `${api}/bidders`, "bidders", "Nobody has registered yet.", (bidders) =>
-      table("Bidders", headings, bidders.map(row)),
-    ),
+    ...(await searchable(list, "status", { "": "Everyone", ...STATUSES }, add)),
   ];
 }
 
@@ -59,10 +67,7 @@ function edit(desk, bidder) {
   const id = h("input", { required: true, value: bidder?.bidder });
   const name = h("input", { value: bidder?.name });
   const email = h("input", { type: "email", value: bidder?.email });
-  const status = select(
-    { approved: "Approved", pending: "Waiting", declined: "Declined" },
-    bidder?.status,
-  );
+  const status = select(STATUSES, bidder?.status);
   const paddle = h("input", { type: "number", min: 1, value: bidder?.paddle });
   const before = bidder?.limit === undefined ? "" : money.plain(bidder.limit);
   const limit = h("input", { inputmode: "decimal", value: before });

@@ -1,7 +1,7 @@
-import { h } from "../shared/dom.js";
-import { instant } from "../shared/words.js";
+import { h } from "../common/dom.js";
+import { instant } from "../common/words.js";
 
-/** @import { Money } from "../shared/money.js" */
+/** @import { Money } from "../common/money.js" */
 
 /**
  * @param {string} tag
@@ -18,10 +18,11 @@ function svg(tag, attributes, ...children) {
 /**
  * A lot's price as steps in time, or nothing before it has moved.
  * @param {{at: string, price?: number | null}[]} events
+ * @param {boolean} complete whether those are all of the lot's events
  * @param {Money} money
  * @param {string} [zone]
  */
-export function priceChart(events, money, zone) {
+export function priceChart(events, complete, money, zone) {
   const points = events.flatMap(({ at, price }) =>
     price ? [{ at, time: Date.parse(at), price }] : [],
   );
@@ -37,7 +38,12 @@ export function priceChart(events, money, zone) {
   return h(
     "figure",
     { class: "chart" },
-    h("figcaption", { class: "eyebrow" }, "Price over time"),
+    h(
+      "figcaption",
+      { class: "eyebrow" },
+      "Price over time",
+      !complete && `, to event ${events.length.toLocaleString()}`,
+    ),
     h("div", { class: "prices quiet" }, h("span", {}, high), h("span", {}, low)),
     svg(
       "svg",

@@ -14,8 +14,15 @@
       <outputDirectory>.</outputDirectory>
       <includes>
         <include>README.md</include>
+        <include>CHANGELOG.md</include>
         <include>LICENSE*</include>
         <include>docs/**</include>
+        <!-- What those pages link to. -->
+        <include>journal/**</include>
+        <include>bench/**/README.md</include>
+        <include>checker/README.md</include>
+        <include>experiments/**/README.md</include>
+        <include>model/README.md</include>
       </includes>
     </fileSet>
   </fileSets>

@@ -1,17 +1,19 @@
 package gavel.accounts;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import gavel.protocol.auction.Settlement;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.time.DateTimeException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import tools.jackson.core.JacksonException;
 
 /** What an accounts system has booked, for reconciling a restored cluster with it. */
 public final class Bookings {
@@ -33,22 +35,29 @@ public final class Bookings {
     }
     try (Database database = Database.open(folder)) {
       return database.rows("SELECT body FROM bookings", row -> parse(row.getString(1)));
-    } catch (SQLException e) {
+    } catch (SQLException | IllegalArgumentException e) {
       throw new IOException("cannot read the bookings in " + folder + ": " + e.getMessage(), e);
     }
   }
 
   private static List<Settlement> fromLines(Path file) throws IOException {
     List<Settlement> bookings = new ArrayList<>();
-    try (BufferedReader lines = Files.newBufferedReader(file)) {
+    // Decoded a line at a time, so that bytes that are not UTF-8 have a line number too.
+    try (BufferedReader lines = Files.newBufferedReader(file, ISO_8859_1)) {
       int number = 1;
       for (String line; (line = lines.readLine()) != null; number++) {
         try {
           if (!line.isBlank()) {
-            bookings.add(parse(line));
+            bookings.add(parse(UTF_8.newDecoder().decode(ISO_8859_1.encode(line)).toString()));
           }
-        } catch (JacksonException | IllegalArgumentException | DateTimeException e) {
-          throw new IOException("line %d of %s is not a settlement".formatted(number, file), e);
+        } catch (IllegalArgumentException | CharacterCodingException e) {
+          throw new IOException(
+              "line %d of %s is not a settlement: %s"
+                  .formatted(
+                      number,
+                      file,
+                      e instanceof CharacterCodingException ? "it is not UTF-8" : e.getMessage()),
+              e);
         }
       }
     }
@@ -56,6 +65,6 @@ public final class Bookings {
   }
 
   private static Settlement parse(String body) {
-    return Json.MAPPER.readValue(body, Charge.class).toSettlement();
+    return Charge.parse(body).toSettlement();
   }
 }

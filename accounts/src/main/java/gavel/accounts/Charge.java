@@ -3,12 +3,15 @@ package gavel.accounts;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.Settlement;
+import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
 
 /**
  * A webhook's body. Owners on different versions must send the same bytes for one settlement, so
@@ -73,6 +76,31 @@ record Charge(
         MILLISECONDS.format(Instant.ofEpochMilli(settlement.getClosedAt())));
   }
 
+  /**
+   * Reads a webhook's body. Nothing may be booked that a restore could not read back.
+   *
+   * @throws IllegalArgumentException saying why it is not a settlement
+   */
+  static Charge parse(String body) {
+    try {
+      Charge it = Json.MAPPER.readValue(body, Charge.class);
+      if (it == null
+          || Stream.of(it.id, it.house, it.sale, it.lot, it.outcome, it.currency, it.at)
+              .anyMatch(Objects::isNull)) {
+        throw new IllegalArgumentException("only adjusts, buyer and paddle may be null");
+      }
+      if (!it.balances()) {
+        throw new IllegalArgumentException("a buyer must owe the sum of hammer, premium and tax");
+      }
+      var _ = it.toSettlement();
+      return it;
+    } catch (JacksonException e) {
+      throw new IllegalArgumentException(e.getOriginalMessage(), e);
+    } catch (DateTimeException | ArithmeticException e) {
+      throw new IllegalArgumentException("at must be an RFC 3339 time", e);
+    }
+  }
+
   Settlement toSettlement() {
     return Settlement.newBuilder()
         .setId(id)
@@ -99,7 +127,7 @@ record Charge(
   }
 
   /** Whether the charge can be booked by double entry. */
-  boolean balances() {
+  private boolean balances() {
     return hammer >= 0
         && premium >= 0
         && tax >= 0

@@ -10,10 +10,8 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tools.jackson.core.JacksonException;
 
 /** Checks and answers the ledgers' webhooks. */
 final class Deliveries {
@@ -89,21 +87,11 @@ final class Deliveries {
   }
 
   private static Charge parse(String body) {
-    Charge charge;
     try {
-      charge = Json.MAPPER.readValue(body, Charge.class);
-    } catch (JacksonException e) {
-      throw invalid("the body is not a settlement: " + e.getOriginalMessage());
+      return Charge.parse(body);
+    } catch (IllegalArgumentException e) {
+      throw invalid("the body is not a settlement: " + e.getMessage());
     }
-    if (charge == null
-        || Stream.of(charge.id(), charge.house(), charge.sale(), charge.lot(), charge.currency())
-            .anyMatch(Objects::isNull)) {
-      throw invalid("a settlement needs an id, a house, a sale, a lot and a currency");
-    }
-    if (!charge.balances()) {
-      throw invalid("a buyer must owe the sum of hammer, premium and tax");
-    }
-    return charge;
   }
 
   private static String header(Headers headers, String name) {

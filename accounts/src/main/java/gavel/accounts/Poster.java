@@ -28,10 +28,19 @@ import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
 import java.io.IOException;
 import java.net.URI;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,20 +54,17 @@ final class Poster {
   private final int port;
   private final EventLoop loop;
   private final Duration timeout;
-  private final @Nullable SslContext tls;
+  private final @Nullable Future<SslContext> tls;
   private final ChannelPool pool;
 
-  Poster(URI url, EventLoop loop, Duration timeout) {
+  Poster(URI url, Supplier<List<X509Certificate>> authorities, EventLoop loop, Duration timeout) {
     boolean secure = "https".equals(url.getScheme());
     this.url = url;
     this.port = url.getPort() >= 0 ? url.getPort() : secure ? 443 : 80;
     this.loop = loop;
     this.timeout = timeout;
-    try {
-      this.tls = secure ? SslContextBuilder.forClient().build() : null;
-    } catch (SSLException e) {
-      throw new IllegalStateException("TLS is unavailable", e);
-    }
+    // On the loop, ahead of the first post, since a restarting node has bids to serve first.
+    this.tls = secure ? loop.submit(() -> trusting(authorities.get())) : null;
     var bootstrap =
         new Bootstrap()
             .group(loop)
@@ -66,6 +72,15 @@ final class Poster {
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) timeout.toMillis())
             .remoteAddress(url.getHost(), port);
     this.pool = new SimpleChannelPool(bootstrap, new Pipeline());
+  }
+
+  private static SslContext trusting(List<X509Certificate> authorities)
+      throws GeneralSecurityException, SSLException {
+    var usual = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+    usual.init((KeyStore) null);
+    var all = new ArrayList<>(authorities);
+    all.addAll(List.of(((X509TrustManager) usual.getTrustManagers()[0]).getAcceptedIssuers()));
+    return SslContextBuilder.forClient().trustManager(all).build();
   }
 
   FullHttpRequest request(byte[] json) {
@@ -118,9 +133,9 @@ final class Poster {
 
   private final class Pipeline extends AbstractChannelPoolHandler {
     @Override
-    public void channelCreated(Channel channel) {
+    public void channelCreated(Channel channel) throws ExecutionException, InterruptedException {
       if (tls != null) {
-        channel.pipeline().addLast(tls.newHandler(channel.alloc(), url.getHost(), port));
+        channel.pipeline().addLast(tls.get().newHandler(channel.alloc(), url.getHost(), port));
       }
       channel
           .pipeline()

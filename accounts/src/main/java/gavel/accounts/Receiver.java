@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
 import gavel.accounts.Reports.Listing;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -15,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executors;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,20 +55,39 @@ public final class Receiver implements AutoCloseable {
   private final Deliveries deliveries;
   private final Reports reports;
 
-  private Receiver(InetSocketAddress listen, Path data, Signatures signatures, Staff staff)
+  private Receiver(
+      InetSocketAddress listen,
+      @Nullable SSLContext tls,
+      Path data,
+      Signatures signatures,
+      Staff staff)
       throws IOException {
     Database writing = Database.open(data);
     this.reports = new Reports(Database.open(data));
-    this.server = HttpServer.create(listen, MAX_CONNECTIONS);
+    this.server = bind(listen, tls);
     this.staff = staff;
     this.bookkeeper = Bookkeeper.start(writing);
     this.deliveries = new Deliveries(signatures, bookkeeper);
   }
 
-  public static Receiver start(
-      InetSocketAddress listen, Path data, List<String> webhookSecrets, Staff staff)
+  private static HttpServer bind(InetSocketAddress listen, @Nullable SSLContext tls)
       throws IOException {
-    var receiver = new Receiver(listen, data, new Signatures(webhookSecrets), staff);
+    if (tls == null) {
+      return HttpServer.create(listen, MAX_CONNECTIONS);
+    }
+    HttpsServer server = HttpsServer.create(listen, MAX_CONNECTIONS);
+    server.setHttpsConfigurator(new HttpsConfigurator(tls));
+    return server;
+  }
+
+  public static Receiver start(
+      InetSocketAddress listen,
+      @Nullable SSLContext tls,
+      Path data,
+      List<String> webhookSecrets,
+      Staff staff)
+      throws IOException {
+    var receiver = new Receiver(listen, tls, data, new Signatures(webhookSecrets), staff);
     receiver.server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
     receiver.server.createContext("/", receiver::handle);
     receiver.server.start();

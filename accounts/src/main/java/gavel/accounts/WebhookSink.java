@@ -13,12 +13,14 @@ import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import java.net.URI;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,11 +36,16 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
   private final Poster poster;
   private boolean failing;
 
-  public WebhookSink(URI url, List<String> secrets) {
-    this(url, secrets, TIMEOUT);
+  /** For an https URL, {@code authorities} are trusted as well as those that the JDK comes with. */
+  public WebhookSink(URI url, List<String> secrets, Supplier<List<X509Certificate>> authorities) {
+    this(url, secrets, authorities, TIMEOUT);
   }
 
-  WebhookSink(URI url, List<String> secrets, Duration timeout) {
+  WebhookSink(
+      URI url,
+      List<String> secrets,
+      Supplier<List<X509Certificate>> authorities,
+      Duration timeout) {
     if (!Set.of("http", "https").contains(String.valueOf(url.getScheme()))
         || url.getHost() == null
         || url.getUserInfo() != null) {
@@ -47,7 +54,7 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
     signatures = new Signatures(secrets);
     var thread = new DefaultThreadFactory("webhooks", /* daemon= */ true);
     loop = new MultiThreadIoEventLoopGroup(1, thread, NioIoHandler.newFactory()).next();
-    poster = new Poster(url, loop, timeout);
+    poster = new Poster(url, authorities, loop, timeout);
   }
 
   @Override

@@ -50,8 +50,8 @@ class ReceiverTest {
 
   @BeforeEach
   void start() throws IOException {
-    receiver = Receiver.start(ANY_PORT, data, List.of(SECRET), (token, _) -> token);
-    sink = new WebhookSink(url("/v1/settlements"), List.of(SECRET));
+    receiver = Receiver.start(ANY_PORT, null, data, List.of(SECRET), (token, _) -> token);
+    sink = new WebhookSink(url("/v1/settlements"), List.of(SECRET), List::of);
   }
 
   @AfterEach
@@ -160,8 +160,9 @@ class ReceiverTest {
 
   @Test
   void acceptsANewSecretBesideTheOldButNotAlone() throws Exception {
-    try (var stranger = new WebhookSink(url("/v1/settlements"), List.of(OTHER_SECRET));
-        var rotating = new WebhookSink(url("/v1/settlements"), List.of(OTHER_SECRET, SECRET))) {
+    try (var stranger = new WebhookSink(url("/v1/settlements"), List.of(OTHER_SECRET), List::of);
+        var rotating =
+            new WebhookSink(url("/v1/settlements"), List.of(OTHER_SECRET, SECRET), List::of)) {
       assertThat(deliver(stranger, 1, 99, sold(1)).get()).isEqualTo(FAILED);
       assertThat(deliver(rotating, 1, 1, sold(2)).get()).isEqualTo(BOOKED);
     }

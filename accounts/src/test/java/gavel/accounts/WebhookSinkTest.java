@@ -55,7 +55,7 @@ class WebhookSinkTest {
               headers.complete(exchange.getRequestHeaders());
               exchange.sendResponseHeaders(204, -1);
             });
-    try (var sink = new WebhookSink(url, List.of(SECRET))) {
+    try (var sink = new WebhookSink(url, List.of(SECRET), List::of)) {
       sink.deliver(1, 1, 1_234_567_890, sold(1).build().toByteString(), _ -> {});
       assertThat(headers.get().get("webhook-timestamp")).containsExactly("1234567");
     }
@@ -72,7 +72,7 @@ class WebhookSinkTest {
               request.complete(new Seen(exchange.getRequestHeaders(), body));
               exchange.sendResponseHeaders(204, -1);
             });
-    try (var sink = new WebhookSink(url, List.of(SECRET, OTHER_SECRET))) {
+    try (var sink = new WebhookSink(url, List.of(SECRET, OTHER_SECRET), List::of)) {
       assertThat(deliver(sink, 3, 9, sold(1).setBuyer("Zoë \"Z\"")).get())
           .isEqualTo(Outcome.BOOKED);
     }
@@ -109,7 +109,7 @@ class WebhookSinkTest {
   })
   void onlySuccessMeansBooked(int status, Outcome expected) throws Exception {
     URI url = serve(exchange -> exchange.sendResponseHeaders(status, -1));
-    try (var sink = new WebhookSink(url, List.of(SECRET))) {
+    try (var sink = new WebhookSink(url, List.of(SECRET), List::of)) {
       assertThat(deliver(sink, 1, 1, sold(1)).get()).isEqualTo(expected);
     }
   }
@@ -130,7 +130,7 @@ class WebhookSinkTest {
   }
 
   private static void assertTimesOut(URI url) throws Exception {
-    try (var sink = new WebhookSink(url, List.of(SECRET), Duration.ofMillis(300))) {
+    try (var sink = new WebhookSink(url, List.of(SECRET), List::of, Duration.ofMillis(300))) {
       assertThat(deliver(sink, 1, 1, sold(1)).get()).isEqualTo(Outcome.FAILED);
     }
   }
@@ -141,7 +141,9 @@ class WebhookSinkTest {
     try (var listener = new ServerSocket(0, 5, ANY_PORT.getAddress());
         var sink =
             new WebhookSink(
-                URI.create("http://127.0.0.1:" + listener.getLocalPort()), List.of(SECRET))) {
+                URI.create("http://127.0.0.1:" + listener.getLocalPort()),
+                List.of(SECRET),
+                List::of)) {
       var first = deliver(sink, 1, 1, sold(1));
       var second = first.thenCompose(_ -> deliver(sink, 1, 1, sold(2)));
       try (Socket stuttering = listener.accept()) {
@@ -156,7 +158,8 @@ class WebhookSinkTest {
 
   @Test
   void failsWhenTheConnectionDrops() throws Exception {
-    try (var sink = new WebhookSink(serve(exchange -> exchange.close()), List.of(SECRET))) {
+    try (var sink =
+        new WebhookSink(serve(exchange -> exchange.close()), List.of(SECRET), List::of)) {
       assertThat(deliver(sink, 1, 1, sold(1)).get()).isEqualTo(Outcome.FAILED);
     }
   }
@@ -165,7 +168,8 @@ class WebhookSinkTest {
   void refusesBadSettingsAtOnce() {
     URI url = Samples.url(server.getAddress(), "/");
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> new WebhookSink(URI.create("books"), List.of(SECRET)));
-    assertThatIllegalArgumentException().isThrownBy(() -> new WebhookSink(url, List.of("whsec_!")));
+        .isThrownBy(() -> new WebhookSink(URI.create("books"), List.of(SECRET), List::of));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> new WebhookSink(url, List.of("whsec_!"), List::of));
   }
 }

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * replaced, as by a snapshot, create a new one.
  */
 public final class AuctionMachine implements StateMachine {
+  /** This long between two stamps is an outage, whose time is given back. */
+  public static final long OUTAGE_MILLIS = Shard.LONG_GAP_MS;
+
   /** Told what an entry changed, at the end of {@link #apply}. It may read from the machine. */
   public interface Listener {
     Listener NONE = new Listener() {};
@@ -49,6 +52,7 @@ public final class AuctionMachine implements StateMachine {
   private final Settlements settlements;
   private final Reconciliation reconciliation;
   private final Views views;
+  private final Installer installer;
   private final Commands commands;
   private final Queries queries;
 
@@ -64,9 +68,11 @@ public final class AuctionMachine implements StateMachine {
     var registry = new Registry(books);
     outbox = new Outbox(books);
     settlements = new Settlements(books, timers, registry, outbox);
-    reconciliation = new Reconciliation(books, timers, registry, settlements, outbox);
     views = new Views(books, settlements);
-    commands = new Commands(books, timers, registry, settlements, views);
+    var catalogue = new Catalogue(books, timers, views);
+    installer = new Installer(books, catalogue, registry);
+    reconciliation = new Reconciliation(books, timers, registry, settlements, outbox, installer);
+    commands = new Commands(books, timers, registry, settlements, views, catalogue, installer);
     queries = new Queries(books, settlements, views);
   }
 
@@ -125,6 +131,7 @@ public final class AuctionMachine implements StateMachine {
       results.add(apply(command, answerBytes >= ANSWER_BYTES_AN_ENTRY));
       answerBytes += results.getLast().size();
     }
+    commands.endEntry();
     List<Runnable> news = books.save(listener);
     shard.endEntry();
     books.trim();
@@ -148,6 +155,18 @@ public final class AuctionMachine implements StateMachine {
     }
     books.trim();
     return result.toByteString();
+  }
+
+  /** Whether a query may read many records. */
+  public static boolean isList(ByteString query) {
+    try {
+      return switch (Query.parseFrom(query).getKind()) {
+        case LOTS, RESULTS, HISTORY, INVOICE, INVOICES, REGISTRATIONS, MY_BIDS -> true;
+        case SALE, LOT, SETTLEMENT, REGISTRATION, SUMMARY, IMPORT, UNRECOGNIZED -> false;
+      };
+    } catch (InvalidProtocolBufferException _) {
+      return false;
+    }
   }
 
   /** A topic's LotView, with its leader, or null if there is no such lot. */
@@ -220,7 +239,8 @@ public final class AuctionMachine implements StateMachine {
           shard.recordGap();
         }
       }
-      case CLOSE_DUE -> timers.closeDue(command.getCloseDue(), settlements::closeOnTime);
+      case CLOSE_DUE ->
+          timers.closeDue(command.getCloseDue(), settlements::closeOnTime, installer::advance);
       case SETTLED -> outbox.delivered(command.getSettled().getSequencesList());
       case RESTORED -> {
         long epoch = command.getRestored();

@@ -10,6 +10,9 @@ final class Bidder {
   final BidderRecord.Builder state;
   boolean changed;
 
+  /** For {@link BidderCache}. */
+  boolean used;
+
   /** Null if the bidder had used keys before they were last read from the store. */
   final @Nullable KeyHashes keyHashes;
 

@@ -1,6 +1,8 @@
 package gavel.auction;
 
+import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.store.BidderRecord;
+import gavel.protocol.auction.store.ImportRow;
 import gavel.protocol.auction.store.LotRecord;
 import gavel.protocol.auction.store.SaleRecord;
 import gavel.protocol.auction.store.SaleState;
@@ -21,8 +23,6 @@ final class Books {
     static final Capacity DEFAULT = new Capacity(1_024, 8_192, 65_536, 4_000_000);
   }
 
-  private record InSale(String sale, String id) {}
-
   /** A lot may have folded clock changes that only this copy of its sale has worked out. */
   private record InCopy(Sale sale, String id) {}
 
@@ -34,7 +34,7 @@ final class Books {
   private final Capacity capacity;
   private final SequencedMap<String, Sale> sales = leastRecentlyUsedFirst();
   private final SequencedMap<InCopy, Lot> lots = leastRecentlyUsedFirst();
-  private final SequencedMap<InSale, Bidder> bidders = leastRecentlyUsedFirst();
+  private final BidderCache bidders = new BidderCache();
   private final List<Sale> salesInEntry = new ArrayList<>();
   private int keyHashes;
 
@@ -86,17 +86,54 @@ final class Books {
   @Nullable Lot findLot(Sale sale, String id) {
     var name = new InCopy(sale, id);
     Lot lot = lots.get(name);
-    if (lot == null) {
-      LotRecord record =
-          Limits.isId(id) ? records.find(Keys.lots(sale.id).lot(id), LotRecord.parser()) : null;
-      if (record == null) {
-        return null;
+    if (lot == null && Limits.isId(id)) {
+      LotRecord record = records.find(Keys.lots(sale.id).lot(id), LotRecord.parser());
+      if (record != null) {
+        lot = new Lot(record.toBuilder());
+        lots.put(name, lot);
       }
-      lot = new Lot(record.toBuilder());
-      lots.put(name, lot);
     }
+    if (sale.isInstalling() && sale.state.getImport().getOfLots()) {
+      lot = withRow(sale, id, lot);
+    }
+    if (lot != null) {
+      clocks.fold(sale, lot);
+    }
+    return lot;
+  }
+
+  /** Folds in a row that is committed but not yet installed, as of the commit. */
+  private @Nullable Lot withRow(Sale sale, String id, @Nullable Lot lot) {
+    ImportRow row = findRow(sale, id);
+    if (row == null) {
+      return lot;
+    }
+    long committed = sale.state.getImport().getClockChanges();
+    if (lot == null) {
+      lot = fromRow(sale, row);
+    } else if (row.getEffect() == ImportRow.Effect.UPDATE) {
+      clocks.fold(sale, lot, committed);
+      lot.revise(sale, records.get(Keys.spec(sale.id, id), LotSpec.parser()), row.getLot());
+    }
+    return lot;
+  }
+
+  /** The lot that a committed row creates, without looking for either in the store. */
+  Lot newLot(Sale sale, ImportRow row) {
+    Lot lot = fromRow(sale, row);
     clocks.fold(sale, lot);
     return lot;
+  }
+
+  private Lot fromRow(Sale sale, ImportRow row) {
+    return lots.computeIfAbsent(
+        new InCopy(sale, row.getLot().getLot()),
+        _ -> new Lot(row.getLot(), Lot.blank(sale), sale.state.getImport().getClockChanges()));
+  }
+
+  /** The row that the sale's import has set aside for a lot or bidder. */
+  @Nullable ImportRow findRow(Sale sale, String id) {
+    return Limits.isId(id) ? records.find(Keys.importRow(sale.id, id), ImportRow.parser()) : null;
   }
 
   /** A lot that another record names. */
@@ -104,8 +141,8 @@ final class Books {
     return named(findLot(sale, id), id);
   }
 
-  Lot createLot(Sale sale, LotRecord.Builder record) {
-    var lot = new Lot(record.setClockChanges(sale.state.getClockChanges()));
+  Lot createLot(Sale sale, LotSpec spec, LotRecord.Builder record) {
+    var lot = new Lot(spec, record, sale.state.getClockChanges());
     lots.put(new InCopy(sale, lot.id()), lot);
     sale.changed(lot);
     return lot;
@@ -113,12 +150,11 @@ final class Books {
 
   /** A bidder, who is blank if the sale has not met them. The id must be valid. */
   Bidder bidder(Sale sale, String id) {
-    var name = new InSale(sale.id, id);
-    Bidder bidder = bidders.get(name);
+    Bidder bidder = bidders.get(sale.id, id);
     if (bidder == null) {
       BidderRecord record = records.find(Keys.bidder(sale.id, id), BidderRecord.parser());
       bidder = new Bidder(id, record == null ? BidderRecord.newBuilder() : record.toBuilder());
-      bidders.put(name, bidder);
+      bidders.add(sale.id, bidder);
     }
     return bidder;
   }
@@ -129,6 +165,11 @@ final class Books {
     if (bidder.keyHashes != null && bidder.keyHashes.add(key)) {
       keyHashes++;
     }
+  }
+
+  /** The sales that the entry being applied may have changed. */
+  List<Sale> salesInEntry() {
+    return salesInEntry;
   }
 
   /** Writes what the entry changed, and returns the news for the listener. */
@@ -153,7 +194,7 @@ final class Books {
     trim(sales, capacity.sales());
     trim(lots, capacity.lots());
     while (bidders.size() > capacity.bidders() || keyHashes > capacity.keyHashes()) {
-      KeyHashes forgotten = bidders.pollFirstEntry().getValue().keyHashes;
+      KeyHashes forgotten = bidders.evict().keyHashes;
       keyHashes -= forgotten == null ? 0 : forgotten.size();
     }
   }

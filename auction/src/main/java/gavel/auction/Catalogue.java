@@ -4,8 +4,9 @@ import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.Imported;
 import gavel.protocol.auction.LotSpec;
-import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.Result;
+import gavel.protocol.auction.store.ImportRow;
+import gavel.protocol.auction.store.ImportRow.Effect;
 import gavel.protocol.auction.store.LotRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,8 +20,6 @@ import java.util.Set;
  */
 final class Catalogue {
   private static final int MAX_IMAGES = 50;
-
-  private record Update(LotSpec before, LotSpec after) {}
 
   private final Books books;
   private final Timers timers;
@@ -49,40 +48,53 @@ final class Catalogue {
     }
     var problems = new Problems();
     Set<String> ids = new HashSet<>();
+    var imported = Imported.newBuilder().setDryRun(dryRun);
     List<LotSpec> created = new ArrayList<>();
-    List<Update> updated = new ArrayList<>();
+    List<LotSpec> updated = new ArrayList<>();
     for (int i = 0; i < specs.size(); i++) {
       LotSpec spec = specs.get(i);
       problems.at(i, spec.getLot());
-      problems.require(ids.add(spec.getLot()), "lot", "is listed twice");
-      LotSpec before =
-          Limits.isId(spec.getLot())
-              ? books.records.find(Keys.spec(sale.id, spec.getLot()), LotSpec.parser())
-              : null;
-      if (before == null) {
-        checkNew(sale, spec, problems);
-        created.add(spec);
-      } else if (!before.equals(spec)) {
-        checkFields(sale, spec, problems);
-        checkUpdate(sale, before, spec, problems);
-        updated.add(new Update(before, spec));
+      Effect effect = check(sale, spec, ids.add(spec.getLot()), problems);
+      count(effect, imported);
+      if (effect != Effect.NONE) {
+        (effect == Effect.CREATE ? created : updated).add(spec);
       }
     }
     if (problems.any()) {
       return problems.refusal();
     }
     if (!dryRun) {
-      created.forEach(spec -> create(sale, spec, command, blankLot(sale)));
-      updated.forEach(update -> update(sale, update.before(), update.after(), command));
+      created.forEach(spec -> create(sale, spec, command, Lot.blank(sale)));
+      updated.forEach(spec -> update(sale, spec, command));
     }
-    return Result.newBuilder()
-        .setImported(
-            Imported.newBuilder()
-                .setCreated(created.size())
-                .setUpdated(updated.size())
-                .setUnchanged(specs.size() - created.size() - updated.size())
-                .setDryRun(dryRun))
-        .build();
+    return Result.newBuilder().setImported(imported).build();
+  }
+
+  /** Checks one lot of a list, which is the {@code first} to have its id or not. */
+  Effect check(Sale sale, LotSpec spec, boolean first, Problems problems) {
+    problems.require(first, "lot", "is listed twice");
+    LotSpec before =
+        sale.state.getLots() > 0 && Limits.isId(spec.getLot())
+            ? books.records.find(Keys.spec(sale.id, spec.getLot()), LotSpec.parser())
+            : null;
+    if (before == null) {
+      checkNew(sale, spec, problems);
+      return Effect.CREATE;
+    }
+    if (before.equals(spec)) {
+      return Effect.NONE;
+    }
+    checkFields(sale, spec, problems);
+    checkUpdate(sale, before, spec, problems);
+    return Effect.UPDATE;
+  }
+
+  static void count(Effect effect, Imported.Builder counts) {
+    switch (effect) {
+      case CREATE -> counts.setCreated(counts.getCreated() + 1);
+      case UPDATE -> counts.setUpdated(counts.getUpdated() + 1);
+      case NONE, UNRECOGNIZED -> counts.setUnchanged(counts.getUnchanged() + 1);
+    }
   }
 
   void checkNew(Sale sale, LotSpec spec, Problems problems) {
@@ -95,20 +107,25 @@ final class Catalogue {
 
   /** Creates a lot that has passed {@link #checkNew}, on a record that has its first status. */
   Lot create(Sale sale, LotSpec spec, Command command, LotRecord.Builder record) {
-    Lot lot =
-        books.createLot(
-            sale,
-            record
-                .setLot(spec.getLot())
-                .setTitle(spec.getTitle())
-                .setOpening(spec.getOpening())
-                .setReserve(spec.getReserve())
-                .setTaxCode(spec.getTaxCode())
-                .setEndsAt(spec.getEndsAt()));
-    lot.newVersion();
+    Lot lot = books.createLot(sale, spec, record);
+    books.shard.countOpenLots(sale, 1);
+    file(sale, lot, spec, command);
+    return lot;
+  }
+
+  /** Saves a row of a committed import. The commit has counted a new lot among the shard's. */
+  void install(Sale sale, ImportRow row, Command command) {
+    if (row.getEffect() == Effect.CREATE) {
+      file(sale, books.newLot(sale, row), row.getLot(), command);
+    } else {
+      update(sale, row.getLot(), command);
+    }
+  }
+
+  private void file(Sale sale, Lot lot, LotSpec spec, Command command) {
     books.records.put(Keys.spec(sale.id, lot.id()), spec);
     sale.state.setLots(sale.state.getLots() + 1);
-    books.shard.countOpenLots(sale, 1);
+    sale.closedThrough = "";
     if (sale.isTimed()) {
       timers.file(sale, lot);
     } else if (!sale.state.getStarted() && comesFirst(sale, lot)) {
@@ -116,26 +133,14 @@ final class Catalogue {
     }
     books.history.add(
         sale, lot, History.byStaff(Event.Type.LOT_CREATED, command).setAmount(spec.getOpening()));
-    return lot;
   }
 
-  static LotRecord.Builder blankLot(Sale sale) {
-    return LotRecord.newBuilder().setStatus(sale.isTimed() ? LotStatus.OPEN : LotStatus.UPCOMING);
-  }
-
-  private void update(Sale sale, LotSpec before, LotSpec spec, Command command) {
+  private void update(Sale sale, LotSpec spec, Command command) {
+    LotSpec before = books.records.get(Keys.spec(sale.id, spec.getLot()), LotSpec.parser());
     Lot lot = books.lot(sale, spec.getLot());
-    var seen = views.lot(sale, lot).build();
-    lot.state.setTitle(spec.getTitle()).setOpening(spec.getOpening()).setTaxCode(spec.getTaxCode());
-    if (spec.getReserve() != before.getReserve()) {
-      lot.state.setReserve(spec.getReserve());
-    }
+    lot.revise(sale, before, spec);
     if (spec.getEndsAt() != before.getEndsAt()) {
-      lot.state.setEndsAt(spec.getEndsAt());
       timers.refile(sale, lot);
-    }
-    if (!seen.equals(views.lot(sale, lot).build())) {
-      lot.newVersion();
     }
     books.records.put(Keys.spec(sale.id, lot.id()), spec);
     books.history.add(sale, lot, History.byStaff(Event.Type.LOT_CHANGED, command));
@@ -157,7 +162,8 @@ final class Catalogue {
     problems.line("consignor", spec.getConsignor());
     problems.require(spec.getImagesCount() <= MAX_IMAGES, "images", "may list " + MAX_IMAGES);
     problems.require(
-        spec.getImagesList().stream().allMatch(image -> Limits.fits(image, Limits.MAX_LINE)),
+        spec.getImagesCount() == 0
+            || spec.getImagesList().stream().allMatch(image -> Limits.fits(image, Limits.MAX_LINE)),
         "images",
         "has one over " + Limits.MAX_LINE + " characters");
     problems.require(

@@ -1,5 +1,6 @@
 package gavel.auction;
 
+import com.google.protobuf.ByteString;
 import gavel.protocol.auction.store.ClockChange;
 import gavel.protocol.auction.store.Outage;
 import java.util.function.BiFunction;
@@ -29,7 +30,7 @@ final class Clocks {
     while (state.getOutages() < shard.state.getOutages()) {
       long number = state.getOutages() + 1;
       // With no clock running, only a restore matters.
-      boolean running = !state.getFirstTimer().isEmpty();
+      boolean running = earliestEnd(sale) != Long.MAX_VALUE;
       if (sale.isPaused() || (!running && shard.state.getLastRestore() < number)) {
         state.setOutages(shard.state.getOutages());
       } else {
@@ -43,7 +44,12 @@ final class Clocks {
   }
 
   void fold(Sale sale, Lot lot) {
-    while (!lot.isClosed() && lot.state.getClockChanges() < sale.state.getClockChanges()) {
+    fold(sale, lot, sale.state.getClockChanges());
+  }
+
+  /** Folds in the clock changes up to this number. */
+  void fold(Sale sale, Lot lot, long through) {
+    while (!lot.isClosed() && lot.state.getClockChanges() < through) {
       long number = lot.state.getClockChanges() + 1;
       ClockChange change =
           sale.clockChanges.computeIfAbsent(
@@ -81,7 +87,7 @@ final class Clocks {
       pause(sale, to);
     } else if (length < Shard.LONG_GAP_MS) {
       long until = to + Shard.LONG_GAP_MS;
-      if (earliestEnd(sale, sale.state.getFirstTimer().toByteArray()) < until) {
+      if (earliestEnd(sale) < until) {
         sale.addClockChange(ClockChange.Kind.HOLD, from, until);
       }
     } else {
@@ -105,7 +111,8 @@ final class Clocks {
 
   /** The first end that is after {@code from}, or {@code ceiling} if that is sooner. */
   private long firstEnd(Sale sale, long from, long ceiling) {
-    long[] first = {ceiling};
+    // Lots that an import has yet to file cannot be looked through, so assume the worst of them.
+    long[] first = {Math.min(ceiling, Math.max(from + 1, sale.firstUnfiledEnd()))};
     records.scan(
         Keys.timers(sale.id),
         sale.state.getFirstTimer(),
@@ -120,6 +127,12 @@ final class Clocks {
           return true;
         });
     return first[0];
+  }
+
+  private static long earliestEnd(Sale sale) {
+    ByteString timer = sale.state.getFirstTimer();
+    long filed = timer.isEmpty() ? Long.MAX_VALUE : earliestEnd(sale, timer.toByteArray());
+    return Math.min(filed, sale.firstUnfiledEnd());
   }
 
   /** A timer's lot ends no sooner than this, unless its time was up before the last shift. */

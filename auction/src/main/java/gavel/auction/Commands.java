@@ -18,10 +18,19 @@ final class Commands {
   private final OnlineBids onlineBids;
   private final Sales sales;
   private final Catalogue catalogue;
+  private final Staging staging;
+  private final Installer installer;
   private final Clerk clerk;
   private final Corrections corrections;
 
-  Commands(Books books, Timers timers, Registry registry, Settlements settlements, Views views) {
+  Commands(
+      Books books,
+      Timers timers,
+      Registry registry,
+      Settlements settlements,
+      Views views,
+      Catalogue catalogue,
+      Installer installer) {
     this.books = books;
     this.timers = timers;
     this.registry = registry;
@@ -29,7 +38,9 @@ final class Commands {
     var bidding = new Bidding(books);
     onlineBids = new OnlineBids(books, bidding, registry);
     sales = new Sales(books);
-    catalogue = new Catalogue(books, timers, views);
+    this.catalogue = catalogue;
+    this.installer = installer;
+    staging = new Staging(books, catalogue, registry);
     clerk = new Clerk(books, bidding, registry, settlements, views);
     corrections = new Corrections(books, bidding, catalogue, settlements, views);
   }
@@ -49,7 +60,16 @@ final class Commands {
               : Access.otherHouse(role(command), sale))
           .toByteString();
     }
-    return command.hasBid() ? onlineBids.bid(sale, command) : once(sale, command);
+    if (!command.hasBid()) {
+      return once(sale, command);
+    }
+    installer.prepareForBid(sale, command.getBid().getLot(), command.getActor().getSubject());
+    return onlineBids.bid(sale, command);
+  }
+
+  /** Call after an entry's last command. */
+  void endEntry() {
+    books.salesInEntry().forEach(staging::recheck);
   }
 
   private static @Nullable Result check(Command command) {
@@ -74,6 +94,7 @@ final class Commands {
       case BID, REGISTER -> Role.BIDDER;
       case PUT_BIDDER, PUT_BIDDERS, ROSTRUM, PAUSE, RESUME -> Role.CLERK;
       case WITHDRAW, REOFFER, LOWER_RESERVE -> Role.CLERK;
+      case IMPORT_STEP -> command.getImportStep().hasLots() ? Role.ADMIN : Role.CLERK;
       case PUT_SALE, PUT_LOT, PUT_LOTS, ADJUST, OWNER, BODY_NOT_SET -> Role.ADMIN;
     };
   }
@@ -88,14 +109,19 @@ final class Commands {
 
   /** Refusals are remembered too, or a late copy could succeed after its sender gave up. */
   private ByteString once(Sale sale, Command command) {
-    if (command.getPutLots().getDryRun() || command.getPutBidders().getDryRun()) {
-      return run(sale, command).toByteString();
-    }
-    CommandRecord known = books.records.find(key(command), CommandRecord.parser());
+    boolean dryList = command.getPutLots().getDryRun() || command.getPutBidders().getDryRun();
+    boolean dryRun = dryList || Staging.isDryRun(command.getImportStep());
+    CommandRecord known = dryRun ? null : books.records.find(key(command), CommandRecord.parser());
     if (known != null) {
       return known.getDigest().equals(digest(command))
           ? known.getResult()
           : Code.KEY_REUSED.result("the key was used for another request").toByteString();
+    }
+    if (sale.isInstalling() || (command.hasImportStep() && staging.mustWait(sale, command))) {
+      return ImportSteps.WAIT;
+    }
+    if (dryList) {
+      return run(sale, command).toByteString();
     }
     if (command.hasRegister()) {
       Result capped = registry.spendKey(sale, books.bidder(sale, command.getActor().getSubject()));
@@ -105,7 +131,7 @@ final class Commands {
     }
     Result result = run(sale, command);
     timers.reindex(sale);
-    return remember(command, result);
+    return dryRun || result.hasProgress() ? result.toByteString() : remember(command, result);
   }
 
   private Result run(Sale sale, Command command) {
@@ -125,6 +151,7 @@ final class Commands {
         var list = command.getPutBidders();
         yield registry.putBidders(sale, command, list.getBiddersList(), list.getDryRun());
       }
+      case IMPORT_STEP -> staging.step(sale, command);
       case ROSTRUM ->
           onLot(sale, command.getRostrum().getLot(), lot -> clerk.act(sale, lot, command));
       case WITHDRAW ->
@@ -167,7 +194,10 @@ final class Commands {
         command.getKey());
   }
 
-  private static ByteString digest(Command command) {
+  static ByteString digest(Command command) {
+    if (command.hasImportStep()) {
+      return command.getImportStep().getDigest();
+    }
     return ByteString.copyFrom(
         Records.sha256(command.toBuilder().clearActor().build().toByteArray()));
   }

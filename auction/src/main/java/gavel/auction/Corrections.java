@@ -51,7 +51,7 @@ final class Corrections {
     if (problems.any()) {
       return problems.refusal();
     }
-    var record = Catalogue.blankLot(sale).setReofferOf(lot.id());
+    var record = Lot.blank(sale).setReofferOf(lot.id());
     if (!sale.isTimed() && !lot.is(LotStatus.UPCOMING)) {
       record.setStatus(LotStatus.OPEN);
       sale.setCurrentLot(spec.getLot());

@@ -98,6 +98,21 @@ final class Keys {
     return new Keys('I').text(sale);
   }
 
+  /** An ImportRow, by the id of its lot or bidder. */
+  static Keys importRow(String sale, String id) {
+    return new Keys('U').text(sale).text(id);
+  }
+
+  /** An ImportPart. */
+  static Keys importPart(String sale, int number) {
+    return new Keys('u').text(sale).number(number);
+  }
+
+  /** The id of the bidder whose ImportRow names this paddle. */
+  static Keys importPaddle(String sale, int paddle) {
+    return new Keys('V').text(sale).number(paddle);
+  }
+
   /** A bid's Result. */
   static Keys bidKey(String sale, String bidder, String key) {
     return new Keys('K').text(sale).text(bidder).text(key);

@@ -8,6 +8,12 @@ public final class Limits {
   /** The most lots or bidders in one command. */
   public static final int MAX_LIST = 10_000;
 
+  /** The most in a list that comes in steps. */
+  public static final int MAX_IMPORT = 200_000;
+
+  /** The most in one of those steps. Like a batch of closes, it takes a few milliseconds. */
+  static final int MAX_PART = 200;
+
   public static final int MAX_ID = 128;
   public static final int MAX_KEY = 255;
 

@@ -1,6 +1,7 @@
 package gavel.auction;
 
 import gavel.protocol.auction.Event;
+import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.store.LotRecord;
 import java.util.ArrayList;
@@ -18,6 +19,44 @@ final class Lot {
 
   Lot(LotRecord.Builder state) {
     this.state = state;
+  }
+
+  /** A new lot, on a record that has its first status, as of this many clock changes. */
+  Lot(LotSpec spec, LotRecord.Builder record, long clockChanges) {
+    this(
+        record
+            .setLot(spec.getLot())
+            .setTitle(spec.getTitle())
+            .setOpening(spec.getOpening())
+            .setReserve(spec.getReserve())
+            .setTaxCode(spec.getTaxCode())
+            .setEndsAt(spec.getEndsAt())
+            .setClockChanges(clockChanges));
+    newVersion();
+  }
+
+  static LotRecord.Builder blank(Sale sale) {
+    return LotRecord.newBuilder().setStatus(sale.isTimed() ? LotStatus.OPEN : LotStatus.UPCOMING);
+  }
+
+  /** Takes on what staff have changed in its entry. Doing so again changes nothing. */
+  void revise(Sale sale, LotSpec before, LotSpec spec) {
+    List<Object> seen = catalogued(sale);
+    state.setTitle(spec.getTitle()).setOpening(spec.getOpening()).setTaxCode(spec.getTaxCode());
+    if (spec.getReserve() != before.getReserve()) {
+      state.setReserve(spec.getReserve());
+    }
+    if (spec.getEndsAt() != before.getEndsAt()) {
+      state.setEndsAt(Math.max(spec.getEndsAt(), state.getEndsAt()));
+    }
+    if (!seen.equals(catalogued(sale))) {
+      newVersion();
+    }
+  }
+
+  /** What watchers can see of its entry. */
+  private List<Object> catalogued(Sale sale) {
+    return List.of(state.getTitle(), ask(sale), reserveMet(), state.getEndsAt());
   }
 
   String id() {

@@ -65,7 +65,7 @@ public final class Money {
   }
 
   /** Adds a line to a sum, or with a sign of -1 takes it away. Throws rather than overflow. */
-  static Amounts add(Amounts sum, int sign, Amounts line) {
+  public static Amounts add(Amounts sum, int sign, Amounts line) {
     return Amounts.newBuilder()
         .setTotal(Math.addExact(sum.getTotal(), sign * line.getTotal()))
         .setHammer(sum.getHammer() + sign * line.getHammer())

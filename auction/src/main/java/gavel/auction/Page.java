@@ -11,9 +11,13 @@ final class Page<T extends MessageLite> {
   private static final int MAX_ITEMS = 1_000;
   private static final int MAX_BYTES = 512 * 1024;
 
+  /** So that a search which finds nothing holds the shard no longer than a full page does. */
+  static final int MAX_SKIPPED = 2_000;
+
   final List<T> items = new ArrayList<>();
   final int limit;
   private int bytes;
+  private int skipped;
   private String last = "";
   private String next = "";
 
@@ -25,13 +29,28 @@ final class Page<T extends MessageLite> {
   /** Returns false, and leaves the item for the next page, if this one is full. */
   boolean add(String cursor, T item) {
     if (items.size() == limit || bytes >= MAX_BYTES) {
-      next = last;
+      leaveTheRest();
       return false;
     }
     items.add(item);
     bytes += item.getSerializedSize();
     last = cursor;
     return true;
+  }
+
+  /** Passes over an item that is not wanted. Returns false if the page must end before it. */
+  boolean skip(String cursor) {
+    if (skipped++ == MAX_SKIPPED) {
+      leaveTheRest();
+      return false;
+    }
+    last = cursor;
+    return true;
+  }
+
+  /** Ends the page, though the list goes on. */
+  void leaveTheRest() {
+    next = last;
   }
 
   String next() {

@@ -2,16 +2,41 @@ package gavel.auction;
 
 import gavel.protocol.auction.Refusal;
 import gavel.protocol.auction.Result;
+import gavel.protocol.auction.store.Import;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Collects everything that is wrong with a request, so that one refusal can list it all. */
 final class Problems {
+  private static final int MAX_KEPT = 1_000;
+
   private final List<Refusal.Problem> problems = new ArrayList<>();
+  private int unlisted;
   private boolean invalid;
   private Code conflict = Code.INVALID;
   private int index;
   private String id = "";
+
+  Problems() {}
+
+  /** Carries on from what the earlier steps of an import kept. */
+  Problems(Import.Faults kept) {
+    if (kept.getListedCount() > 0) {
+      problems.addAll(kept.getListedList());
+      unlisted = kept.getUnlisted();
+      conflict = Code.valueOf(kept.getCode());
+      invalid = conflict == Code.INVALID;
+    }
+  }
+
+  Import.Faults toKeep() {
+    int listed = Math.min(problems.size(), MAX_KEPT);
+    return Import.Faults.newBuilder()
+        .addAllListed(problems.subList(0, listed))
+        .setUnlisted(unlisted + problems.size() - listed)
+        .setCode(code().name())
+        .build();
+  }
 
   /** Moves on to an item of a list. */
   void at(int index, String id) {
@@ -70,9 +95,13 @@ final class Problems {
     String detail =
         (first.getId().isEmpty() ? "" : Limits.quote(first.getId()) + ": ")
             + first.getDetail()
-            + (problems.size() == 1 ? "" : ", and " + (problems.size() - 1) + " more");
+            + (problems.size() == 1 ? "" : ", and " + (problems.size() + unlisted - 1) + " more");
     return Code.result(
-        (invalid ? Code.INVALID : conflict).refusal(detail).addAllProblems(problems));
+        code().refusal(detail).addAllProblems(problems).setUnlistedProblems(unlisted));
+  }
+
+  private Code code() {
+    return invalid ? Code.INVALID : conflict;
   }
 
   private void add(String field, String rule) {

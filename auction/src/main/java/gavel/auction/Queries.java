@@ -2,11 +2,8 @@ package gavel.auction;
 
 import gavel.protocol.auction.Actor;
 import gavel.protocol.auction.Actor.Role;
-import gavel.protocol.auction.Amounts;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.EventPage;
-import gavel.protocol.auction.Invoice;
-import gavel.protocol.auction.InvoicePage;
 import gavel.protocol.auction.LotEntry;
 import gavel.protocol.auction.LotPage;
 import gavel.protocol.auction.LotStatus;
@@ -16,7 +13,6 @@ import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Registration;
 import gavel.protocol.auction.RegistrationPage;
 import gavel.protocol.auction.Result;
-import gavel.protocol.auction.SettlementView;
 import gavel.protocol.auction.store.LotRecord;
 import gavel.protocol.auction.store.OwnBid;
 import java.util.Arrays;
@@ -24,10 +20,11 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
-/** Answers queries from the applied state. Nothing here writes. */
+/** Answers queries from the applied state. Nothing here writes to the store. */
 final class Queries {
   private static final Pattern NUMBER = Pattern.compile("[0-9]{0,18}");
 
@@ -35,18 +32,23 @@ final class Queries {
   private final Records records;
   private final Settlements settlements;
   private final Views views;
+  private final Invoices invoices;
 
   Queries(Books books, Settlements settlements, Views views) {
     this.books = books;
     this.records = books.records;
     this.settlements = settlements;
     this.views = views;
+    invoices = new Invoices(books, settlements);
   }
 
   Result answer(Query query) {
     Sale sale = books.findSale(query.getSale());
     if (sale == null) {
       return Access.noSuchSale(query.getSale());
+    }
+    if (sale.isInstalling() && query.getKind() != Query.Kind.IMPORT) {
+      return ImportSteps.WAITING;
     }
     if (!query.getAfter().isEmpty() && !Limits.isId(query.getAfter())) {
       return badCursor();
@@ -60,12 +62,13 @@ final class Queries {
       case RESULTS -> asStaff(sale, query, () -> lots(sale, query, l -> views.outcome(sale, l)));
       case HISTORY -> asStaff(sale, query, () -> byNumber(query, n -> history(sale, query, n)));
       case SETTLEMENT -> asStaff(sale, query, () -> settlement(sale, query.getLot()));
-      case INVOICES -> asStaff(sale, query, () -> invoices(sale, query));
+      case INVOICES -> asStaff(sale, query, () -> invoices.page(sale, query));
       case REGISTRATIONS ->
           asStaff(sale, query, () -> byNumber(query, n -> registrations(sale, query, n)));
       case SUMMARY ->
           asStaff(sale, query, () -> Result.newBuilder().setSummary(Views.summary(sale)).build());
-      case INVOICE -> asBidder(sale, query, bidder -> invoice(sale, bidder));
+      case IMPORT -> asStaff(sale, query, () -> Staging.progress(sale));
+      case INVOICE -> asBidder(sale, query, bidder -> invoices.one(sale, bidder, query));
       case REGISTRATION -> asBidder(sale, query, bidder -> registration(sale, bidder));
       case MY_BIDS -> asBidder(sale, query, bidder -> myBids(sale, bidder, query));
       case UNRECOGNIZED -> Code.INVALID.result("the kind of query is unknown");
@@ -112,18 +115,41 @@ final class Queries {
 
   private Result lots(Sale sale, Query query, Function<Lot, LotEntry.Builder> entry) {
     var page = new Page<LotEntry>(query);
-    records.scanAfter(
-        Keys.lots(sale.id),
-        Keys.lots(sale.id).lot(query.getAfter()),
-        (_, value) -> {
-          // Read past the cache, so that an export does not push hot lots out of it.
-          var lot = new Lot(Records.parse(value, LotRecord.parser()).toBuilder());
-          books.clocks.fold(sale, lot);
-          return page.add(lot.id(), entry.apply(lot).build());
-        });
+    var filter = new Filter(query);
+    if (!filter.wantsNoLotOf(sale)) {
+      scanLots(
+          sale,
+          query.getAfter(),
+          filter.onlyOpen(),
+          lot -> {
+            if (!filter.wants(lot)) {
+              return page.skip(lot.id());
+            }
+            books.clocks.fold(sale, lot);
+            return page.add(lot.id(), entry.apply(lot).build());
+          });
+    }
     return Result.newBuilder()
         .setLots(LotPage.newBuilder().addAllLots(page.items).setNext(page.next()))
         .build();
+  }
+
+  /** Reads past the cache, so that an export does not push hot lots out of it. */
+  private void scanLots(Sale sale, String after, boolean mayOmitClosed, Predicate<Lot> goOn) {
+    boolean fromFirstOpen =
+        mayOmitClosed && new LotOrder(after).compareTo(new LotOrder(sale.closedThrough)) <= 0;
+    boolean[] allClosed = {fromFirstOpen};
+    records.scanAfter(
+        Keys.lots(sale.id),
+        Keys.lots(sale.id).lot(fromFirstOpen ? sale.closedThrough : after),
+        (_, value) -> {
+          var lot = new Lot(Records.parse(value, LotRecord.parser()).toBuilder());
+          allClosed[0] &= lot.isClosed();
+          if (allClosed[0]) {
+            sale.closedThrough = lot.id();
+          }
+          return goOn.test(lot);
+        });
   }
 
   private Result history(Sale sale, Query query, long after) {
@@ -148,64 +174,6 @@ final class Queries {
         : Code.NOT_CLOSED.result("a lot has no settlement until it closes");
   }
 
-  private Result invoice(Sale sale, Bidder buyer) {
-    Invoice invoice = gatherInvoice(sale, buyer);
-    return invoice.getLinesCount() == 0
-        ? Code.NO_INVOICE.result("the bidder has bought nothing in this sale")
-        : Result.newBuilder().setInvoice(invoice).build();
-  }
-
-  private Result invoices(Sale sale, Query query) {
-    var page = new Page<Invoice>(query);
-    String buyer = nextBuyer(sale, query.getAfter());
-    while (!buyer.isEmpty() && page.add(buyer, gatherInvoice(sale, books.bidder(sale, buyer)))) {
-      buyer = nextBuyer(sale, buyer);
-    }
-    return Result.newBuilder()
-        .setInvoices(InvoicePage.newBuilder().addAllInvoices(page.items).setNext(page.next()))
-        .build();
-  }
-
-  private String nextBuyer(Sale sale, String after) {
-    String[] buyer = {""};
-    records.scanAfter(
-        Keys.purchases(sale.id),
-        Keys.purchases(sale.id).text(after),
-        (_, lot) -> {
-          buyer[0] = settlements.view(books.lot(sale, Records.id(lot))).getBuyer();
-          return false;
-        });
-    return buyer[0];
-  }
-
-  private Invoice gatherInvoice(Sale sale, Bidder buyer) {
-    var invoice =
-        Invoice.newBuilder()
-            .setSale(sale.id)
-            .setCurrency(sale.terms().getCurrency())
-            .setBuyer(Views.registration(sale, buyer))
-            .setTotals(Amounts.getDefaultInstance());
-    records.scanAfter(
-        Keys.purchases(sale.id).text(buyer.id),
-        Keys.purchases(sale.id).text(buyer.id).lot(""),
-        (_, id) -> {
-          Lot lot = books.lot(sale, Records.id(id));
-          SettlementView owed = settlements.view(lot);
-          invoice
-              .setTotals(Money.add(invoice.getTotals(), 1, owed.getAmounts()))
-              .addLines(
-                  Invoice.Line.newBuilder()
-                      .setLot(lot.id())
-                      .setTitle(lot.state.getTitle())
-                      .setSettlement(owed.getSettlement().getId())
-                      .setAmounts(owed.getAmounts())
-                      .setSettled(owed.getSettled())
-                      .setAdjusted(owed.getAdjustmentsCount() > 0));
-          return true;
-        });
-    return invoice.build();
-  }
-
   private static Result registration(Sale sale, Bidder bidder) {
     return bidder.isRegistered()
         ? Result.newBuilder().setRegistration(Views.registration(sale, bidder)).build()
@@ -214,12 +182,16 @@ final class Queries {
 
   private Result registrations(Sale sale, Query query, long after) {
     var page = new Page<Registration>(query);
+    var filter = new Filter(query);
     records.scanAfter(
         Keys.paddles(sale.id),
         Keys.paddles(sale.id).number(after),
         (_, id) -> {
-          Registration registration = Views.registration(sale, books.bidder(sale, Records.id(id)));
-          return page.add(Integer.toString(registration.getPaddle()), registration);
+          Bidder bidder = books.bidder(sale, Records.id(id));
+          String paddle = Integer.toString(bidder.state.getPaddle());
+          return filter.wants(bidder)
+              ? page.add(paddle, Views.registration(sale, bidder))
+              : page.skip(paddle);
         });
     return Result.newBuilder()
         .setRegistrations(

@@ -20,14 +20,21 @@ final class Reconciliation {
   private final Registry registry;
   private final Settlements settlements;
   private final Outbox outbox;
+  private final Installer installer;
 
   Reconciliation(
-      Books books, Timers timers, Registry registry, Settlements settlements, Outbox outbox) {
+      Books books,
+      Timers timers,
+      Registry registry,
+      Settlements settlements,
+      Outbox outbox,
+      Installer installer) {
     this.books = books;
     this.timers = timers;
     this.registry = registry;
     this.settlements = settlements;
     this.outbox = outbox;
+    this.installer = installer;
   }
 
   Result booked(Settlement booking) {
@@ -35,6 +42,7 @@ final class Reconciliation {
     if (sale == null) {
       return Access.noSuchSale(booking.getSale());
     }
+    installer.finish(sale);
     Lot lot = books.findLot(sale, booking.getLot());
     if (lot == null) {
       return Code.noSuchLot(booking.getLot());

@@ -37,6 +37,12 @@ record Records(Store store) {
     store.put(key.bytes(), id.getBytes(UTF_8));
   }
 
+  /** An index entry's id, or "". */
+  String findId(Keys key) {
+    byte[] value = store.get(key.bytes());
+    return value == null ? "" : id(value);
+  }
+
   void delete(Keys key) {
     store.delete(key.bytes());
   }

@@ -9,6 +9,7 @@ import gavel.protocol.auction.RegistrationStatus;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.SaleTerms;
 import gavel.protocol.auction.store.BidderRecord;
+import gavel.protocol.auction.store.ImportRow.Effect;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -100,7 +101,14 @@ final class Registry {
     if (specs.size() > Limits.MAX_LIST) {
       return Code.TOO_LARGE.result("a list may have " + Limits.MAX_LIST + " bidders");
     }
-    Problems problems = check(sale, specs);
+    var problems = new Problems();
+    Set<String> ids = new HashSet<>();
+    Set<Integer> paddles = new HashSet<>();
+    for (int i = 0; i < specs.size(); i++) {
+      BidderSpec spec = specs.get(i);
+      problems.at(i, spec.getBidder());
+      check(sale, spec, ids.add(spec.getBidder()), paddles.add(spec.getPaddle()), problems);
+    }
     if (problems.any()) {
       return problems.refusal();
     }
@@ -109,53 +117,62 @@ final class Registry {
     List<BidderSpec> ordered = new ArrayList<>(specs);
     ordered.sort((a, b) -> Boolean.compare(a.getPaddle() == 0, b.getPaddle() == 0));
     for (BidderSpec spec : ordered) {
-      Bidder bidder = books.bidder(sale, spec.getBidder());
-      BidderRecord wanted = merge(bidder.state.build(), spec);
-      if (wanted.getStatus() == RegistrationStatus.APPROVED) {
-        imported.setApproved(imported.getApproved() + 1);
-      }
-      if (wanted.equals(bidder.state.build())) {
-        imported.setUnchanged(imported.getUnchanged() + 1);
-        continue;
-      }
-      if (bidder.isRegistered()) {
-        imported.setUpdated(imported.getUpdated() + 1);
-      } else {
-        imported.setCreated(imported.getCreated() + 1);
-      }
-      if (!dryRun) {
-        change(sale, bidder, wanted, command);
+      if (count(sale, spec, imported) != Effect.NONE && !dryRun) {
+        save(sale, spec, command);
       }
     }
     return Result.newBuilder().setImported(imported).build();
   }
 
-  private Problems check(Sale sale, List<BidderSpec> specs) {
-    var problems = new Problems();
-    Set<String> ids = new HashSet<>();
-    Set<Integer> paddles = new HashSet<>();
-    for (int i = 0; i < specs.size(); i++) {
-      BidderSpec spec = specs.get(i);
-      problems.at(i, spec.getBidder());
-      problems.require(Limits.isId(spec.getBidder()), "bidder", Limits.ID_RULE);
-      problems.require(ids.add(spec.getBidder()), "bidder", "is listed twice");
-      problems.line("name", spec.getName());
-      problems.line("email", spec.getEmail());
-      problems.require(spec.getStatus() != RegistrationStatus.UNRECOGNIZED, "status", "is unknown");
-      problems.amountOrZero("limit", spec.getLimit());
-      problems.require(
-          !(spec.hasLimit() && spec.getClearLimit()), "limit", "cannot be both set and cleared");
-      int paddle = spec.getPaddle();
-      if (paddle != 0) {
-        problems.require(isPaddle(paddle), "paddle", "must be from 1 to " + Limits.MAX_PADDLE);
-        problems.require(paddles.add(paddle), "paddle", "is listed twice");
-        String holder = holder(sale, paddle);
-        if (!holder.isEmpty() && !holder.equals(spec.getBidder())) {
-          problems.conflict(Code.PADDLE_TAKEN, "paddle", "belongs to " + Limits.quote(holder));
-        }
+  /** Checks one bidder of a list, who may not be the first to have that id or paddle. */
+  void check(Sale sale, BidderSpec spec, boolean first, boolean firstPaddle, Problems problems) {
+    problems.require(Limits.isId(spec.getBidder()), "bidder", Limits.ID_RULE);
+    problems.require(first, "bidder", "is listed twice");
+    problems.line("name", spec.getName());
+    problems.line("email", spec.getEmail());
+    problems.require(spec.getStatus() != RegistrationStatus.UNRECOGNIZED, "status", "is unknown");
+    problems.amountOrZero("limit", spec.getLimit());
+    problems.require(
+        !(spec.hasLimit() && spec.getClearLimit()), "limit", "cannot be both set and cleared");
+    int paddle = spec.getPaddle();
+    if (paddle != 0) {
+      problems.require(isPaddle(paddle), "paddle", "must be from 1 to " + Limits.MAX_PADDLE);
+      problems.require(firstPaddle, "paddle", "is listed twice");
+      String holder = holder(sale, paddle);
+      if (!holder.isEmpty() && !holder.equals(spec.getBidder())) {
+        problems.conflict(Code.PADDLE_TAKEN, "paddle", "belongs to " + Limits.quote(holder));
       }
     }
-    return problems;
+  }
+
+  /** Counts what saving a checked bidder would do. */
+  Effect count(Sale sale, BidderSpec spec, Imported.Builder counts) {
+    Bidder bidder = books.bidder(sale, spec.getBidder());
+    BidderRecord present = bidder.state.build();
+    BidderRecord wanted = merge(present, spec);
+    if (wanted.getStatus() == RegistrationStatus.APPROVED) {
+      counts.setApproved(counts.getApproved() + 1);
+    }
+    Effect change = bidder.isRegistered() ? Effect.UPDATE : Effect.CREATE;
+    Effect effect = wanted.equals(present) ? Effect.NONE : change;
+    Catalogue.count(effect, counts);
+    return effect;
+  }
+
+  /** The bidder to whom the sale's import gives this paddle, or "". */
+  String namedFor(Sale sale, int paddle) {
+    return books.records.findId(Keys.importPaddle(sale.id, paddle));
+  }
+
+  /** Steps over up to {@code max} numbers that are taken, and returns whether the next is free. */
+  boolean skipTaken(Sale sale, int max) {
+    for (int i = 0; i < max; i++) {
+      if (holder(sale, sale.state.getLastPaddle() + 1).isEmpty()) {
+        return true;
+      }
+      sale.state.setLastPaddle(sale.state.getLastPaddle() + 1);
+    }
+    return false;
   }
 
   private static BidderRecord merge(BidderRecord present, BidderSpec spec) {
@@ -182,8 +199,11 @@ final class Registry {
     return wanted.build();
   }
 
-  private void change(Sale sale, Bidder bidder, BidderRecord wanted, Command command) {
+  /** Registers or changes a bidder who has been checked. */
+  void save(Sale sale, BidderSpec spec, Command command) {
+    Bidder bidder = books.bidder(sale, spec.getBidder());
     var state = bidder.state;
+    BidderRecord wanted = merge(state.build(), spec);
     if (bidder.isRegistered()) {
       setStatus(sale, bidder, wanted.getStatus());
       if (wanted.getPaddle() != state.getPaddle()) {
@@ -213,9 +233,8 @@ final class Registry {
   }
 
   private int nextPaddle(Sale sale) {
-    do {
-      sale.state.setLastPaddle(sale.state.getLastPaddle() + 1);
-    } while (!holder(sale, sale.state.getLastPaddle()).isEmpty());
+    skipTaken(sale, Integer.MAX_VALUE);
+    sale.state.setLastPaddle(sale.state.getLastPaddle() + 1);
     return sale.state.getLastPaddle();
   }
 
@@ -225,8 +244,8 @@ final class Registry {
   }
 
   private String holder(Sale sale, int paddle) {
-    byte[] id = books.records.store().get(Keys.paddles(sale.id).number(paddle).bytes());
-    return id == null ? "" : Records.id(id);
+    String holder = books.records.findId(Keys.paddles(sale.id).number(paddle));
+    return holder.isEmpty() && sale.isInstalling() ? namedFor(sale, paddle) : holder;
   }
 
   private static boolean isPaddle(int paddle) {

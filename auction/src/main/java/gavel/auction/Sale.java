@@ -3,6 +3,7 @@ package gavel.auction;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.SaleTerms;
 import gavel.protocol.auction.store.ClockChange;
+import gavel.protocol.auction.store.Import;
 import gavel.protocol.auction.store.SaleRecord;
 import gavel.protocol.auction.store.SaleState;
 import java.util.ArrayList;
@@ -25,6 +26,9 @@ final class Sale {
   final List<Bidder> changedBidders = new ArrayList<>();
   final List<Event> newEvents = new ArrayList<>();
   boolean inEntry;
+
+  /** A lot that has closed, as have all before it, or "". Lists of open lots learn and use it. */
+  String closedThrough = "";
 
   private SaleRecord record;
   private Increments increments;
@@ -54,12 +58,40 @@ final class Sale {
     return increments;
   }
 
+  long closedLots() {
+    return state.getSold() + state.getPassed() + state.getWithdrawn() + state.getVoided();
+  }
+
   boolean isTimed() {
     return terms().getKind() == SaleTerms.Kind.TIMED;
   }
 
   boolean isPaused() {
     return state.hasPausedAt();
+  }
+
+  boolean isStaging() {
+    return state.hasImport() && state.getImportOrBuilder().getPhase() == Import.Phase.STAGING;
+  }
+
+  boolean isInstalling() {
+    return state.hasImport() && state.getImportOrBuilder().getPhase() == Import.Phase.INSTALLING;
+  }
+
+  /** When the {@link Installer} next has work here, or {@code Long.MAX_VALUE}. */
+  long importDue(Shard shard) {
+    if (!state.hasImport()) {
+      return Long.MAX_VALUE;
+    }
+    return isStaging() ? state.getImport().getExpiresAt() : shard.previousStamp();
+  }
+
+  /** No imported lot that still lacks its timer ends before this, or {@code Long.MAX_VALUE}. */
+  long firstUnfiledEnd() {
+    Import open = state.getImport();
+    return isInstalling() && open.hasFirstNewEnd()
+        ? open.getFirstNewEnd() + state.getShift() - open.getShift()
+        : Long.MAX_VALUE;
   }
 
   String money(long amount) {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 
 /**
  * The index of deadlines, in two levels. Each sale files its lots by sale time, so a pause moves
@@ -54,8 +55,10 @@ final class Timers {
   /**
    * Handles up to {@code max} timers, closing the lots whose time was up at the previous entry.
    * That entry is committed, so no outage recorded later can give them their time back.
+   *
+   * @param advanceImport takes a step of a sale's import if one is due, which fills the batch
    */
-  void closeDue(int max, BiConsumer<Sale, Lot> close) {
+  void closeDue(int max, BiConsumer<Sale, Lot> close, Predicate<Sale> advanceImport) {
     long cutoff = shard.previousStamp();
     Keys wakes = Keys.wakes();
     List<String> sales = new ArrayList<>();
@@ -67,7 +70,11 @@ final class Timers {
     int left = max;
     for (int i = 0; i < sales.size() && left > 0; i++) {
       Sale sale = books.saleToChange(sales.get(i));
-      left -= sale.isPaused() ? 1 : Math.max(1, sweep(sale, cutoff, left, close));
+      boolean held = sale.isPaused() || sale.isInstalling();
+      left -= held ? 1 : Math.max(1, sweep(sale, cutoff, left, close));
+      if (advanceImport.test(sale)) {
+        left = 0;
+      }
       // A sale with a backlog goes to the back of the queue, so that others close on time.
       reindex(sale, cutoff);
     }
@@ -109,13 +116,23 @@ final class Timers {
   }
 
   private void reindex(Sale sale, long notBefore) {
+    long due = sale.isInstalling() ? Long.MAX_VALUE : findFirst(sale);
+    due = Math.min(due, sale.importDue(shard));
+    if (due == Long.MAX_VALUE) {
+      cancelWake(sale);
+    } else {
+      wakeAt(sale, Math.max(due, notBefore));
+    }
+  }
+
+  /** Notes the sale's first timer, and returns when it fires, or {@code Long.MAX_VALUE}. */
+  private long findFirst(Sale sale) {
     var state = sale.state;
     Keys timers = Keys.timers(sale.id);
     var first = records.first(timers, state.getFirstTimer());
     if (first == null) {
       state.clearFirstTimer().clearOverdueThrough();
-      cancelWake(sale);
-      return;
+      return Long.MAX_VALUE;
     }
     state.setFirstTimer(ByteString.copyFrom(first.getKey()));
     sale.setCurrentLot(Records.id(first.getValue()));
@@ -123,13 +140,11 @@ final class Timers {
     if (time > state.getOverdueThrough()) {
       state.clearOverdueThrough();
     }
-    long due = time + state.getShift();
     if (sale.isPaused()) {
-      cancelWake(sale);
-    } else {
-      long soonest = state.hasOverdueThrough() ? Math.min(due, shard.now()) : due;
-      wakeAt(sale, Math.max(soonest, notBefore));
+      return Long.MAX_VALUE;
     }
+    long due = time + state.getShift();
+    return state.hasOverdueThrough() ? Math.min(due, shard.now()) : due;
   }
 
   private void wakeAt(Sale sale, long time) {

@@ -89,7 +89,6 @@ final class Views {
 
   static SaleView sale(Sale sale) {
     var state = sale.state;
-    long closed = state.getSold() + state.getPassed() + state.getWithdrawn() + state.getVoided();
     return SaleView.newBuilder()
         .setSale(sale.id)
         .setHouse(sale.record().getHouse())
@@ -99,7 +98,7 @@ final class Views {
         .setPausedAt(state.getPausedAt())
         .setCurrentLot(state.getCurrentLot())
         .setLots(state.getLots())
-        .setOpenLots(state.getLots() - closed)
+        .setOpenLots(state.getLots() - sale.closedLots())
         .setCreatedAt(sale.record().getCreatedAt())
         .build();
   }

@@ -159,6 +159,7 @@ class GarbageTest {
     long number = NUMBERS.get(random.nextInt(NUMBERS.size()));
     return switch (field.getJavaType()) {
       case STRING -> TEXTS.get(random.nextInt(TEXTS.size()));
+      case BYTE_STRING -> ByteString.EMPTY;
       case LONG -> number;
       case INT -> (int) number;
       case BOOLEAN -> random.nextBoolean();

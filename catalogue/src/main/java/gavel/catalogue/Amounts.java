@@ -82,6 +82,10 @@ final class Amounts {
 
   /** An amount that may be left out with a dash or a word. */
   @Nullable Long optional(Cell cell) throws Unreadable {
+    Long minor = known.get(cell);
+    if (minor != null) {
+      return minor;
+    }
     return NOTHING.matcher(cell.text()).matches() ? null : read(cell);
   }
 

@@ -60,8 +60,8 @@ public final class BidderList {
   private BidderSpec bidder(Row row) {
     String name =
         table.has(NAME)
-            ? table.text(row, NAME)
-            : (table.text(row, FIRST_NAME) + " " + table.text(row, LAST_NAME)).strip();
+            ? table.line(row, NAME)
+            : (table.line(row, FIRST_NAME) + " " + table.line(row, LAST_NAME)).strip();
     BidderSpec.Builder bidder =
         BidderSpec.newBuilder()
             .setBidder(ids.of(row))

@@ -107,7 +107,7 @@ public final class Catalogue {
     LotSpec.Builder lot =
         LotSpec.newBuilder()
             .setLot(ids.of(row))
-            .setTitle(table.text(row, TITLE).replace('\n', ' ').replace('\t', ' '))
+            .setTitle(table.line(row, TITLE))
             .setOpening(amount(row, OPENING, this::opening))
             .setReserve(amount(row, RESERVE, amounts::optional))
             .setDescription(table.text(row, DESCRIPTION))

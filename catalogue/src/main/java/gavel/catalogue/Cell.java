@@ -51,6 +51,9 @@ record Cell(Kind kind, String text) {
 
   /** Gives one spelling to what looks the same: accents, spaces, line ends and wide digits. */
   private static String plain(String text) {
+    if (isPlain(text)) {
+      return text;
+    }
     char[] chars = Normalizer.normalize(text, Normalizer.Form.NFC).toCharArray();
     for (int i = 0; i < chars.length; i++) {
       char c = chars[i];
@@ -63,6 +66,17 @@ record Cell(Kind kind, String text) {
       }
     }
     return new String(chars);
+  }
+
+  /** Below the combining marks, normalising changes nothing. */
+  private static boolean isPlain(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      char c = text.charAt(i);
+      if (c >= '\u0300' || c == '\r' || c == '\u00A0') {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** The text, without any grouping or empty decimals that a number format gave a whole number. */

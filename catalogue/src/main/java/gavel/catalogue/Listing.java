@@ -23,9 +23,9 @@ public final class Listing<T> {
     return table.ignored();
   }
 
-  /** Says where a ledger's objection lies. Its index counts from the item {@code first}. */
-  public Fault locate(Refusal.Problem problem, int first) {
-    Row row = table.rows().get(first + problem.getIndex());
+  /** Says where a ledger's objection lies. */
+  public Fault locate(Refusal.Problem problem) {
+    Row row = table.rows().get(problem.getIndex());
     return table.fault(row, problem.getField(), problem.getDetail());
   }
 }

@@ -139,6 +139,11 @@ final class Table {
     return found == null ? null : value(row, found.getFirst(), field, reader);
   }
 
+  /** Text that is shown on one line, though its cell may have been wrapped by hand. */
+  String line(Row row, Field field) {
+    return text(row, field).replace('\n', ' ').replace('\t', ' ');
+  }
+
   String text(Row row, Field field) {
     String text = value(row, field, Cell::text);
     return text == null ? "" : text;

@@ -14,6 +14,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import java.util.zip.CRC32;
+import java.util.zip.CheckedInputStream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipException;
+import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
 import org.apache.commons.compress.archivers.zip.ZipFile;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.input.BoundedInputStream;
@@ -49,7 +54,7 @@ final class Workbook {
           0, "this is an old .xls workbook, or has a password; save it as plain xlsx");
     }
     try {
-      requireBounded(file);
+      requireSound(file);
       var options =
           new ReadingOptions(/* withCellFormat= */ true, /* cellInErrorIfParseError= */ true);
       try (var book = new ReadableWorkbook(new ByteArrayInputStream(file), options)) {
@@ -61,18 +66,29 @@ final class Workbook {
     }
   }
 
-  /** A small zip file can unpack to more than a gateway's memory, and may lie about its size. */
-  private static void requireBounded(byte[] file) throws IOException, BadFile {
+  /**
+   * A small zip file can unpack to more than a gateway's memory, and may lie about its size. The
+   * library checks no checksum, so one flipped bit could change a price.
+   */
+  private static void requireSound(byte[] file) throws IOException, BadFile {
     long room = MAX_UNPACKED_BYTES;
     try (ZipFile zip = ZipFile.builder().setByteArray(file).get()) {
       for (var entries = zip.getEntries(); entries.hasMoreElements(); ) {
-        var part =
-            BoundedInputStream.builder().setInputStream(zip.getInputStream(entries.nextElement()));
+        ZipArchiveEntry entry = entries.nextElement();
+        // For other methods the library looks for codecs that are not here, and throws an Error.
+        if (entry.getMethod() != ZipEntry.DEFLATED && entry.getMethod() != ZipEntry.STORED) {
+          throw new ZipException(entry.getName() + " is not compressed as a workbook is");
+        }
+        var checked = new CheckedInputStream(zip.getInputStream(entry), new CRC32());
+        var part = BoundedInputStream.builder().setInputStream(checked);
         try (var bounded = part.setMaxCount(room + 1).get()) {
           room -= IOUtils.consume(bounded);
         }
         if (room < 0) {
           throw new BadFile(0, "the workbook unpacks to over 256 MB; split it, or save it as CSV");
+        }
+        if (checked.getChecksum().getValue() != entry.getCrc()) {
+          throw new ZipException(entry.getName() + " does not match its checksum");
         }
       }
     }

@@ -19,14 +19,14 @@ class BidderListTest {
     String file =
         """
         Client No.;First name;Surname;E-mail;Paddle #;Approved?;Credit limit (£)
-        c1;Ann;Lee;ann@example.com;012;Yes;1.500,00
+        c1;"Ann\nMay";Lee;ann@example.com;012;Yes;1.500,00
         c2;;Roe;;;pending;unlimited
         """;
     assertThat(read(file))
         .containsExactly(
             BidderSpec.newBuilder()
                 .setBidder("c1")
-                .setName("Ann Lee")
+                .setName("Ann May Lee")
                 .setEmail("ann@example.com")
                 .setPaddle(12)
                 .setStatus(RegistrationStatus.APPROVED)

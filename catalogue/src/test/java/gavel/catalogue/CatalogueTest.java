@@ -163,10 +163,14 @@ class CatalogueTest {
   void reportsUnknownColumnsAndLocatesALedgersObjection() throws BadFile {
     byte[] file = "Lot,Shelf,Title,StartPrice\n1,x,a,5\n\n2,y,b,5".getBytes(UTF_8);
     Listing<LotSpec> listing = Catalogue.read(file, LIVE, hints());
-    var problem = Refusal.Problem.newBuilder().setField("opening").setDetail("it has bids").build();
+    var problem =
+        Refusal.Problem.newBuilder()
+            .setIndex(1)
+            .setField("opening")
+            .setDetail("it has bids")
+            .build();
     assertThat(listing.ignoredColumns()).containsExactly("Shelf");
-    assertThat(listing.locate(problem, 1))
-        .isEqualTo(new Fault(4, "StartPrice", "D4", "it has bids"));
+    assertThat(listing.locate(problem)).isEqualTo(new Fault(4, "StartPrice", "D4", "it has bids"));
   }
 
   @Test

@@ -30,6 +30,7 @@ final class AccountsCommand implements Callable<Integer> {
   InetSocketAddress listen;
 
   @Mixin NodeOptions node;
+  @Mixin HttpOptions http;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -39,7 +40,11 @@ final class AccountsCommand implements Callable<Integer> {
     return NodeOptions.serve(
         "accounts",
         Receiver.start(
-            listen, data, secrets.webhook(), (token, sale) -> house(tokens, token, sale)));
+            listen,
+            http.jdkTls(listen, secrets),
+            data,
+            secrets.webhook(),
+            (token, sale) -> house(tokens, token, sale)));
   }
 
   private static String house(Tokens tokens, String token, String sale) {

@@ -1,9 +1,16 @@
 package gavel.cli;
 
+import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLHandshakeException;
+import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -19,6 +26,7 @@ final class Api {
 
   private final String url;
   private final String token;
+  private @Nullable SSLSocketFactory tls;
 
   record Answer(int status, JsonNode body) {
     boolean ok() {
@@ -43,6 +51,14 @@ final class Api {
     this.token = token;
   }
 
+  /** Trusts the PEM certificates in the file, in place of the JDK's. */
+  Api trusting(Path authorities) throws IOException {
+    try (InputStream pem = Files.newInputStream(authorities)) {
+      tls = HttpOptions.jdk(SslContextBuilder.forClient().trustManager(pem)).getSocketFactory();
+    }
+    return this;
+  }
+
   Answer get(String path) {
     return send("GET", path, "", new byte[0]);
   }
@@ -55,6 +71,9 @@ final class Api {
   Answer send(String method, String path, String type, byte[] body) {
     try {
       var http = (HttpURLConnection) URI.create(url + path).toURL().openConnection();
+      if (tls != null && http instanceof HttpsURLConnection https) {
+        https.setSSLSocketFactory(tls);
+      }
       http.setRequestMethod(method);
       http.setRequestProperty("Authorization", "Bearer " + token);
       http.setConnectTimeout(QUESTION_MILLIS);
@@ -70,6 +89,9 @@ final class Api {
         return new Answer(
             status, json ? JsonMapper.shared().readTree(in) : MissingNode.getInstance());
       }
+    } catch (SSLHandshakeException e) {
+      throw new Failure(
+          url + " is not trusted; --ca-file takes what 'gavel ca' prints: " + e.getMessage(), e);
     } catch (IOException | JacksonException e) {
       String detail = url + " does not answer: " + e.getMessage();
       return new Answer(503, JsonMapper.shared().createObjectNode().put("detail", detail));

@@ -18,8 +18,10 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** The {@code --dir} option, and the files of the local cluster that it names. */
 public final class ClusterFolder {
+  private static final Path DEFAULT = Path.of(".gavel");
+
   @Option(names = "--dir", paramLabel = "D", description = "The local cluster's folder.")
-  private Path dir = Path.of(".gavel");
+  private Path dir = DEFAULT;
 
   /** The folder with links resolved, so that every spelling of it finds the same processes. */
   public Path path() {
@@ -28,6 +30,17 @@ public final class ClusterFolder {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** A command on this folder, as it can be pasted into the user's shell. */
+  public String command(String name) {
+    String launcher = System.getProperty("gavel.launcher", "gavel");
+    String line = shellWord(launcher) + " " + name;
+    return dir.equals(DEFAULT) ? line : line + " --dir " + shellWord(path().toString());
+  }
+
+  private static String shellWord(String text) {
+    return text.matches("[\\w./@%+:,-]+") ? text : "'" + text.replace("'", "'\\''") + "'";
   }
 
   /** Waits for any other command that is starting or stopping nodes. Closing unlocks. */
@@ -48,13 +61,18 @@ public final class ClusterFolder {
   public ClusterFile read() throws IOException {
     if (!exists()) {
       throw new Failure(
-          "there is no cluster in " + path() + "; name one with --dir, or run 'gavel up'");
+          "there is no cluster in " + path() + "; name one with --dir, or run: " + command("up"));
     }
     try {
       return Json.MAPPER.readValue(Files.readAllBytes(clusterFile()), ClusterFile.class);
     } catch (JacksonException e) {
       throw new Failure(clusterFile() + " is damaged: " + e.getOriginalMessage(), e);
     }
+  }
+
+  /** Loads the classes that {@link #read} needs. */
+  static void preload() {
+    Json.MAPPER.readerFor(ClusterFile.class);
   }
 
   void write(ClusterFile cluster) throws IOException {

@@ -1,17 +1,20 @@
 package gavel.cli;
 
+import gavel.gateway.CertificateFiles;
 import gavel.gateway.Gateway;
 import gavel.gateway.GatewayConfig;
 import gavel.gateway.Limits;
 import gavel.gateway.auth.IdentityProvider;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -42,14 +45,26 @@ final class GatewayCommand implements Callable<Integer> {
 
   @Mixin NodeOptions node;
 
-  @Option(names = "--lanes", paramLabel = "N", description = "Threads that serve clients.")
-  int lanes = Runtime.getRuntime().availableProcessors();
+  // A lane that had to share its core with the network stack would fall laps behind the others.
+  @Option(
+      names = "--lanes",
+      paramLabel = "N",
+      description = "Threads that serve clients: one fewer than the cores.")
+  int lanes = Math.max(1, Runtime.getRuntime().availableProcessors() - 1);
 
   @Option(names = "--max-connections", paramLabel = "N", description = "Open client sockets.")
   int connections = Limits.DEFAULT.connections();
 
+  @Option(
+      names = "--max-request-rate",
+      paramLabel = "N",
+      description = "HTTP requests a second on each lane, from one bidder or one address.")
+  int requestRate = Limits.DEFAULT.requestsPerSecond();
+
   @ArgGroup(exclusive = false)
   @Nullable Tls tls;
+
+  @Mixin HttpOptions http;
 
   @Option(
       names = "--identity-provider",
@@ -64,7 +79,7 @@ final class GatewayCommand implements Callable<Integer> {
       names = "--peer",
       split = ",",
       paramLabel = "URL",
-      description = "All gateways, for the demo's links.")
+      description = "All gateways, so that pages can move to another.")
   List<String> peers = new ArrayList<>();
 
   @Option(names = "--no-warm-up", description = "Listen at once, without rehearsing a storm.")
@@ -75,7 +90,7 @@ final class GatewayCommand implements Callable<Integer> {
         names = "--tls-cert",
         required = true,
         paramLabel = "FILE",
-        description = "Serve HTTPS with this PEM certificate chain.")
+        description = "Serve HTTPS with this PEM certificate chain, and any that replaces it.")
     Path certificate;
 
     @Option(
@@ -88,6 +103,9 @@ final class GatewayCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (requestRate < 1 || requestRate > 1_000_000) {
+      throw new Failure("--max-request-rate must be from 1 to 1000000");
+    }
     Secrets secrets = node.secrets();
     var config =
         new GatewayConfig(
@@ -98,17 +116,28 @@ final class GatewayCommand implements Callable<Integer> {
             secrets.token(),
             providers.stream().map(IdentityProvider::parse).toList(),
             lanes,
-            tls == null ? null : new GatewayConfig.Tls(tls.certificate, tls.key),
+            tls(secrets),
+            !http.exposes(listen),
             demo,
             peers,
-            Limits.DEFAULT.withConnections(connections),
+            Limits.DEFAULT.withCapacity(connections, requestRate),
             !noWarmUp);
     Ports.requireFree(listen);
-    if (tls == null && !listen.getAddress().isLoopbackAddress()) {
-      LoggerFactory.getLogger("Node")
-          .warn(
-              "tokens cross the network in the clear; give --tls-cert, or put a TLS proxy in front");
-    }
     return NodeOptions.serve(name, Gateway.start(config));
+  }
+
+  private @Nullable Supplier<SslContext> tls(Secrets secrets) throws IOException {
+    if (tls != null) {
+      if (http.plain || !http.names.isEmpty()) {
+        throw new Failure("--tls-cert goes with neither --plain-http nor --tls-name");
+      }
+      return CertificateFiles.watch(tls.certificate, tls.key);
+    }
+    SslContextBuilder issued = http.tls(listen, secrets);
+    if (issued == null) {
+      return null;
+    }
+    SslContext context = issued.build();
+    return () -> context;
   }
 }

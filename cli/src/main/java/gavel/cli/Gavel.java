@@ -50,21 +50,29 @@ public final class Gavel {
           LedgerCommand.class,
           GatewayCommand.class,
           AccountsCommand.class,
-          SecretsCommand.class);
+          SecretsCommand.class,
+          CaCommand.class,
+          MetricsTokenCommand.class);
 
   private Gavel() {}
 
   public static void main(String[] args) {
+    System.exit(run(args));
+  }
+
+  static int run(String... args) {
+    if (args.length > 0 && args[0].equals("import")) {
+      ImportCommand.PRELOAD.start();
+    }
     var gavel = new CommandLine(new Gavel());
     commandsFor(args).forEach(gavel::addSubcommand);
-    System.exit(
-        gavel
-            .registerConverter(InetSocketAddress.class, Addresses::convert)
-            .setCaseInsensitiveEnumValuesAllowed(true)
-            .setOverwrittenOptionsAllowed(true)
-            .setParameterExceptionHandler(Gavel::misused)
-            .setExecutionExceptionHandler(Gavel::failed)
-            .execute(args));
+    return gavel
+        .registerConverter(InetSocketAddress.class, Addresses::convert)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setOverwrittenOptionsAllowed(true)
+        .setParameterExceptionHandler(Gavel::misused)
+        .setExecutionExceptionHandler(Gavel::failed)
+        .execute(args);
   }
 
   /** Only the command that is named, if one is: loading them all would slow every start. */

@@ -17,11 +17,15 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 @Command(
     name = "import",
     description = "Loads a catalogue or a list of bidders into an existing sale.")
 final class ImportCommand implements Callable<Integer> {
+  /** Loading the JSON library takes as long as reading the arguments, so the two overlap. */
+  static final Thread PRELOAD = Thread.ofPlatform().daemon().unstarted(ImportCommand::preload);
+
   private static final int MAX_FILE_BYTES = 32 << 20;
 
   @Parameters(paramLabel = "FILE", description = "CSV, TSV or xlsx.")
@@ -65,6 +69,12 @@ final class ImportCommand implements Callable<Integer> {
       description = "In place of --dir: any gateway, with a staff token in GAVEL_TOKEN.")
   @Nullable String gateway;
 
+  @Option(
+      names = "--ca-file",
+      paramLabel = "FILE",
+      description = "PEM certificates to trust for it.")
+  @Nullable Path caFile;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (Files.isDirectory(file) || Files.size(file) > MAX_FILE_BYTES) {
@@ -73,8 +83,11 @@ final class ImportCommand implements Callable<Integer> {
     byte[] content = Files.readAllBytes(file);
     String salePath = "/v1/sales/" + encode(sale);
     String path = salePath + (bidders ? "/bidders/import" : "/catalogue") + query();
+    // Two threads that initialise the same classes can deadlock.
+    PRELOAD.join();
     Api api = connect();
-    Thread progress = Thread.ofVirtual().start(() -> showProgress(api, salePath));
+    // A virtual thread would start the JDK's poller, for which the JVM waits 0.3 s as it exits.
+    Thread progress = Thread.ofPlatform().daemon().start(() -> showProgress(api, salePath));
     Answer answer = api.send("POST", path, "application/octet-stream", content);
     progress.interrupt();
     progress.join();
@@ -86,13 +99,19 @@ final class ImportCommand implements Callable<Integer> {
     return 0;
   }
 
+  private static void preload() {
+    ClusterFolder.preload();
+    JsonMapper.shared().readTree("{}");
+  }
+
   private Api connect() throws IOException {
     String token = System.getenv("GAVEL_TOKEN");
     if (gateway != null) {
       if (token == null) {
         throw new Failure("--gateway needs a staff token in the variable GAVEL_TOKEN");
       }
-      return new Api(gateway, token);
+      var api = new Api(gateway, token);
+      return caFile == null ? api : api.trusting(caFile);
     }
     ClusterFile cluster = folder.read();
     for (String url : cluster.gateways()) {
@@ -101,7 +120,7 @@ final class ImportCommand implements Callable<Integer> {
         return api;
       }
     }
-    throw new Failure("no gateway answers; start the cluster with 'gavel up'");
+    throw new Failure("no gateway answers; start the cluster with: " + folder.command("up"));
   }
 
   private String query() {
@@ -126,14 +145,17 @@ final class ImportCommand implements Callable<Integer> {
     return URLEncoder.encode(text, UTF_8).replace("+", "%20");
   }
 
-  /** A long file is saved in parts, so the sale's own count shows how far it has got. */
   private void showProgress(Api api, String salePath) {
     try {
       for (int seconds = 1; ; seconds++) {
         Thread.sleep(Duration.ofSeconds(1));
-        JsonNode count = api.get(salePath + "/summary").body().findPath(noun());
-        System.err.printf(
-            "%d s: working; the sale has %,d %s so far%n", seconds, count.asLong(0), noun());
+        JsonNode progress = api.get(salePath + "/import").body();
+        long rows = progress.path("rows").asLong(0);
+        long saved = progress.path("saved").asLong(0);
+        long done = saved > 0 ? saved : progress.path("checked").asLong(0);
+        String state =
+            "%s %,d of %,d %s".formatted(saved > 0 ? "saved" : "checked", done, rows, noun());
+        System.err.printf("%d s: %s%n", seconds, rows == 0 ? "working" : state);
       }
     } catch (InterruptedException finished) {
       Thread.currentThread().interrupt();

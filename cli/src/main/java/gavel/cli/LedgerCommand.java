@@ -3,6 +3,7 @@ package gavel.cli;
 import gavel.accounts.WebhookSink;
 import gavel.cli.operator.LedgerMonitor;
 import gavel.directory.Settings;
+import gavel.gateway.auth.MetricsToken;
 import gavel.ledger.LedgerSettings;
 import gavel.protocol.wire.Node;
 import gavel.storage.LedgerConfig;
@@ -75,6 +76,8 @@ final class LedgerCommand implements Callable<Integer> {
       description = "Serve /healthz, /readyz and /metrics here.")
   @Nullable InetSocketAddress monitor;
 
+  @Mixin HttpOptions http;
+
   @Option(
       names = "--witness",
       paramLabel = "DIR",
@@ -109,12 +112,16 @@ final class LedgerCommand implements Callable<Integer> {
     if (monitor != null) {
       Ports.requireFree(monitor);
     }
-    var ledger = LedgerProcess.start(config, new WebhookSink(accounts, secrets.webhook()));
+    var ledger =
+        LedgerProcess.start(
+            config, new WebhookSink(accounts, secrets.webhook(), secrets::authorities));
     if (monitor != null) {
       // It answers until the process ends, through the hand-over too.
       var _ =
           new LedgerMonitor(
               monitor,
+              http.jdkTls(monitor, secrets),
+              http.exposes(monitor) ? new MetricsToken(secrets.cluster()) : null,
               () ->
                   ledger.ask(
                       it ->

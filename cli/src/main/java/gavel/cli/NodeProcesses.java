@@ -16,7 +16,7 @@ import java.util.Optional;
 /** Starts, finds and stops the processes of a local cluster. */
 final class NodeProcesses {
   private static final Duration LONGEST_LAUNCH = Duration.ofSeconds(30);
-  private static final Duration GRACE = Duration.ofSeconds(10);
+  private static final Duration GRACE = Duration.ofSeconds(30);
 
   // Job control gives the node a process group of its own, out of reach of the terminal's signals.
   private static final String DETACH =
@@ -39,6 +39,9 @@ final class NodeProcesses {
     command.addAll(extraOptions);
     var builder = new ProcessBuilder(command).directory(folder.path().toFile());
     builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    // A node sizes itself by its cores, and here it has only a share of them.
+    int share = Runtime.getRuntime().availableProcessors() / folder.read().nodes().size();
+    builder.environment().putIfAbsent("GAVEL_CORES", Integer.toString(Math.max(2, share)));
     Process shell = builder.redirectError(Redirect.DISCARD).start();
     try (var output = shell.getInputStream()) {
       return Long.parseLong(new String(output.readAllBytes(), UTF_8).strip());

@@ -1,10 +1,13 @@
 package gavel.cli;
 
+import gavel.transport.Authority;
 import java.io.IOException;
 import java.io.Reader;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
 import java.util.Base64;
 import java.util.List;
 import java.util.Properties;
@@ -27,6 +30,8 @@ public final class Secrets {
     var secrets = new Secrets(file);
     try (Reader reader = Files.newBufferedReader(file)) {
       secrets.entries.load(reader);
+    } catch (CharacterCodingException | IllegalArgumentException e) {
+      throw new Failure(file + " is not a file of secrets, as 'gavel secrets' writes", e);
     }
     return secrets;
   }
@@ -38,6 +43,7 @@ public final class Secrets {
         # Each entry may list several secrets, with commas. The first is used; all are accepted.
 
         # Nodes and operators' commands prove themselves to ledgers with this.
+        # Nodes' own TLS certificates and the token for metrics come from it too.
         cluster=%s
         # Signs staff and bidder tokens. Gateways and the accounts receiver need it.
         token=%s
@@ -49,6 +55,11 @@ public final class Secrets {
 
   public List<String> cluster() {
     return entry("cluster");
+  }
+
+  /** What vouches for the certificates that nodes issue to themselves: one for each secret. */
+  List<X509Certificate> authorities() {
+    return cluster().stream().map(secret -> Authority.of(secret).certificate()).toList();
   }
 
   public List<String> token() {
@@ -64,7 +75,11 @@ public final class Secrets {
     if (value.isEmpty()) {
       throw new Failure(file + " has no '" + name + "' secret; 'gavel secrets' writes all three");
     }
-    return List.of(value.split("\\s*,\\s*", 0));
+    List<String> values = List.of(value.split("\\s*,\\s*", 0));
+    if (values.isEmpty() || values.contains("")) {
+      throw new Failure(file + " has an empty secret among those of '" + name + "'");
+    }
+    return values;
   }
 
   private static String random() {

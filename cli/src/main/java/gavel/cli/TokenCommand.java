@@ -3,7 +3,6 @@ package gavel.cli;
 import gavel.gateway.auth.Role;
 import gavel.gateway.auth.Tokens;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -29,22 +28,15 @@ final class TokenCommand implements Callable<Integer> {
   @Option(names = "--hours", paramLabel = "N", description = "How long it lasts.")
   int hours = 24;
 
-  @Mixin ClusterFolder folder;
-
-  @Option(
-      names = "--secrets",
-      paramLabel = "FILE",
-      description = "The secrets of a cluster on other machines, in place of --dir.")
-  @Nullable Path secretsFile;
+  @Mixin SecretsSource secrets;
 
   @Override
   public Integer call() throws IOException {
     if (hours < 1) {
       throw new Failure("--hours must be at least 1");
     }
-    Secrets secrets = secretsFile == null ? folder.secrets() : Secrets.read(secretsFile);
     System.out.println(
-        new Tokens(secrets.token()).issue(house, name, role, sale, Duration.ofHours(hours)));
+        new Tokens(secrets.read().token()).issue(house, name, role, sale, Duration.ofHours(hours)));
     return 0;
   }
 }

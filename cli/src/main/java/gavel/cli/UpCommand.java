@@ -44,7 +44,7 @@ final class UpCommand implements Callable<Integer> {
     printLinks(cluster);
     if (detach) {
       owned = List.of();
-      System.out.println("Stop it with: gavel down --dir " + folder.path());
+      System.out.println("Stop it with: " + folder.command("down"));
       return 0;
     }
     System.out.println("Ctrl-C stops it and keeps the data.");
@@ -67,8 +67,8 @@ final class UpCommand implements Callable<Integer> {
     List<Node> stopped = cluster.stopped();
     if (stopped.isEmpty()) {
       throw new Failure(
-          "the cluster in %s is already running at %s; 'gavel down' stops it"
-              .formatted(folder.path(), planned.gateways().getFirst()));
+          "the cluster in %s is already running at %s; stop it with: %s"
+              .formatted(folder.path(), planned.gateways().getFirst(), folder.command("down")));
     }
     LocalCluster.requireFreePorts(stopped);
     boolean isNew = !planned.formed();
@@ -82,7 +82,7 @@ final class UpCommand implements Callable<Integer> {
       cluster.markFormed();
       await(processes, "the gateways and the accounts receiver", readiness::othersServe);
       if (!Poll.until(USUAL_CATCH_UP, readiness::ledgersCaughtUp)) {
-        System.out.println("Some ledgers are still catching up; 'gavel status' shows which.");
+        System.out.println("Some ledgers are still catching up; see: " + folder.command("status"));
       }
       // A restarted cluster has bidders waiting. A new one may as well be fast from its first bid.
       if (isNew) {

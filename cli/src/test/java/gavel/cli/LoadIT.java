@@ -1,9 +1,11 @@
 package gavel.cli;
 
 import static gavel.cli.Run.gavel;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.client.Answer;
 import gavel.client.Bid;
 import gavel.client.GavelClient;
 import gavel.client.Json;
@@ -33,6 +35,8 @@ import tools.jackson.databind.JsonNode;
 /** Real processes under {@code gavel load}. {@code -Dgavel.faults=a,b} picks other faults. */
 @Tag("faults")
 class LoadIT {
+  private static final Duration BYSTANDER_PAUSE = Duration.ofMillis(100);
+
   @TempDir static Path dir;
 
   @BeforeAll
@@ -47,7 +51,7 @@ class LoadIT {
 
   static List<String> faults() {
     return List.of(
-        System.getProperty("gavel.faults", "kill-owner-settling,replica-old").split(","));
+        System.getProperty("gavel.faults", "kill-owner-settling,replica-old,flood").split(","));
   }
 
   @ParameterizedTest
@@ -56,6 +60,49 @@ class LoadIT {
     JsonNode figures = figures(load("hot-lot", "--closing", 50, "--fault", fault));
     assertThat(figures.path("fault").asString()).isEqualTo(fault);
     assertThat(figures.path("lots").asInt()).isEqualTo(51);
+  }
+
+  @Test
+  void aBystanderIsAnsweredRightlyBesideACrowdThatRetriesWithoutBound() throws Exception {
+    String staff = cluster().path("staff_token").asString();
+    String lot = GavelClient.path("bystanders", "1");
+    try (var client = new GavelClient(gateways(), Duration.ofMinutes(2))) {
+      createLot(client, "bystanders", "1");
+      List<String> tokens = List.of(token(client, "left"), token(client, "right"));
+      String storm =
+          "hot-lot --unbounded-retries --fault no-quorum-twice --bids 40000 --seconds 20";
+      List<Object> command = new ArrayList<>(List.of("load", "--dir", dir, "--json"));
+      command.addAll(List.of(storm.split(" ")));
+      FutureTask<Run> crowd = new FutureTask<>(() -> gavel(command.toArray()));
+      Thread.ofVirtual().start(crowd);
+
+      // Two bidders outbid each other through both outages, and once more after the crowd has gone.
+      List<Bid> bids = new ArrayList<>();
+      List<Answer> receipts = new ArrayList<>();
+      try {
+        for (boolean last = false; !last; Thread.sleep(BYSTANDER_PAUSE)) {
+          last = crowd.isDone();
+          long ask = requireNonNull(client.lot("bystanders", "1").ask());
+          Bid bid = Bid.of("bystanders", "1", ask, Bid.Kind.EXACT);
+          receipts.add(client.bid(tokens.get(bids.size() % 2), bid));
+          bids.add(bid);
+          assertThat(receipts.getLast().status()).as(receipts.getLast().body()).isEqualTo(201);
+        }
+      } finally {
+        crowd.get();
+      }
+
+      JsonNode figures = figures(crowd.get(), 40_000);
+      assertThat(figures.path("errors").path("no_quorum").asInt()).isPositive();
+      for (int i = 0; i < bids.size(); i++) {
+        assertThat(client.bid(tokens.get(i % 2), bids.get(i))).isEqualTo(receipts.get(i));
+      }
+      assertThat(history(client, staff, lot))
+          .filteredOn(event -> event.path("type").asString().startsWith("bid_"))
+          .extracting(event -> event.path("key").asString())
+          .containsExactlyElementsOf(bids.stream().map(Bid::key).toList());
+      assertThat(client.lot("bystanders", "1").price()).isEqualTo(bids.getLast().amount());
+    }
   }
 
   @Test
@@ -80,26 +127,18 @@ class LoadIT {
 
   @Test
   void theClientFollowsALotWhileEachGatewayDiesInTurn() throws Exception {
-    JsonNode cluster = cluster();
-    String staff = cluster.path("staff_token").asString();
-    List<URI> gateways =
-        cluster.path("gateways").valueStream().map(url -> URI.create(url.asString())).toList();
+    List<URI> gateways = gateways();
     BlockingQueue<LotState> shown = new LinkedBlockingQueue<>();
     try (var client = new GavelClient(gateways, Duration.ofMinutes(1));
         LotStream stream = client.stream(null, shown::add)) {
-      var sale = Map.of("title", "Clocks", "currency", "GBP", "registration", "open");
-      var lot = Map.of("title", "A clock", "opening", 10_000, "ends_at", "2099-01-01T00:00:00Z");
-      client.call(staff, "PUT", GavelClient.path("clocks"), sale);
-      client.call(staff, "PUT", GavelClient.path("clocks", "27A"), lot);
+      createLot(client, "clocks", "27A");
       stream.watch("clocks", "27A");
 
       List<Long> versions = new ArrayList<>();
       for (int i = 1; i <= gateways.size(); i++) {
         String gateway = "gateway-" + i;
         kill(gateway);
-        var bidder = Map.of("bidder", "b" + i);
-        String token =
-            client.call(staff, "POST", "/v1/tokens", bidder).json().path("token").asString();
+        String token = token(client, "b" + i);
         Bid bid = Bid.of("clocks", "27A", 10_000L * i, Bid.Kind.EXACT);
         assertThat(client.bid(token, bid).status()).isEqualTo(201);
         LotState state;
@@ -113,6 +152,37 @@ class LoadIT {
       }
       assertThat(versions).isSorted();
     }
+  }
+
+  private static void createLot(GavelClient client, String sale, String lot) throws Exception {
+    String staff = cluster().path("staff_token").asString();
+    var terms = Map.of("title", "Clocks", "currency", "GBP", "registration", "open");
+    var entry = Map.of("title", "A clock", "opening", 10_000, "ends_at", "2099-01-01T00:00:00Z");
+    client.call(staff, "PUT", GavelClient.path(sale), terms);
+    client.call(staff, "PUT", GavelClient.path(sale, lot), entry);
+  }
+
+  private static String token(GavelClient client, String bidder) throws Exception {
+    String staff = cluster().path("staff_token").asString();
+    Answer answer = client.call(staff, "POST", "/v1/tokens", Map.of("bidder", bidder));
+    return answer.json().path("token").asString();
+  }
+
+  private static List<JsonNode> history(GavelClient client, String staff, String lot)
+      throws Exception {
+    List<JsonNode> events = new ArrayList<>();
+    for (String query = ""; ; ) {
+      JsonNode page = client.call(staff, "GET", lot + "/history" + query, null).json();
+      page.path("events").forEach(events::add);
+      if (page.path("next").isNull()) {
+        return events;
+      }
+      query = "?after=" + GavelClient.escape(page.path("next").asString());
+    }
+  }
+
+  private static List<URI> gateways() throws Exception {
+    return cluster().path("gateways").valueStream().map(url -> URI.create(url.asString())).toList();
   }
 
   private static JsonNode cluster() throws Exception {
@@ -141,12 +211,16 @@ class LoadIT {
     return gavel(all.toArray());
   }
 
-  /** The figures of a run that did its work and found nothing wrong. */
   private static JsonNode figures(Run run) {
+    return figures(run, 900);
+  }
+
+  /** The figures of a run that did its work and found nothing wrong. */
+  private static JsonNode figures(Run run, int bids) {
     JsonNode figures = Json.MAPPER.readTree(run.succeeded());
     assertThat(figures.path("violations").asInt()).isZero();
     assertThat(figures.path("unanswered").asInt()).isZero();
-    assertThat(figures.path("bids").asInt()).isEqualTo(900);
+    assertThat(figures.path("bids").asInt()).isEqualTo(bids);
     assertThat(figures.path("accepted").asInt()).isPositive();
     assertThat(figures.path("bid_to_screen_pairs").asInt()).isPositive();
     assertThat(figures.path("bid_to_screen_pairs_never").asInt()).isZero();

@@ -122,7 +122,7 @@ class LocalClusterIT {
     for (int lot = 101; lot <= 10_150; lot++) {
       rows.append(lot).append("\tSèvres vase\t£1,200\r\n");
     }
-    // The last row is beyond the first command's 10,000, and only the ledger can fault it.
+    // Only the ledger can fault the last row, and by then it has taken all the others.
     Run refused = importing(rows + "99999\tRug\t5\tzero\r\n");
     assertThat(refused.status()).isOne();
     assertThat(refused.err()).contains("row 10052, column Tax Code (cell D10052)");

@@ -1,6 +1,8 @@
 package gavel.cli;
 
 import static gavel.cli.Run.gavel;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.client.Answer;
@@ -13,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -85,6 +88,26 @@ class StoredDataIT {
     assertThat(books.findValuesAsString("lot")).containsExactly("1", "2");
     assertThat(books.get(1).get("id")).isEqualTo(saved("settlement").get("id"));
     assertThat(books.get(1).path("total").asLong()).isEqualTo(12_880);
+
+    // Version 0.1.0 saved an import in one step.
+    if (Files.exists(dir.resolve("staged.json"))) {
+      onlyTheCommittedImportIsSaved(staff);
+    }
+  }
+
+  private static void onlyTheCommittedImportIsSaved(Api staff) throws InterruptedException {
+    for (String sale : List.of("/v1/sales/committed", "/v1/sales/staged")) {
+      Poll.Condition over = () -> staff.get(sale + "/import").body().path("rows").asInt(1) == 0;
+      assertThat(Poll.until(PATIENCE, over)).isTrue();
+    }
+    assertThat(staff.get("/v1/sales/staged").body().path("lots").asInt(1)).isZero();
+    String rows =
+        IntStream.rangeClosed(1, 10_000).mapToObj(lot -> lot + ",Jug,5\n").collect(joining());
+    byte[] file = ("Lot,Title,Opening\n" + rows).getBytes(UTF_8);
+    JsonNode again = staff.send("POST", "/v1/sales/committed/catalogue", "text/csv", file).body();
+    assertThat(again.path("unchanged").asInt(0)).isEqualTo(10_000);
+    JsonNode anew = staff.send("POST", "/v1/sales/staged/catalogue", "text/csv", file).body();
+    assertThat(anew.path("created").asInt(0)).isEqualTo(10_000);
   }
 
   private static Bid maximum(long amount) {

@@ -1,6 +1,7 @@
 package gavel.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
 import java.net.URI;
@@ -11,8 +12,12 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -22,12 +27,22 @@ import org.jspecify.annotations.Nullable;
  * through the next gateway. Safe for use by many threads.
  */
 public final class GavelClient implements AutoCloseable {
+  /** How long a bid goes unanswered before a copy is sent. Longer than most failovers take. */
+  public static final Duration COPY_AFTER = Duration.ofMillis(700);
+
+  /** The most copies that join an unanswered bid. */
+  public static final int MOST_COPIES = 2;
+
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(10);
+
+  private record Ending(
+      int gateway, @Nullable HttpResponse<String> response, @Nullable Throwable failure) {}
 
   private final HttpClient http;
   private final List<URI> gateways;
   private final Duration patience;
   private final AtomicInteger preferred;
+  private final RetryTurns turns = new RetryTurns();
 
   /** {@code patience} is how long a request keeps being retried. */
   public GavelClient(List<URI> gateways, Duration patience) {
@@ -62,22 +77,26 @@ public final class GavelClient implements AutoCloseable {
   }
 
   /**
-   * Places a bid. Unless the answer {@linkplain Answer#settles settles} it, an earlier copy may
-   * have won: send the same bid again to find out.
+   * Places a bid, and sends copies through other gateways while it goes unanswered. Unless the
+   * answer {@linkplain Answer#settles settles} it, an earlier copy may have won: send the same bid
+   * again to find out.
    *
    * @throws IOException if patience ran out with no answer, which leaves the outcome unknown
    */
   public Answer bid(String token, Bid bid) throws IOException, InterruptedException {
-    return send(
-        "POST",
-        path(bid.sale(), bid.lot()) + "/bids",
-        Map.of("Authorization", "Bearer " + token, "Idempotency-Key", bid.key()),
-        Map.of("amount", bid.amount(), "kind", bid.kind().label()));
+    try (RetryTurns.Ticket ticket = turns.ticket(token, bid.sale())) {
+      return send(
+          "POST",
+          path(bid.sale(), bid.lot()) + "/bids",
+          Map.of("Authorization", "Bearer " + token, "Idempotency-Key", bid.key()),
+          Map.of("amount", bid.amount(), "kind", bid.kind().label()),
+          ticket);
+    }
   }
 
   /** A lot's state, never older than any already shown to anyone. */
   public LotState lot(String sale, String lot) throws IOException, InterruptedException {
-    Answer answer = send("GET", path(sale, lot), Map.of(), null);
+    Answer answer = send("GET", path(sale, lot), Map.of(), null, null);
     if (answer.status() != 200) {
       throw new IOException("cannot read lot " + lot + ": " + answer.body());
     }
@@ -87,7 +106,7 @@ public final class GavelClient implements AutoCloseable {
   /** Any other request that is safe to repeat. The body, if any, is sent as JSON. */
   public Answer call(String token, String method, String path, @Nullable Object body)
       throws IOException, InterruptedException {
-    return send(method, path, Map.of("Authorization", "Bearer " + token), body);
+    return send(method, path, Map.of("Authorization", "Bearer " + token), body, null);
   }
 
   /** Opens a stream, which reconnects by itself until it is closed. */
@@ -95,8 +114,13 @@ public final class GavelClient implements AutoCloseable {
     return LotStream.open(http, gateways, token, listener);
   }
 
+  /** Only a bid has a ticket, and only a bid is copied. */
   private Answer send(
-      String method, String path, Map<String, String> headers, @Nullable Object body)
+      String method,
+      String path,
+      Map<String, String> headers,
+      @Nullable Object body,
+      RetryTurns.@Nullable Ticket ticket)
       throws IOException, InterruptedException {
     HttpRequest.Builder request = HttpRequest.newBuilder().timeout(ATTEMPT_TIMEOUT);
     headers.forEach(request::header);
@@ -109,25 +133,52 @@ public final class GavelClient implements AutoCloseable {
     long began = System.nanoTime();
     for (int attempt = 1; ; attempt++) {
       boolean last = System.nanoTime() - began >= patience.toNanos();
-      int index = preferred.get();
-      URI uri = gateways.get(index).resolve(path);
+      int first = preferred.get();
       Duration wait = Backoff.DEFAULT.after(attempt, ThreadLocalRandom.current());
-      try {
-        HttpResponse<String> response =
-            http.send(request.uri(uri).build(), BodyHandlers.ofString());
-        if (last || !Answer.isTemporary(response.statusCode())) {
-          return new Answer(response.statusCode(), response.body());
-        }
-        if (response.statusCode() == 429) {
-          wait = wait.plusSeconds(response.headers().firstValueAsLong("Retry-After").orElse(0));
-        }
-      } catch (IOException e) {
+      Ending ending = race(request, path, first, ticket == null ? 0 : MOST_COPIES);
+      HttpResponse<String> response = ending.response();
+      if (response == null) {
         if (last) {
-          throw new IOException("no answer to " + method + " " + uri + ": " + e, e);
+          URI uri = gateways.get(ending.gateway()).resolve(path);
+          throw new IOException(
+              "no answer to " + method + " " + uri + ": " + ending.failure(), ending.failure());
+        }
+      } else if (last || !Answer.isTemporary(response.statusCode())) {
+        preferred.compareAndSet(first, ending.gateway());
+        return new Answer(response.statusCode(), response.body());
+      } else if (response.statusCode() == 429) {
+        wait = wait.plusSeconds(response.headers().firstValueAsLong("Retry-After").orElse(0));
+      }
+      preferred.compareAndSet(first, (ending.gateway() + 1) % gateways.size());
+      Thread.sleep(wait);
+      if (ticket != null) {
+        ticket.awaitTurn(patience.toNanos() - (System.nanoTime() - began));
+      }
+    }
+  }
+
+  /** The first response to a request or its copies, or else the last of their failures. */
+  private Ending race(HttpRequest.Builder request, String path, int first, int copies)
+      throws InterruptedException {
+    BlockingQueue<Ending> endings = new LinkedBlockingQueue<>();
+    List<Future<?>> sent = new ArrayList<>();
+    try {
+      for (int failures = 0; ; ) {
+        if (sent.size() <= copies) {
+          int gateway = (first + sent.size()) % gateways.size();
+          request.uri(gateways.get(gateway).resolve(path));
+          var exchange = http.sendAsync(request.build(), BodyHandlers.ofString());
+          exchange.whenComplete(
+              (response, failure) -> endings.add(new Ending(gateway, response, failure)));
+          sent.add(exchange);
+        }
+        Ending ending = endings.poll(COPY_AFTER.toMillis(), MILLISECONDS);
+        if (ending != null && (ending.response() != null || ++failures == sent.size())) {
+          return ending;
         }
       }
-      preferred.compareAndSet(index, (index + 1) % gateways.size());
-      Thread.sleep(wait);
+    } finally {
+      sent.forEach(exchange -> exchange.cancel(true));
     }
   }
 

@@ -4,25 +4,25 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.net.URI;
 import java.net.http.HttpClient;
-import java.net.http.WebSocket;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Live lots over a WebSocket that reconnects through the next gateway when it fails or falls
- * silent. The listener is called on one thread, and never with an older version than before.
+ * Live lots over a WebSocket that reconnects through the next gateway when it fails. One that falls
+ * silent is kept until another opens, since the fault may be in this device's own signal. The
+ * listener is called on one thread, and never with an older version than before.
  */
 public final class LotStream implements AutoCloseable {
   /** Receives what the stream learns. */
@@ -37,8 +37,17 @@ public final class LotStream implements AutoCloseable {
     default void notice(JsonNode message) {}
   }
 
-  private static final Duration PING_EVERY = Duration.ofSeconds(2);
-  private static final Duration SILENCE = Duration.ofSeconds(5);
+  /** A stream that has been quiet for this long is pinged. */
+  public static final Duration QUIET = Duration.ofSeconds(2);
+
+  /** A stream that has been quiet for this long, in spite of the ping, may be dead. */
+  public static final Duration SILENCE = Duration.ofSeconds(3);
+
+  /** How long a gateway has to open a stream before the next is tried as well. */
+  public static final Duration HEAD_START = Duration.ofMillis(600);
+
+  /** After a gateway says that it lacks the identity provider's keys. */
+  private static final Duration SIGN_IN_AGAIN = Duration.ofSeconds(1);
 
   private record LotId(String sale, String lot) {}
 
@@ -53,31 +62,24 @@ public final class LotStream implements AutoCloseable {
           1,
           Thread.ofPlatform().name("gavel-stream").daemon().factory(),
           new ThreadPoolExecutor.DiscardPolicy());
-  private final HttpClient http;
-  private final List<URI> gateways;
   private final @Nullable String token;
   private final Listener listener;
   private final ServerClock clock = new ServerClock();
   private final Map<LotId, Watch> watches = new LinkedHashMap<>();
-  private int gateway;
-  private int failures;
-  private @Nullable Connection connection;
+  private final List<CompletableFuture<Void>> waitingPings = new ArrayList<>();
+  private final Dialler dialler;
 
   private LotStream(
       HttpClient http, List<URI> gateways, @Nullable String token, Listener listener) {
-    this.http = http;
-    this.gateways = gateways;
     this.token = token;
     this.listener = listener;
-    this.gateway = ThreadLocalRandom.current().nextInt(gateways.size());
+    this.dialler = new Dialler(http, gateways, thread, new Conversation());
   }
 
   static LotStream open(
       HttpClient http, List<URI> gateways, @Nullable String token, Listener listener) {
     LotStream stream = new LotStream(http, gateways, token, listener);
-    stream.thread.execute(stream::connect);
-    long period = PING_EVERY.toMillis();
-    stream.thread.scheduleWithFixedDelay(stream::checkPulse, period, period, MILLISECONDS);
+    stream.dialler.start();
     return stream;
   }
 
@@ -91,8 +93,8 @@ public final class LotStream implements AutoCloseable {
     thread.execute(
         () -> {
           LotId id = new LotId(sale, lot);
-          if (watches.putIfAbsent(id, new Watch()) == null && connection != null) {
-            connection.watch(id, -1);
+          if (watches.putIfAbsent(id, new Watch()) == null) {
+            send(watchMessage(id, -1));
           }
         });
   }
@@ -101,8 +103,8 @@ public final class LotStream implements AutoCloseable {
   public void unwatch(String sale, String lot) {
     thread.execute(
         () -> {
-          if (watches.remove(new LotId(sale, lot)) != null && connection != null) {
-            connection.send(Map.of("type", "unwatch", "sale", sale, "lot", lot));
+          if (watches.remove(new LotId(sale, lot)) != null) {
+            send(Map.of("type", "unwatch", "sale", sale, "lot", lot));
           }
         });
   }
@@ -112,49 +114,31 @@ public final class LotStream implements AutoCloseable {
     CompletableFuture<Void> done = new CompletableFuture<>();
     thread.execute(
         () -> {
-          if (connection == null) {
-            done.completeExceptionally(new IllegalStateException("the stream is not connected"));
-          } else {
-            connection.ping(done);
+          waitingPings.removeIf(Future::isDone);
+          waitingPings.add(done);
+          Connection connection = dialler.connection();
+          if (connection != null) {
+            connection.ping();
           }
         });
-    return done.orTimeout(SILENCE.toMillis(), MILLISECONDS);
+    return done.orTimeout(Connection.TIMEOUT.toMillis(), MILLISECONDS);
   }
 
-  private void connect() {
-    gateway = (gateway + 1) % gateways.size();
-    URI uri =
-        URI.create(
-            gateways.get(gateway).resolve("/v1/stream").toString().replaceFirst("http", "ws"));
-    Connection fresh = new Connection();
-    connection = fresh;
-    http.newWebSocketBuilder()
-        .connectTimeout(SILENCE)
-        .buildAsync(uri, fresh)
-        .whenComplete(
-            (socket, failure) -> {
-              if (failure == null) {
-                fresh.opened.complete(socket);
-              } else {
-                thread.execute(fresh::lose);
-              }
-            });
-    if (token != null) {
-      fresh.send(Map.of("type", "auth", "token", token));
+  /** Without a connection it is dropped, since the next one is told everything afresh. */
+  private void send(Map<String, Object> message) {
+    Connection connection = dialler.connection();
+    if (connection != null) {
+      connection.send(message);
     }
-    watches.forEach((id, watch) -> fresh.watch(id, watch.version));
-    fresh.ping(new CompletableFuture<>());
   }
 
-  private void checkPulse() {
-    if (connection == null) {
-      return;
+  private static Map<String, Object> watchMessage(LotId id, long since) {
+    Map<String, Object> message =
+        new HashMap<>(Map.of("type", "watch", "sale", id.sale(), "lot", id.lot()));
+    if (since >= 0) {
+      message.put("since", since);
     }
-    if (System.nanoTime() - connection.heardAt > SILENCE.toNanos()) {
-      connection.lose();
-    } else {
-      connection.ping(new CompletableFuture<>());
-    }
+    return message;
   }
 
   private void show(LotState state) {
@@ -179,106 +163,53 @@ public final class LotStream implements AutoCloseable {
   public void close() {
     thread.execute(
         () -> {
-          if (connection != null) {
-            connection.opened.thenAccept(WebSocket::abort);
-          }
+          dialler.abortAll();
           thread.shutdownNow();
         });
   }
 
-  private final class Connection implements WebSocket.Listener {
-    private record Ping(Instant sent, CompletableFuture<Void> done) {}
-
-    private final CompletableFuture<WebSocket> opened = new CompletableFuture<>();
-    private final StringBuilder text = new StringBuilder();
-    private final Map<Long, Ping> pings = new HashMap<>();
-    // A WebSocket takes one message at a time, so sends are chained.
-    private CompletableFuture<WebSocket> sending = opened;
-    private long nextPing;
-    private long heardAt = System.nanoTime();
-
-    void send(Map<String, Object> message) {
-      String json = Json.MAPPER.writeValueAsString(message);
-      sending = sending.thenCompose(socket -> socket.sendText(json, true));
-    }
-
-    void watch(LotId id, long since) {
-      Map<String, Object> message =
-          new HashMap<>(Map.of("type", "watch", "sale", id.sale(), "lot", id.lot()));
-      if (since >= 0) {
-        message.put("since", since);
+  private final class Conversation implements Dialler.Listener {
+    @Override
+    public void greet(Connection fresh) {
+      if (token != null) {
+        fresh.send(Map.of("type", "auth", "token", token));
       }
-      send(message);
     }
 
-    void ping(CompletableFuture<Void> done) {
-      pings.put(++nextPing, new Ping(Instant.now(), done));
-      send(Map.of("type", "ping", "id", nextPing));
+    @Override
+    public void chosen(Connection connection) {
+      watches.forEach((id, watch) -> connection.send(watchMessage(id, watch.version)));
     }
 
-    void lose() {
-      if (!equals(connection)) {
-        return;
-      }
-      connection = null;
-      opened.thenAccept(WebSocket::abort);
-      Duration wait = Backoff.DEFAULT.after(++failures, ThreadLocalRandom.current());
-      thread.schedule(LotStream.this::connect, wait.toMillis(), MILLISECONDS);
+    @Override
+    public void doubted() {
       watches.keySet().forEach(LotStream.this::markStale);
     }
 
-    private void receive(String json, Instant received) {
-      if (!equals(connection)) {
-        return;
-      }
-      heardAt = System.nanoTime();
+    @Override
+    public void received(Connection connection, String json, Instant at) {
       JsonNode message = Json.MAPPER.readTree(json);
       switch (message.path("type").asString()) {
         case "lot" -> show(Json.MAPPER.treeToValue(message, LotState.class));
         case "stale" ->
             markStale(new LotId(message.path("sale").asString(), message.path("lot").asString()));
-        case "reconnect" -> lose();
+        case "reconnect" -> dialler.lost(connection);
         case "pong" -> {
-          failures = 0;
-          Ping ping = pings.remove(message.path("id").asLong());
-          if (ping != null) {
-            clock.observe(
-                ping.sent(), Instant.parse(message.path("server_time").asString()), received);
-            ping.done().complete(null);
+          dialler.succeeded();
+          Instant sent = connection.takePing(message.path("id").asLong());
+          if (sent != null) {
+            clock.observe(sent, Instant.parse(message.path("server_time").asString()), at);
+            waitingPings.forEach(done -> done.complete(null));
           }
         }
-        default -> listener.notice(message);
+        default -> {
+          if (message.path("code").asString("").equals("keys_unavailable")) {
+            var _ =
+                thread.schedule(() -> greet(connection), SIGN_IN_AGAIN.toMillis(), MILLISECONDS);
+          }
+          listener.notice(message);
+        }
       }
-    }
-
-    @Override
-    public @Nullable CompletionStage<?> onText(WebSocket socket, CharSequence part, boolean last) {
-      text.append(part);
-      if (!last) {
-        socket.request(1);
-        return null;
-      }
-      String json = text.toString();
-      text.setLength(0);
-      Instant received = Instant.now();
-      // The next message is asked for only now, so a slow listener skips versions at the gateway.
-      thread.execute(
-          () -> {
-            socket.request(1);
-            receive(json, received);
-          });
-      return null;
-    }
-
-    @Override
-    public @Nullable CompletionStage<?> onClose(WebSocket socket, int status, String reason) {
-      thread.execute(this::lose);
-      return null;
-    }
-
-    @Override
-    public void onError(WebSocket socket, Throwable error) {
-      thread.execute(this::lose);
     }
   }
 }

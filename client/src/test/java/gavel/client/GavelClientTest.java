@@ -1,6 +1,9 @@
 package gavel.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
@@ -9,15 +12,21 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class GavelClientTest {
   private static final int HANG_UP = 0;
+  private static final int SAY_NOTHING = 1;
   private static final Bid BID = Bid.of("spring sale", "27/A", 12_000, Bid.Kind.MAX);
 
   private record Received(int port, String path, String key, String body) {}
@@ -25,6 +34,9 @@ class GavelClientTest {
   private final Queue<Integer> script = new ConcurrentLinkedQueue<>();
   private final List<Received> received = new CopyOnWriteArrayList<>();
   private final List<HttpServer> gateways = List.of(gateway(), gateway());
+
+  /** The status once the script has run out. */
+  private volatile int otherwise = HANG_UP;
 
   GavelClientTest() throws IOException {}
 
@@ -40,7 +52,10 @@ class GavelClientTest {
                   exchange.getRequestURI().getRawPath(),
                   String.valueOf(exchange.getRequestHeaders().getFirst("Idempotency-Key")),
                   new String(exchange.getRequestBody().readAllBytes(), UTF_8)));
-          int status = script.remove();
+          int status = requireNonNullElse(script.poll(), otherwise);
+          if (status == SAY_NOTHING) {
+            return;
+          }
           if (status != HANG_UP) {
             exchange.sendResponseHeaders(status, -1);
           }
@@ -57,13 +72,47 @@ class GavelClientTest {
 
   private Answer bid(Duration patience, Integer... answers) throws Exception {
     script.addAll(List.of(answers));
+    try (GavelClient client = client(patience)) {
+      return client.bid("token", BID);
+    }
+  }
+
+  private GavelClient client(Duration patience) {
     List<URI> uris =
         gateways.stream()
             .map(server -> URI.create("http://localhost:" + server.getAddress().getPort()))
             .toList();
-    try (GavelClient client = new GavelClient(uris, patience)) {
-      return client.bid("token", BID);
+    return new GavelClient(uris, patience);
+  }
+
+  @Test
+  @Timeout(60)
+  void retriesOneOfABiddersBidsAtATimeAndInTheEndAll() throws Exception {
+    otherwise = 503;
+    try (GavelClient client = client(Duration.ofMinutes(1));
+        ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Future<Answer>> answers = new ArrayList<>();
+      for (int i = 0; i < 12; i++) {
+        Bid bid = Bid.of("spring", "1", 100 + i, Bid.Kind.EXACT);
+        answers.add(threads.submit(() -> client.bid("token", bid)));
+      }
+      // One attempt and its copies come to three, so a key that came four times was retried.
+      while (keysSent(1) < 12 || keysSent(5) == 0) {
+        Thread.sleep(10);
+      }
+      long retried = keysSent(4);
+      otherwise = 201;
+      for (Future<Answer> answer : answers) {
+        assertThat(answer.get().status()).isEqualTo(201);
+      }
+      assertThat(retried).isOne();
     }
+  }
+
+  private long keysSent(int times) {
+    return received.stream().collect(groupingBy(Received::key, counting())).values().stream()
+        .filter(count -> count >= times)
+        .count();
   }
 
   @Test
@@ -73,6 +122,14 @@ class GavelClientTest {
     assertThat(received).extracting(Received::body).containsOnly(received.getFirst().body());
     assertThat(received.get(0).port()).isNotEqualTo(received.get(1).port());
     assertThat(received.getFirst().path()).isEqualTo("/v1/sales/spring%20sale/lots/27%2FA/bids");
+  }
+
+  @Test
+  void sendsACopyThroughTheOtherGatewayWhileTheFirstIsSilent() throws Exception {
+    // With no patience there is no retry, so only a copy can get the receipt.
+    assertThat(bid(Duration.ZERO, SAY_NOTHING, 201, 201).status()).isEqualTo(201);
+    assertThat(received).extracting(Received::key).containsOnly(BID.key());
+    assertThat(received.stream().map(Received::port).distinct()).hasSize(2);
   }
 
   @Test

@@ -8,6 +8,9 @@ import java.util.Set;
 
 /** Collects a quorum of pre-votes or of votes. */
 final class Candidate implements Conduct {
+  /** Long enough for a rival to get the same answers and sync its vote. It may also be deaf. */
+  private static final int YIELD_HEARTBEATS = 6;
+
   private final Replica replica;
   private final boolean preVote;
   private final boolean byTransfer;
@@ -16,6 +19,8 @@ final class Candidate implements Conduct {
   private final Set<String> rivals = new HashSet<>();
   private long deadline;
   private long nextAsk;
+  // Including the tick under way.
+  private int ticksWithQuorum = 1;
 
   private Candidate(Replica replica, boolean preVote, boolean byTransfer) {
     this.replica = replica;
@@ -60,6 +65,9 @@ final class Candidate implements Conduct {
     } else if (!replica.outbox.isHardStateSynced()) {
       // Nobody has been asked yet. A disk slower than the timeout must still be able to win.
       deadline++;
+    } else if (hasQuorum()) {
+      ticksWithQuorum++;
+      advance();
     } else if (replica.now() >= deadline) {
       replica.become(canvassing(replica));
     }
@@ -115,17 +123,31 @@ final class Candidate implements Conduct {
       return;
     }
     rivals.add(rival);
-    int order = replica.compareWithOwnLog(request);
-    if (order < 0 || (order == 0 && replica.self.compareTo(rival) < 0)) {
+    if (replica.outranks(rival, request)) {
       deadline = Math.min(deadline, replica.now() + replica.settings.heartbeatTicks());
     }
   }
 
   private void count(String voter) {
     granted.add(voter);
-    if (replica.mayStand() && Members.isQuorum(replica.log.membership(), granted::contains)) {
-      replica.become(
-          preVote ? new Candidate(replica, false, false) : new Leader(replica, byTransfer));
+    if (hasQuorum()) {
+      advance();
     }
+  }
+
+  /**
+   * With the pre-vote won, it first lets each stronger rival call the vote, so as not to split it.
+   */
+  private void advance() {
+    if (!preVote) {
+      replica.become(new Leader(replica, byTransfer));
+    } else if (ticksWithQuorum
+        >= replica.favourites() * YIELD_HEARTBEATS * replica.settings.heartbeatTicks()) {
+      replica.become(new Candidate(replica, false, false));
+    }
+  }
+
+  private boolean hasQuorum() {
+    return replica.mayStand() && Members.isQuorum(replica.log.membership(), granted::contains);
   }
 }

@@ -12,12 +12,16 @@ import org.jspecify.annotations.Nullable;
 final class Follower implements Conduct {
   private static final long NOTHING_TO_ACKNOWLEDGE = -1;
 
+  /** A winner is heard from by then. After a split vote, the next one may need this replica. */
+  private static final int VOTE_LEASE_HEARTBEATS = 3;
+
   private record Refused(String from, RaftMessage preVote) {}
 
   private final Replica replica;
   private final RaftLog log;
   private @Nullable String leader;
   private long leaderIncarnation;
+  private String heir = "";
   // The leader, or the candidate just voted for. Until the lease ends, others' pre-votes fail.
   private @Nullable String backed;
   private long leaseEnd;
@@ -46,7 +50,13 @@ final class Follower implements Conduct {
     return replica.now() < leaseEnd && !preCandidate.equals(backed);
   }
 
-  void back(String name) {
+  void votedFor(String candidate) {
+    back(candidate);
+    int lease = VOTE_LEASE_HEARTBEATS * replica.settings.heartbeatTicks();
+    leaseEnd = Math.min(leaseEnd, replica.now() + lease);
+  }
+
+  private void back(String name) {
     backed = name;
     // One heartbeat short, so that it has ended when the first follower's timeout asks about it.
     leaseEnd = replica.now() + replica.settings.electionTicks() - replica.settings.heartbeatTicks();
@@ -57,11 +67,12 @@ final class Follower implements Conduct {
     deadline = replica.now() + replica.excusedTicks() + replica.settings.electionTicks() + turn();
   }
 
-  /** Voters stand one after another by name, so that they do not split the vote. */
+  /** Voters stand one after another, the heir and then by name, so as not to split the vote. */
   private int turn() {
     int ahead = 0;
     for (String voter : log.membership().getVotersList()) {
-      if (voter.compareTo(replica.self) < 0 && !voter.equals(backed)) {
+      boolean earlier = voter.equals(heir) || voter.compareTo(replica.self) < 0;
+      if (earlier && !voter.equals(backed) && !replica.self.equals(heir)) {
         ahead++;
       }
     }
@@ -110,7 +121,7 @@ final class Follower implements Conduct {
 
   @Override
   public void peerLost(String name) {
-    if (!name.equals(leader)) {
+    if (!name.equals(backed)) {
       return;
     }
     hurry();
@@ -183,15 +194,17 @@ final class Follower implements Conduct {
   }
 
   private void heartbeat(String from, RaftMessage message) {
-    hear(from, message);
     Heartbeat heartbeat = message.getHeartbeat();
+    heir = heartbeat.getHeir();
+    hear(from, message);
     if (replica.isForThisStart(message)) {
       log.commitThrough(heartbeat.getCommit());
       if (heartbeat.getReadmitted() && !replica.proven()) {
         replica.prove();
       }
     }
-    HeartbeatReply.Builder reply = HeartbeatReply.newBuilder().setRound(heartbeat.getRound());
+    HeartbeatReply.Builder reply =
+        HeartbeatReply.newBuilder().setRound(heartbeat.getRound()).setApplied(log.applied());
     replica.send(from, replica.replyTo(message).setHeartbeatReply(reply));
   }
 

@@ -35,6 +35,7 @@ final class Leader implements Conduct {
   private long transferDeadline;
   private long nextTakeOver;
   private @Nullable String leaving;
+  private String heir = "";
 
   Leader(Replica replica, boolean byTransfer) {
     this.replica = replica;
@@ -160,7 +161,7 @@ final class Leader implements Conduct {
       recentCommit = log.commit();
     }
     for (Peer peer : peers.values()) {
-      peer.sendHeartbeat(round);
+      peer.sendHeartbeat(round, heir);
     }
   }
 
@@ -180,6 +181,10 @@ final class Leader implements Conduct {
       ids.add(reads.removeFirst().id());
     }
     return ids;
+  }
+
+  void nominate(String voter) {
+    heir = voter;
   }
 
   Change transfer(String to) {

@@ -13,6 +13,8 @@ import java.util.Deque;
 final class Peer {
   private static final long NEVER = Long.MIN_VALUE / 2;
 
+  private static final int CATCH_UP_WINDOW = 2;
+
   final String name;
   private final Replica replica;
   private final RaftLog log;
@@ -28,6 +30,7 @@ final class Peer {
   private long incarnation;
   private boolean proven;
   private long match;
+  private long applied;
   private long round;
   private long readmitIndex;
 
@@ -61,7 +64,8 @@ final class Peer {
   }
 
   PeerStatus status() {
-    return new PeerStatus(name, Members.isVoter(log.membership(), name), match, proven, isActive());
+    return new PeerStatus(
+        name, Members.isVoter(log.membership(), name), match, applied, proven, isActive());
   }
 
   void receive(RaftMessage reply) {
@@ -69,6 +73,7 @@ final class Peer {
       incarnation = reply.getIncarnation();
       proven = false;
       match = 0;
+      applied = 0;
       round = 0;
       readmitIndex = 0;
     }
@@ -76,6 +81,7 @@ final class Peer {
     heardAt = replica.now();
     if (reply.hasHeartbeatReply()) {
       round = Math.max(round, reply.getHeartbeatReply().getRound());
+      applied = reply.getHeartbeatReply().getApplied();
       probeIfStuck();
     } else if (reply.getAppendReply().getAccepted()) {
       accepted(reply.getAppendReply().getIndex());
@@ -140,7 +146,7 @@ final class Peer {
     while (!probing
         && log.baseIndex() < next
         && next <= log.lastIndex()
-        && inflight.size() < replica.settings.maxInflight()) {
+        && inflight.size() < window()) {
       if (inflight.isEmpty()) {
         waitingSince = replica.now();
       }
@@ -152,15 +158,22 @@ final class Peer {
     }
   }
 
+  /** What is already committed is sent a little at a time, so that new entries go first. */
+  private int window() {
+    int most = replica.settings.maxInflight();
+    return next > log.commit() ? most : Math.min(most, CATCH_UP_WINDOW);
+  }
+
   private void send(Append.Builder append) {
     replica.send(name, replica.message().setAppend(append.setCommit(log.commit())));
   }
 
-  void sendHeartbeat(long newRound) {
+  void sendHeartbeat(long newRound, String heir) {
     long commit = Math.min(match, log.commit());
     Heartbeat.Builder heartbeat =
         Heartbeat.newBuilder()
             .setRound(newRound)
+            .setHeir(heir)
             .setCommit(commit)
             .setReadmitted(!proven && readmitIndex != 0 && readmitIndex <= commit)
             .setMembershipIndex(log.membershipIndex());

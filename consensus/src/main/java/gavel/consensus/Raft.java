@@ -58,6 +58,16 @@ public final class Raft {
     return log.hasUnapplied();
   }
 
+  /** The size of what has yet to be applied through this index, counted until it is enough. */
+  public long unappliedBytes(long through, long enough) {
+    return log.unappliedBytes(through, enough);
+  }
+
+  /** Whether an entry of the current term is known to be committed. */
+  public boolean hasCommittedInTerm() {
+    return log.termAt(log.commit()) == term();
+  }
+
   /** Reports that the save with this id, and every earlier one, is synced. */
   public void saved(long saveId) {
     replica.outbox.saved(saveId);
@@ -94,6 +104,13 @@ public final class Raft {
   /** Hands over to a voter. Proposals are refused meanwhile, for an election timeout at most. */
   public Change transfer(String to) {
     return asLeader(leader -> leader.transfer(to));
+  }
+
+  /** Names the voter that should stand first if this leader is lost. Safety does not rest on it. */
+  public void nominate(String voter) {
+    if (replica.conduct() instanceof Leader leader) {
+      leader.nominate(voter);
+    }
   }
 
   public Change addLearner(String name) {
@@ -133,9 +150,18 @@ public final class Raft {
     return false;
   }
 
+  /**
+   * Whether it is unproven, and has neither a leader nor a log to adopt. It asks for a snapshot
+   * meanwhile, which the host should gather but not {@link #install} until this is over: a copy of
+   * one survivor's state must not pass for a second voter's memory of the group.
+   */
+  public boolean isSurveying() {
+    return replica.conduct() instanceof Recovering recovering && recovering.isSurveying();
+  }
+
   /** Reports a broken link. If it led to the leader, an election need not wait for the timeout. */
   public void peerLost(String name) {
-    replica.conduct().peerLost(name);
+    replica.peerLost(name);
   }
 
   /** While its disk is stalled a replica does not stand, and a leader resigns. */

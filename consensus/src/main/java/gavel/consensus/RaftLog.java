@@ -224,6 +224,14 @@ final class RaftLog {
     return Math.min(commit, synced) > applied;
   }
 
+  long unappliedBytes(long through, long enough) {
+    long size = 0;
+    for (long index = Math.min(through, lastIndex()); index > applied && size < enough; index--) {
+      size += entry(index).getSerializedSize();
+    }
+    return size;
+  }
+
   boolean hasUnsaved() {
     return resetUnsaved || handedToDisk < lastIndex();
   }

@@ -79,6 +79,10 @@ final class Recovering implements Conduct {
     }
   }
 
+  boolean isSurveying() {
+    return donor == null;
+  }
+
   private void startRound() {
     earlier = answers;
     answers = new TreeMap<>();
@@ -121,12 +125,27 @@ final class Recovering implements Conduct {
         replica.send(contact, replica.message().setSurvey(Survey.newBuilder().setRound(round)));
       }
     }
+    if (replica.now() >= deadline) {
+      fetchAhead();
+    }
+  }
+
+  /**
+   * A member is away, and the others have little to do. This fetch names no entries, so it gets
+   * only a snapshot, and only if this log is too short to be continued.
+   */
+  private void fetchAhead() {
+    Fetch.Builder fetch = Fetch.newBuilder().setAfter(log.lastIndex());
+    answers.values().stream()
+        .max(USEFULNESS)
+        .filter(newest -> RECENCY.compare(newest.last(), own().last()) > 0)
+        .ifPresent(newest -> replica.send(newest.from(), replica.message().setFetch(fetch)));
   }
 
   @Override
   public void receive(String from, RaftMessage message) {
     switch (message.getBodyCase()) {
-      case SURVEY -> contacts.add(from);
+      case SURVEY, VOTE_REQUEST -> contacts.add(from);
       case SURVEY_REPLY -> {
         SurveyReply reply = message.getSurveyReply();
         if (reply.getRound() == round && donor == null) {

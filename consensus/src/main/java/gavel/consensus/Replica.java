@@ -15,7 +15,9 @@ import gavel.protocol.raft.SurveyReply;
 import gavel.protocol.raft.VoteReply;
 import gavel.protocol.raft.VoteRequest;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /** The state that outlasts a role, and the rules that hold in every role. */
@@ -29,6 +31,8 @@ final class Replica {
 
   // When each peer may next be listed as needing a snapshot.
   private final Map<String, Long> snapshotQuietUntil = new HashMap<>();
+  // Stronger candidates that have had this replica's pre-vote, in this term and with no leader.
+  private final Set<String> favourites = new HashSet<>();
   private HardState state;
   private Conduct conduct = new Removed();
   private long now;
@@ -84,6 +88,10 @@ final class Replica {
     return Math.max(0, excusedUntil - now);
   }
 
+  int favourites() {
+    return favourites.size();
+  }
+
   long nextSurveyRound() {
     return ++surveyRound;
   }
@@ -108,6 +116,11 @@ final class Replica {
   void tick() {
     now++;
     conduct.tick();
+  }
+
+  void peerLost(String name) {
+    favourites.remove(name);
+    conduct.peerLost(name);
   }
 
   void found(Membership voters) {
@@ -216,6 +229,7 @@ final class Replica {
     if (conduct.role() != Role.FOLLOWER) {
       follow();
     }
+    favourites.clear();
     conduct.receive(from, message);
   }
 
@@ -233,7 +247,9 @@ final class Replica {
                 : state.getVote().isEmpty() || state.getVote().equals(from));
     if (granted && !request.getPreVote()) {
       update(state.toBuilder().setVote(from));
-      follow().back(from);
+      follow().votedFor(from);
+    } else if (granted && !outranks(from, request)) {
+      favourites.add(from);
     }
     VoteReply.Builder reply =
         VoteReply.newBuilder()
@@ -244,6 +260,12 @@ final class Replica {
     if (!granted) {
       conduct.receive(from, message);
     }
+  }
+
+  /** Of two candidates, the stronger has the newer log, or else the earlier name. */
+  boolean outranks(String rival, VoteRequest request) {
+    int order = compareWithOwnLog(request);
+    return order < 0 || (order == 0 && self.compareTo(rival) < 0);
   }
 
   /** Positive if the candidate's log is more up to date than this replica's. */
@@ -283,7 +305,7 @@ final class Replica {
     } else if (fetch.getAfter() < last.getIndex() && log.holds(last.getIndex(), last.getTerm())) {
       reply.setAppend(log.slice(fetch.getAfter(), last.getIndex(), settings.maxAppendBytes()));
     } else {
-      // That log is gone. The asker times out and surveys again.
+      // No entries are wanted, or that log is gone and the asker will survey again.
       return;
     }
     send(from, replyTo(message).setFetchReply(reply));
@@ -340,6 +362,9 @@ final class Replica {
   }
 
   private void update(HardState.Builder next) {
+    if (next.getTerm() > term()) {
+      favourites.clear();
+    }
     state = next.build();
     outbox.save(state);
   }

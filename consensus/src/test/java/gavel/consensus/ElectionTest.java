@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import gavel.consensus.Group.Packet;
 import gavel.protocol.raft.RaftMessage;
-import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -24,6 +23,19 @@ class ElectionTest {
     assertThat(ticks).isBetween(ELECTION_TICKS - HEARTBEAT_TICKS, ELECTION_TICKS);
     assertThat(group.raft("B").term()).isEqualTo(term + 1);
     assertThat(group.raft("B").ledByTransfer()).isFalse();
+  }
+
+  @Test
+  void theNominatedHeirStandsFirst() {
+    long term = group.raft("A").term();
+    group.raft("A").nominate("C");
+    group.run(HEARTBEAT_TICKS);
+    group.machine("A").crash();
+
+    int ticks = group.await(() -> group.leaders().equals("C"));
+
+    assertThat(ticks).isBetween(ELECTION_TICKS - HEARTBEAT_TICKS, ELECTION_TICKS);
+    assertThat(group.raft("C").term()).isEqualTo(term + 1);
   }
 
   @Test
@@ -137,16 +149,83 @@ class ElectionTest {
   @Test
   void aSplitVoteIsRetriedByOneSideWithinAHeartbeat() {
     group.machine("A").crash();
-    group.delayed = _ -> true;
-    group.run(ELECTION_TICKS + HEARTBEAT_TICKS);
-    group.delayed = packet -> isVote(packet.message());
-    group.settle();
-    assertThat(List.of(group.raft("B").role(), group.raft("C").role()))
-        .containsOnly(Role.CANDIDATE);
+    standTogether(group, "BC");
 
     group.delayed = _ -> false;
 
     assertThat(group.await(() -> group.leaders().equals("B"))).isEqualTo(HEARTBEAT_TICKS);
+  }
+
+  @Test
+  void aSplitVoteAmongABareQuorumDoesNotCostASecondTimeout() {
+    Group five = twoOfFiveLost();
+    standTogether(five, "CD");
+    five.delayed = packet -> packet.between("C", "E");
+    five.settle();
+    assertThat(five.leaders()).as("E has voted for the weaker").isEmpty();
+
+    five.delayed = _ -> false;
+
+    assertThat(five.await(() -> five.leaders().equals("C"))).isLessThan(5 * HEARTBEAT_TICKS);
+  }
+
+  @Test
+  void twoWhoWaitForTheSameLastPreVoteDoNotSplitTheVote() {
+    Group five = twoOfFiveLost();
+    long term = five.raft("C").term();
+    five.run(ELECTION_TICKS + 2 * HEARTBEAT_TICKS, "CD");
+    five.delayed = packet -> packet.between("CD", "E");
+    five.run(HEARTBEAT_TICKS, "CD");
+    five.raft("E").peerLost("A");
+
+    five.delayed = _ -> false;
+    five.settle();
+
+    assertThat(five.leaders()).isEqualTo("C");
+    assertThat(five.raft("C").term()).isEqualTo(term + 1);
+  }
+
+  @Test
+  void aStrongerCandidateThatCannotHearDelaysTheOthersOnlyOnce() {
+    Group five = Group.of("ABCDE");
+    five.machine("A").crash();
+    five.cutOneWay("CDE", "B");
+
+    assertThat(five.await(() -> five.leaders().equals("C"))).isLessThan(2 * ELECTION_TICKS);
+  }
+
+  @Test
+  void aCandidateThatIsKilledBeforeItWinsIsNotWaitedFor() {
+    Group five = Group.of("ABCDE");
+    five.machine("A").crash();
+    five.delayed = packet -> packet.to().equals("B") && five.raft("B").role() == Role.CANDIDATE;
+    five.running().forEach(machine -> machine.raft().peerLost("A"));
+    five.settle();
+    assertThat(five.raft("C").term()).isEqualTo(five.raft("B").term());
+    assertThat(five.raft("B").role()).isEqualTo(Role.CANDIDATE);
+
+    five.delayed = _ -> false;
+    five.machine("B").crash();
+    five.running().forEach(machine -> machine.raft().peerLost("B"));
+
+    assertThat(five.await(() -> five.leaders().equals("C"))).isLessThanOrEqualTo(HEARTBEAT_TICKS);
+  }
+
+  private static Group twoOfFiveLost() {
+    Group five = Group.of("ABCDE");
+    five.machine("A").crash();
+    five.machine("B").crash();
+    return five;
+  }
+
+  /** Both win the pre-vote, and the weaker gives up waiting for the other's real request. */
+  private static void standTogether(Group group, String rivals) {
+    group.running().forEach(machine -> machine.raft().peerLost("A"));
+    group.delayed = packet -> packet.message().hasVoteReply();
+    group.run(3 * HEARTBEAT_TICKS, rivals);
+    group.delayed = packet -> isVote(packet.message()) || packet.between("CD", "E");
+    group.run(6 * HEARTBEAT_TICKS, rivals.substring(1));
+    assertThat(Group.names(rivals)).allMatch(name -> group.raft(name).role() == Role.CANDIDATE);
   }
 
   @Test

@@ -21,7 +21,9 @@ class MembershipTest {
 
     long index = group.propose("A", "bid");
 
-    assertThat(group.raft("A").peers()).contains(new PeerStatus("D", false, index, true, true));
+    assertThat(group.raft("A").peers())
+        .usingRecursiveFieldByFieldElementComparatorIgnoringFields("applied")
+        .contains(new PeerStatus("D", false, index, 0, true, true));
     assertThat(group.raft("A").commitIndex()).isEqualTo(index - 1);
   }
 

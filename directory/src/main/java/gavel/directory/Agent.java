@@ -7,6 +7,7 @@ import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Control;
 import gavel.protocol.directory.FindSale;
+import gavel.protocol.directory.Inspect;
 import gavel.protocol.directory.NodeRecord;
 import gavel.protocol.directory.NodeStatus;
 import gavel.protocol.directory.Policy;
@@ -48,6 +49,8 @@ public final class Agent {
   private final NodeRecord self;
   private @Nullable Director director;
   private boolean leaving;
+  private boolean cold;
+  private boolean suspectDisk;
   private long ticks;
 
   /**
@@ -65,7 +68,7 @@ public final class Agent {
     calls = new Calls(loop, random.nextLong(), this::send);
     client = new DirectoryClient(loop, calls, book);
     copier = new Copier(copy, host, calls, book, random);
-    mover = new Mover(settings.name(), host, random);
+    mover = new Mover(settings.name(), host);
     reporter = new Reporter(loop, copy, client, mover);
     self =
         NodeRecord.newBuilder()
@@ -110,6 +113,7 @@ public final class Agent {
       }
       director.tick(directory);
     }
+    Heirs.of(status.getReplicasList()).forEach(host::nominate);
     reporter.tick(status);
   }
 
@@ -148,14 +152,14 @@ public final class Agent {
     if (ask.hasPull()) {
       reply.accept(Answers.of(copy.since(ask.getPull().getSince())));
     } else if (ask.hasInspect()) {
-      reply.accept(inspect());
+      reply.accept(inspect(ask.getInspect()));
     } else if (ask.hasVouch()) {
       for (int shard : ask.getVouch().getShardsList()) {
         LOG.atWarn().addKeyValue("shard", shard).log("an operator vouches for this disk");
         host.vouch(shard);
       }
       reply.accept(Answers.OK);
-    } else if (ask.hasFindSale() && fromCopy(ask.getFindSale().getSale()) != null) {
+    } else if (ask.hasFindSale() && fromCopy(ask.getFindSale()) != null) {
       reply.accept(Answers.of(copy.route(ask.getFindSale().getSale())));
     } else if (!ask.getDirect()) {
       client.ask(ask, reply);
@@ -172,15 +176,15 @@ public final class Agent {
     }
   }
 
-  private Answer inspect() {
-    return Answer.newBuilder()
-        .setInspection(
-            Answer.Inspection.newBuilder()
-                .setStatus(status())
-                .setPolicy(Objects.requireNonNullElse(copy.policy(), Policy.getDefaultInstance()))
-                .addAllNodes(copy.nodes())
-                .addAllShards(copy.shards()))
-        .build();
+  private Answer inspect(Inspect inspect) {
+    var inspection = Answer.Inspection.newBuilder().setStatus(status());
+    if (!inspect.getStatusOnly()) {
+      inspection
+          .setPolicy(Objects.requireNonNullElse(copy.policy(), Policy.getDefaultInstance()))
+          .addAllNodes(copy.nodes())
+          .addAllShards(copy.shards());
+    }
+    return Answer.newBuilder().setInspection(inspection).build();
   }
 
   /** Answers on the link, within about a second. */
@@ -188,21 +192,22 @@ public final class Agent {
     Consumer<Located.Builder> reply =
         located ->
             link.send(Message.newBuilder().setLocated(located.setId(locate.getId())).build());
-    Located.Builder known = fromCopy(locate.getSale());
+    FindSale find =
+        FindSale.newBuilder()
+            .setSale(locate.getSale())
+            .setHouse(locate.getHouse())
+            .setPlace(locate.getPlace())
+            .build();
+    Located.Builder known = fromCopy(find);
     if (known != null) {
       reply.accept(known);
       return;
     }
-    FindSale.Builder find =
-        FindSale.newBuilder()
-            .setSale(locate.getSale())
-            .setHouse(locate.getHouse())
-            .setPlace(locate.getPlace());
     client.ask(
         Ask.newBuilder().setFindSale(find).build(),
         answer -> {
           copy.merge(answer.getFacts());
-          Located.Builder found = fromCopy(locate.getSale());
+          Located.Builder found = fromCopy(find);
           Located.Status otherwise =
               answer.hasFacts() && answer.getFacts().getFactsCount() == 0
                   ? Located.Status.NO_SUCH_SALE
@@ -211,9 +216,12 @@ public final class Agent {
         });
   }
 
-  private Located.@Nullable Builder fromCopy(String sale) {
-    SaleRecord record = copy.sale(sale);
-    ShardRecord shard = record == null ? null : copy.shard(record.getShard());
+  private Located.@Nullable Builder fromCopy(FindSale find) {
+    SaleRecord record = copy.sale(find.getSale());
+    if (record == null || (find.getPlace() && !Records.isListed(record, find.getHouse()))) {
+      return null;
+    }
+    ShardRecord shard = copy.shard(record.getShard());
     return shard == null
         ? null
         : Located.newBuilder().setShard(shard.getShard()).addAllReplicas(book.holders(shard));
@@ -228,13 +236,39 @@ public final class Agent {
     return book.node(name);
   }
 
+  /** Whether this node's copy says that a shard was given up before it could hold a sale. */
+  public boolean isAbandoned(int shard) {
+    ShardRecord record = copy.shard(shard);
+    return record != null && record.getState() == ShardRecord.State.ABANDONED;
+  }
+
   public NodeStatus status() {
     return NodeStatus.newBuilder()
         .setNode(self)
         .addAllReplicas(host.replicas())
         .setRevision(copy.revision())
         .setLeaving(leaving)
+        .setCold(cold)
+        .setSuspectDisk(suspectDisk)
         .build();
+  }
+
+  public boolean isLeaving() {
+    return leaving;
+  }
+
+  public boolean isCold() {
+    return cold;
+  }
+
+  /** While a node is cold, it is given no sales that another could take. */
+  public void setCold(boolean cold) {
+    this.cold = cold;
+  }
+
+  /** While its disk is suspect, a node is given no shard for the sake of balance. */
+  public void setSuspectDisk(boolean suspectDisk) {
+    this.suspectDisk = suspectDisk;
   }
 
   /** Whether it has joined, is not leaving, and is proven and led wherever it votes. */

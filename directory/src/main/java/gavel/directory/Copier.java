@@ -10,6 +10,7 @@ import gavel.protocol.directory.ShardRecord;
 import gavel.protocol.wire.Node;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -67,7 +68,9 @@ final class Copier {
     }
     if (source == null || --pullsLeft <= 0) {
       Node parent = parent();
-      choose(parent == null ? anyOther() : parent);
+      // Every joining node starts on the same few seeds, so it leaves as soon as it has a parent.
+      source = parent == null ? anyOther() : parent;
+      pullsLeft = parent == null ? 0 : DETOUR_PULLS;
     }
     if (source == null) {
       return;
@@ -79,7 +82,8 @@ final class Copier {
   private void pulled(Answer answer) {
     pulling = false;
     if (!answer.hasFacts()) {
-      choose(anyOther());
+      source = anyOther();
+      pullsLeft = DETOUR_PULLS;
       return;
     }
     copy.merge(answer.getFacts());
@@ -88,15 +92,18 @@ final class Copier {
     }
   }
 
-  private void choose(@Nullable Node node) {
-    source = node;
-    pullsLeft = DETOUR_PULLS;
+  private @Nullable Node parent() {
+    List<String> above = above();
+    ShardRecord directory = copy.shard(Shards.DIRECTORY);
+    int rank = directory == null ? -1 : above.size() - directory.getVotersCount();
+    return rank < 0 || above.isEmpty() ? null : book.node(above.get(rank / FAN_OUT));
   }
 
-  private @Nullable Node parent() {
+  /** The nodes that come before this one in the tree, or none if it has no place there. */
+  private List<String> above() {
     ShardRecord directory = copy.shard(Shards.DIRECTORY);
-    if (directory == null) {
-      return null;
+    if (directory == null || directory.getVotersCount() == 0) {
+      return List.of();
     }
     List<String> roots = directory.getVotersList();
     List<String> tree = new ArrayList<>(roots);
@@ -105,13 +112,16 @@ final class Copier {
         tree.add(node.getName());
       }
     }
-    int rank = tree.indexOf(book.self().getName()) - roots.size();
-    return rank < 0 || roots.isEmpty() ? null : book.node(tree.get(rank / FAN_OUT));
+    return tree.subList(0, Math.max(0, tree.indexOf(book.self().getName())));
   }
 
-  /** Mostly a contact, but any node will do when all of those have since left the cluster. */
+  /**
+   * Mostly a node higher in the tree, so that orphans neither crowd the roots nor copy each other.
+   * Any node will do when all of those have since left the cluster.
+   */
   private @Nullable Node anyOther() {
     List<Node> nodes = new ArrayList<>(book.contacts());
+    above().stream().map(book::node).filter(Objects::nonNull).forEach(nodes::add);
     if (!copy.nodes().isEmpty()) {
       List<NodeRecord> all = List.copyOf(copy.nodes());
       nodes.add(AddressBook.node(all.get(random.nextInt(all.size()))));

@@ -16,6 +16,7 @@ import gavel.protocol.directory.SaleRecord;
 import gavel.protocol.directory.ShardRecord;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -37,6 +38,8 @@ final class Director {
   private final Roster roster;
   private final Planner planner;
   private final long token;
+  private final List<Consumer<Boolean>> unconfirmed = new ArrayList<>();
+  private boolean confirming;
 
   /** Whether the copy holds all that earlier owners logged. */
   private boolean ready;
@@ -201,7 +204,7 @@ final class Director {
       String heir = planner.transfer(shard.getShard(), replica.getToken());
       if (Shards.moving(shard)) {
         orders.addMove(wanted(shard));
-      } else if (heir != null) {
+      } else if (heir != null && Heirs.best(replica, List.of(heir), Map.of()).isPresent()) {
         orders.addTransfer(Orders.Transfer.newBuilder().setShard(shard.getShard()).setTo(heir));
       }
     }
@@ -227,7 +230,9 @@ final class Director {
     SaleRecord.Builder sale =
         SaleRecord.newBuilder().setSale(find.getSale()).setHouse(find.getHouse());
     propose(
-        List.of(Change.newBuilder().setPlace(sale.setShard(shard.get())).build()),
+        List.of(
+            Change.newBuilder().setPlace(sale.setShard(shard.get())).build(),
+            Change.newBuilder().setClaim(sale).build()),
         answer(
             reply,
             () ->
@@ -270,7 +275,7 @@ final class Director {
   }
 
   private void propose(Change change, Consumer<Boolean> done) {
-    if (!change.hasPlace()) {
+    if (!change.hasPlace() && !change.hasClaim()) {
       String text = TextFormat.printer().emittingSingleLine(true).printToString(change);
       LOG.atInfo().addKeyValue("change", text.replace("\"", "")).log("changing the directory");
     }
@@ -282,13 +287,36 @@ final class Director {
         });
   }
 
-  /** Brings the copy up to a state that a quorum has confirmed since this call. */
+  /**
+   * Brings the copy up to a state that a quorum has confirmed since this call. Callers who come
+   * while one read is under way share the next.
+   */
   private void confirm(Consumer<Boolean> done) {
+    unconfirmed.add(done);
+    if (!confirming) {
+      confirmWaiting();
+    }
+  }
+
+  private void confirmWaiting() {
+    List<Consumer<Boolean>> waiting = List.copyOf(unconfirmed);
+    unconfirmed.clear();
+    confirming = !waiting.isEmpty();
+    if (confirming) {
+      catchUp(
+          confirmed -> {
+            waiting.forEach(done -> done.accept(confirmed));
+            confirmWaiting();
+          });
+    }
+  }
+
+  private void catchUp(Consumer<Boolean> done) {
     host.read(
         copier.request().toByteString(),
         page -> {
           if (page != null && copier.merge(page)) {
-            confirm(done);
+            catchUp(done);
           } else {
             done.accept(page != null);
           }

@@ -39,6 +39,7 @@ public final class DirectoryMachine implements StateMachine {
         case MEMBERSHIP -> membership(change.getMembership());
         case ABANDON -> abandon(change.getAbandon());
         case PLACE -> place(change.getPlace());
+        case CLAIM -> claim(change.getClaim());
         case EPOCH -> records.enterEpoch(change.getEpoch());
         case BODY_NOT_SET -> {}
       }
@@ -120,8 +121,17 @@ public final class DirectoryMachine implements StateMachine {
       write(
           shard.toBuilder()
               .setSales(shard.getSales() + 1)
-              .setSoleHouse(sole ? sale.getHouse() : ""));
+              .setSoleHouse(sole && sale.getClaimantsCount() == 0 ? sale.getHouse() : ""));
       records.write(Fact.newBuilder().setSale(sale));
+    }
+  }
+
+  private void claim(SaleRecord claim) {
+    SaleRecord sale = records.sale(claim.getSale());
+    ShardRecord shard = sale == null ? null : records.shard(sale.getShard());
+    if (sale != null && shard != null && !Records.isListed(sale, claim.getHouse())) {
+      write(shard.toBuilder().clearSoleHouse());
+      records.write(Fact.newBuilder().setSale(sale.toBuilder().addClaimants(claim.getHouse())));
     }
   }
 

@@ -52,6 +52,9 @@ public interface Host {
   /** Hands a shard that this node owns to another voter. */
   void transfer(int shard, String node);
 
+  /** Says which voter should stand first if this node, which owns the shard, is lost. */
+  void nominate(int shard, String node);
+
   /** Takes an operator's word that this node's unproven replica has lost nothing. */
   void vouch(int shard);
 }

@@ -5,8 +5,8 @@ import gavel.protocol.directory.Orders;
 import gavel.protocol.directory.ReplicaStatus;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,17 +16,17 @@ final class Mover {
 
   private final String self;
   private final Host host;
-  private final RandomGenerator random;
 
-  Mover(String self, Host host, RandomGenerator random) {
+  Mover(String self, Host host) {
     this.self = self;
     this.host = host;
-    this.random = random;
   }
 
   void obey(Orders orders) {
     orders.getFoundList().forEach(found -> host.found(found.getShard(), found.getWantedList()));
-    orders.getTransferList().forEach(order -> transfer(order.getShard(), order.getTo()));
+    orders.getTransferList().stream()
+        .filter(order -> !hasSuspectDisk(order.getTo()))
+        .forEach(order -> transfer(order.getShard(), order.getTo()));
     if (orders.getMoveCount() > 0) {
       List<ReplicaStatus> replicas = host.replicas();
       for (Change.Assign move : orders.getMoveList()) {
@@ -37,17 +37,18 @@ final class Mover {
     }
   }
 
+  /** Fellow members hear of it sooner than the directory, whose order may be older. */
+  private boolean hasSuspectDisk(String node) {
+    return host.replicas().stream()
+        .flatMap(replica -> replica.getPeersList().stream())
+        .anyMatch(peer -> peer.getName().equals(node) && peer.getSuspectDisk());
+  }
+
   /** Offers each shard that this node owns to a voter, and returns whether any could be offered. */
   boolean handOver() {
-    boolean offered = false;
-    for (ReplicaStatus replica : host.replicas()) {
-      List<String> heirs = replica.getOwner() ? heirs(replica, replica.getVotersList()) : List.of();
-      if (!heirs.isEmpty()) {
-        transfer(replica.getShard(), heirs.get(random.nextInt(heirs.size())));
-        offered = true;
-      }
-    }
-    return offered;
+    Map<Integer, String> heirs = Heirs.of(host.replicas());
+    heirs.forEach(this::transfer);
+    return !heirs.isEmpty();
   }
 
   /** One change toward the wanted members. A voter goes only once every newcomer votes. */
@@ -78,17 +79,10 @@ final class Mover {
       return;
     }
     if (extra.get().equals(self)) {
-      List<String> heirs = heirs(replica, wanted);
-      transfer(shard, heirs.get(random.nextInt(heirs.size())));
+      Heirs.best(replica, wanted, Map.of()).ifPresent(heir -> transfer(shard, heir));
     } else {
       host.remove(shard, extra.get());
     }
-  }
-
-  private List<String> heirs(ReplicaStatus replica, List<String> among) {
-    return among.stream()
-        .filter(node -> !node.equals(self) && Shards.current(replica, node))
-        .toList();
   }
 
   private void transfer(int shard, String to) {

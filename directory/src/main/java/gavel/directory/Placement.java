@@ -37,8 +37,10 @@ final class Placement {
 
   /**
    * @param stalled whether it has lately failed to catch up with a replica that it was given
+   * @param cold whether it is still warming up
    */
-  record Member(String name, String zone, Health health, boolean draining, boolean stalled) {}
+  record Member(
+      String name, String zone, Health health, boolean draining, boolean stalled, boolean cold) {}
 
   /**
    * @param owner empty if it has none
@@ -61,6 +63,11 @@ final class Placement {
 
     boolean available() {
       return member.health == Health.UP && !member.draining && !member.stalled;
+    }
+
+    /** Whether to give it a replica now for the sake of balance, which can wait. */
+    boolean hasLeisure() {
+      return !receiving && !member.cold;
     }
   }
 
@@ -185,7 +192,7 @@ final class Placement {
       // With this many to a zone, some other zone must have fewer.
       if (crowd * zones >= wanted.size() && movable(shard, name)) {
         Slot target = best(wanted, name);
-        if (target != null && !target.receiving && sameZone(wanted, name, target) < crowd) {
+        if (target != null && target.hasLeisure() && sameZone(wanted, name, target) < crowd) {
           move(shard, name, target);
         }
       }
@@ -199,7 +206,7 @@ final class Placement {
     for (Slot target : order) {
       String zone = target.member.zone;
       if (movesLeft > 0
-          && !target.receiving
+          && target.hasLeisure()
           && misses.getOrDefault(zone, 0) < MAX_MISSES_PER_ZONE
           && !fill(target, order.reversed(), count, withSales)) {
         misses.merge(zone, 1, Integer::sum);

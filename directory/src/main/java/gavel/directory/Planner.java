@@ -5,7 +5,6 @@ import gavel.protocol.directory.NodeRecord;
 import gavel.protocol.directory.Policy;
 import gavel.protocol.directory.ShardRecord;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +32,7 @@ final class Planner {
   private final Stalls stalls;
   private final Map<Integer, Transfer> transfers = new TreeMap<>();
   private final Map<Integer, Double> newSales = new TreeMap<>();
+  private @Nullable Homes homes;
   private long lastDecay;
 
   Planner(Records records, Roster roster, LongSupplier clock) {
@@ -70,11 +70,13 @@ final class Planner {
         node.getZone(),
         roster.health(node.getName()),
         node.getDraining(),
-        stalls.avoids(node.getName()));
+        stalls.avoids(node.getName()),
+        roster.isCold(node.getName()));
   }
 
   /** Plans transfers, but not while earlier ones have yet to show in the reports. */
   void placeOwners() {
+    homes = null;
     long now = clock.getAsLong();
     transfers
         .entrySet()
@@ -116,6 +118,8 @@ final class Planner {
     return shard.getVotersList().stream()
         .filter(name -> !name.equals(owned.owner) && Shards.current(owned.status, name))
         .filter(name -> roster.health(name) == Placement.Health.UP && !draining(name))
+        .filter(name -> shard.getSales() == 0 || !roster.isCold(name))
+        .filter(name -> !roster.hasSuspectDisk(name))
         .toList();
   }
 
@@ -124,46 +128,45 @@ final class Planner {
     return node != null && node.getDraining();
   }
 
-  /**
-   * Chooses a new sale's shard: not on a busy node, and with as few live sales near it as can be.
-   */
+  /** Chooses a new sale's shard, from a ranking that lasts until owners are next planned. */
   Optional<Integer> placeSale() {
+    if (homes == null) {
+      homes = rankHomes();
+    }
+    Optional<Integer> chosen = homes.take();
+    chosen.ifPresent(shard -> newSales.merge(shard, 1.0, Double::sum));
+    return chosen;
+  }
+
+  private Homes rankHomes() {
     long now = clock.getAsLong();
     double decay = StrictMath.exp((lastDecay - now) / NEW_SALE_MILLIS);
     lastDecay = now;
     newSales.replaceAll((shard, count) -> count * decay);
 
-    record Choice(ShardRecord shard, String owner, long live) {}
-    List<Choice> choices = new ArrayList<>();
-    Map<String, Long> liveOnNode = new HashMap<>();
-    Map<String, Double> rateOnNode = new HashMap<>();
+    List<Homes.Shard> shards = new ArrayList<>();
     for (ShardRecord shard : records.shards()) {
       Roster.Owned owned = serving(shard);
       if (owned != null) {
+        int id = shard.getShard();
         long live =
             Math.max(
-                Math.round(newSales.getOrDefault(shard.getShard(), 0.0)),
+                Math.round(newSales.getOrDefault(id, 0.0)),
                 Math.min(1, owned.status.getOpenLots()));
         String owner =
-            Objects.requireNonNullElse(
-                transfer(shard.getShard(), owned.status.getToken()), owned.owner);
-        choices.add(new Choice(shard, owner, live));
-        liveOnNode.merge(owner, live, Long::sum);
-        rateOnNode.merge(owned.owner, owned.rate, Double::sum);
+            Objects.requireNonNullElse(transfer(id, owned.status.getToken()), owned.owner);
+        shards.add(
+            new Homes.Shard(
+                id,
+                owner,
+                roster.isCold(owner),
+                shard.getVotersList(),
+                owned.rate,
+                live,
+                shard.getSales()));
       }
     }
-    Optional<Integer> chosen =
-        choices.stream()
-            .min(
-                Comparator.<Choice>comparingDouble(
-                        c ->
-                            Math.floor(rateOnNode.getOrDefault(c.owner, 0.0) / Ownership.BUSY_NODE))
-                    .thenComparingLong(Choice::live)
-                    .thenComparingLong(c -> liveOnNode.getOrDefault(c.owner, 0L))
-                    .thenComparingInt(c -> c.shard.getSales()))
-            .map(choice -> choice.shard.getShard());
-    chosen.ifPresent(shard -> newSales.merge(shard, 1.0, Double::sum));
-    return chosen;
+    return new Homes(shards);
   }
 
   private Roster.@Nullable Owned serving(ShardRecord shard) {

@@ -23,6 +23,7 @@ import java.util.NavigableMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,6 +95,14 @@ final class Records {
   @Nullable SaleRecord sale(String sale) {
     byte[] value = store.get(key(SALE, sale));
     return value == null ? null : fact(value).getSale();
+  }
+
+  static boolean isListed(SaleRecord sale, String house) {
+    return houses(sale).anyMatch(house::equals);
+  }
+
+  private static Stream<String> houses(SaleRecord sale) {
+    return Stream.concat(Stream.of(sale.getHouse()), sale.getClaimantsList().stream());
   }
 
   /** Adds a fact to the original, under the next revision. */
@@ -203,14 +212,20 @@ final class Records {
         return;
       }
       store.delete(key(BY_REVISION, replaced));
+      listings(fact(old)).forEach(store::delete);
     }
     byte[] value = fact.toByteArray();
     store.put(key(BY_REVISION, fact.getRevision()), value);
-    if (fact.hasSale()) {
-      store.put(houseKey(fact.getSale().getHouse(), fact.getRevision()), value);
-    }
+    listings(fact).forEach(listing -> store.put(listing, value));
     store.put(key, value);
     remember(fact);
+  }
+
+  /** These follow from the newest fact alone, because a copy may never see the earlier ones. */
+  private static Stream<byte[]> listings(Fact fact) {
+    return fact.hasSale()
+        ? houses(fact.getSale()).map(house -> houseKey(house, fact.getRevision()))
+        : Stream.empty();
   }
 
   private void remember(Fact fact) {

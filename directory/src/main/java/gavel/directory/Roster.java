@@ -125,6 +125,16 @@ final class Roster {
         : Placement.Health.LOST;
   }
 
+  boolean isCold(String node) {
+    NodeStatus status = status(node);
+    return status != null && status.getCold();
+  }
+
+  boolean hasSuspectDisk(String node) {
+    NodeStatus status = status(node);
+    return status != null && status.getSuspectDisk();
+  }
+
   /** A name takes a new address only once its old one has had time to report, and has not. */
   boolean mayMove(String node, String address) {
     NodeStatus current = status(node);

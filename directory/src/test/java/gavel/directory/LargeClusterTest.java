@@ -16,6 +16,20 @@ class LargeClusterTest {
   private static final int NODES = Integer.getInteger("gavel.nodes", 120);
 
   @Test
+  void spreadsNewSalesSoThatNoReplicaNeedsMoving() {
+    ToyCluster cluster = new ToyCluster(3, 3, 3);
+    cluster.add(45);
+    cluster.run(20_000);
+    Set<String> owners = new HashSet<>();
+    for (int sale = 0; sale < 24; sale++) {
+      owners.add(cluster.group(cluster.locate(sale, "sale-" + sale, true).getShard()).leader);
+    }
+    cluster.run(20_000);
+    assertThat(owners).hasSize(24);
+    assertThat(cluster.learnersAdded).isZero();
+  }
+
+  @Test
   void formsWithBoundedWorkOnEachNodeAndReplacesTheDead() {
     ToyCluster cluster = new ToyCluster(3, 3, 3);
     cluster.add(NODES - 3);

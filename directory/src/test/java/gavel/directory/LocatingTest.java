@@ -77,6 +77,16 @@ class LocatingTest {
     assertThat(list("hous", 0).getSalesList()).isEmpty();
   }
 
+  @Test
+  void aSaleIsListedOnceForEveryHouseThatAskedToCreateIt() {
+    Located placed = cluster.locate(0, "spring", true);
+    List<String> houses = List.of("second", "house", "third", "second");
+    houses.forEach(house -> assertThat(cluster.locate(0, "spring", true, house)).isEqualTo(placed));
+    for (String house : houses) {
+      assertThat(list(house, 0).getSalesList()).map(SaleRecord::getSale).containsExactly("spring");
+    }
+  }
+
   private Answer.Sales list(String house, long after) {
     ListSales.Builder list = ListSales.newBuilder().setHouse(house).setAfter(after).setLimit(2);
     return cluster.ask(4, Link.Role.GATEWAY, Ask.newBuilder().setListSales(list)).getSales();

@@ -47,6 +47,57 @@ class OperatingTest {
     assertThat(List.of(cluster.transfers, cluster.learnersAdded)).isEqualTo(before);
   }
 
+  @Test
+  void aDeadOwnersShardsAreSharedAmongTheSurvivors() {
+    ToyCluster cluster = serving(3, 3, 3);
+    cluster.node(1).kill();
+    cluster.run(1000);
+    assertThat(owned(cluster, ToyCluster.name(0))).isBetween(5L, 7L);
+    assertThat(cluster.saleGroups()).allMatch(group -> !group.leader.isEmpty());
+    assertThat(cluster.transfers).isZero();
+  }
+
+  @Test
+  void nodesThatAllLeaveTogetherHandNothingOver() {
+    ToyCluster cluster = serving(3, 3, 3);
+    cluster.node(0).agent.handOver(() -> {});
+    cluster.node(1).agent.handOver(() -> {});
+    cluster.run(500);
+    assertThat(owned(cluster, ToyCluster.name(2))).isEqualTo(12);
+
+    AtomicBoolean done = new AtomicBoolean();
+    cluster.node(2).agent.handOver(() -> done.set(true));
+    assertThat(done).isTrue();
+    assertThat(owned(cluster, ToyCluster.name(2))).isEqualTo(12);
+  }
+
+  @Test
+  void aColdNodeGetsNoSalesUntilItIsWarm() {
+    ToyCluster cluster = serving(3, 3, 1);
+    List<Group> old = cluster.saleGroups();
+    cluster.add(3);
+    List<String> added = IntStream.range(3, 6).mapToObj(ToyCluster::name).toList();
+    added.forEach(name -> cluster.node(name).agent.setCold(true));
+    cluster.run(30_000);
+    assertThat(cluster.learnersAdded).isZero();
+
+    added.forEach(name -> cluster.node(name).agent.setCold(false));
+    cluster.run(30_000);
+    assertThat(added).allMatch(name -> old.stream().anyMatch(g -> g.voters.contains(name)));
+  }
+
+  @Test
+  void aLeavingOwnerPassesOverAColdReplica() {
+    ToyCluster cluster = serving(3, 3, 3);
+    cluster.node(1).agent.setCold(true);
+    cluster.run(1000);
+    cluster.node(0).agent.handOver(() -> {});
+    cluster.run(500);
+    assertThat(cluster.nodes.keySet())
+        .map(name -> owned(cluster, name))
+        .containsExactly(0L, 4L, 8L);
+  }
+
   @ParameterizedTest
   @CsvSource({"1, 3, 1", "3, 3, 1", "3, 3, 3", "5, 5, 3"})
   void growingSpreadsOldShardsAndAddsNewOnes(int founders, int replicas, int zones) {

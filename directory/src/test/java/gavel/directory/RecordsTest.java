@@ -6,6 +6,7 @@ import gavel.ports.MemoryStore;
 import gavel.protocol.directory.Change;
 import gavel.protocol.directory.Fact;
 import gavel.protocol.directory.Facts;
+import gavel.protocol.directory.ListSales;
 import gavel.protocol.directory.NodeRecord;
 import gavel.protocol.directory.SaleRecord;
 import gavel.protocol.directory.ShardRecord;
@@ -65,6 +66,22 @@ class RecordsTest {
     assertThat(all(lost)).isEqualTo(all(restored));
     assertThat(lost.sale("after the backup")).isNull();
     assertThat(lost.nodes()).isEmpty();
+  }
+
+  @Test
+  void aCopyThatMissedASalesFirstRevisionListsItForEveryHouse() {
+    Records original = new Records(new MemoryStore());
+    var sale = SaleRecord.newBuilder().setSale("spring").setHouse("north");
+    original.write(Fact.newBuilder().setSale(sale));
+    original.write(Fact.newBuilder().setSale(sale.addClaimants("south")));
+    Records copy = new Records(new MemoryStore());
+    copy.merge(original.since(0));
+
+    for (String house : List.of("north", "south")) {
+      var list = ListSales.newBuilder().setHouse(house).build();
+      assertThat(copy.list(list).getSalesList()).containsExactly(sale.build());
+      assertThat(original.list(list)).isEqualTo(copy.list(list));
+    }
   }
 
   private static List<Fact> all(Records records) {

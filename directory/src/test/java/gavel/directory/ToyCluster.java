@@ -37,6 +37,7 @@ final class ToyCluster {
     final NavigableSet<String> voters = new TreeSet<>();
     final Map<String, Long> learnersCurrentAt = new TreeMap<>();
     String leader = "";
+    String heir = "";
     long token;
     long commit = 1;
     long commands;
@@ -124,7 +125,7 @@ final class ToyCluster {
       if (!formed || up.size() <= group.voters.size() / 2) {
         group.leader = "";
       } else if (!up.contains(group.leader)) {
-        group.leader = up.get(random.nextInt(up.size()));
+        group.leader = up.contains(group.heir) ? group.heir : up.get(random.nextInt(up.size()));
         group.token++;
       }
       group.commands += group.commandsPerSecond / 4;
@@ -155,7 +156,11 @@ final class ToyCluster {
   }
 
   Located locate(int via, String sale, boolean place) {
-    Locate locate = Locate.newBuilder().setSale(sale).setHouse("house").setPlace(place).build();
+    return locate(via, sale, place, "house");
+  }
+
+  Located locate(int via, String sale, boolean place, String house) {
+    Locate locate = Locate.newBuilder().setSale(sale).setHouse(house).setPlace(place).build();
     return call(Link.Role.GATEWAY, link -> node(via).agent.locate(link, locate)).getLocated();
   }
 

@@ -130,6 +130,8 @@ final class ToyNode implements Host {
                           .setName(peer)
                           .setActive(cluster.node(peer).up)
                           .setProven(true)
+                          .setLeaving(cluster.node(peer).agent.isLeaving())
+                          .setCold(cluster.node(peer).agent.isCold())
                           .setLag(current(group, peer) ? 0 : 1000)));
     }
     return status.build();
@@ -216,6 +218,11 @@ final class ToyNode implements Host {
       group.token++;
       cluster.transfers++;
     }
+  }
+
+  @Override
+  public void nominate(int shard, String node) {
+    cluster.group(shard).heir = node;
   }
 
   @Override

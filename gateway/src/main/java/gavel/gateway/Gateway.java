@@ -1,6 +1,7 @@
 package gavel.gateway;
 
 import gavel.gateway.api.Api;
+import gavel.gateway.auth.MetricsToken;
 import gavel.gateway.auth.Tokens;
 import gavel.gateway.stream.Streams;
 import gavel.ports.Link;
@@ -17,42 +18,43 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A running gateway: a listening socket, and the lanes among which its clients are dealt. */
 public final class Gateway implements AutoCloseable {
-  /** With the size of a read, these bound what newcomers or one client add to a lane's turn. */
-  private static final int ACCEPTS_A_TURN = 8;
-
+  /** Bounds what one client adds to a lane's turn. */
   private static final int READ_BYTES = 16 << 10;
 
+  private static final int TURNS_A_ROUND = 4;
   private static final int BACKLOG = 16_384;
-  private static final Duration SHED_GAP = Duration.ofNanos(400_000);
+  private static final Duration SHED_GAP = Duration.ofMillis(5);
+  private static final Duration LONGEST_SHED = Duration.ofSeconds(15);
 
-  /** Long enough for a warning, the last bid to be answered, and its stream to close. */
-  private static final Duration SHED_GRACE = Duration.ofSeconds(6);
+  /** Long enough for a client's last bid to come and be answered, and its connection to close. */
+  private static final Duration SHED_GRACE =
+      Duration.ofMillis(HttpConnection.QUIET_MILLIS).plusSeconds(4);
 
   private final Limits limits;
-  private final @Nullable SslContext tls;
+  private final @Nullable Supplier<SslContext> tls;
   private final Api api;
   private final EventLoopGroup loops;
   private final Map<EventExecutor, Lane> lanes = new HashMap<>();
@@ -62,10 +64,13 @@ public final class Gateway implements AutoCloseable {
 
   private Gateway(GatewayConfig config) throws IOException {
     limits = config.limits();
-    tls = config.tls() == null ? null : serverContext(config.tls());
+    tls = config.tls();
     var tokens = new Tokens(config.tokenSecrets(), config.providers(), InstantSource.system());
     var self = new Identity(config.name(), Link.Role.GATEWAY, "", config.clusterSecrets());
-    var metrics = new Metrics(connections::get);
+    var metrics =
+        new Metrics(
+            connections::get,
+            config.openMetrics() ? null : new MetricsToken(config.clusterSecrets()));
     var bodyBudget = new Semaphore(limits.bufferedBodyBytes());
     api = new Api(config, tokens);
     loops = Sockets.loops("lane", config.lanes());
@@ -75,7 +80,8 @@ public final class Gateway implements AutoCloseable {
           executor.submit(
               () -> {
                 var router = new Router(loop, new NettyNetwork(loop, self), config.ledgers());
-                var streams = new Streams(loop, router, tokens, limits, metrics.stream);
+                var streams =
+                    new Streams(loop, router, tokens, limits, config.lanes(), metrics.stream);
                 return new Lane(limits, bodyBudget, api.lane(router, loop), streams, metrics);
               });
       if (!lane.awaitUninterruptibly().isSuccess()) {
@@ -99,7 +105,25 @@ public final class Gateway implements AutoCloseable {
     if (config.warmUp()) {
       Rehearsal.run(config.tls());
     }
-    return new Gateway(config);
+    var gateway = new Gateway(config);
+    if (config.warmUp()) {
+      Thread.ofPlatform().name("warm-up").daemon().start(gateway::warmUp);
+    }
+    return gateway;
+  }
+
+  private void warmUp() {
+    Rehearsal.runOn(tls, this::giveWay);
+    CatalogueRehearsal.run();
+  }
+
+  /**
+   * Waits for several turns of a lane, which is no time at all unless real clients keep it busy.
+   */
+  private void giveWay() {
+    for (int turn = 0; turn < TURNS_A_ROUND && !loops.isShuttingDown(); turn++) {
+      loops.schedule(() -> {}, 0, TimeUnit.NANOSECONDS).awaitUninterruptibly();
+    }
   }
 
   public InetSocketAddress address() {
@@ -113,7 +137,8 @@ public final class Gateway implements AutoCloseable {
       return;
     }
     listener.close().awaitUninterruptibly();
-    Duration shedding = SHED_GAP.multipliedBy(connections.get());
+    Duration shedding =
+        Collections.min(List.of(SHED_GAP.multipliedBy(connections.get()), LONGEST_SHED));
     lanes.forEach((executor, lane) -> executor.execute(() -> lane.shed(shedding.toNanos())));
     long deadline = System.nanoTime() + shedding.plus(SHED_GRACE).toNanos();
     while (connections.get() > 0 && System.nanoTime() - deadline < 0) {
@@ -127,16 +152,13 @@ public final class Gateway implements AutoCloseable {
     api.close();
   }
 
-  /** A lane does the accepting, so newcomers are admitted no faster than lanes take turns. */
   private ServerBootstrap bootstrap() {
     return new ServerBootstrap()
         .group(loops)
         .channelFactory(Sockets.servers(loops))
         .option(ChannelOption.SO_REUSEADDR, true)
         .option(ChannelOption.SO_BACKLOG, BACKLOG)
-        .option(
-            ChannelOption.RECVBUF_ALLOCATOR,
-            new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_A_TURN))
+        .handler(new Admissions(tls != null, System::nanoTime))
         .childOption(ChannelOption.TCP_NODELAY, true)
         .childOption(
             ChannelOption.RECVBUF_ALLOCATOR,
@@ -154,22 +176,12 @@ public final class Gateway implements AutoCloseable {
     boolean admitted = connections.incrementAndGet() <= limits.connections();
     channel.closeFuture().addListener(_ -> connections.decrementAndGet());
     if (tls != null) {
-      channel.pipeline().addLast("tls", tls.newHandler(channel.alloc()));
+      channel.pipeline().addLast("tls", tls.get().newHandler(channel.alloc()));
     }
     Lane lane = Objects.requireNonNull(lanes.get(channel.eventLoop()));
     channel
         .pipeline()
         .addLast("codec", new HttpServerCodec(new HttpDecoderConfig().setMaxHeaderSize(16 << 10)))
         .addLast("http", new HttpConnection(lane, channel, admitted));
-  }
-
-  private static SslContext serverContext(GatewayConfig.Tls files) throws IOException {
-    try {
-      return SslContextBuilder.forServer(files.certificate().toFile(), files.key().toFile())
-          .sslProvider(SslProvider.OPENSSL)
-          .build();
-    } catch (IllegalArgumentException e) {
-      throw new IOException("cannot use the TLS certificate and key: " + e.getMessage(), e);
-    }
   }
 }

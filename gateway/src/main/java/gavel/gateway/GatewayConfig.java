@@ -1,9 +1,10 @@
 package gavel.gateway;
 
 import gavel.gateway.auth.IdentityProvider;
+import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
-import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param tokenSecrets verify the tokens that gateways issue; the first signs new ones
  * @param providers the houses' own identity providers
  * @param lanes threads, each with its own clients and its own links to ledgers
+ * @param tls asked for each new connection; null for plain HTTP
+ * @param openMetrics whether metrics can be read without their token
  * @param demo whether anyone may sign in to the demo sale
  * @param peers the URLs of all gateways, for the demo page
  * @param warmUp whether to rehearse a storm in memory before listening
@@ -27,14 +30,12 @@ public record GatewayConfig(
     List<String> tokenSecrets,
     List<IdentityProvider> providers,
     int lanes,
-    @Nullable Tls tls,
+    @Nullable Supplier<SslContext> tls,
+    boolean openMetrics,
     boolean demo,
     List<String> peers,
     Limits limits,
     boolean warmUp) {
-
-  /** PEM files: a certificate chain and its PKCS#8 key. */
-  public record Tls(Path certificate, Path key) {}
 
   public GatewayConfig {
     if (lanes < 1) {

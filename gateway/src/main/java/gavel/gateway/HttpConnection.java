@@ -34,6 +34,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** How long a closing connection is still read, so that unread input cannot reset it. */
   private static final long LINGER_MILLIS = 2_000;
 
+  /** A stopping gateway keeps an idle connection until this long after its last use. */
+  static final long QUIET_MILLIS = 5_000;
+
   /** Bodies up to this size, which covers every bid, need nothing from the shared budget. */
   private static final int SMALL_BYTES = 16 << 10;
 
@@ -51,6 +54,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private boolean answering;
   private boolean closing;
   private boolean lastRequest;
+  private long usedAt;
   private @Nullable Future<?> deadline;
 
   HttpConnection(Lane lane, SocketChannel channel, boolean admitted) {
@@ -61,8 +65,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
-    lane.opened(this);
     expectProgress();
+    lane.opened(this);
   }
 
   /** Runs when the connection closes, and when it becomes a stream. */
@@ -97,12 +101,19 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     Faults.drop(channel, cause);
   }
 
-  /** Closes the connection once the request in hand, if any, is answered. */
+  /**
+   * Makes the next answer the last. Closing an idle connection could cross a request on its way
+   * here, so that waits until the client has been quiet for a while.
+   */
   void finish() {
     lastRequest = true;
-    if (!answering && head == null) {
-      channel.close();
+    if (!answering && head == null && !closing) {
+      closeWhenQuiet();
     }
+  }
+
+  private void closeWhenQuiet() {
+    closeAfter(Math.max(0, usedAt + QUIET_MILLIS - lane.api().loop().millis()));
   }
 
   private void take(HttpObject part) {
@@ -209,10 +220,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
               hold(0);
               if (!written.isSuccess()) {
                 channel.close();
-              } else if (!stay || lastRequest) {
+              } else if (!stay) {
                 linger();
               } else if (early.isEmpty()) {
                 answering = false;
+                if (lastRequest) {
+                  closeWhenQuiet();
+                }
               } else {
                 // A later turn, so that a run of pipelined requests shares the lane.
                 channel.eventLoop().schedule(this::resume, 0, TimeUnit.NANOSECONDS);
@@ -243,6 +257,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void expectProgress() {
+    usedAt = lane.api().loop().millis();
     closeAfter(admitted ? lane.limits().requestTimeout().toMillis() : LINGER_MILLIS);
   }
 

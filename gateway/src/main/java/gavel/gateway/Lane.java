@@ -2,8 +2,9 @@ package gavel.gateway;
 
 import gavel.gateway.api.Api;
 import gavel.gateway.json.Problem;
+import gavel.gateway.stream.Allowance;
 import gavel.gateway.stream.Streams;
-import io.netty.channel.Channel;
+import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.QueryStringDecoder;
@@ -20,6 +21,7 @@ final class Lane {
   private final Api.Lane api;
   private final Streams streams;
   private final Metrics metrics;
+  private final RequestRates rates;
   private final Set<HttpConnection> connections = new HashSet<>();
   private boolean stopping;
 
@@ -29,6 +31,7 @@ final class Lane {
     this.api = api;
     this.streams = streams;
     this.metrics = metrics;
+    rates = new RequestRates(limits.requestsPerSecond(), api.tokens());
   }
 
   Api.Lane api() {
@@ -45,7 +48,7 @@ final class Lane {
   }
 
   /** May throw a {@link Problem} in place of replying. A stream's handshake gets no reply. */
-  void handle(Channel channel, FullHttpRequest request, Consumer<FullHttpResponse> reply) {
+  void handle(SocketChannel channel, FullHttpRequest request, Consumer<FullHttpResponse> reply) {
     switch (new QueryStringDecoder(request.uri()).rawPath()) {
       case Streams.PATH -> {
         if (stopping) {
@@ -53,13 +56,34 @@ final class Lane {
         }
         streams.upgrade(channel, request);
       }
-      case "/metrics" -> reply.accept(metrics.scrape());
-      default -> api.handle(request, metrics.timed(reply));
+      case "/metrics" -> reply.accept(metrics.scrape(request));
+      // A balancer's checks must not fail for what its clients do.
+      case "/healthz", "/readyz" -> api.handle(request, metrics.timed(reply));
+      default -> handleWithinRate(channel, request, metrics.timed(reply));
     }
+  }
+
+  private void handleWithinRate(
+      SocketChannel channel, FullHttpRequest request, Consumer<FullHttpResponse> reply) {
+    long now = api.loop().nanos();
+    Allowance allowance = rates.of(request.headers(), channel.remoteAddress().getAddress(), now);
+    if (!RequestRates.admit(allowance, now)) {
+      reply.accept(Api.response(rates.refusal()));
+      return;
+    }
+    api.handle(
+        request,
+        response -> {
+          RequestRates.chargeAnswer(allowance, response.content().readableBytes(), now);
+          reply.accept(response);
+        });
   }
 
   void opened(HttpConnection connection) {
     connections.add(connection);
+    if (stopping) {
+      connection.finish();
+    }
   }
 
   void closed(HttpConnection connection) {

@@ -10,6 +10,7 @@ import java.time.Duration;
  * @param messageBytes one stream message
  * @param watches topics that one stream watches at once
  * @param bidsInFlight one stream's unanswered bids; at this many, it is not read until some return
+ * @param requestsPerSecond HTTP requests of one bidder, or one address without a token, on a lane
  * @param requestTimeout for an HTTP connection that makes no progress
  * @param idleTimeout for a stream that takes no output, or that watches nothing and is silent
  */
@@ -19,19 +20,28 @@ public record Limits(
     int messageBytes,
     int watches,
     int bidsInFlight,
+    int requestsPerSecond,
     Duration requestTimeout,
     Duration idleTimeout) {
   public static final Limits DEFAULT =
       new Limits(
-          19_000, 256 << 20, 16 << 10, 2_000, 2_048, Duration.ofSeconds(75), Duration.ofMinutes(5));
+          19_000,
+          256 << 20,
+          16 << 10,
+          2_000,
+          2_048,
+          5_000,
+          Duration.ofSeconds(75),
+          Duration.ofMinutes(5));
 
-  public Limits withConnections(int connections) {
+  public Limits withCapacity(int connections, int requestsPerSecond) {
     return new Limits(
         connections,
         bufferedBodyBytes,
         messageBytes,
         watches,
         bidsInFlight,
+        requestsPerSecond,
         requestTimeout,
         idleTimeout);
   }

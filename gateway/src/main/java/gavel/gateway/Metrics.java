@@ -1,10 +1,14 @@
 package gavel.gateway;
 
+import gavel.gateway.api.Api;
+import gavel.gateway.auth.MetricsToken;
+import gavel.gateway.json.Problem;
 import gavel.gateway.stream.StreamMetrics;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
@@ -16,6 +20,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** One gateway's Prometheus registry. It names no sale, lot or bidder. */
 final class Metrics {
@@ -26,7 +31,11 @@ final class Metrics {
 
   final StreamMetrics stream = new StreamMetrics(registry);
 
-  Metrics(IntSupplier connections) {
+  private final @Nullable MetricsToken token;
+
+  /** Without a token, anyone may scrape. */
+  Metrics(IntSupplier connections, @Nullable MetricsToken token) {
+    this.token = token;
     GaugeWithCallback.builder()
         .name("gavel_gateway_connections")
         .help("Open client sockets, streams included")
@@ -44,7 +53,10 @@ final class Metrics {
     };
   }
 
-  FullHttpResponse scrape() {
+  FullHttpResponse scrape(HttpRequest request) {
+    if (token != null && !token.isIn(request.headers().get(HttpHeaderNames.AUTHORIZATION))) {
+      return Api.response(Problem.unauthorized("send the token that 'gavel metrics-token' prints"));
+    }
     var text = new ByteArrayOutputStream();
     try {
       format.write(text, registry.scrape());

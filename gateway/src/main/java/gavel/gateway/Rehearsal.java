@@ -4,6 +4,7 @@ import gavel.gateway.auth.Role;
 import gavel.gateway.auth.Tokens;
 import gavel.protocol.auction.LotView;
 import gavel.protocol.wire.Topic;
+import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -15,9 +16,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Supplier;
 import javax.net.SocketFactory;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs a small storm through a second, private gateway, so that the JVM has loaded and compiled the
@@ -25,10 +29,22 @@ import org.jspecify.annotations.Nullable;
  * real ledger's address.
  */
 final class Rehearsal {
-  private static final Duration LENGTH = Duration.ofMillis(300);
+  /** The optimising compiler needs far more bids than a start can wait for, and full reads. */
+  private static final boolean LONG = Boolean.getBoolean("gavel.rehearsal.long");
+
+  private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
+  private static final int FEW_BIDS = 4;
+  private static final Plan BEFORE_LISTENING = new Plan(Duration.ofMillis(300), 0, FEW_BIDS);
+
+  /** The rounds are enough to compile what runs only once in each. */
+  private static final Plan AFTER_LISTENING =
+      LONG ? new Plan(Duration.ofSeconds(6), 40, 200) : new Plan(Duration.ZERO, 40, FEW_BIDS);
+
   private static final String HOUSE = "rehearsal";
   private static final int CLIENTS = 16;
-  private static final int BIDS_A_ROUND = 4;
+
+  /** It lasts at least this long and this many rounds. */
+  private record Plan(Duration length, int rounds, int mostAtOnce) {}
 
   private final InetSocketAddress gateway;
   private final SocketFactory sockets;
@@ -44,7 +60,24 @@ final class Rehearsal {
     this.tokens = tokens;
   }
 
-  static void run(GatewayConfig.@Nullable Tls tls) throws IOException {
+  static void run(@Nullable Supplier<SslContext> tls) throws IOException {
+    run(tls, BEFORE_LISTENING, () -> {});
+  }
+
+  /** Runs beside real clients, who lose nothing but speed if it fails. */
+  static void runOn(@Nullable Supplier<SslContext> tls, Runnable betweenRounds) {
+    try {
+      LOG.atInfo()
+          .addKeyValue("rehearsed_bids", run(tls, AFTER_LISTENING, betweenRounds))
+          .log("warm");
+    } catch (IOException e) {
+      LOG.warn("could not warm up, so the first bids will be slower", e);
+    }
+  }
+
+  /** Returns how many bids were made. */
+  private static long run(@Nullable Supplier<SslContext> tls, Plan plan, Runnable betweenRounds)
+      throws IOException {
     String secret = UUID.randomUUID().toString();
     try (var owner = new StandInOwner()) {
       owner.lots.put(
@@ -61,7 +94,8 @@ final class Rehearsal {
       var config = config(owner.listen(secret), secret, 1, Limits.DEFAULT, tls);
       try (var gateway = Gateway.start(config)) {
         var sockets = tls == null ? SocketFactory.getDefault() : secureSockets();
-        new Rehearsal(gateway.address(), sockets, new Tokens(List.of(secret))).storm();
+        return new Rehearsal(gateway.address(), sockets, new Tokens(List.of(secret)))
+            .storm(plan, betweenRounds);
       }
     }
   }
@@ -79,7 +113,7 @@ final class Rehearsal {
 
   /** A gateway on a free loopback port. */
   static GatewayConfig config(
-      String owner, String secret, int lanes, Limits limits, GatewayConfig.@Nullable Tls tls) {
+      String owner, String secret, int lanes, Limits limits, @Nullable Supplier<SslContext> tls) {
     return new GatewayConfig(
         HOUSE,
         new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
@@ -89,26 +123,29 @@ final class Rehearsal {
         List.of(),
         lanes,
         tls,
+        true,
         false,
         List.of(),
         limits,
         false);
   }
 
-  private void storm() throws IOException {
+  private long storm(Plan plan, Runnable betweenRounds) throws IOException {
     try {
       while (clients.size() < CLIENTS) {
         join();
       }
-      round();
+      round(FEW_BIDS);
       useHttp();
-      long end = System.nanoTime() + LENGTH.toNanos();
-      while (System.nanoTime() - end < 0) {
-        round();
+      long end = System.nanoTime() + plan.length.toNanos();
+      for (int i = 0; i < plan.rounds || System.nanoTime() - end < 0; i++) {
+        betweenRounds.run();
+        round(joined % 16 == 0 ? plan.mostAtOnce : FEW_BIDS);
         useHttp();
         clients.removeFirst().close();
         join();
       }
+      return bids;
     } finally {
       for (BlockingStream client : clients) {
         client.close();
@@ -151,11 +188,11 @@ final class Rehearsal {
     }
   }
 
-  /** Everyone bids a few times, some too low, and reads until all are answered. */
-  private void round() throws IOException {
+  /** Everyone bids so many times, some too low, and reads until all are answered. */
+  private void round(int each) throws IOException {
     for (BlockingStream client : clients) {
-      String[] messages = new String[BIDS_A_ROUND];
-      for (int i = 0; i < BIDS_A_ROUND; i++) {
+      String[] messages = new String[each];
+      for (int i = 0; i < each; i++) {
         bids++;
         messages[i] =
             "{\"type\":\"bid\",\"sale\":\"s\",\"lot\":\"1\",\"key\":\"k"
@@ -167,7 +204,7 @@ final class Rehearsal {
       client.send(messages);
     }
     for (BlockingStream client : clients) {
-      for (int answers = 0; answers < BIDS_A_ROUND; ) {
+      for (int answers = 0; answers < each; ) {
         answers += client.receive().contains("\"key\"") ? 1 : 0;
       }
     }

@@ -85,6 +85,8 @@ paths:
       parameters:
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/lot_search"
+        - $ref: "#/components/parameters/closed"
       responses:
         "200":
           description: OK
@@ -132,6 +134,28 @@ paths:
         "200":
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/Imported"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}/import:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+    get:
+      operationId: getImport
+      tags: [Sales]
+      summary: How far a long list of lots or bidders has got; zeros if none is under way
+      security: [bearer: [viewer]]
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [rows, checked, saved]
+                properties:
+                  rows: {type: integer}
+                  checked: {type: integer}
+                  saved: {type: integer}
         default: {$ref: "#/components/responses/Problem"}
   /v1/sales/{sale}/lots/{lot}/history:
     parameters:
@@ -372,6 +396,8 @@ paths:
       parameters:
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/lot_search"
+        - $ref: "#/components/parameters/closed"
       responses:
         "200":
           description: OK
@@ -492,6 +518,8 @@ paths:
       parameters:
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/bidder_search"
+        - $ref: "#/components/parameters/bidder_status"
       responses:
         "200":
           description: OK
@@ -728,8 +756,27 @@ components:
     limit:
       name: limit
       in: query
-      description: A page of large items may hold fewer.
+      description: A page may hold fewer. A filtered one may be empty, and still have a next.
       schema: {type: integer, minimum: 1, maximum: 1000, default: 100}
+    lot_search:
+      name: search
+      in: query
+      description: A lot's id, or part of its title, in any letter case.
+      schema: {type: string, maxLength: 1000}
+    closed:
+      name: closed
+      in: query
+      description: Only lots that have closed, or only those that have not.
+      schema: {type: boolean}
+    bidder_search:
+      name: search
+      in: query
+      description: A paddle, or part of a bidder's id, name or email, in any letter case.
+      schema: {type: string, maxLength: 1000}
+    bidder_status:
+      name: status
+      in: query
+      schema: {type: string, enum: [pending, approved, declined]}
     dry_run:
       name: dry_run
       in: query
@@ -1126,13 +1173,14 @@ components:
     InvoiceLine:
       type: object
       allOf: [{$ref: "#/components/schemas/Amounts"}]
-      required: [lot, title, settlement, status, adjusted]
+      required: [lot, title, settlement, status, closed_at, adjusted]
       unevaluatedProperties: false
       properties:
         lot: {$ref: "#/components/schemas/Id"}
         title: {type: string}
         settlement: {type: string}
         status: {enum: [pending, settled]}
+        closed_at: {$ref: "#/components/schemas/Time"}
         adjusted: {type: boolean}
     Register:
       type: object

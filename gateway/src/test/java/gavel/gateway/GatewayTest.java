@@ -3,7 +3,13 @@ package gavel.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import gavel.gateway.auth.Role;
+import io.netty.handler.ssl.OpenSsl;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
@@ -13,12 +19,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import tools.jackson.databind.JsonNode;
 
 /** The server around the routes and the stream: starting, framing HTTP, limits and stopping. */
 class GatewayTest extends GatewayFixture {
@@ -47,7 +58,7 @@ class GatewayTest extends GatewayFixture {
 
   @Test
   void largeBodiesShareABudgetThatIsGivenBack() throws IOException {
-    restart(1, new Limits(9, 30_000, 1024, 9, 9, Duration.ofMinutes(1), Duration.ofMinutes(5)));
+    restart(1, new Limits(9, 30_000, 1024, 9, 9, 99, Duration.ofMinutes(1), Duration.ofMinutes(5)));
     String post = "POST /v1/sales/s/lots HTTP/1.1\r\nConnection: close\r\nContent-Length: ";
     assertThat(statuses(exchange(post + "60000\r\n\r\n" + " ".repeat(60_000))))
         .containsExactly("503");
@@ -64,16 +75,35 @@ class GatewayTest extends GatewayFixture {
 
   @Test
   void aConnectionThatNeverFinishesItsRequestIsClosed() throws IOException {
-    restart(1, new Limits(9, 0, 1024, 9, 9, Duration.ofMillis(200), Duration.ofMinutes(5)));
+    restart(1, new Limits(9, 0, 1024, 9, 9, 99, Duration.ofMillis(200), Duration.ofMinutes(5)));
     assertThat(exchange("GET /healthz HTT")).isEmpty();
   }
 
   @Test
   void aFullGatewaySaysSo() throws IOException {
-    restart(1, Limits.DEFAULT.withConnections(1));
+    restart(1, Limits.DEFAULT.withCapacity(1, 99));
     BlockingStream first = stream();
     assertThat(exchange(LAST)).contains(" 503 ").containsIgnoringCase("retry-after");
     expectNothing(first);
+  }
+
+  @Test
+  void aFloodOfRequestsIsRefusedWhileBiddersAndHealthChecksAreServed() throws IOException {
+    restart(1, Limits.DEFAULT.withCapacity(9, 1));
+    String token = TOKENS.issue("h", "a", Role.BIDDER, Duration.ofHours(1));
+    String answers =
+        exchange(
+            "GET /v1/sales/s/lots/1 HTTP/1.1\r\n\r\n".repeat(200)
+                + "POST /v1/sales/s/lots/1/bids HTTP/1.1\r\nIdempotency-Key: k\r\n"
+                + ("Authorization: Bearer " + token + "\r\n")
+                + "Content-Length: 13\r\n\r\n{\"amount\":20}"
+                + LAST);
+    assertThat(statuses(answers))
+        .hasSize(202)
+        .startsWith("200", "200", "200")
+        .contains("429")
+        .endsWith("201", "200");
+    assertThat(answers).contains("\"rate_limited\"").containsIgnoringCase("retry-after: 1");
   }
 
   @Test
@@ -104,6 +134,25 @@ class GatewayTest extends GatewayFixture {
   }
 
   @Test
+  void stoppingAnswersOneMoreRequestOnAnIdleConnection() throws Exception {
+    byte[] request = "GET /healthz HTTP/1.1\r\n\r\n".getBytes(UTF_8);
+    BlockingStream watcher = watching(stream(), "2");
+    Thread stopping;
+    try (Socket socket = socket()) {
+      socket.getOutputStream().write(request);
+      assertThat(socket.getInputStream().read()).isEqualTo('H');
+      stopping = Thread.ofVirtual().start(gateway::close);
+      expect(watcher, "close 1012");
+      socket.getOutputStream().write(request);
+      String answers = "H" + new String(socket.getInputStream().readAllBytes(), UTF_8);
+      assertThat(statuses(answers)).containsExactly("200", "200");
+      assertThat(answers).containsOnlyOnce("connection: close");
+    }
+    watcher.close();
+    stopping.join();
+  }
+
+  @Test
   void aBusyPortIsNamed() {
     assertThatThrownBy(() -> Gateway.start(config(gateway.address(), null, false)))
         .isInstanceOf(IOException.class)
@@ -123,29 +172,115 @@ class GatewayTest extends GatewayFixture {
 
   @Test
   void theStreamWorksOverTls(@TempDir Path folder) throws Exception {
-    X509Bundle identity =
-        new CertificateBuilder()
-            .subject("CN=localhost")
-            .setIsCertificateAuthority(true)
-            .buildSelfSigned();
+    X509Bundle identity = identity();
     var tls =
-        new GatewayConfig.Tls(
+        new CertificateFiles(
             Files.writeString(folder.resolve("chain.pem"), identity.getCertificatePEM()),
             Files.writeString(folder.resolve("key.pem"), identity.getPrivateKeyPEM()));
     gateway.close();
     gateway =
         Gateway.start(config(new InetSocketAddress(gateway.address().getAddress(), 0), tls, true));
-    SSLContext client = SSLContext.getInstance("TLS");
-    client.init(null, new TrustManager[] {identity.toTrustManager()}, null);
-    var stream =
-        new BlockingStream(client.getSocketFactory().createSocket(socket(), "localhost", 0, true));
-    watching(stream, "1");
+    BlockingStream stream = watching(secureStream(identity), "1");
     owner.change(ScriptedOwner.lot("1", 2));
     expect(stream, "lot 1 v2");
   }
 
+  @Test
+  void aSlowReaderOverTlsGetsWholeMessagesOfManyRecords() throws Exception {
+    X509Bundle identity = identity();
+    SslContext tls = SslContextBuilder.forServer(identity.toKeyManagerFactory()).build();
+    gateway.close();
+    gateway = Gateway.start(Rehearsal.config(ownerAddress, SECRET, 1, Limits.DEFAULT, () -> tls));
+    BlockingStream slow = watching(watching(secureStream(identity), "1"), "2");
+    BlockingStream quick = watching(secureStream(identity), "2");
+    String title = "x".repeat(31_000);
+    int last = 200;
+    for (int version = 2; version <= last; version++) {
+      owner.change(ScriptedOwner.lot("1", version).setTitle(title));
+      owner.change(ScriptedOwner.lot("2", version).setTitle(title));
+      expect(quick, "lot 2 v" + version);
+    }
+    int messages = 0;
+    for (int current = 0; current < 2; messages++) {
+      JsonNode lot = read(slow);
+      assertThat(lot.get("title").asString()).isEqualTo(title);
+      current += lot.get("version").asInt() == last ? 1 : 0;
+    }
+    assertThat(messages).isLessThan(last);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"JDK", "OPENSSL"})
+  void noMessageOvertakesTheRepliesToKeyUpdates(SslProvider provider) throws Exception {
+    assumeTrue(provider == SslProvider.JDK || OpenSsl.isAvailable());
+    X509Bundle identity = identity();
+    SslContext tls =
+        SslContextBuilder.forServer(identity.toKeyManagerFactory()).sslProvider(provider).build();
+    gateway.close();
+    gateway = Gateway.start(Rehearsal.config(ownerAddress, SECRET, 1, Limits.DEFAULT, () -> tls));
+    SSLSocket socket = secureSocket(identity);
+    var stream = new BlockingStream(socket);
+    int unread = 150;
+    for (int ping = 0; ping < 1500; ping++) {
+      for (int update = 0; update < 20; update++) {
+        // In TLS 1.3 this updates the key, and asks the gateway to do the same.
+        socket.startHandshake();
+      }
+      stream.send(json("{'type':'ping','id':1}"));
+      if (ping >= unread) {
+        expect(stream, "pong");
+      }
+    }
+  }
+
+  @Test
+  void aRenewedCertificateServesNewClientsAndLeavesOldOnesAlone(@TempDir Path folder)
+      throws Exception {
+    X509Bundle old = identity();
+    X509Bundle renewed = identity();
+    Path chain = Files.writeString(folder.resolve("chain.pem"), old.getCertificatePEM());
+    Path key = Files.writeString(folder.resolve("key.pem"), old.getPrivateKeyPEM());
+    var files = new CertificateFiles(chain, key);
+    gateway.close();
+    gateway = Gateway.start(Rehearsal.config(ownerAddress, SECRET, 1, Limits.DEFAULT, files));
+    BlockingStream before = watching(secureStream(old), "1");
+
+    Files.delete(chain);
+    files.renew();
+    Files.writeString(chain, renewed.getCertificatePEM().substring(0, 200));
+    files.renew();
+    Files.writeString(chain, renewed.getCertificatePEM());
+    files.renew();
+    expectNothing(secureStream(old));
+    assertThatThrownBy(() -> new CertificateFiles(chain, key))
+        .hasMessageContaining("is the key this certificate's?");
+
+    Files.writeString(key, renewed.getPrivateKeyPEM());
+    files.renew();
+    expectNothing(secureStream(renewed));
+    owner.change(ScriptedOwner.lot("1", 2));
+    expect(before, "lot 1 v2");
+  }
+
+  private static X509Bundle identity() throws Exception {
+    return new CertificateBuilder()
+        .subject("CN=localhost")
+        .setIsCertificateAuthority(true)
+        .buildSelfSigned();
+  }
+
+  private BlockingStream secureStream(X509Bundle trusted) throws Exception {
+    return new BlockingStream(secureSocket(trusted));
+  }
+
+  private SSLSocket secureSocket(X509Bundle trusted) throws Exception {
+    SSLContext client = SSLContext.getInstance("TLS");
+    client.init(null, new TrustManager[] {trusted.toTrustManager()}, null);
+    return (SSLSocket) client.getSocketFactory().createSocket(socket(), "localhost", 0, true);
+  }
+
   private GatewayConfig config(
-      InetSocketAddress listen, GatewayConfig.@Nullable Tls tls, boolean warmUp) {
+      InetSocketAddress listen, @Nullable Supplier<SslContext> tls, boolean warmUp) {
     List<String> secrets = List.of(SECRET);
     return new GatewayConfig(
         "g",
@@ -156,6 +291,7 @@ class GatewayTest extends GatewayFixture {
         List.of(),
         1,
         tls,
+        true,
         false,
         List.of(),
         Limits.DEFAULT,

@@ -85,7 +85,7 @@ class StreamInputTest extends GatewayFixture {
 
   @Test
   void aStreamWithTooManyBidsInFlightIsNotReadWhileOthersAre() throws Exception {
-    restart(1, new Limits(100, 0, 1024, 10, 50, Duration.ofMinutes(1), Duration.ofMinutes(5)));
+    restart(1, new Limits(100, 0, 1024, 10, 50, 99, Duration.ofMinutes(1), Duration.ofMinutes(5)));
     BlockingStream flood = watching(bidder("a"), "2");
     owner.hold();
     sendInBackground(flood, Collections.nCopies(5_000, bid("1", 1)));
@@ -101,7 +101,7 @@ class StreamInputTest extends GatewayFixture {
 
   @Test
   void aFloodThatNeverReadsIsHeldBackAndThenDropped() throws Exception {
-    restart(1, new Limits(100, 0, 1024, 10, 50, Duration.ofMinutes(1), Duration.ofSeconds(2)));
+    restart(1, new Limits(100, 0, 1024, 10, 50, 99, Duration.ofMinutes(1), Duration.ofSeconds(2)));
     BlockingStream honest = watching(bidder("a"), "2");
     BlockingStream flood = stream();
     String[] pings = Collections.nCopies(1_000, json("{'type':'ping'}")).toArray(String[]::new);
@@ -119,7 +119,7 @@ class StreamInputTest extends GatewayFixture {
 
   @Test
   void aSilentStreamIsClosedUnlessItWatches() throws IOException {
-    restart(1, new Limits(100, 0, 1024, 10, 50, Duration.ofMinutes(1), Duration.ofSeconds(2)));
+    restart(1, new Limits(100, 0, 1024, 10, 50, 99, Duration.ofMinutes(1), Duration.ofSeconds(2)));
     BlockingStream watcher = watching(stream(), "1");
     expect(stream(), "close 1001");
     expectNothing(watcher);

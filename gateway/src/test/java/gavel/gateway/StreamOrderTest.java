@@ -34,6 +34,29 @@ class StreamOrderTest extends GatewayFixture {
   }
 
   @Test
+  void aCrowdGetsTheLastChangeOfABurstThoughNothingFollowsIt() throws IOException {
+    List<BlockingStream> watchers = new ArrayList<>();
+    for (int i = 0; i < 300; i++) {
+      watchers.add(watching(stream(), "1"));
+    }
+    for (int version = 2; version < 40; version += 2) {
+      owner.change(lot("1", version));
+      expect(watchers.getFirst(), "lot 1 v" + version);
+      owner.change(lot("1", version + 1));
+      expect(watchers.getFirst(), "lot 1 v" + (version + 1));
+    }
+    for (BlockingStream watcher : watchers.subList(1, watchers.size())) {
+      long version = 1;
+      while (version < 39) {
+        long next = read(watcher).get("version").asLong();
+        assertThat(next).isGreaterThan(version);
+        version = next;
+      }
+      expectNothing(watcher);
+    }
+  }
+
+  @Test
   void aSlowReaderSkipsVersionsAndEndsOnTheCloseWithoutHoldingOthersUp() throws IOException {
     BlockingStream slow = watching(stream(), "1");
     BlockingStream quick = watching(stream(), "1");

@@ -10,6 +10,7 @@ import gavel.protocol.directory.Control;
 import gavel.protocol.directory.ReplicaStatus;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Node;
+import gavel.protocol.wire.Pulse;
 import gavel.protocol.wire.Reply.Status;
 import java.util.List;
 import java.util.Objects;
@@ -35,11 +36,11 @@ final class DirectoryHost implements Host {
   public List<ReplicaStatus> replicas() {
     return replicas.all().stream()
         .filter(replica -> !replica.raft().removed())
-        .map(DirectoryHost::status)
+        .map(this::status)
         .toList();
   }
 
-  private static ReplicaStatus status(Replica replica) {
+  private ReplicaStatus status(Replica replica) {
     Raft raft = replica.raft();
     var status =
         ReplicaStatus.newBuilder()
@@ -55,12 +56,16 @@ final class DirectoryHost implements Host {
             .setApplied(replica.state().index())
             .setCommands(replica.commands());
     for (PeerStatus peer : raft.peers()) {
+      Pulse pulse = peers.lastPulse(peer.name());
       status.addPeers(
           ReplicaStatus.Peer.newBuilder()
               .setName(peer.name())
               .setLag(Math.max(0, raft.commitIndex() - peer.match()))
               .setProven(peer.proven())
-              .setActive(peer.active()));
+              .setActive(peer.active() && pulse != null)
+              .setLeaving(pulse != null && pulse.getLeaving())
+              .setCold(pulse != null && pulse.getCold())
+              .setSuspectDisk(pulse != null && pulse.getSuspectDisk()));
     }
     if (replica.owner() != null && replica.state().machine() instanceof AuctionMachine auction) {
       status.setOpenLots(auction.openLots()).setUnsettledLots(auction.unsettledLots());
@@ -126,6 +131,11 @@ final class DirectoryHost implements Host {
   @Override
   public void transfer(int shard, String node) {
     drive(shard, raft -> raft.transfer(node));
+  }
+
+  @Override
+  public void nominate(int shard, String node) {
+    drive(shard, raft -> raft.nominate(node));
   }
 
   @Override

@@ -1,6 +1,7 @@
 package gavel.ledger;
 
 import com.google.protobuf.ByteString;
+import gavel.auction.AuctionMachine;
 import gavel.directory.Shards;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Reply;
@@ -39,7 +40,10 @@ final class GatewayRequests {
       case COMMAND -> owner.submit(request.getCommand(), answer);
       case QUERY, BODY_NOT_SET -> {
         ByteString query = request.getQuery();
-        owner.read(() -> query.isEmpty() ? query : replica.state().machine().query(query), answer);
+        owner.read(
+            () -> query.isEmpty() ? query : replica.state().machine().query(query),
+            answer,
+            AuctionMachine.isList(query));
       }
       case WATCH -> {
         if (gateway.mayWatchMore()) {

@@ -7,9 +7,9 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 
 /**
- * A catalogue is saved all or none, so it is one entry, and it can hold up a link or the loop for
- * longer than an election timeout. A node that is about to log or apply one tells every group that
- * it is in to expect the silence.
+ * A large entry, such as a whole catalogue in the log of version 0.1.0, can hold up a link or the
+ * loop for longer than an election timeout. A node that is about to log or apply one tells every
+ * group that it is in to expect the silence.
  */
 final class LargeEntries {
   /** More than a full batch of bids. */

@@ -30,13 +30,17 @@ public final class LedgerNode implements Link.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(LedgerNode.class);
   private static final long PULSE_MILLIS = 100;
   private static final long BEAT_MILLIS = 200;
+  private static final long TAKE_OVER_MILLIS = 3000;
   private static final long HOUSEKEEPING_MILLIS = 3000;
 
   private final String name;
   private final Loop loop;
   private final Peers peers;
+  private final SnapshotSender snapshots;
   private final WallClocks wallClocks;
   private final Patience patience;
+  private final Crowding crowding;
+  private final Hunger hunger;
   private final Publisher publisher;
   private final Replicas replicas;
   private final GatewayRequests requests;
@@ -67,7 +71,11 @@ public final class LedgerNode implements Link.Listener {
     var spaces = new Spaces(loop, disk.database(), inUse);
     var journal = new Journal(name, disk, recovered, spaces, random, settings.segmentBytes());
     peers = new Peers(loop, network, this, peer -> agent().addressOf(peer));
+    snapshots =
+        new SnapshotSender(loop, random, disk.database(), peers, settings.snapshotChunkBytes());
     wallClocks = new WallClocks(loop, name);
+    crowding = new Crowding(name, peers::lastPulse);
+    hunger = new Hunger(loop);
     patience = new Patience(loop, settings.electionMillis());
     publisher = new Publisher(loop, this::beat);
     var services =
@@ -78,9 +86,12 @@ public final class LedgerNode implements Link.Listener {
             journal,
             spaces,
             peers,
+            snapshots,
             wallClocks,
             patience,
+            crowding,
             publisher,
+            new Allowance(),
             this::expectEntry,
             accounts);
     replicas = new Replicas(services, recovered);
@@ -90,9 +101,10 @@ public final class LedgerNode implements Link.Listener {
     var host = new DirectoryHost(replicas, peers);
     agent = new Agent(loop, random, settings.place(), spaces.open(Spaces.LOCAL), host);
     agent.start();
-    replicas.start();
+    replicas.start(this::ticked);
     loop.every(PULSE_MILLIS, this::pulse);
     loop.every(BEAT_MILLIS, publisher::announce);
+    loop.every(Pace.PERIOD_MILLIS, publisher::reviewPace);
     loop.every(HOUSEKEEPING_MILLIS, spaces::makeDurableIfWorthwhile);
     loop.every(HOUSEKEEPING_MILLIS, peers::closeIdle);
   }
@@ -102,9 +114,44 @@ public final class LedgerNode implements Link.Listener {
     return agent;
   }
 
+  /** Call once a second, with whether other programs kept this machine's cores full in it. */
+  public void secondPassed(boolean crowded) {
+    crowding.secondPassed(crowded);
+  }
+
   /** The commands applied since the node started, over all shards. */
   public long commands() {
     return replicas.all().stream().mapToLong(Replica::commands).sum();
+  }
+
+  /** Whether any replica here is copying what it missed. */
+  public boolean isCatchingUp() {
+    return replicas.all().stream().anyMatch(Replica::isCatchingUp);
+  }
+
+  /** Whether a fellow member has just fallen silent, so that a take-over may be under way. */
+  public boolean hasJustLostAPeer() {
+    return peers.anySilentFor(2 * PULSE_MILLIS, TAKE_OVER_MILLIS);
+  }
+
+  /** Whether it owns a shard and has just been kept waiting for a core. */
+  public boolean isStarvedOwner() {
+    return hunger.isFelt() && replicas.all().stream().anyMatch(each -> each.owner() != null);
+  }
+
+  /** Whether other nodes, all of them warm, own every shard that this one is in. */
+  public boolean isSpare() {
+    return agent.ready()
+        && replicas.all().stream()
+            .filter(replica -> !replica.raft().removed())
+            .allMatch(replica -> replica.owner() == null && othersAreWarm(replica));
+  }
+
+  private boolean othersAreWarm(Replica replica) {
+    return replica.raft().membership().getVotersList().stream()
+        .filter(voter -> !voter.equals(name))
+        .map(peers::lastPulse)
+        .allMatch(pulse -> pulse != null && !pulse.getCold());
   }
 
   /** A shard's whole applied state as it is now, or null if this node has no replica of it. */
@@ -130,6 +177,7 @@ public final class LedgerNode implements Link.Listener {
     Publisher.Gateway gateway = publisher.gateway(link);
     if (gateway != null && message.hasRequest()) {
       expectEntry(message.getRequest().getCommand().size());
+      publisher.requested(gateway);
       requests.handle(gateway, message.getRequest());
     } else if (gateway != null && message.hasUnwatch()) {
       requests.handle(gateway, message.getUnwatch());
@@ -160,17 +208,33 @@ public final class LedgerNode implements Link.Listener {
               .getOrCreate(message.getSnapshotChunk().getShard())
               .receiver()
               .received(peer, message.getSnapshotChunk());
-      case SNAPSHOT_ACK ->
-          replicas
-              .getOrCreate(message.getSnapshotAck().getShard())
-              .sender()
-              .acknowledged(peer, message.getSnapshotAck());
+      case SNAPSHOT_ACK -> snapshots.acknowledged(peer, message.getSnapshotAck());
       case PULSE -> {
-        peers.heardFrom(peer);
-        patience.late(wallClocks.heard(peer, message.getPulse().getWallTime()) - PULSE_MILLIS);
+        peers.heard(peer, message.getPulse());
+        replicas.diskHealth().heard(peer, message.getPulse());
+        long silence = wallClocks.heard(peer, message.getPulse().getWallTime());
+        if (!isWarmingUpAside(peer, message.getPulse().getCold())) {
+          stalled(silence - PULSE_MILLIS);
+        }
       }
       default -> {}
     }
+  }
+
+  private void ticked(long lateMillis) {
+    hunger.late(lateMillis);
+    stalled(lateMillis);
+  }
+
+  private void stalled(long millis) {
+    if (!isWarmingUpAside(name, agent.isCold())) {
+      patience.late(millis);
+    }
+  }
+
+  /** Such a node stalls, but only for a while, and that says nothing about any owner. */
+  private boolean isWarmingUpAside(String node, boolean cold) {
+    return cold && replicas.all().stream().noneMatch(each -> node.equals(each.raft().leader()));
   }
 
   @Override
@@ -193,15 +257,23 @@ public final class LedgerNode implements Link.Listener {
       replica.adjustClock();
     }
     fellows.remove(name);
+    agent.setSuspectDisk(replicas.diskHealth().isSuspect());
     Message pulse = pulseMessage();
     fellows.forEach(fellow -> peers.send(fellow, pulse));
   }
 
   private Message pulseMessage() {
-    return Message.newBuilder().setPulse(Pulse.newBuilder().setWallTime(loop.wallMillis())).build();
+    Pulse.Builder pulse =
+        Pulse.newBuilder()
+            .setWallTime(loop.wallMillis())
+            .setLeaving(agent.isLeaving())
+            .setCold(agent.isCold())
+            .setGraceMillis(crowding.graceMillis());
+    replicas.diskHealth().describe(pulse);
+    return Message.newBuilder().setPulse(pulse).build();
   }
 
-  private Message beat() {
+  private Beat.Builder beat() {
     Beat.Builder beat = Beat.newBuilder().setNode(name);
     long time = 0;
     for (Replica replica : replicas.all()) {
@@ -219,6 +291,6 @@ public final class LedgerNode implements Link.Listener {
                 .addAllReplicas(voters.stream().map(peers::node).toList()));
       }
     }
-    return Message.newBuilder().setBeat(beat.setTime(time == 0 ? loop.wallMillis() : time)).build();
+    return beat.setTime(time == 0 ? loop.wallMillis() : time);
   }
 }

@@ -19,33 +19,27 @@ import org.jspecify.annotations.Nullable;
  * answers only from committed entries or after a quorum has confirmed it.
  */
 final class Owner {
-  /** Small enough that applying one entry keeps nothing else waiting for long. */
-  private static final int BATCH_COMMANDS = 512;
-
-  private static final int BATCH_BYTES = 128 << 10;
-
-  /** With this many entries in flight, commands gather until one commits or a batch is full. */
+  /** With this many batches in flight, commands gather until one commits or a batch is full. */
   private static final int PIPELINE = 3;
 
   private static final int MAX_IN_FLIGHT = 32;
-  private static final int MAX_WAITING = 50_000;
-  private static final long MAX_WAITING_BYTES = 64L << 20;
 
-  private record Submitted(ByteString command, Answer answer) {}
+  /** The most by which a command's stamp follows its arrival, outages apart. */
+  private static final long STAMP_SLACK_MILLIS = 20;
 
-  private record Proposal(long index, List<Answer> answers) {}
+  private record Proposal(long index, List<Answer> answers, boolean endsBatch) {}
 
   private final Replica replica;
   private final Raft raft;
   private final Services services;
   private final long token;
-  private final Reads reads = new Reads();
-  private final Deque<Submitted> waiting = new ArrayDeque<>();
+  private final Reads reads;
+  private final Backlog waiting;
   private final Deque<Proposal> inFlight = new ArrayDeque<>();
   private final @Nullable Closer closer;
   private final @Nullable Settler settler;
-  private long waitingBytes;
   private long lastStamp;
+  private int batchesInFlight;
 
   /** Whether the entry that records this take-over has been applied. */
   private boolean established;
@@ -57,12 +51,14 @@ final class Owner {
     this.raft = raft;
     this.services = services;
     token = raft.term();
+    reads = new Reads(services.loop());
+    waiting = new Backlog(services.loop());
     if (state.machine() instanceof AuctionMachine auction) {
       closer = new Closer(auction, replica, services.loop());
       settler = new Settler(auction, replica, services);
       replica.watches().serve(auction, token, settler::created);
       enqueue(
-          AuctionMachine.takeOver(raft.ledByTransfer()),
+          AuctionMachine.takeOver(replica.wasHandedOver()),
           (status, _) -> established = status == Status.OK);
     } else {
       closer = null;
@@ -77,12 +73,11 @@ final class Owner {
 
   /** Logs a client's command, unless too many are waiting. */
   void submit(ByteString command, Answer answer) {
-    if (waiting.size() >= MAX_WAITING
-        || waitingBytes >= MAX_WAITING_BYTES
-        || services.spaces().isBehind()) {
-      answer.fail(Status.OVERLOADED);
+    if (deposed || services.spaces().isBehind()) {
+      answer.fail(deposed ? Status.NOT_OWNER : Status.OVERLOADED);
     } else {
-      enqueue(command, answer);
+      waiting.offer(command, answer);
+      replica.wake();
     }
   }
 
@@ -92,17 +87,20 @@ final class Owner {
       answer.fail(Status.NOT_OWNER);
       return;
     }
-    waiting.add(new Submitted(command, answer));
-    waitingBytes += command.size();
+    waiting.addOwn(command, answer);
     replica.wake();
   }
 
   /** Looks at the state once a quorum has confirmed that nothing newer can exist. */
   void read(Supplier<ByteString> look, Answer answer) {
+    read(look, answer, false);
+  }
+
+  void read(Supplier<ByteString> look, Answer answer, boolean isList) {
     if (deposed) {
       answer.fail(Status.NOT_OWNER);
     } else {
-      reads.add(look, answer);
+      reads.add(look, answer, isList);
       replica.wake();
     }
   }
@@ -120,6 +118,9 @@ final class Owner {
       }
       reads.ask(raft);
     }
+    if (!raft.canPropose()) {
+      waiting.hold();
+    }
     while (raft.canPropose() && (tickWanted || !waiting.isEmpty()) && hasRoom()) {
       proposeBatch();
       tickWanted = false;
@@ -127,23 +128,38 @@ final class Owner {
   }
 
   private boolean hasRoom() {
-    boolean full = waiting.size() >= BATCH_COMMANDS || waitingBytes >= BATCH_BYTES;
-    return inFlight.size() < (full ? MAX_IN_FLIGHT : PIPELINE);
+    if (services.allowance().isSpent()) {
+      return inFlight.isEmpty();
+    }
+    return batchesInFlight < (waiting.hasFullBatch() ? MAX_IN_FLIGHT : PIPELINE);
   }
 
+  /**
+   * Logs a batch. One that had to wait becomes several entries, each stamped with when its commands
+   * arrived, so that the wait makes no bid late.
+   */
   private void proposeBatch() {
-    lastStamp = replica.clock().now();
-    Batch.Builder batch = Batch.newBuilder().setStamp(lastStamp);
-    List<Answer> answers = new ArrayList<>();
-    long bytes = 0;
-    while (!waiting.isEmpty() && answers.size() < BATCH_COMMANDS && bytes < BATCH_BYTES) {
-      Submitted next = waiting.remove();
-      batch.addCommands(next.command());
-      answers.add(next.answer());
-      bytes += next.command().size();
-    }
-    waitingBytes -= bytes;
-    inFlight.add(new Proposal(raft.propose(batch.build().toByteString()), answers));
+    long now = replica.clock().now();
+    long toShardTime = now - services.loop().millis();
+    // A wait as long as an outage must show in the stamps, so that its time is given back.
+    boolean outage = now - lastStamp >= AuctionMachine.OUTAGE_MILLIS;
+    List<Backlog.Waiting> batch = waiting.takeBatch();
+    services.allowance().take(batch.size());
+    batchesInFlight++;
+    int next = 0;
+    do {
+      long arrived = outage || batch.isEmpty() ? now : batch.get(next).since() + toShardTime;
+      lastStamp = Math.clamp(arrived + STAMP_SLACK_MILLIS, lastStamp, now);
+      Batch.Builder entry = Batch.newBuilder().setStamp(lastStamp);
+      List<Answer> answers = new ArrayList<>();
+      while (next < batch.size()
+          && Math.min(batch.get(next).since() + toShardTime, now) <= lastStamp) {
+        entry.addCommands(batch.get(next).command());
+        answers.add(batch.get(next++).answer());
+      }
+      long index = raft.propose(entry.build().toByteString());
+      inFlight.add(new Proposal(index, answers, next == batch.size()));
+    } while (next < batch.size());
   }
 
   /** Answers an entry's commands, if this owner logged it. */
@@ -153,21 +169,29 @@ final class Owner {
       return;
     }
     inFlight.remove();
+    if (oldest.endsBatch()) {
+      batchesInFlight--;
+    }
+    services.allowance().giveBack(oldest.answers().size());
     for (int i = 0; i < results.size(); i++) {
       oldest.answers().get(i).give(Status.OK, results.get(i));
     }
     replica.wake();
   }
 
+  /** The last round stands for all, so that a turn gets only one round's share of slow reads. */
   void confirmed(List<Long> rounds) {
-    rounds.forEach(reads::confirmed);
+    if (!rounds.isEmpty()) {
+      reads.confirmed(rounds.getLast());
+    }
   }
 
   /** Tells everyone still waiting whether their command may yet commit. */
   void depose() {
     deposed = true;
     inFlight.forEach(entry -> entry.answers().forEach(answer -> answer.fail(Status.UNKNOWN)));
-    waiting.forEach(unlogged -> unlogged.answer().fail(Status.NOT_OWNER));
+    waiting.abandon();
     reads.abandon();
+    inFlight.forEach(entry -> services.allowance().giveBack(entry.answers().size()));
   }
 }

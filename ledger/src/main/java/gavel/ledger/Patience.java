@@ -12,8 +12,8 @@ final class Patience {
   private static final long MEMORY_MILLIS = 120_000;
   private static final int STALL_MULTIPLE = 4;
 
-  /** Any more, and a paused owner would keep bidders waiting for over a second. */
-  private static final int MAX_TIMEOUTS = 2;
+  /** A machine that needs this much also needs the rest of a second to replace a paused owner. */
+  private static final int MAX_PERCENT = 150;
 
   /** Anything longer was a fault, and says nothing about how busy the machine is. */
   private static final long LONGEST_STALL_MILLIS = 2500;
@@ -54,6 +54,6 @@ final class Patience {
     }
     long[] lengths = stalls.stream().mapToLong(Stall::millis).sorted().toArray();
     return Math.clamp(
-        STALL_MULTIPLE * lengths[lengths.length - 3], usualMillis, MAX_TIMEOUTS * usualMillis);
+        STALL_MULTIPLE * lengths[lengths.length - 3], usualMillis, usualMillis * MAX_PERCENT / 100);
   }
 }

@@ -5,6 +5,7 @@ import gavel.ports.Loop;
 import gavel.ports.Network;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Node;
+import gavel.protocol.wire.Pulse;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -24,6 +25,8 @@ final class Peers {
     final List<Link> links = new ArrayList<>();
     String address = "";
     long usedAt;
+    long pulseAt;
+    @Nullable Pulse pulse;
   }
 
   /** An attempt to reach an address, and the messages that wait for it. */
@@ -93,6 +96,29 @@ final class Peers {
     if (peer != null) {
       peer.usedAt = loop.millis();
     }
+  }
+
+  void heard(String name, Pulse pulse) {
+    Peer peer = peers.get(name);
+    if (peer != null) {
+      peer.usedAt = loop.millis();
+      peer.pulse = pulse;
+      peer.pulseAt = loop.millis();
+    }
+  }
+
+  /** Whether the last pulse from some node is between these two ages. */
+  boolean anySilentFor(long fromMillis, long toMillis) {
+    long now = loop.millis();
+    return peers.values().stream()
+        .filter(peer -> peer.pulse != null)
+        .anyMatch(peer -> now - peer.pulseAt >= fromMillis && now - peer.pulseAt < toMillis);
+  }
+
+  /** What a node last said of itself, or null if there is no link to it. */
+  @Nullable Pulse lastPulse(String name) {
+    Peer peer = peers.get(name);
+    return peer == null || peer.links.isEmpty() ? null : peer.pulse;
   }
 
   /** Returns whether that was an open link, and the last one to its node. */

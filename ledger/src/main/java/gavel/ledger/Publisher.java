@@ -3,6 +3,7 @@ package gavel.ledger;
 import gavel.ledger.Watches.Watch;
 import gavel.ports.Link;
 import gavel.ports.Loop;
+import gavel.protocol.wire.Beat;
 import gavel.protocol.wire.Message;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -35,6 +36,7 @@ final class Publisher {
     private final Set<Watch> watches = new LinkedHashSet<>();
     private final SequencedSet<Watch> owed = new LinkedHashSet<>();
     private boolean queued;
+    private int gapMicros;
 
     private Gateway(Link link) {
       this.link = link;
@@ -70,7 +72,8 @@ final class Publisher {
   }
 
   private final Loop loop;
-  private final Supplier<Message> beat;
+  private final Supplier<Beat.Builder> beat;
+  private final Pace pace = new Pace();
   private final Map<Link, Gateway> gateways = new LinkedHashMap<>();
   private final Deque<Gateway> turns = new ArrayDeque<>();
 
@@ -79,7 +82,7 @@ final class Publisher {
 
   private boolean running;
 
-  Publisher(Loop loop, Supplier<Message> beat) {
+  Publisher(Loop loop, Supplier<Beat.Builder> beat) {
     this.loop = loop;
     this.beat = beat;
     budgetSpentUntil = loop.nanos();
@@ -87,7 +90,7 @@ final class Publisher {
 
   void opened(Link link) {
     gateways.put(link, new Gateway(link));
-    link.send(beat.get());
+    link.send(beat());
   }
 
   void closed(Link link) {
@@ -101,16 +104,46 @@ final class Publisher {
     return gateways.get(link);
   }
 
+  int gatewayCount() {
+    return gateways.size();
+  }
+
   /** Tells every gateway which shards this node owns, and resumes any whose link had backed up. */
   void announce() {
     if (gateways.isEmpty()) {
       return;
     }
-    Message message = beat.get();
+    Message message = beat();
     for (Gateway gateway : gateways.values()) {
       gateway.link.send(message);
+      if (gateway.gapMicros > 0) {
+        // It carries the time.
+        gateway.link.flush();
+      }
+      if (gateway.gapMicros != pace.gapMicros()) {
+        gateway.gapMicros = pace.gapMicros();
+        gateway.link.pace(gateway.gapMicros);
+      }
       requeue(gateway);
     }
+  }
+
+  /** Counts a gateway's request toward the pace. */
+  void requested(Gateway gateway) {
+    pace.count(gateway.link);
+  }
+
+  /** A storm is announced at once, and its end with the next beat. */
+  void reviewPace() {
+    boolean wasPaced = pace.gapMicros() > 0;
+    pace.endPeriod();
+    if (!wasPaced && pace.gapMicros() > 0) {
+      announce();
+    }
+  }
+
+  private Message beat() {
+    return Message.newBuilder().setBeat(beat.get().setWriteGapMicros(pace.gapMicros())).build();
   }
 
   /** Notes that a gateway lacks a topic's newest state. */

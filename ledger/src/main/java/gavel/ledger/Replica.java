@@ -31,13 +31,18 @@ final class Replica {
   /** A backlog is applied this much at a time, with heartbeats answered in between. */
   private static final int APPLY_BYTES = 48 << 10;
 
+  /** An owner serves every gateway's link between turns, so its turn must grow with them. */
+  private static final int APPLY_BYTES_A_LINK = 512;
+
+  /** A follower of a busy shard always has some committed entries still to apply. */
+  private static final int USUAL_LAG = 256;
+
   private final int shard;
   private final Services services;
   private final Consumer<Replica> scheduler;
   private final Raft raft;
   private final ShardClock clock;
   private final Watches watches;
-  private final SnapshotSender sender;
   private final SnapshotReceiver receiver;
 
   /** Spaces that stay until a save that names their successor is synced. */
@@ -45,7 +50,9 @@ final class Replica {
 
   private ShardState state;
   private @Nullable Owner owner;
+  private long leaderCommit;
   private long appliedTerm;
+  private long commandTerm;
   private long commands;
   private boolean wasProven;
 
@@ -72,8 +79,7 @@ final class Replica {
             MAX_INFLIGHT);
     raft = new Raft(settings, saved.state(), state.index(), services.random());
     wasProven = raft.proven();
-    sender = new SnapshotSender(shard, services);
-    receiver = new SnapshotReceiver(shard, services, this::install);
+    receiver = new SnapshotReceiver(shard, services);
   }
 
   /** Asks for a turn. */
@@ -90,19 +96,40 @@ final class Replica {
 
   /** A replica that applies more slowly than the log grows lets appends go, to be sent again. */
   void receive(String from, RaftMessage message) {
+    if (message.hasAppend()) {
+      leaderCommit = message.getAppend().getCommit();
+    }
     boolean farBehind =
         raft.hasUnapplied() && raft.logBytes() > 2 * services.settings().logMemoryBytes();
     if (!(farBehind && message.hasAppend())) {
+      long before = raft.lastIndex();
       drive(core -> core.step(from, message));
+      if (message.hasAppend() && raft.lastIndex() > before) {
+        // The leader's log reaches this one after all.
+        receiver.abandon();
+      }
     }
+    receiver.heard(from, message.getIncarnation(), !raft.isSurveying(), this::install);
   }
 
-  void tick(boolean diskStalled, int electionTicks) {
-    raft.setElectionTicks(electionTicks);
-    raft.setStalled(diskStalled);
-    sender.tick();
-    receiver.tick();
+  void tick(DiskHealth disk, int electionTicks) {
+    int grace = services.crowding().graceFor(raft.leader(), raft.membership().getVotersList());
+    int withGrace = (services.settings().electionMillis() + grace) / Replicas.TICK_MILLIS;
+    raft.setElectionTicks(Math.max(electionTicks, withGrace));
+    raft.setStalled(
+        disk.isStalled() || (raft.role() == Role.LEADER && disk.yieldsTo(() -> rivalTicks(disk))));
+    receiver.tick(!raft.isSurveying());
     drive(Raft::tick);
+  }
+
+  /** How long a quorum takes to sync without this node. A leader knows which voters count. */
+  int rivalTicks(DiskHealth disk) {
+    List<String> voters = raft.membership().getVotersList();
+    List<String> counting = new ArrayList<>(voters);
+    raft.peers().stream()
+        .filter(peer -> !peer.proven() || !peer.active())
+        .forEach(peer -> counting.remove(peer.name()));
+    return disk.quorumTicks(voters.size(), counting);
   }
 
   void adjustClock() {
@@ -110,14 +137,25 @@ final class Replica {
     clock.adjust(services.wallClocks().offsets(voters), voters.size());
   }
 
-  /** The first half of a turn. */
-  Ready saveAndSend() {
+  /** Whether the last owner handed straight over. A leader that never served may lie between. */
+  boolean wasHandedOver() {
+    return raft.ledByTransfer() && commandTerm == raft.term() - 1;
+  }
+
+  /**
+   * The first half of a turn. A leader that will serve applies its share even with no room left.
+   */
+  Ready saveAndSend(long roomBytes, boolean electing) {
     if (owner != null) {
       owner.propose();
     }
-    // While the database is behind, applying waits for a later tick.
-    boolean mayApply = !services.spaces().isBehind();
-    Ready ready = raft.poll(mayApply ? APPLY_BYTES : 0);
+    boolean serves = owner != null || (raft.canPropose() && raft.hasCommittedInTerm());
+    // While the database is behind, or an election needs short turns, applying waits for a tick.
+    boolean mayApply = !services.spaces().isBehind() && (serves || !electing);
+    int links = owner == null ? 0 : services.publisher().gatewayCount();
+    int share =
+        serves ? APPLY_BYTES + links * APPLY_BYTES_A_LINK : Math.clamp(roomBytes, 0, APPLY_BYTES);
+    Ready ready = raft.poll(mayApply ? share : 0);
     if (mayApply && raft.hasUnapplied()) {
       wake();
     }
@@ -146,8 +184,13 @@ final class Replica {
   void applyAndAnswer(Ready ready) {
     for (Entry entry : ready.committed()) {
       services.expectEntry().accept(entry.getCommand().size());
+      long start = services.loop().nanos();
       List<ByteString> results = state.apply(entry);
+      services.allowance().measured(results.size(), services.loop().nanos() - start);
       appliedTerm = entry.getTerm();
+      if (entry.hasCommand()) {
+        commandTerm = appliedTerm;
+      }
       commands += results.size();
       if (owner != null) {
         owner.applied(entry, results);
@@ -158,8 +201,15 @@ final class Replica {
       owner.confirmed(ready.reads());
     }
     for (String peer : ready.snapshotsWanted()) {
-      sender.start(peer, state, raft.snapshotMessage());
+      services.snapshots().start(shard, peer, state, raft.snapshotMessage(), isRepair(peer));
     }
+  }
+
+  /** Whether a peer's snapshot makes up for a voter that does not count, which may be itself. */
+  private boolean isRepair(String peer) {
+    return raft.role() != Role.LEADER
+        || raft.peers().stream()
+            .anyMatch(p -> p.voter() && (p.name().equals(peer) || !p.proven() || !p.active()));
   }
 
   /** A leader becomes the owner once it has applied all earlier terms and knows the time. */
@@ -244,11 +294,17 @@ final class Replica {
   void compact(boolean evenIfStreaming) {
     long through = raft.baseIndex() + Math.ceilDiv(state.index() - raft.baseIndex(), 8);
     if (!evenIfStreaming) {
-      through = Math.min(through, sender.oldestIndex());
+      through = Math.min(through, services.snapshots().oldestIndex(shard));
     }
     if (through > raft.baseIndex()) {
       raft.compact(through);
     }
+  }
+
+  /** Whether it is copying what it missed. */
+  boolean isCatchingUp() {
+    return receiver.isReceiving()
+        || (raft.leader() != null && (!raft.proven() || leaderCommit - state.index() > USUAL_LAG));
   }
 
   int shard() {
@@ -274,10 +330,6 @@ final class Replica {
 
   Watches watches() {
     return watches;
-  }
-
-  SnapshotSender sender() {
-    return sender;
   }
 
   SnapshotReceiver receiver() {

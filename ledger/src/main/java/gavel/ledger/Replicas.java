@@ -3,6 +3,7 @@ package gavel.ledger;
 import gavel.consensus.Ready;
 import gavel.consensus.SavedState;
 import gavel.ledger.disk.Recovered;
+import gavel.protocol.raft.Entry;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -12,9 +13,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * All of a node's replicas. They take their turns together, so that they share syncs and writes.
@@ -22,18 +22,13 @@ import org.slf4j.LoggerFactory;
 final class Replicas {
   static final int TICK_MILLIS = 25;
 
-  private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
-
-  /** Counted in ticks, so that a pause of this process does not pass for a stalled disk. */
-  private static final int STALL_TICKS = 1000 / TICK_MILLIS;
-
   private final Services services;
   private final SortedMap<Integer, Replica> byShard = new TreeMap<>();
   private final Set<Replica> awake = new LinkedHashSet<>();
+  private final DiskHealth diskHealth = new DiskHealth();
+  private final TurnBudget budget = new TurnBudget();
+  private final Elections elections = new Elections();
   private boolean turnQueued;
-  private long syncsAtLastTick;
-  private int ticksInOneSync;
-  private long lastTickAt;
 
   Replicas(Services services, Recovered recovered) {
     this.services = services;
@@ -41,14 +36,17 @@ final class Replicas {
   }
 
   /** Every replica takes part in the first turn, so the first sync records which are unproven. */
-  void start() {
+  void start(LongConsumer stalled) {
     byShard.values().forEach(this::wake);
-    lastTickAt = services.loop().millis();
-    services.loop().every(TICK_MILLIS, this::tick);
+    new Ticker(services.loop(), stalled, this::tick).start();
   }
 
   Collection<Replica> all() {
     return Collections.unmodifiableCollection(byShard.values());
+  }
+
+  DiskHealth diskHealth() {
+    return diskHealth;
   }
 
   @Nullable Replica get(int shard) {
@@ -69,24 +67,25 @@ final class Replicas {
     return replica;
   }
 
-  private void tick() {
-    boolean wasStalled = ticksInOneSync >= STALL_TICKS;
-    long syncs = services.journal().syncs();
-    boolean sameSync = services.journal().isSyncing() && syncs == syncsAtLastTick;
-    ticksInOneSync = sameSync ? Math.min(ticksInOneSync + 1, STALL_TICKS) : 0;
-    syncsAtLastTick = syncs;
-    boolean stalled = ticksInOneSync >= STALL_TICKS;
-    if (stalled != wasStalled) {
-      LOG.warn(stalled ? "the disk has stalled; giving up shards" : "the disk is syncing again");
+  /** The disk is charged one tick at most, since it is not to blame for a late loop. */
+  private void tick(int ticks) {
+    diskHealth.tick(services.journal().isSyncing(), services.journal().syncs(), this::rivalTicks);
+    if (diskHealth.wantsSync()) {
+      services.journal().probe();
     }
-    long now = services.loop().millis();
-    services.patience().late(now - lastTickAt - TICK_MILLIS);
-    lastTickAt = now;
     int electionTicks = services.patience().electionMillis() / TICK_MILLIS;
-    for (Replica replica : byShard.values()) {
-      replica.tick(stalled, electionTicks);
+    for (int i = 0; i < ticks; i++) {
+      byShard.values().forEach(replica -> replica.tick(diskHealth, electionTicks));
     }
+    services.snapshots().tick();
     limitLogMemory();
+  }
+
+  private int rivalTicks() {
+    return byShard.values().stream()
+        .mapToInt(replica -> replica.rivalTicks(diskHealth))
+        .min()
+        .orElse(SyncRace.NO_RIVAL);
   }
 
   private void limitLogMemory() {
@@ -114,17 +113,34 @@ final class Replicas {
   private void turn() {
     List<Replica> batch = List.copyOf(awake);
     awake.clear();
+    LateLeaders.handOver(batch, services.peers(), budget.bytes());
+    boolean electing = elections.areUnderWay(batch, services.loop().millis());
     List<Ready> work = new ArrayList<>(batch.size());
+    long bytes = 0;
+    List<Replica> served = new ArrayList<>();
     for (Replica replica : batch) {
-      work.add(replica.saveAndSend());
+      Ready ready = replica.saveAndSend(budget.bytes() - bytes, electing);
+      work.add(ready);
+      for (Entry entry : ready.committed()) {
+        bytes += entry.getCommand().size();
+      }
+      if (!ready.committed().isEmpty()) {
+        served.add(replica);
+      }
+    }
+    if (bytes >= budget.bytes()) {
+      // Those who had to wait go first next time.
+      served.stream().filter(awake::remove).forEach(awake::add);
     }
     services.journal().sync(() -> byShard.values().stream().map(Replica::checkpoint).toList());
     for (Ready ready : work) {
       ready.messages().forEach(message -> services.peers().flush(message.to()));
     }
+    long start = services.loop().nanos();
     for (int i = 0; i < batch.size(); i++) {
       batch.get(i).applyAndAnswer(work.get(i));
     }
+    budget.measured(bytes, services.loop().nanos() - start);
     turnQueued = !awake.isEmpty();
     if (turnQueued) {
       services.loop().schedule(0, this::turn);

@@ -15,8 +15,11 @@ record Services(
     Journal journal,
     Spaces spaces,
     Peers peers,
+    SnapshotSender snapshots,
     WallClocks wallClocks,
     Patience patience,
+    Crowding crowding,
     Publisher publisher,
+    Allowance allowance,
     IntConsumer expectEntry,
     SettlementSink accounts) {}

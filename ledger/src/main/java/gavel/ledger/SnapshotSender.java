@@ -1,112 +1,126 @@
 package gavel.ledger;
 
-import com.google.protobuf.UnsafeByteOperations;
 import gavel.ledger.disk.Database;
+import gavel.ports.Loop;
 import gavel.protocol.raft.RaftMessage;
-import gavel.protocol.wire.Message;
 import gavel.protocol.wire.SnapshotAck;
-import gavel.protocol.wire.SnapshotChunk;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** Streams a replica's state to peers, one acknowledged chunk at a time. */
+/**
+ * Streams all of a node's snapshots. A repair goes as fast as its receiver stores it. Planned moves
+ * take turns to send one chunk, and rest in between.
+ */
 final class SnapshotSender {
-  private static final int RESEND_TICKS = 500 / Replicas.TICK_MILLIS;
+  /** The chunks in flight, shared among the streams. Heartbeats may queue behind them. */
+  private static final int WINDOW = 32;
 
-  /** Either end gives up on a stream after this much silence. */
-  static final int GIVE_UP_TICKS = 5000 / Replicas.TICK_MILLIS;
+  /** A move rests this many times as long as its chunk took to read, so more on a busy machine. */
+  private static final int REST_MULTIPLE = 3;
 
-  private final int shard;
-  private final Services services;
-  private final Map<String, Stream> streams = new TreeMap<>();
+  private static final long LONGEST_REST_NANOS = 50_000_000;
 
-  private final class Stream {
-    final String peer;
-    final Database.Cursor cursor;
-    final RaftMessage install;
-    final long transfer = services.random().nextLong();
-    @Nullable SnapshotChunk unacknowledged;
-    int silentTicks;
+  private final Loop loop;
+  private final RandomGenerator random;
+  private final Database database;
+  private final Peers peers;
+  private final int chunkBytes;
 
-    Stream(String peer, Database.Cursor cursor, RaftMessage install) {
-      this.peer = peer;
-      this.cursor = cursor;
-      this.install = install;
-    }
+  /** Of the moves, the one served longest ago comes first. */
+  private final List<SnapshotStream> streams = new ArrayList<>();
 
-    void sendChunk(int sequence) {
-      var chunk =
-          SnapshotChunk.newBuilder().setShard(shard).setTransfer(transfer).setSequence(sequence);
-      int bytes = 0;
-      while (bytes < services.settings().snapshotChunkBytes() && !chunk.hasInstall()) {
-        if (cursor.next()) {
-          var key = UnsafeByteOperations.unsafeWrap(cursor.key());
-          var value = UnsafeByteOperations.unsafeWrap(cursor.value());
-          chunk.addPairs(SnapshotChunk.Pair.newBuilder().setKey(key).setValue(value));
-          bytes += key.size() + value.size();
-        } else {
-          chunk.setInstall(install);
-        }
-      }
-      unacknowledged = chunk.build();
-      silentTicks = 0;
-      send();
-    }
+  private boolean resting;
 
-    void send() {
-      services.peers().send(peer, Message.newBuilder().setSnapshotChunk(unacknowledged).build());
-    }
+  SnapshotSender(
+      Loop loop, RandomGenerator random, Database database, Peers peers, int chunkBytes) {
+    this.loop = loop;
+    this.random = random;
+    this.database = database;
+    this.peers = peers;
+    this.chunkBytes = chunkBytes;
   }
 
-  SnapshotSender(int shard, Services services) {
-    this.shard = shard;
-    this.services = services;
-  }
-
-  /** Starts streaming the state as it is now, unless the peer is already being sent one. */
-  void start(String peer, ShardState state, RaftMessage install) {
-    if (!streams.containsKey(peer)) {
-      var stream = new Stream(peer, state.space().snapshot(), install);
-      streams.put(peer, stream);
-      stream.sendChunk(0);
+  /** Starts streaming the state as it is now, unless the peer is already being sent this shard. */
+  void start(int shard, String peer, ShardState state, RaftMessage install, boolean urgent) {
+    SnapshotStream stream = find(shard, peer);
+    if (stream == null) {
+      stream =
+          new SnapshotStream(
+              shard,
+              peer,
+              database,
+              state.space().snapshot(),
+              install,
+              random.nextLong(),
+              message -> peers.send(peer, message));
+      streams.add(stream);
     }
+    stream.urgent = urgent;
+    fillWindows();
   }
 
   void acknowledged(String peer, SnapshotAck ack) {
-    Stream stream = streams.get(peer);
-    SnapshotChunk chunk = stream == null ? null : stream.unacknowledged;
-    if (stream == null
-        || chunk == null
-        || chunk.getTransfer() != ack.getTransfer()
-        || chunk.getSequence() != ack.getSequence()) {
-      return;
-    }
-    if (chunk.hasInstall()) {
-      streams.remove(peer);
-      stream.cursor.close();
-    } else {
-      stream.sendChunk(chunk.getSequence() + 1);
+    SnapshotStream stream = find(ack.getShard(), peer);
+    if (stream != null) {
+      stream.acknowledged(ack);
+      fillWindows();
     }
   }
 
   void tick() {
-    for (var open = streams.values().iterator(); open.hasNext(); ) {
-      Stream stream = open.next();
-      if (++stream.silentTicks >= GIVE_UP_TICKS) {
-        open.remove();
-        stream.cursor.close();
-      } else if (stream.silentTicks % RESEND_TICKS == 0) {
-        stream.send();
+    streams.forEach(SnapshotStream::tick);
+    for (SnapshotStream over : streams.stream().filter(SnapshotStream::isOver).toList()) {
+      streams.remove(over);
+      over.close();
+    }
+    fillWindows();
+  }
+
+  /** The index of the oldest state being streamed. Its receiver needs every later entry. */
+  long oldestIndex(int shard) {
+    return streams.stream()
+        .filter(stream -> stream.shard == shard)
+        .mapToLong(SnapshotStream::index)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  private void fillWindows() {
+    for (SnapshotStream stream : List.copyOf(streams)) {
+      int window = Math.ceilDiv(WINDOW, streams.size());
+      while (stream.urgent && stream.hasRoom(window)) {
+        stream.sendNext(chunkBytes, () -> {});
+      }
+      if (!stream.urgent && !resting && stream.hasRoom(window)) {
+        sendAndRest(stream);
       }
     }
   }
 
-  /** The index of the oldest state being streamed. Its receiver needs every later entry. */
-  long oldestIndex() {
-    return streams.values().stream()
-        .mapToLong(stream -> stream.install.getSnapshot().getIndex())
-        .min()
-        .orElse(Long.MAX_VALUE);
+  private void sendAndRest(SnapshotStream stream) {
+    resting = true;
+    streams.remove(stream);
+    streams.add(stream);
+    long start = loop.nanos();
+    stream.sendNext(
+        chunkBytes,
+        () ->
+            loop.schedule(
+                Math.min(REST_MULTIPLE * (loop.nanos() - start), LONGEST_REST_NANOS),
+                this::endRest));
+  }
+
+  private void endRest() {
+    resting = false;
+    fillWindows();
+  }
+
+  private @Nullable SnapshotStream find(int shard, String peer) {
+    return streams.stream()
+        .filter(stream -> stream.shard == shard && stream.peer.equals(peer))
+        .findAny()
+        .orElse(null);
   }
 }

@@ -24,10 +24,10 @@ class PatienceTest {
 
   @Test
   void repeatedStallsLengthenItUpToALimitAndOnlyForAWhile() {
-    stalls(150, 200, 900);
-    assertThat(patience.electionMillis()).isEqualTo(600);
+    stalls(120, 200, 900);
+    assertThat(patience.electionMillis()).isEqualTo(480);
     stalls(900, 900);
-    assertThat(patience.electionMillis()).isEqualTo(700);
+    assertThat(patience.electionMillis()).isEqualTo(525);
     loop.millis += 120_000;
     assertThat(patience.electionMillis()).isEqualTo(350);
   }

@@ -5,6 +5,8 @@ import gavel.ports.Loop;
 /** A loop that runs nothing, and whose time moves only when a test moves it. */
 final class StillLoop implements Loop {
   long millis;
+  Runnable lastScheduled = () -> {};
+  long lastDelayMillis;
 
   @Override
   public long nanos() {
@@ -20,5 +22,8 @@ final class StillLoop implements Loop {
   public void execute(Runnable task) {}
 
   @Override
-  public void schedule(long delayNanos, Runnable task) {}
+  public void schedule(long delayNanos, Runnable task) {
+    lastScheduled = task;
+    lastDelayMillis = delayNanos / 1_000_000;
+  }
 }

@@ -67,6 +67,12 @@ public final class LoadCommand implements Callable<Integer> {
   private @Nullable Path caFile;
 
   @Option(
+      names = "--not-before",
+      paramLabel = "TIME",
+      description = "For a run on one machine: connect, but hold the bids until then.")
+  private @Nullable Instant notBefore;
+
+  @Option(
       names = "--start-at",
       paramLabel = "TIME",
       description = "For a run on many machines: when the bids start, in RFC 3339.")
@@ -105,6 +111,8 @@ public final class LoadCommand implements Callable<Integer> {
     PlanOptions.require(
         fault == null || (gateways == null && startAt == null),
         "--fault needs a local cluster and a run on one machine");
+    PlanOptions.require(
+        notBefore == null || startAt == null, "--not-before does not go with --start-at");
     PlanOptions.require(!merge || out != null, "--merge needs --out, the folder of traces");
     PlanOptions.require(timers >= 0 && patience > 0, "--timers or --patience is too small");
     Plan plan = traffic.plan(startAt, fault);
@@ -113,7 +121,9 @@ public final class LoadCommand implements Callable<Integer> {
     try (Run run = new Run(plan, target(), folder, Duration.ofSeconds(patience), console)) {
       if (startAt == null) {
         return run.whole(
-            timers, fault == null ? null : fault.on(new LocalCluster(dir), loseWitness));
+            timers,
+            notBefore == null ? Instant.EPOCH : notBefore,
+            fault == null ? null : fault.on(new LocalCluster(dir), loseWitness));
       }
       if (merge) {
         return run.merge(startAt);

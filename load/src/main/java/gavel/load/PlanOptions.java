@@ -38,6 +38,11 @@ final class PlanOptions {
   private double retries = 0.333;
 
   @Option(
+      names = "--unbounded-retries",
+      description = "Retry all of a bidder's failed requests at once, as a careless client would.")
+  private boolean unboundedRetries;
+
+  @Option(
       names = "--turn",
       paramLabel = "MS",
       description = "In all-accepted, the length of each bidder's turn.")
@@ -79,7 +84,8 @@ final class PlanOptions {
             requireNonNullElse(
                 closing, Math.max(scenario.closing, fault == null ? 0 : fault.closing)),
             fault == Fault.RESTART ? 2 : 0,
-            approval);
+            approval,
+            unboundedRetries);
     require(plan.watchers() >= 0 && plan.closing() >= 0, "a count cannot be negative");
     require(plan.bids() >= 2 && plan.bidders() >= 2, "--bids and --bidders must be at least 2");
     require(plan.seconds() >= 0.1 && plan.seconds() <= 3_600, "--seconds must be from 0.1 to 3600");

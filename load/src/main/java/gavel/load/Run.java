@@ -11,6 +11,7 @@ import gavel.load.plan.Plan;
 import gavel.load.plan.Target;
 import gavel.load.plan.Workload;
 import gavel.load.report.Figures;
+import gavel.load.report.RecoveryTable;
 import gavel.load.report.Report;
 import gavel.load.staff.Audit;
 import gavel.load.staff.Bookings;
@@ -59,7 +60,8 @@ final class Run implements AutoCloseable {
   }
 
   /** All steps on this machine, whose clock is the reference. Returns the exit code. */
-  int whole(int timers, @Nullable Injection fault) throws IOException, InterruptedException {
+  int whole(int timers, Instant notBefore, @Nullable Injection fault)
+      throws IOException, InterruptedException {
     RunClock clock = new RunClock(Duration.ZERO);
     createSales(timers);
     long start;
@@ -72,7 +74,7 @@ final class Run implements AutoCloseable {
       workers.awaitReady(CONNECT_LIMIT);
       // Time for the lots to be created and for every watcher to get a first state.
       long lead = 1_500_000 + 15L * workload.watchers() + 150L * workload.lots().size();
-      start = (clock.now() + lead) / 1000 * 1000;
+      start = Math.max(clock.now() + lead, RunClock.micros(notBefore)) / 1000 * 1000;
       new Catalogue(staff).createLots(workload, start);
       workers.begin(start);
       console.note("everyone is connected; the bids start at " + RunClock.instant(start));
@@ -186,6 +188,7 @@ final class Run implements AutoCloseable {
     Figures figures = report.figures();
     figures.put("violations", verdict.findings().count());
     report.timeline().write(folder.resolve("timeline.csv"));
+    RecoveryTable.write(recording, folder.resolve("recoveries.csv"));
     verdict.findings().examples().forEach(found -> console.note("VIOLATION of " + found));
     console.result(figures);
     return verdict.findings().count() == 0 && report.unanswered() == 0 ? 0 : 1;

@@ -25,17 +25,27 @@ final class Workers implements AutoCloseable {
   private static final int BIDS_A_SECOND_A_WORKER = 25_000;
   private static final int BIDS_A_WORKER = 1_000_000;
 
+  /** The young generation is large enough that a storm rarely fills it. */
+  private static final List<String> SHORT_RUN_FLAGS = List.of("-XX:+UseSerialGC", "-Xmn384m");
+
   /**
-   * The quick compiler alone is ready before the bids start and never takes a core during them. The
-   * young generation is large enough that a storm rarely fills it.
+   * A long run would, and the worker's pause of half a second would be charged to the cluster. This
+   * collector needs no collection before the start, which would delay that by seconds.
    */
+  private static final List<String> LONG_RUN_FLAGS =
+      List.of("-XX:+UseZGC", "-XX:+DisableExplicitGC");
+
+  private static final int LONG_RUN_SECONDS = 30;
+
+  /** A long run may meet outages, whose retries would fill one thread and be timed late by it. */
+  private static final int LONG_RUN_BIDDING_WORKERS = 3;
+
+  /** The quick compiler alone is ready before the bids start and never takes a core during them. */
   private static final List<String> JVM_FLAGS =
       List.of(
           "-XX:TieredStopAtLevel=1",
           "-XX:CompileThresholdScaling=0.2",
-          "-XX:+UseSerialGC",
           "-Xms512m",
-          "-Xmn384m",
           "-Xmx3g",
           "--enable-native-access=ALL-UNNAMED",
           "--sun-misc-unsafe-memory-access=allow",
@@ -53,6 +63,9 @@ final class Workers implements AutoCloseable {
             Math.max(
                 Math.ceilDiv(bids, BIDS_A_WORKER),
                 (int) Math.ceil(bids / workload.plan().seconds() / BIDS_A_SECOND_A_WORKER)));
+    if (workload.plan().seconds() > LONG_RUN_SECONDS) {
+      bidding = Math.max(bidding, LONG_RUN_BIDDING_WORKERS);
+    }
     // The few watchers of background sales do not call for another process.
     int watching = Math.max(1, (int) Math.ceil(workload.watchers() / 1.1 / WATCHERS_A_WORKER));
     watching = Math.max(watching, Math.ceilDiv(workload.plan().watchers(), WATCHERS_A_WORKER));
@@ -70,6 +83,8 @@ final class Workers implements AutoCloseable {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(JVM_FLAGS);
+    command.addAll(
+        assignment.plan().seconds() > LONG_RUN_SECONDS ? LONG_RUN_FLAGS : SHORT_RUN_FLAGS);
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), Worker.class.getName()));
     Process process = new ProcessBuilder(command).redirectError(Redirect.INHERIT).start();
     processes.add(process);

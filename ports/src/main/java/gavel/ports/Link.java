@@ -21,13 +21,19 @@ public interface Link {
   String peerAddress();
 
   /**
-   * Queues a message. All that one turn of the loop queues leaves in one write. A link that is not
-   * open drops it, and a link whose backlog passes its ceiling closes.
+   * Queues a message. All that a short turn of the loop queues leaves in one write. A link that is
+   * not open drops it, and a link whose backlog passes its ceiling closes.
    */
   void send(Message message);
 
   /** Writes what is queued now, without waiting for the end of the turn. */
   void flush();
+
+  /**
+   * Asks for at least this long between writes, so that each carries more. It only delays messages,
+   * so a link may ignore it.
+   */
+  default void pace(int gapMicros) {}
 
   /** Whether the link is open and the other end is keeping up. */
   boolean isWritable();

@@ -29,7 +29,7 @@ final class Call {
   @Nullable String house;
 
   long serial;
-  long deadline;
+  long madeAt;
   boolean finished;
   @Nullable Shard shard;
 

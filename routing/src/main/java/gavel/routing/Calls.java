@@ -8,12 +8,36 @@ import gavel.protocol.wire.Reply;
 import gavel.protocol.wire.Request;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The calls in flight: forwards each to its shard's owner, and again to each later owner. */
 final class Calls implements Locator.Listener {
   /** Leaves the rest of the promised 3 s for the queues on either side of a busy lane. */
   static final long PATIENCE_MILLIS = 2300;
+
+  /** For a command whose shard has no owner. */
+  static final long FAILOVER_MILLIS = 2000;
+
+  /**
+   * On a lane whose turns are long, a command with no owner is held for this, less three turns: one
+   * to be read, one to be found overdue and one to be answered.
+   */
+  static final long LAGGING_MILLIS = 2500;
+
+  /** So long without an owner is an outage. It allows for one failover straight after another. */
+  static final long OUTAGE_MILLIS = 2 * FAILOVER_MILLIS;
+
+  /**
+   * For a command during an outage. It slows retries, keeps some bids ready for the next owner, and
+   * is too short for clients to send pings or copies.
+   */
+  static final long OUTAGE_PATIENCE_MILLIS = 250;
+
+  /**
+   * For each shard in an outage, so that its retries crowd out neither other shards nor its own.
+   */
+  static final int MAX_HELD_IN_OUTAGE = 4096;
 
   /** For each kind of call, so that reads cannot crowd out bids. */
   static final int MAX_CALLS = 65_536;
@@ -28,17 +52,20 @@ final class Calls implements Locator.Listener {
   private final Shards shards;
   private final Locator locator;
 
-  /** In the order made, which is also that of their deadlines: no call needs its own timer. */
-  private final SequencedMap<Long, Call> bySerial = new LinkedHashMap<>();
+  /** In the order made, so that a tick looks only at the old ones and no call needs a timer. */
+  private final Map<Long, Call> bySerial = new LinkedHashMap<>();
 
   private final int[] counts = new int[Call.Kind.values().length];
   private long bytes;
   private long serials;
+  private long tickedAt;
+  private long lastTurn;
 
   Calls(Loop loop, Ledgers ledgers, Shards shards) {
     this.loop = loop;
     this.ledgers = ledgers;
     this.shards = shards;
+    tickedAt = loop.millis();
     this.locator = new Locator(loop, ledgers, this);
   }
 
@@ -47,16 +74,16 @@ final class Calls implements Locator.Listener {
   }
 
   void start(Call call) {
-    Shard shard = shards.holding(call.sale);
-    if (counts[slot(call)] >= MAX_CALLS
-        || bytes + call.size() > MAX_BYTES
-        || (shard == null && !locator.hasRoomFor(call.sale))) {
-      loop.execute(() -> call.end(new Outcome.Failed<>(Failure.OVERLOADED)));
+    // A sale that is known here may yet be missing from this house's list.
+    Shard shard = call.house == null ? shards.holding(call.sale) : null;
+    long now = loop.millis();
+    if (!hasRoomFor(call, shard, now)) {
+      Failure why = shard != null && shard.owner == null ? Failure.NO_QUORUM : Failure.OVERLOADED;
+      loop.execute(() -> call.end(new Outcome.Failed<>(why)));
       return;
     }
-    long now = loop.millis();
     call.serial = ++serials;
-    call.deadline = now + PATIENCE_MILLIS;
+    call.madeAt = now;
     bySerial.put(call.serial, call);
     counts[slot(call)]++;
     bytes += call.size();
@@ -104,11 +131,15 @@ final class Calls implements Locator.Listener {
         if (reply.getToken() >= shard.token) {
           call.token = reply.getToken();
           remove(call);
+          shard.window.answered();
           shards.admit(shard, link, reply.getToken());
           call.end(new Outcome.Done<>(reply.getResult()));
         }
       }
       case OVERLOADED -> {
+        if (call.kind == Call.Kind.COMMAND && link.equals(shard.owner)) {
+          shard.window.refused(loop.millis());
+        }
         call.link = null;
         fail(call, Failure.OVERLOADED);
       }
@@ -124,14 +155,50 @@ final class Calls implements Locator.Listener {
 
   void tick() {
     long now = loop.millis();
-    while (!bySerial.isEmpty() && bySerial.firstEntry().getValue().deadline <= now) {
-      fail(bySerial.firstEntry().getValue(), Failure.NO_QUORUM);
-    }
+    // One long gap between ticks is a pause, and says nothing of the next.
+    long turn = Math.min(lastTurn, now - tickedAt);
+    lastTurn = now - tickedAt;
+    tickedAt = now;
+    bySerial.values().stream()
+        .takeWhile(call -> now - call.madeAt >= OUTAGE_PATIENCE_MILLIS)
+        .filter(call -> now - call.madeAt >= patience(call, now, turn))
+        .toList()
+        .forEach(call -> fail(call, Failure.NO_QUORUM));
     locator.tick();
+  }
+
+  private static long patience(Call call, long now, long turn) {
+    Shard shard = call.shard;
+    if (call.kind != Call.Kind.COMMAND || shard == null || shard.owner != null) {
+      return PATIENCE_MILLIS;
+    }
+    return isInOutage(shard, now)
+        ? OUTAGE_PATIENCE_MILLIS
+        : Math.min(FAILOVER_MILLIS, LAGGING_MILLIS - 3 * turn);
+  }
+
+  private static boolean isInOutage(Shard shard, long now) {
+    return shard.owner == null && now - shard.claimedAt >= OUTAGE_MILLIS;
+  }
+
+  private boolean hasRoomFor(Call call, @Nullable Shard shard, long now) {
+    if (counts[slot(call)] >= MAX_CALLS || bytes + call.size() > MAX_BYTES) {
+      return false;
+    }
+    if (shard == null) {
+      return locator.hasRoomFor(call);
+    }
+    if (call.kind != Call.Kind.COMMAND) {
+      return true;
+    }
+    return shard.owner == null
+        ? !isInOutage(shard, now) || shard.window.waiting() < MAX_HELD_IN_OUTAGE
+        : !shard.window.isFull(now);
   }
 
   private void route(Call call, Shard shard, long now) {
     call.shard = shard;
+    shard.window.entered(call);
     shards.use(shard, call.sale, now);
     forward(call, shard);
   }
@@ -163,6 +230,9 @@ final class Calls implements Locator.Listener {
     bySerial.remove(call.serial);
     counts[slot(call)]--;
     bytes -= call.size();
+    if (call.shard != null) {
+      call.shard.window.left(call);
+    }
   }
 
   @SuppressWarnings("EnumOrdinal") // An index that never leaves this object.

@@ -24,6 +24,12 @@ final class Ledgers {
   /** A node beats every 200 ms, so one that is quiet for this long is a poor one to ask. */
   private static final long QUIET_MILLIS = 600;
 
+  /** Leaves time to send calls again, which waiting for the link to time out would not. */
+  private static final long SECOND_LINK_MILLIS = 800;
+
+  /** TCP would take a second to repeat a lost request for a connection. */
+  private static final long DIAL_AFRESH_MILLIS = 600;
+
   private final Loop loop;
   private final Network network;
   private final List<String> seeds;
@@ -81,9 +87,23 @@ final class Ledgers {
     return links;
   }
 
+  /**
+   * Dials again to nodes that have fallen silent, and keeps whichever link speaks first. A node
+   * that was only busy answers on the old one, so nothing is sent to it twice.
+   */
+  void tick() {
+    long now = loop.millis();
+    for (Ledger ledger : byAddress.values()) {
+      if (ledger.everHeard && ledger.link != null && now > ledger.secondDueAt) {
+        ledger.closeSecond();
+        ledger.second = network.dial(ledger.address, ledger);
+        ledger.secondDueAt = now + DIAL_AFRESH_MILLIS;
+      }
+    }
+  }
+
   /** Lets go of nodes that nobody wants, unless they are among the last that answer. */
   void prune() {
-
     for (Ledger ledger : List.copyOf(byAddress.values())) {
       boolean unwanted =
           loop.millis() - ledger.wantedAt > LINGER_MILLIS && !seeds.contains(ledger.address);
@@ -110,25 +130,44 @@ final class Ledgers {
   private final class Ledger implements Link.Listener {
     final String address;
     @Nullable Link link;
+
+    /** An attempt to replace {@link #link} while that is silent. */
+    @Nullable Link second;
+
     long wantedAt;
+    long secondDueAt;
     long beatAt = Long.MIN_VALUE;
+    boolean everHeard;
     boolean dropped;
 
     Ledger(String address) {
       this.address = address;
     }
 
+    boolean worked() {
+      return beatAt != Long.MIN_VALUE;
+    }
+
     void dial() {
       if (!dropped) {
         link = network.dial(address, this);
+        secondDueAt = loop.millis() + DIAL_AFRESH_MILLIS;
       }
     }
 
     void drop() {
       dropped = true;
       byAddress.remove(address);
+      closeSecond();
       if (link != null) {
         link.close();
+      }
+    }
+
+    void closeSecond() {
+      if (second != null) {
+        second.close();
+        second = null;
       }
     }
 
@@ -139,19 +178,32 @@ final class Ledgers {
 
     @Override
     public void received(Link from, Message message) {
+      if (link != null && from.equals(second)) {
+        // The silent link takes the loser's place, and is closed below.
+        second = link;
+        link = from;
+        onClosed.accept(second);
+      }
+      closeSecond();
+      long now = loop.millis();
+      secondDueAt = now + SECOND_LINK_MILLIS;
       if (message.hasBeat()) {
-        beatAt = loop.millis();
+        beatAt = now;
+        everHeard = true;
       }
       onMessage.accept(from, message);
     }
 
     @Override
     public void closed(Link closed) {
-      boolean worked = beatAt != Long.MIN_VALUE;
+      if (!closed.equals(link)) {
+        return;
+      }
+      loop.schedule(worked() ? 0 : REDIAL_MILLIS * 1_000_000, this::dial);
       link = null;
       beatAt = Long.MIN_VALUE;
+      closeSecond();
       onClosed.accept(closed);
-      loop.schedule(worked ? 0 : REDIAL_MILLIS * 1_000_000, this::dial);
     }
   }
 }

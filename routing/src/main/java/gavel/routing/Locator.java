@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks ledger nodes where sales live, with one question at a time for each sale. "No such sale" is
@@ -31,15 +32,18 @@ final class Locator {
     void missing(Call call);
   }
 
+  /** One that names a house also places the sale, and has it listed for that house. */
+  private record Question(String sale, @Nullable String house) {}
+
   private static final class Lookup {
-    final String sale;
+    final Question question;
     final long serial;
     final List<Call> waiting = new ArrayList<>();
     long attempts;
     long retryAt = Long.MIN_VALUE;
 
-    Lookup(String sale, long serial) {
-      this.sale = sale;
+    Lookup(Question question, long serial) {
+      this.question = question;
       this.serial = serial;
     }
   }
@@ -47,7 +51,7 @@ final class Locator {
   private final Loop loop;
   private final Ledgers ledgers;
   private final Listener listener;
-  private final Map<String, Lookup> bySale = new LinkedHashMap<>();
+  private final Map<Question, Lookup> open = new LinkedHashMap<>();
   private final Map<Long, Lookup> bySerial = new HashMap<>();
   private long serials;
 
@@ -57,12 +61,12 @@ final class Locator {
     this.listener = listener;
   }
 
-  boolean hasRoomFor(String sale) {
-    return bySale.size() < MAX_LOOKUPS || bySale.containsKey(sale);
+  boolean hasRoomFor(Call call) {
+    return open.size() < MAX_LOOKUPS || open.containsKey(new Question(call.sale, call.house));
   }
 
   void locate(Call call) {
-    Lookup lookup = lookupOf(call.sale);
+    Lookup lookup = lookupOf(new Question(call.sale, call.house));
     call.firstLookup = lookup.attempts + 1;
     lookup.waiting.add(call);
     if (lookup.attempts == 0) {
@@ -72,8 +76,9 @@ final class Locator {
 
   /** Asks once more about a known sale, because its shard's replicas may have moved. */
   void relocate(String sale) {
-    if (!bySale.containsKey(sale)) {
-      ask(lookupOf(sale));
+    var question = new Question(sale, null);
+    if (!open.containsKey(question)) {
+      ask(lookupOf(question));
     }
   }
 
@@ -85,7 +90,8 @@ final class Locator {
     switch (answer.getStatus()) {
       case FOUND -> {
         end(lookup);
-        listener.found(lookup.sale, answer.getShard(), answer.getReplicasList(), lookup.waiting);
+        listener.found(
+            lookup.question.sale(), answer.getShard(), answer.getReplicasList(), lookup.waiting);
       }
       case NO_SUCH_SALE -> missing(lookup, answer.getId() & ((1L << ATTEMPT_BITS) - 1));
       case UNAVAILABLE, UNRECOGNIZED -> lookup.retryAt = Long.MIN_VALUE;
@@ -93,7 +99,7 @@ final class Locator {
   }
 
   void tick() {
-    for (Lookup lookup : List.copyOf(bySale.values())) {
+    for (Lookup lookup : List.copyOf(open.values())) {
       if (loop.millis() >= lookup.retryAt) {
         askAgain(lookup);
       }
@@ -130,28 +136,25 @@ final class Locator {
     Locate.Builder locate =
         Locate.newBuilder()
             .setId(lookup.serial << ATTEMPT_BITS | ++lookup.attempts)
-            .setSale(lookup.sale);
-    for (Call call : lookup.waiting) {
-      if (call.house != null) {
-        locate.setPlace(true).setHouse(call.house);
-        break;
-      }
+            .setSale(lookup.question.sale());
+    if (lookup.question.house() != null) {
+      locate.setPlace(true).setHouse(lookup.question.house());
     }
     link.send(Message.newBuilder().setLocate(locate).build());
   }
 
-  private Lookup lookupOf(String sale) {
-    Lookup lookup = bySale.get(sale);
+  private Lookup lookupOf(Question question) {
+    Lookup lookup = open.get(question);
     if (lookup == null) {
-      lookup = new Lookup(sale, ++serials);
-      bySale.put(sale, lookup);
+      lookup = new Lookup(question, ++serials);
+      open.put(question, lookup);
       bySerial.put(lookup.serial, lookup);
     }
     return lookup;
   }
 
   private void end(Lookup lookup) {
-    bySale.remove(lookup.sale);
+    open.remove(lookup.question);
     bySerial.remove(lookup.serial);
   }
 }

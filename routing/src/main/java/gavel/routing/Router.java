@@ -52,7 +52,7 @@ public final class Router {
     calls.start(new Call(Call.Kind.COMMAND, sale, command, to(done)));
   }
 
-  /** Like {@link #command}, but first gives the sale a shard if it has none. */
+  /** Like {@link #command}, but first gives the sale a shard and a place in the house's list. */
   public void create(
       String sale, String house, ByteString command, Consumer<Outcome<ByteString>> done) {
     Call call = new Call(Call.Kind.COMMAND, sale, command, to(done));
@@ -132,6 +132,7 @@ public final class Router {
       case CONTROL -> questions.answered(message.getControl());
       case BEAT -> {
         clock.heard(link.peer(), message.getBeat().getTime());
+        link.pace(message.getBeat().getWriteGapMicros());
         shards.beat(link, message.getBeat());
       }
       default -> {
@@ -145,6 +146,7 @@ public final class Router {
   }
 
   private void tick() {
+    ledgers.tick();
     shards.tick();
     calls.tick();
     subscriptions.tick();

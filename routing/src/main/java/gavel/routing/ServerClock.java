@@ -8,12 +8,18 @@ import java.util.Map;
 final class ServerClock {
   private static final long FORGET_MILLIS = 60_000;
 
+  /** Hundreds of nodes each beat five times a second, too often to sort them all after each. */
+  private static final long MEDIAN_MILLIS = 200;
+
+  private static final int FEW = 8;
+
   private record Sample(long offset, long at) {}
 
   private final Loop loop;
   private final Map<String, Sample> samples = new LinkedHashMap<>();
   private long offset;
   private boolean changed;
+  private long nextMedianAt = Long.MIN_VALUE;
 
   ServerClock(Loop loop) {
     this.loop = loop;
@@ -28,8 +34,9 @@ final class ServerClock {
 
   long now() {
     long now = loop.millis();
-    if (changed) {
+    if (changed && (samples.size() <= FEW || now >= nextMedianAt)) {
       changed = false;
+      nextMedianAt = now + MEDIAN_MILLIS;
       samples.values().removeIf(sample -> now - sample.at() > FORGET_MILLIS);
       long[] offsets = samples.values().stream().mapToLong(Sample::offset).sorted().toArray();
       if (offsets.length > 0) {

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** What a router knows of one shard. */
 final class Shard {
   final int id;
+  final Window window = new Window();
   final Set<Subscription> subscriptions = new LinkedHashSet<>();
 
   /** The highest fencing token seen. Whatever bears a lower one is refused. */

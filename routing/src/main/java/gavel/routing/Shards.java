@@ -142,6 +142,9 @@ final class Shards {
     if (!changed && !link.equals(shard.owner)) {
       return;
     }
+    if (changed) {
+      shard.window.lift();
+    }
     shard.token = token;
     shard.owner = link;
     shard.claimedAt = loop.millis();

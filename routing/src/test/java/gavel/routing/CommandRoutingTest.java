@@ -12,6 +12,7 @@ import gavel.protocol.wire.Reply;
 import gavel.protocol.wire.Request;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -42,15 +43,154 @@ class CommandRoutingTest extends RouterFixture {
   }
 
   @Test
+  void resendsOnAnotherLinkWhenAHealthyOwnersLinkDropsSilently() {
+    FakeCluster.Wire first = Objects.requireNonNull(a.wire);
+    bid();
+    theRequestAt(a);
+    first.severed = true;
+    cluster.pass(1000);
+    assertThat(first.closed).isTrue();
+    a.answer(theRequestAt(a), "receipt");
+    assertThat(heard).containsExactly("receipt");
+  }
+
+  @Test
+  void dialsAfreshIfTheSecondLinkIsLostToo() {
+    bid();
+    theRequestAt(a);
+    Objects.requireNonNull(a.wire).severed = true;
+    a.silent = true;
+    cluster.pass(1000);
+    a.silent = false;
+    cluster.pass(700);
+    a.answer(theRequestAt(a), "receipt");
+    assertThat(heard).containsExactly("receipt");
+  }
+
+  @Test
+  void dialsAfreshIfTheRedialAfterABreakIsLost() {
+    bid();
+    theRequestAt(a);
+    a.silent = true;
+    a.hangUp();
+    cluster.pass(100);
+    a.silent = false;
+    cluster.pass(700);
+    a.answer(theRequestAt(a), "receipt");
+    assertThat(heard).containsExactly("receipt");
+  }
+
+  @Test
+  void keepsTheLinkToAnOwnerThatWasOnlyBusy() {
+    FakeCluster.Wire first = Objects.requireNonNull(a.wire);
+    bid();
+    Request request = theRequestAt(a);
+    a.silent = true;
+    cluster.pass(1800);
+    a.silent = false;
+    cluster.pass(200);
+    assertThat(first.closed).isFalse();
+    assertThat(a.requests()).isEmpty();
+    a.answer(request, "receipt");
+    assertThat(heard).containsExactly("receipt");
+  }
+
+  @Test
   void saysNoQuorumWhenEveryForwardingWasRefused() {
     bid();
     a.token = 0;
     a.reply(theRequestAt(a), status(Reply.Status.NOT_OWNER).setOwner(FakeCluster.named("b")));
-    cluster.pass(2200);
+    cluster.pass(1900);
     assertThat(heard).isEmpty();
     cluster.pass(200);
     assertThat(heard).containsExactly("NO_QUORUM");
     assertThat(b.requests()).isEmpty();
+  }
+
+  @Test
+  void waitsForTheAnswerOfAnOwnerThatTookOverLate() {
+    loseTheOwner();
+    bid();
+    cluster.pass(1900);
+    b.own(2);
+    cluster.pass(350);
+    b.answer(theRequestAt(b), "receipt");
+    assertThat(heard).containsExactly("receipt");
+  }
+
+  @Test
+  void givesABidThatComesLateInAFailoverItsWholeWait() {
+    loseTheOwner();
+    cluster.pass(1500);
+    bid();
+    cluster.pass(1500);
+    b.own(2);
+    cluster.pass(350);
+    b.answer(theRequestAt(b), "receipt");
+    assertThat(heard).containsExactly("receipt");
+  }
+
+  @Test
+  void leavesTimeForItsOwnTurnsWhenTheyAreLong() {
+    loseTheOwner();
+    cluster.lag(600);
+    bid();
+    cluster.lag(600);
+    assertThat(heard).isEmpty();
+    cluster.lag(600);
+    assertThat(heard).containsExactly("NO_QUORUM");
+  }
+
+  @Test
+  void doesNotTakeOnePauseForALongTurn() {
+    loseTheOwner();
+    bid();
+    cluster.pass(200);
+    cluster.lag(700);
+    b.own(2);
+    b.answer(theRequestAt(b), "receipt");
+    assertThat(heard).containsExactly("receipt");
+  }
+
+  @Test
+  void givesUpSoonInAnOutageButKeepsTheNewestBidsForTheNextOwner() {
+    loseTheOwner();
+    cluster.pass(4000);
+    bid();
+    cluster.pass(200);
+    bid();
+    cluster.pass(150);
+    assertThat(heard).containsExactly("NO_QUORUM");
+    b.own(2);
+    cluster.pass(1500);
+    b.answer(theRequestAt(b), "receipt");
+    assertThat(heard).containsExactly("NO_QUORUM", "receipt");
+  }
+
+  @Test
+  void saysNoQuorumWhenThereIsNoOwnerAndNoRoom() {
+    loseTheOwner();
+    bids(Calls.MAX_CALLS + 1);
+    cluster.pass(0);
+    assertThat(heard).containsExactly("NO_QUORUM");
+  }
+
+  @Test
+  void holdsFewBidsInAnOutage() {
+    loseTheOwner();
+    cluster.pass(4000);
+    bids(Calls.MAX_HELD_IN_OUTAGE + 10);
+    b.own(2);
+    assertThat(b.requests()).hasSize(Calls.MAX_HELD_IN_OUTAGE);
+    assertThat(heard).hasSize(10).containsOnly("NO_QUORUM");
+  }
+
+  private void loseTheOwner() {
+    bid();
+    a.answer(theRequestAt(a), "first");
+    heard.clear();
+    a.token = 0;
+    a.hangUp();
   }
 
   @Test
@@ -73,6 +213,50 @@ class CommandRoutingTest extends RouterFixture {
     b.own(2);
     b.reply(theRequestAt(b), status(Reply.Status.OVERLOADED));
     assertThat(heard).containsExactly("OVERLOADED", "OUTCOME_UNKNOWN");
+  }
+
+  @Test
+  void sendsAnOverloadedOwnerLittleMoreThanItHasTaken() {
+    List<Request> taken = overload(20, 100);
+    bids(50);
+    assertThat(a.requests()).isEmpty();
+    assertThat(heard).hasSize(130).containsOnly("OVERLOADED");
+
+    router.query("sale", BID, this::hear);
+    assertThat(theRequestAt(a).hasQuery()).isTrue();
+    taken.forEach(request -> a.answer(request, "taken"));
+    bids(50);
+    assertThat(a.requests()).hasSize(25);
+  }
+
+  @Test
+  void liftsTheLimitForANewOwner() {
+    overload(0, 10);
+    b.own(2);
+    bids(50);
+    assertThat(b.requests()).hasSize(50);
+  }
+
+  @Test
+  void liftsTheLimitOnceTheRefusalsHaveStopped() {
+    overload(0, 10);
+    cluster.pass(Window.LIMITED_MILLIS);
+    bids(50);
+    assertThat(a.requests()).hasSize(50);
+  }
+
+  /** Returns the requests that the owner keeps. */
+  private List<Request> overload(int kept, int sent) {
+    bids(sent);
+    List<Request> requests = a.requests();
+    requests.subList(kept, sent).forEach(each -> a.reply(each, status(Reply.Status.OVERLOADED)));
+    return requests.subList(0, kept);
+  }
+
+  private void bids(int count) {
+    for (int i = 0; i < count; i++) {
+      bid();
+    }
   }
 
   @Test
@@ -128,16 +312,26 @@ class CommandRoutingTest extends RouterFixture {
   void noSuchSaleAnswersOnlyCallsMadeBeforeItWasAsked() {
     Stream.of(a, b, c).forEach(node -> node.locates = null);
     bid();
-    router.create("sale", "house", BID, this::hear);
     bid();
     a.locate(a.inbox.removeFirst().getLocate().getId(), Located.Status.NO_SUCH_SALE);
     assertThat(heard).containsExactly("NO_SUCH_SALE");
 
-    Locate again = b.inbox.removeFirst().getLocate();
-    assertThat(again.getPlace()).isTrue();
-    assertThat(again.getHouse()).isEqualTo("house");
-    b.locate(again.getId(), Located.Status.FOUND);
-    assertThat(a.requests()).hasSize(2);
+    b.locate(b.inbox.removeFirst().getLocate().getId(), Located.Status.FOUND);
+    assertThat(a.requests()).hasSize(1);
+  }
+
+  @Test
+  void creatingAKnownSaleFirstHasItListedForThatHouse() {
+    bid();
+    a.answer(theRequestAt(a), "first");
+    Stream.of(a, b, c).forEach(node -> node.locates = null);
+    router.create("sale", "house", BID, this::hear);
+    Locate claim = b.inbox.removeFirst().getLocate();
+    assertThat(claim.getPlace()).isTrue();
+    assertThat(claim.getHouse()).isEqualTo("house");
+    assertThat(a.requests()).isEmpty();
+    b.locate(claim.getId(), Located.Status.FOUND);
+    assertThat(a.requests()).hasSize(1);
   }
 
   @Test

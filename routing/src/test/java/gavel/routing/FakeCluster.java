@@ -42,10 +42,16 @@ final class FakeCluster implements Loop, Network {
     long until = now + millis * 1_000_000;
     while (!tasks.isEmpty() && tasks.element().at() <= until) {
       Task task = tasks.remove();
-      now = task.at();
+      now = Math.max(now, task.at());
       task.body().run();
     }
     now = until;
+  }
+
+  /** One turn of a lane that is busy with other things. */
+  void lag(long millis) {
+    now += millis * 1_000_000;
+    pass(0);
   }
 
   @Override
@@ -74,6 +80,9 @@ final class FakeCluster implements Loop, Network {
     Wire wire = new Wire(ledger, listener);
     execute(
         () -> {
+          if (ledger.silent) {
+            return;
+          }
           ledger.wire = wire;
           listener.opened(wire);
           ledger.beat();
@@ -119,7 +128,7 @@ final class FakeCluster implements Loop, Network {
     }
 
     void say(Message.Builder message) {
-      if (wire != null && !silent) {
+      if (wire != null && !silent && !wire.severed) {
         wire.listener.received(wire, message.build());
       }
     }
@@ -158,6 +167,11 @@ final class FakeCluster implements Loop, Network {
     final Ledger ledger;
     final Listener listener;
 
+    /** Whatever is sent either way is lost, and neither end is told. */
+    boolean severed;
+
+    boolean closed;
+
     Wire(Ledger ledger, Listener listener) {
       this.ledger = ledger;
       this.listener = listener;
@@ -165,6 +179,9 @@ final class FakeCluster implements Loop, Network {
 
     @Override
     public void send(Message message) {
+      if (severed || closed) {
+        return;
+      }
       Located.Status status = ledger.locates;
       if (message.hasLocate() && status != null) {
         execute(() -> ledger.locate(message.getLocate().getId(), status));
@@ -198,7 +215,8 @@ final class FakeCluster implements Loop, Network {
 
     @Override
     public void close() {
-      execute(ledger::hangUp);
+      closed = true;
+      execute(equals(ledger.wire) ? ledger::hangUp : () -> listener.closed(this));
     }
   }
 }

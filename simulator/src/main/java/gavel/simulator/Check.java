@@ -26,6 +26,8 @@ enum Check {
   NO_ERROR,
   /** No bidder wins more than their limit. */
   SPENDING_LIMIT,
+  /** An import shows whole or not at all, and as its sender was told. */
+  ALL_OR_NONE,
   /** Promise 6: a shard's replicas end with the same bytes. */
   EQUAL_REPLICAS,
   /** Promise 6: once the faults end, everything finishes. */

@@ -1,17 +1,21 @@
 package gavel.simulator;
 
 import com.google.protobuf.ByteString;
+import gavel.auction.ImportSteps;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Result;
 import gavel.routing.Outcome;
 import gavel.routing.Router;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Sends requests through whichever gateway chance picks. */
 final class Clients {
+  private static final int STEPS_IN_FLIGHT = 4;
+
   private final World world;
   private final List<Gateway> gateways;
   private int keys;
@@ -37,7 +41,55 @@ final class Clients {
 
   /** Sends a command for staff, under one key, until it is answered. */
   void staff(String sale, Command.Builder body, Consumer<Result> done) {
-    insist(send(body.setActor(Messages.STAFF).setSale(sale).setKey(newKey()).build()), done);
+    insist(fromStaff(sale, body), done);
+  }
+
+  /** Likewise for a list of lots or bidders, in steps of a few rows. */
+  void list(String sale, Command.Builder body, Consumer<Result> done) {
+    List<ByteString> steps = ImportSteps.of(fromStaff(sale, body), world.between(1, 4));
+    step(sale, steps, 0, steps.size(), done);
+  }
+
+  /** Sends some steps of a list, but never the last. */
+  void abandonList(String sale, Command.Builder body, Runnable left) {
+    List<ByteString> steps = ImportSteps.of(fromStaff(sale, body), 1);
+    step(sale, steps, 0, world.between(1, steps.size() - 1), _ -> left.run());
+  }
+
+  /**
+   * Sends the step that the sale wants and up to three more, as a gateway does, and goes on once
+   * all are answered. The first and the last go alone. Each is retried by itself, so they also
+   * arrive out of order.
+   */
+  private void step(String sale, List<ByteString> steps, int at, int end, Consumer<Result> done) {
+    int room = Math.min(end, steps.size() - 1) - at;
+    int together = at == 0 ? 1 : Math.clamp(room, 1, world.between(1, STEPS_IN_FLIGHT));
+    List<Result> results = new ArrayList<>();
+    Consumer<Result> answered =
+        answer -> {
+          results.add(answer);
+          if (results.size() < together) {
+            return;
+          }
+          Result result = results.stream().filter(r -> !r.hasProgress()).findFirst().orElse(answer);
+          if (result.hasProgress() && result.getProgress().getNext() < end) {
+            step(sale, steps, result.getProgress().getNext(), end, done);
+          } else {
+            done.accept(result);
+          }
+        };
+    for (ByteString step : steps.subList(at, at + together)) {
+      insist((router, answer) -> router.command(sale, step, answer), answered);
+    }
+  }
+
+  private Command fromStaff(String sale, Command.Builder body) {
+    return body.setActor(Messages.STAFF).setSale(sale).setKey(newKey()).build();
+  }
+
+  /** Reads a lot's confirmed view, which has no bytes if there is no such lot. */
+  void view(Lot lot, Consumer<ByteString> done) {
+    repeat((router, answer) -> router.confirm(lot.topic(), answer), done);
   }
 
   void insist(Command command, Consumer<Result> done) {
@@ -52,20 +104,26 @@ final class Clients {
 
   private void insist(
       BiConsumer<Router, Consumer<Outcome<ByteString>>> request, Consumer<Result> done) {
+    repeat(request, bytes -> done.accept(Messages.parse(Result.parser(), bytes)));
+  }
+
+  private void repeat(
+      BiConsumer<Router, Consumer<Outcome<ByteString>>> request, Consumer<ByteString> done) {
     unanswered++;
     world
         .pick(gateways)
         .request(
             request,
             outcome -> {
-              if (outcome instanceof Outcome.Done<ByteString>(ByteString bytes)) {
-                done.accept(Messages.parse(Result.parser(), bytes));
+              if (outcome instanceof Outcome.Done<ByteString>(ByteString bytes)
+                  && !bytes.equals(ImportSteps.WAIT)) {
+                done.accept(bytes);
                 unanswered--;
               } else {
                 world.after(
                     world.spread(10, 300),
                     () -> {
-                      insist(request, done);
+                      repeat(request, done);
                       unanswered--;
                     });
               }

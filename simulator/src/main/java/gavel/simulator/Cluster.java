@@ -60,15 +60,22 @@ final class Cluster {
     for (var shard : shards.entrySet()) {
       Map<String, ReplicaStatus> replicas = shard.getValue();
       ReplicaStatus owner = ownerAmong(replicas);
-      // A shard that lost a founder before it formed is given up, and never has an owner.
+      // A shard that lost a founder before it formed is given up, even if it once had an owner.
       boolean abandoned =
           shard.getKey() != Shards.DIRECTORY
-              && replicas.values().stream().allMatch(r -> r.getToken() == 0);
+              && (replicas.values().stream().allMatch(r -> r.getToken() == 0)
+                  || isAbandoned(shard.getKey()));
       if (owner == null ? !abandoned : !allLevel(replicas, owner)) {
         return "shard " + shard.getKey() + " is " + replicas;
       }
     }
     return null;
+  }
+
+  private boolean isAbandoned(int shard) {
+    return machines.stream()
+        .map(Machine::running)
+        .anyMatch(running -> running != null && running.node().agent().isAbandoned(shard));
   }
 
   /** Call when there is no {@link #unrest}. */

@@ -1,5 +1,6 @@
 package gavel.simulator;
 
+import gavel.ports.Link;
 import gavel.protocol.directory.ReplicaStatus;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -29,12 +30,14 @@ final class Faults {
     HAND_OVER,
     DRAIN,
     DISK_STALL,
+    DISK_SLOW,
     DISK_WIPE,
     DISK_ROLLBACK,
     CLOCK_STEP,
     RECEIVER_TROUBLE,
     GATEWAY_DEATH,
-    GATEWAY_PAUSE
+    GATEWAY_PAUSE,
+    SILENT_DROP
   }
 
   /** The kinds that affect one ledger node only. */
@@ -47,9 +50,11 @@ final class Faults {
           Kind.HAND_OVER,
           Kind.DRAIN,
           Kind.DISK_STALL,
+          Kind.DISK_SLOW,
           Kind.DISK_WIPE,
           Kind.DISK_ROLLBACK,
-          Kind.CLOCK_STEP);
+          Kind.CLOCK_STEP,
+          Kind.SILENT_DROP);
 
   private static final int LONGEST_MILLIS = 8000;
 
@@ -124,6 +129,11 @@ final class Faults {
         disk.stall();
         repairLater(disk::unstall);
       }
+      case DISK_SLOW -> {
+        SimDisk disk = target().disk;
+        disk.throttle();
+        repairLater(disk::unthrottle);
+      }
       case DISK_WIPE -> loseDisk(false);
       case DISK_ROLLBACK -> loseDisk(true);
       case CLOCK_STEP -> {
@@ -139,6 +149,7 @@ final class Faults {
         cluster.receiver.health = world.pick(List.of(Receiver.Health.values()));
         repairLater(() -> cluster.receiver.health = Receiver.Health.UP);
       }
+      case SILENT_DROP -> dropGatewayLinks(target());
       case GATEWAY_DEATH -> killGateway();
       case GATEWAY_PAUSE -> pause(List.of(world.pick(cluster.gateways).process));
     }
@@ -172,6 +183,15 @@ final class Faults {
     world.note(cuts::toString);
     cuts.forEach(cluster.network::cut);
     repairLater(() -> cuts.forEach(cluster.network::mend));
+  }
+
+  /** Loses a node's connections to gateways without telling either end, as a firewall may. */
+  private static void dropGatewayLinks(Machine machine) {
+    for (SimProcess process : processes(List.of(machine))) {
+      process.links.stream()
+          .filter(link -> link.peerRole() == Link.Role.GATEWAY)
+          .forEach(SimLink::sever);
+    }
   }
 
   private void pause(List<SimProcess> processes) {

@@ -69,6 +69,24 @@ record Scenario(
         Faults.LOCAL.stream().filter(kind -> kind != Faults.Kind.DISK_ROLLBACK).toList());
   }
 
+  /** One node for each replica and no faults, for a test that scripts its own. */
+  static Scenario calm(int replicas) {
+    var weather = new SimNetwork.Weather(2000, 0, 0);
+    return new Scenario(
+        replicas,
+        names(replicas),
+        60_000,
+        1_000_000,
+        200_000,
+        50_000,
+        weather,
+        false,
+        0,
+        0,
+        0,
+        List.of());
+  }
+
   private static List<String> names(int nodes) {
     return IntStream.rangeClosed(1, nodes).mapToObj(i -> "ledger-" + i).toList();
   }

@@ -4,15 +4,21 @@ import gavel.ledger.disk.Database;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** A state database in memory, which forgets any suffix of its undurable writes in a crash. */
+/**
+ * A state database in memory. A crash takes any suffix of its undurable writes, and the loaded
+ * pairs that are in no finished file. Writes, flushes, loads and background reads each keep their
+ * own order, and overtake one another as the real one's threads do.
+ */
 final class SimDatabase implements Database {
   /** What outlives a process. */
   static final class Contents {
@@ -35,6 +41,10 @@ final class SimDatabase implements Database {
       spaces.forEach((id, pairs) -> copy.spaces.put(id, new TreeMap<>(pairs)));
       copy.undo.addAll(undo);
       return copy;
+    }
+
+    int pairs() {
+      return spaces.values().stream().mapToInt(Map::size).sum();
     }
 
     private NavigableMap<byte[], byte[]> space(long id) {
@@ -62,12 +72,48 @@ final class SimDatabase implements Database {
     }
   }
 
+  /** One thread, which comes to each job when the disk does. */
+  private final class Worker {
+    private final Queue<Runnable> jobs = new ArrayDeque<>();
+
+    void submit(Runnable job) {
+      jobs.add(job);
+      takeNext();
+    }
+
+    /** Puts the thread one job behind for this long. */
+    void submitLate(Runnable job, long nanos) {
+      jobs.add(job);
+      world.afterNanos(nanos, this::takeNext);
+    }
+
+    private void takeNext() {
+      disk.later(process, () -> jobs.remove().run());
+    }
+  }
+
+  private static final double CHUNK_FILLS_A_FILE = 0.3;
+  private static final double READ_IS_COLD = 0.05;
+
+  private final World world;
   private final SimDisk disk;
   private final Contents contents;
   private final SimProcess process;
-  private final Queue<Runnable> queued = new ArrayDeque<>();
+  private final Worker writer = new Worker();
+  private final Worker flusher = new Worker();
+  private final Worker loader = new Worker();
+  private final Worker reader = new Worker();
 
-  SimDatabase(SimDisk disk, Contents contents, SimProcess process) {
+  /** The spaces whose last pairs have yet to come. */
+  private final Set<Long> loading = new HashSet<>();
+
+  /** By space, the loaded pairs that cannot be read yet, and that die with the process. */
+  private final Map<Long, NavigableMap<byte[], byte[]>> unfinishedFiles = new TreeMap<>();
+
+  private boolean inBackground;
+
+  SimDatabase(World world, SimDisk disk, Contents contents, SimProcess process) {
+    this.world = world;
     this.disk = disk;
     this.contents = contents;
     this.process = process;
@@ -85,9 +131,15 @@ final class SimDatabase implements Database {
         new TreeMap<>(to == null ? all.tailMap(from) : all.subMap(from, to)).entrySet().iterator();
     return new Cursor() {
       private Map.Entry<byte[], byte[]> pair = Map.entry(from, from);
+      private boolean closed;
+      private boolean readInBackground;
 
       @Override
       public boolean next() {
+        if (closed) {
+          throw new IllegalStateException("a closed cursor was read");
+        }
+        readInBackground |= inBackground;
         boolean more = pairs.hasNext();
         if (more) {
           pair = pairs.next();
@@ -106,7 +158,13 @@ final class SimDatabase implements Database {
       }
 
       @Override
-      public void close() {}
+      public void close() {
+        // Any of those jobs may read it, though in most runs they find that they need not.
+        if (readInBackground && !inBackground && !reader.jobs.isEmpty()) {
+          throw new IllegalStateException("a cursor was closed ahead of a waiting read");
+        }
+        closed = true;
+      }
     };
   }
 
@@ -117,29 +175,77 @@ final class SimDatabase implements Database {
 
   @Override
   public void write(List<Changes> changes, boolean durable, Runnable done) {
-    inOrder(
+    writer.submit(
         () -> {
           contents.write(changes);
           if (durable) {
-            contents.undo.clear();
+            flusher.submit(() -> flush(done));
+          } else {
+            process.execute(done);
+          }
+        });
+  }
+
+  private void flush(Runnable done) {
+    contents.undo.clear();
+    process.execute(done);
+  }
+
+  /** A finished file is durable at once, and unlike a flush it saves nothing else. */
+  @Override
+  public void load(Changes sorted, boolean last, Runnable done) {
+    long space = sorted.space();
+    if (last) {
+      loading.remove(space);
+    } else {
+      loading.add(space);
+    }
+    loader.submit(
+        () -> {
+          var file = unfinishedFiles.computeIfAbsent(space, _ -> noPairs());
+          for (var pair : sorted.pairs()) {
+            if (file.ceilingKey(pair.getKey()) != null) {
+              throw new IllegalStateException("loaded pairs are out of order");
+            }
+            file.put(pair.getKey(), pair.getValue());
+          }
+          if (last || world.chance(CHUNK_FILLS_A_FILE)) {
+            contents.apply(new Changes(space, file.entrySet()));
+            unfinishedFiles.remove(space);
           }
           process.execute(done);
         });
   }
 
   @Override
-  public void clear(long space) {
-    inOrder(
+  public void inBackground(Runnable work, Runnable done) {
+    reader.submitLate(
         () -> {
-          NavigableMap<byte[], byte[]> deletions = noPairs();
-          contents.space(space).keySet().forEach(key -> deletions.put(key, DELETED));
-          contents.write(List.of(new Changes(space, deletions.entrySet())));
-        });
+          inBackground = true;
+          work.run();
+          inBackground = false;
+          process.execute(done);
+        },
+        world.chance(READ_IS_COLD) ? world.spread(World.MILLI, 500 * World.MILLI) : 0);
   }
 
-  private void inOrder(Runnable write) {
-    queued.add(write);
-    disk.later(process, () -> queued.remove().run());
+  @Override
+  public void clear(long space) {
+    if (loading.remove(space)) {
+      loader.submit(
+          () -> {
+            unfinishedFiles.remove(space);
+            delete(space);
+          });
+    } else {
+      writer.submit(() -> delete(space));
+    }
+  }
+
+  private void delete(long space) {
+    NavigableMap<byte[], byte[]> deletions = noPairs();
+    contents.space(space).keySet().forEach(key -> deletions.put(key, DELETED));
+    contents.write(List.of(new Changes(space, deletions.entrySet())));
   }
 
   private static NavigableMap<byte[], byte[]> noPairs() {

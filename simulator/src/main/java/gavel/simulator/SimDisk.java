@@ -17,6 +17,7 @@ final class SimDisk implements Witness {
   private SimDatabase.Contents state = new SimDatabase.Contents();
   private long mark = NONE;
   private int stalls;
+  private int throttles;
 
   SimDisk(World world, long slowestNanos) {
     this.world = world;
@@ -25,7 +26,8 @@ final class SimDisk implements Witness {
 
   /** Opens the folder for a process. What that process has not finished dies with it. */
   Disk open(SimProcess process) {
-    return new Disk(new SimWal(this, log, process), new SimDatabase(this, state, process), this);
+    return new Disk(
+        new SimWal(this, log, process), new SimDatabase(world, this, state, process), this);
   }
 
   /** Runs the end of a write, once the disk has got round to it, unless the process has died. */
@@ -37,7 +39,7 @@ final class SimDisk implements Witness {
           }
         };
     world.afterNanos(
-        world.spread(50_000, slowestNanos),
+        throttles > 0 ? world.between(400, 950) * World.MILLI : world.spread(50_000, slowestNanos),
         () -> {
           if (stalls > 0) {
             stalledWork.add(ifAlive);
@@ -45,6 +47,15 @@ final class SimDisk implements Witness {
             ifAlive.run();
           }
         });
+  }
+
+  /** Makes each write take most of a second, as on a volume that has used up its operations. */
+  void throttle() {
+    throttles++;
+  }
+
+  void unthrottle() {
+    throttles--;
   }
 
   void stall() {

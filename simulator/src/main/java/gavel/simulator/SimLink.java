@@ -109,6 +109,11 @@ final class SimLink implements Link {
     process.execute(() -> listener.closed(this));
   }
 
+  void sever() {
+    severed = true;
+    other().severed = true;
+  }
+
   void die(boolean machineLives) {
     // What the process had queued, but not yet written, dies with it.
     if (!machineLives || world.chance(0.5)) {

@@ -128,6 +128,8 @@ final class Simulation {
       }
     } else if (roll < 130) {
       bidders.repeatOne();
+    } else if (roll < 133) {
+      staff.reviseASale();
     } else if (roll < 170) {
       gateway.read(anyLot);
     } else if (roll < 193) {

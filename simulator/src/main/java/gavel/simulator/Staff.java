@@ -26,12 +26,14 @@ final class Staff {
   private final List<Lot> lots = new ArrayList<>();
   private final List<String> sales = new ArrayList<>();
   private final List<Lot> firstLots = new ArrayList<>();
+  private final Revisions revisions;
   private int working;
 
   Staff(World world, Clients clients, Evidence evidence) {
     this.world = world;
     this.clients = clients;
     this.evidence = evidence;
+    revisions = new Revisions(world, clients, evidence, lots::add);
   }
 
   /** The lots whose creation has been acknowledged. */
@@ -46,7 +48,7 @@ final class Staff {
 
   /** Whether a sale is still being set up or paused, or a clerk still has lots to call. */
   boolean isBusy() {
-    return working > 0;
+    return working > 0 || revisions.isBusy();
   }
 
   /** Sets up a sale whose lots, if it is timed, fall due within about {@code lengthMillis}. */
@@ -66,6 +68,10 @@ final class Staff {
     firstLots.add(new Lot(sale, "1"));
     working++;
     demand(sale, Command.newBuilder().setPutSale(terms), _ -> stock(sale, live, lengthMillis));
+  }
+
+  void reviseASale() {
+    revisions.reviseOne();
   }
 
   void pauseASale(long millis) {
@@ -94,11 +100,11 @@ final class Staff {
           .setReserve(world.chance(0.3) ? 20 * INCREMENT : 0)
           .setEndsAt(live ? 0 : world.time() + world.between(1000, lengthMillis));
     }
-    clients.staff(
+    clients.list(
         sale,
         Command.newBuilder().setPutLots(put),
         result -> {
-          if (result.getRefusal().getStatus() == 400) {
+          if (result.getRefusal().getDetail().contains("ends_at")) {
             // It was held up until one of its closing times had passed.
             stock(sale, live, lengthMillis + 1000);
             return;
@@ -106,6 +112,7 @@ final class Staff {
           requireAccepted(result);
           sales.add(sale);
           lots.addAll(made);
+          revisions.stocked(sale, put.getLotsList());
           call(live ? made : List.of());
         });
   }

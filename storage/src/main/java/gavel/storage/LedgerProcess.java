@@ -37,15 +37,20 @@ public final class LedgerProcess implements AutoCloseable {
   public static LedgerProcess start(LedgerConfig config, SettlementSink accounts)
       throws IOException {
     NettyNetwork.preload(config.listen());
-    boolean restarting = DataFolder.hasState(config.dataDir());
+    boolean founding =
+        !config.settings().place().founders().isEmpty() && !DataFolder.hasState(config.dataDir());
     RocksDatabase.loadLibrary();
     var server = new LedgerServer("ledger", config, accounts, LedgerProcess::halt);
+    server.setCold(true);
+    server.logStalls();
+    Thread.ofPlatform().name("core-watch").daemon().start(() -> watchCores(server));
     Path scratch = config.dataDir().resolve("rehearsal");
     Runnable warmUp =
         () -> {
-          if (!restarting || awaitLull(server)) {
-            rehearse(scratch);
+          if (founding || awaitLull(server)) {
+            rehearse(scratch, server);
           }
+          server.setCold(false);
         };
     return new LedgerProcess(server, Thread.ofPlatform().name("warm-up").daemon().start(warmUp));
   }
@@ -61,30 +66,51 @@ public final class LedgerProcess implements AutoCloseable {
             }));
   }
 
+  private static void watchCores(LedgerServer server) {
+    Path proc = Path.of("/proc");
+    CoreTimes before = null;
+    while (true) {
+      CoreTimes now = CoreTimes.read(proc);
+      server.secondPassed(now != null && before != null && now.isCrowdedSince(before));
+      before = now;
+      LockSupport.parkNanos(1_000_000_000);
+    }
+  }
+
   /**
-   * After a restart, bidders and a backlog are waiting, and they come first.
+   * In a running cluster, catching up comes first. So do bidders and a backlog, unless other nodes
+   * are serving them.
    *
    * @return false if real traffic has kept the node busy, and so has warmed it
    */
   private static boolean awaitLull(LedgerServer server) {
     long before = 0;
     for (int second = 0; second < LONGEST_WAIT_SECONDS; second++) {
-      LockSupport.parkNanos(1_000_000_000);
+      do {
+        LockSupport.parkNanos(1_000_000_000);
+      } while (server.ask(LedgerNode::isCatchingUp).join());
       long commands = server.ask(LedgerNode::commands).join();
       boolean quiet = commands - before <= QUIET_COMMANDS_A_SECOND;
-      if (quiet && second > 1 && server.ask(node -> node.agent().ready()).join()) {
+      if (server.ask(LedgerNode::isSpare).join()
+          || (quiet && second > 1 && server.ask(node -> node.agent().ready()).join())) {
         return true;
       }
       before = commands;
     }
-    return before < RehearsalSale.BIDS;
+    return before < Rehearsal.SPARSE.bids();
   }
 
-  private static void rehearse(Path scratch) {
+  private static void rehearse(Path scratch, LedgerServer server) {
+    var rightOfWay = new RightOfWay();
     try {
-      LOG.atInfo().addKeyValue("rehearsed_bids", Rehearsal.run(scratch)).log("warm");
+      int bids = Rehearsal.run(scratch, () -> server.ask(rightOfWay::isNeededBy));
+      // Frees the pages that the rehearsal touched, or real work would have to fault in new ones.
+      System.gc();
+      LOG.atInfo().addKeyValue("rehearsed_bids", bids).log("warm");
     } catch (IOException | RuntimeException e) {
-      LOG.warn("could not warm up, so the first bids will be slower", e);
+      LOG.atWarn()
+          .addKeyValue("cause", e)
+          .log("could not warm up, so the first bids will be slower");
     }
   }
 

@@ -25,6 +25,10 @@ import org.slf4j.LoggerFactory;
 final class LedgerServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LedgerServer.class);
 
+  /** They serve gateways' sockets, on the cores that the node's own thread and its disk leave. */
+  private static final int LINK_THREADS =
+      Math.clamp((Runtime.getRuntime().availableProcessors() - 2) / 2, 0, 4);
+
   private final DataFolder folder;
   private final Consumer<Throwable> onFailure;
   private final EventLoopGroup threads;
@@ -40,12 +44,15 @@ final class LedgerServer implements AutoCloseable {
       throws IOException {
     this.onFailure = onFailure;
     folder = new DataFolder(config.dataDir());
-    threads = Sockets.loops(thread, 1);
+    threads = Sockets.loops(thread, 1 + LINK_THREADS);
     loop = new NettyLoop(threads.next(), this::failed);
     var place = config.settings().place();
     network =
         new NettyNetwork(
             loop, new Identity(place.name(), Link.Role.LEDGER, place.address(), config.secrets()));
+    for (int i = 0; i < LINK_THREADS; i++) {
+      network.addThread(new NettyLoop(threads.next(), this::failed));
+    }
     Opened first;
     try {
       first = open(config, accounts);
@@ -89,6 +96,18 @@ final class LedgerServer implements AutoCloseable {
   /** Asks the node something on its own thread. */
   <T> CompletableFuture<T> ask(Function<LedgerNode, T> question) {
     return CompletableFuture.supplyAsync(() -> question.apply(opened.node()), loop::execute);
+  }
+
+  void logStalls() {
+    loop.execute(() -> StallLog.watch(loop));
+  }
+
+  void secondPassed(boolean crowded) {
+    loop.execute(() -> opened.node().secondPassed(crowded));
+  }
+
+  void setCold(boolean cold) {
+    loop.execute(() -> opened.node().agent().setCold(cold));
   }
 
   private void failed(Throwable failure) {

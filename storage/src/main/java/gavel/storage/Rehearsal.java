@@ -14,6 +14,8 @@ import gavel.transport.NettyNetwork;
 import gavel.transport.Sockets;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
+import java.lang.management.CompilationMXBean;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -23,6 +25,8 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Runs a short sale on a private cluster of three inside this process, so that the JVM has compiled
@@ -30,6 +34,16 @@ import java.util.concurrent.TimeUnit;
  * secret and its own folder, and knows no real node's address.
  */
 final class Rehearsal {
+  /** Like an evening's storm, whose batches are small and many. */
+  static final RehearsalSale.Size SPARSE = new RehearsalSale.Size(15_000, 12);
+
+  /** The optimising compiler must also see full batches, and needs far more of both kinds. */
+  private static final boolean LONG = Boolean.getBoolean("gavel.rehearsal.long");
+
+  private static final RehearsalSale.Size DENSE = new RehearsalSale.Size(40_000, 1000);
+  private static final RehearsalSale.Size BRIEF = new RehearsalSale.Size(5_000, 24);
+  private static final int LONGEST_SECONDS = 20;
+  private static final int LANES = LONG ? 40 : 1;
   private static final int NODES = 3;
   private static final int PATIENCE_SECONDS = 60;
   private static final SettlementSink NO_ACCOUNTS =
@@ -38,20 +52,29 @@ final class Rehearsal {
   private final Path scratch;
   private final List<String> secrets = List.of(UUID.randomUUID().toString());
   private final List<LedgerServer> servers = new ArrayList<>();
-  private final CompletableFuture<Integer> answered = new CompletableFuture<>();
+  private final CompletableFuture<Integer> failed = new CompletableFuture<>();
+  private final Supplier<CompletableFuture<Boolean>> coresNeeded;
+  private volatile boolean held;
+  private int sales;
 
-  private Rehearsal(Path scratch) {
+  private Rehearsal(Path scratch, Supplier<CompletableFuture<Boolean>> coresNeeded) {
     this.scratch = scratch;
+    this.coresNeeded = coresNeeded;
   }
 
-  /** Returns how many bids were answered, and leaves no {@code scratch} folder. */
-  static int run(Path scratch) throws IOException {
+  /**
+   * Returns how many bids were answered, and leaves no {@code scratch} folder.
+   *
+   * @param coresNeeded asked again and again; no bids are sent while it says yes, and if it fails,
+   *     so does the rehearsal
+   */
+  static int run(Path scratch, Supplier<CompletableFuture<Boolean>> coresNeeded)
+      throws IOException {
     DataFolder.delete(scratch);
-    var rehearsal = new Rehearsal(scratch);
+    var rehearsal = new Rehearsal(scratch, coresNeeded);
     EventLoopGroup threads = Sockets.loops(REHEARSAL_THREADS, 1);
     try {
-      return rehearsal.run(
-          new NettyLoop(threads.next(), rehearsal.answered::completeExceptionally));
+      return rehearsal.run(new NettyLoop(threads.next(), rehearsal.failed::completeExceptionally));
     } finally {
       threads.shutdownGracefully(0, 1, TimeUnit.SECONDS);
       for (LedgerServer server : rehearsal.servers) {
@@ -62,6 +85,7 @@ final class Rehearsal {
   }
 
   private int run(NettyLoop loop) throws IOException {
+    loop.every(RehearsalSale.HOLD_MILLIS, this::askForCores);
     List<InetSocketAddress> addresses = new ArrayList<>();
     List<Node> nodes = new ArrayList<>();
     for (int i = 0; i < NODES; i++) {
@@ -78,19 +102,55 @@ final class Rehearsal {
       servers.add(start(nodes.get(i), addresses.get(i), nodes));
     }
     try (var network = new NettyNetwork(loop, new Identity("g", Link.Role.GATEWAY, "", secrets))) {
-      var router = new Router(loop, network, nodes.stream().map(Node::getAddress).toList());
-      loop.execute(new RehearsalSale(loop, router, answered)::open);
-      return answered.orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS).join();
+      List<String> seeds = nodes.stream().map(Node::getAddress).toList();
+      var routers = Stream.generate(() -> new Router(loop, network, seeds)).limit(LANES).toList();
+      return sell(loop, routers, SPARSE) + (LONG ? sellUntilCompiled(loop, routers) : 0);
     }
+  }
+
+  private void askForCores() {
+    var _ =
+        coresNeeded
+            .get()
+            .thenAccept(yes -> held = yes)
+            .exceptionally(
+                failure -> {
+                  failed.completeExceptionally(failure);
+                  return null;
+                });
+  }
+
+  /** Goes on until the compilers have had little to do in a whole round. */
+  private int sellUntilCompiled(NettyLoop loop, List<Router> routers) {
+    CompilationMXBean compilers = ManagementFactory.getCompilationMXBean();
+    long deadline = loop.millis() + LONGEST_SECONDS * 1000;
+    int bids = 0;
+    boolean compiling = true;
+    while (compiling && loop.millis() < deadline) {
+      long start = loop.millis();
+      long before = compilers.getTotalCompilationTime();
+      bids += sell(loop, routers, DENSE) + sell(loop, routers, BRIEF);
+      compiling = compilers.getTotalCompilationTime() - before > (loop.millis() - start) / 2;
+    }
+    return bids;
+  }
+
+  private int sell(NettyLoop loop, List<Router> routers, RehearsalSale.Size size) {
+    var answered = new CompletableFuture<Integer>();
+    loop.execute(
+        new RehearsalSale(loop, routers, "sale-" + sales++, size, () -> held, answered)::open);
+    return failed
+        .applyToEither(answered, bids -> bids)
+        .orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS)
+        .join();
   }
 
   private LedgerServer start(Node self, InetSocketAddress listen, List<Node> all)
       throws IOException {
     var place = new Settings(self.getName(), self.getAddress(), "", all, all, NODES, 1, 3_600_000);
-    var settings = new LedgerSettings(place, 1000, 1 << 20, 64 << 20, 64 << 10);
+    var settings = new LedgerSettings(place, 1000, 1 << 20, 8 << 20, 64 << 10);
     var config =
         new LedgerConfig(settings, listen, scratch.resolve(self.getName()), scratch, secrets);
-    return new LedgerServer(
-        REHEARSAL_THREADS, config, NO_ACCOUNTS, answered::completeExceptionally);
+    return new LedgerServer(REHEARSAL_THREADS, config, NO_ACCOUNTS, failed::completeExceptionally);
   }
 }

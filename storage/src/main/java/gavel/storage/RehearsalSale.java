@@ -13,29 +13,51 @@ import gavel.protocol.wire.Topic;
 import gavel.routing.Outcome;
 import gavel.routing.Router;
 import gavel.routing.Watcher;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** The traffic of a {@link Rehearsal}: winning, losing and repeated bids, reads, and closes. */
 final class RehearsalSale implements Watcher {
+  /** How many bids there are, and how many wait for an answer at a time. */
+  record Size(int bids, int atOnce) {}
+
+  static final long HOLD_MILLIS = 25;
+
   private static final String NAME = "rehearsal";
-  static final int BIDS = 15_000;
-  private static final int AT_ONCE = 12;
   private static final int BIDDERS = 2000;
   private static final int CLOSING_LOTS = 2000;
-  private static final Topic HOT = Topic.newBuilder().setSale(NAME).setLot("0").build();
 
   private final Loop loop;
+  private final List<Router> routers;
   private final Router router;
+  private final String sale;
+  private final Topic hot;
+  private final Size size;
+  private final BooleanSupplier held;
   private final CompletableFuture<Integer> finished;
   private final SplittableRandom random = new SplittableRandom(0);
+  private final List<ByteString> earlier = new ArrayList<>();
   private ByteString lastBid = ByteString.EMPTY;
   private int sent;
   private int answered;
 
-  RehearsalSale(Loop loop, Router router, CompletableFuture<Integer> finished) {
+  RehearsalSale(
+      Loop loop,
+      List<Router> routers,
+      String sale,
+      Size size,
+      BooleanSupplier held,
+      CompletableFuture<Integer> finished) {
     this.loop = loop;
-    this.router = router;
+    this.routers = routers;
+    this.router = routers.getFirst();
+    this.sale = sale;
+    this.hot = Topic.newBuilder().setSale(sale).setLot("0").build();
+    this.size = size;
+    this.held = held;
     this.finished = finished;
   }
 
@@ -48,7 +70,7 @@ final class RehearsalSale implements Watcher {
             .setSoftCloseMs(5000)
             .addIncrements(SaleTerms.Increment.newBuilder().setStep(5));
     router.create(
-        NAME,
+        sale,
         NAME,
         command(Actor.Role.ADMIN, "staff", "sale").setPutSale(terms).build().toByteString(),
         outcome -> {
@@ -72,11 +94,11 @@ final class RehearsalSale implements Watcher {
               .setEndsAt(now + (lot == 0 ? 5500 : 600 + lot / 4)));
     }
     router.command(
-        NAME,
+        sale,
         command(Actor.Role.ADMIN, "staff", "lots").setPutLots(lots).build().toByteString(),
         _ -> {
-          router.watch(HOT, this);
-          for (int i = 0; i < AT_ONCE; i++) {
+          routers.forEach(each -> each.watch(hot, this));
+          for (int i = 0; i < size.atOnce(); i++) {
             bid();
           }
         });
@@ -87,38 +109,45 @@ final class RehearsalSale implements Watcher {
     if (sent % 4 != 0) {
       var bid =
           Bid.newBuilder()
-              .setLot(random.nextInt(50) == 0 ? Integer.toString(random.nextInt(20)) : HOT.getLot())
+              .setLot(random.nextInt(50) == 0 ? Integer.toString(random.nextInt(20)) : hot.getLot())
               .setAmount(10L * sent + random.nextInt(10, 100))
               .setKind(random.nextBoolean() ? BidKind.MAX : BidKind.EXACT);
       String bidder = "b" + random.nextInt(random.nextBoolean() ? BIDDERS : 3);
       lastBid = command(Actor.Role.BIDDER, bidder, "k" + sent).setBid(bid).build().toByteString();
+      earlier.add(lastBid);
     }
     if (sent % 20 == 0) {
-      router.confirm(HOT, _ -> {});
+      router.confirm(hot, _ -> {});
     }
-    router.command(
-        NAME,
-        lastBid,
-        _ -> {
-          if (++answered == BIDS) {
-            finished.complete(answered);
-          } else if (sent < BIDS) {
-            // Spread out, so that batches stay as small and as many as in a real storm.
-            loop.schedule(random.nextLong(300_000), this::bidIfAnyLeft);
-          }
-        });
+    // Some retries come late enough to find their answers in the database.
+    ByteString command = sent % 12 == 0 ? earlier.get(random.nextInt(earlier.size())) : lastBid;
+    routers
+        .get(random.nextInt(routers.size()))
+        .command(
+            sale,
+            command,
+            _ -> {
+              if (++answered == size.bids()) {
+                finished.complete(answered);
+              } else if (sent < size.bids()) {
+                // Spread out, so that batches stay as small and as many as in a real storm.
+                loop.schedule(random.nextLong(300_000), this::bidIfAnyLeft);
+              }
+            });
   }
 
   private void bidIfAnyLeft() {
-    if (sent < BIDS) {
+    if (held.getAsBoolean()) {
+      loop.schedule(HOLD_MILLIS * 1_000_000, this::bidIfAnyLeft);
+    } else if (sent < size.bids()) {
       bid();
     }
   }
 
-  private static Command.Builder command(Actor.Role role, String subject, String key) {
+  private Command.Builder command(Actor.Role role, String subject, String key) {
     return Command.newBuilder()
         .setActor(Actor.newBuilder().setHouse(NAME).setSubject(subject).setRole(role))
-        .setSale(NAME)
+        .setSale(sale)
         .setKey(key);
   }
 

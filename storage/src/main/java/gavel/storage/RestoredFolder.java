@@ -4,6 +4,7 @@ import gavel.ledger.Restore;
 import gavel.ledger.disk.Spaces;
 import gavel.ports.Loop;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -74,7 +75,8 @@ public final class RestoredFolder implements AutoCloseable {
   private void fail(Throwable failure) {
     tasks.add(
         () -> {
-          throw new IllegalStateException("could not write the restored data", failure);
+          throw new UncheckedIOException(
+              new IOException("could not write the restored data: " + failure, failure));
         });
   }
 

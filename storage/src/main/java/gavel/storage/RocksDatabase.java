@@ -8,8 +8,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
-import java.util.TreeMap;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +23,6 @@ import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
-import org.rocksdb.Priority;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -44,8 +45,15 @@ public final class RocksDatabase implements Database, AutoCloseable {
   private final Executor loop;
   private final Worker writer;
   private final Worker flusher;
+  private final Worker reader;
+  private final Worker loader;
+  private final TableLoader tables;
 
-  public RocksDatabase(Path folder, Executor loop, Consumer<Throwable> onFailure) {
+  /** The spaces whose last pairs have yet to come. */
+  private final Set<Long> loading = new HashSet<>();
+
+  public RocksDatabase(Path folder, Executor loop, Consumer<Throwable> onFailure)
+      throws IOException {
     this.loop = loop;
     this.options = options();
     this.unlogged = new WriteOptions().setDisableWAL(true);
@@ -60,6 +68,9 @@ public final class RocksDatabase implements Database, AutoCloseable {
     }
     this.writer = new Worker("state-write", onFailure);
     this.flusher = new Worker("state-flush", onFailure);
+    this.reader = new Worker("state-read", onFailure);
+    this.loader = new Worker("state-load", onFailure);
+    this.tables = new TableLoader(db, options, folder.resolve("loading"));
   }
 
   /** Loads RocksDB without leaving a copy of its library behind each time a node is killed. */
@@ -78,24 +89,22 @@ public final class RocksDatabase implements Database, AutoCloseable {
             .setCacheIndexAndFilterBlocks(true)
             .setCacheIndexAndFilterBlocksWithHighPriority(true)
             .setPinL0FilterAndIndexBlocksInCache(true);
-    var options =
-        new Options()
-            .setCreateIfMissing(true)
-            .setTableFormatConfig(table)
-            .setCompressionType(CompressionType.LZ4_COMPRESSION)
-            .setWriteBufferSize(64 * MEBIBYTE)
-            .setMaxWriteBufferNumber(3)
-            .setTargetFileSizeBase(32 * MEBIBYTE)
-            // Nearly every key look-up is for a new bid, and so a miss.
-            .setMemtablePrefixBloomSizeRatio(0.05)
-            .setMemtableWholeKeyFiltering(true)
-            // Trickle files to the disk, so that the log's syncs never queue behind a large one.
-            .setBytesPerSync(MEBIBYTE / 2)
-            .setAvoidFlushDuringShutdown(true)
-            .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
-            .setKeepLogFileNum(2);
-    options.getEnv().lowerThreadPoolCPUPriority(Priority.LOW);
-    return options;
+    // Compaction keeps its usual priority: it takes locks that the node's loop needs for reads.
+    return new Options()
+        .setCreateIfMissing(true)
+        .setTableFormatConfig(table)
+        .setCompressionType(CompressionType.LZ4_COMPRESSION)
+        .setWriteBufferSize(64 * MEBIBYTE)
+        .setMaxWriteBufferNumber(3)
+        .setTargetFileSizeBase(32 * MEBIBYTE)
+        // Nearly every key look-up is for a new bid, and so a miss.
+        .setMemtablePrefixBloomSizeRatio(0.05)
+        .setMemtableWholeKeyFiltering(true)
+        // Trickle files to the disk, so that the log's syncs never queue behind a large one.
+        .setBytesPerSync(MEBIBYTE / 2)
+        .setAvoidFlushDuringShutdown(true)
+        .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+        .setKeepLogFileNum(2);
   }
 
   @Override
@@ -149,9 +158,14 @@ public final class RocksDatabase implements Database, AutoCloseable {
     try (var batch = new WriteBatch()) {
       for (Changes space : changes) {
         // A hot lot is rewritten by every entry, and the memtable takes keys in order faster.
-        var latest = new TreeMap<byte[], byte[]>(Arrays::compareUnsigned);
-        space.pairs().forEach(pair -> latest.put(pair.getKey(), pair.getValue()));
-        for (var pair : latest.entrySet()) {
+        List<Map.Entry<byte[], byte[]>> pairs = new ArrayList<>();
+        space.pairs().forEach(pairs::add);
+        pairs.sort((a, b) -> Arrays.compareUnsigned(a.getKey(), b.getKey()));
+        for (int i = 0; i < pairs.size(); i++) {
+          var pair = pairs.get(i);
+          if (i + 1 < pairs.size() && Arrays.equals(pair.getKey(), pairs.get(i + 1).getKey())) {
+            continue;
+          }
           byte[] key = prefixed(space.space(), pair.getKey());
           if (Database.isDeleted(pair.getValue())) {
             batch.delete(key);
@@ -175,12 +189,52 @@ public final class RocksDatabase implements Database, AutoCloseable {
   }
 
   @Override
+  public void load(Changes sorted, boolean last, Runnable done) {
+    long space = sorted.space();
+    if (last) {
+      loading.remove(space);
+    } else {
+      loading.add(space);
+    }
+    loader.submit(
+        () -> {
+          try {
+            for (var pair : sorted.pairs()) {
+              tables.put(space, prefixed(space, pair.getKey()), pair.getValue());
+            }
+            tables.commit(space, last);
+          } catch (RocksDBException e) {
+            throw failure(e);
+          }
+          loop.execute(done);
+        });
+  }
+
+  @Override
+  public void inBackground(Runnable work, Runnable done) {
+    reader.submit(
+        () -> {
+          work.run();
+          loop.execute(done);
+        });
+  }
+
+  @Override
   public void clear(long space) {
-    writer.submit(() -> db.deleteRange(unlogged, startOf(space), startOf(space + 1)));
+    Worker.Job delete = () -> db.deleteRange(unlogged, startOf(space), startOf(space + 1));
+    if (loading.remove(space)) {
+      loader.submit(() -> tables.drop(space));
+      loader.submit(delete);
+    } else {
+      writer.submit(delete);
+    }
   }
 
   @Override
   public void close() {
+    reader.close();
+    loader.close();
+    tables.close();
     writer.close();
     flusher.close();
     db.close();
@@ -207,7 +261,7 @@ public final class RocksDatabase implements Database, AutoCloseable {
     private final Slice end;
     private final ReadOptions bounded;
     private final RocksIterator iterator;
-    private boolean started;
+    private boolean onPair;
     private byte[] key = {};
 
     RocksCursor(byte[] from, byte[] to) {
@@ -219,11 +273,11 @@ public final class RocksDatabase implements Database, AutoCloseable {
 
     @Override
     public boolean next() {
-      if (started && iterator.isValid()) {
+      if (onPair) {
         iterator.next();
       }
-      started = true;
-      if (iterator.isValid()) {
+      onPair = iterator.isValid();
+      if (onPair) {
         byte[] stored = iterator.key();
         key = Arrays.copyOfRange(stored, Long.BYTES, stored.length);
         return true;

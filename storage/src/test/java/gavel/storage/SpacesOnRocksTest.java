@@ -13,10 +13,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,7 +37,7 @@ class SpacesOnRocksTest {
   }
 
   @Test
-  void aSpaceReadsLikeAMapWhereverItsWritesHaveGot() throws InterruptedException {
+  void aSpaceReadsLikeAMapWhereverItsWritesHaveGot() throws Exception {
     var random = new SplittableRandom(1);
     var twin = new MemoryStore();
     try (var database = open()) {
@@ -62,7 +65,7 @@ class SpacesOnRocksTest {
   }
 
   @Test
-  void aSnapshotIgnoresLaterWrites() throws InterruptedException {
+  void aSnapshotIgnoresLaterWrites() throws Exception {
     try (var database = open()) {
       var spaces = new Spaces(loop, database, List.of());
       Space space = spaces.open(1);
@@ -84,7 +87,7 @@ class SpacesOnRocksTest {
   }
 
   @Test
-  void aSpaceThatNoReplicaUsesIsDeletedAtTheNextStart() throws InterruptedException {
+  void aSpaceThatNoReplicaUsesIsDeletedAtTheNextStart() throws Exception {
     try (var database = open()) {
       var spaces = new Spaces(loop, database, List.of());
       List.of(0, 3, 7).forEach(id -> spaces.open(id).put(new byte[] {1}, new byte[] {1}));
@@ -98,7 +101,68 @@ class SpacesOnRocksTest {
     }
   }
 
-  private RocksDatabase open() {
+  @Test
+  void aLoadedSpaceOutlivesTheProcessThoughAnEarlierOneHadItsNumber() throws Exception {
+    try (var database = open()) {
+      var spaces = new Spaces(loop, database, List.of());
+      Space earlier = spaces.open(spaces.newId());
+      earlier.put(new byte[] {9}, new byte[] {9});
+      makeDurable(spaces);
+      spaces.discard(earlier);
+      makeDurable(spaces);
+    }
+    try (var database = open()) {
+      var spaces = new Spaces(loop, database, List.of());
+      Space space = spaces.open(spaces.newId());
+      load(spaces, space, 0, 2, 1, false);
+      load(spaces, space, 2, 3, 1, false);
+      load(spaces, space, 3, 3, 1, true);
+    }
+    try (var database = open()) {
+      Space space = new Spaces(loop, database, List.of(1L)).open(1);
+      assertThat(pairs(space, FIRST)).containsExactly("00=00", "01=01", "02=02");
+    }
+  }
+
+  @Test
+  void aLoadOfSeveralFilesIsWholeOrElseDiscarded() throws Exception {
+    try (var database = open()) {
+      var spaces = new Spaces(loop, database, List.of());
+      Space kept = spaces.open(1);
+      Space abandoned = spaces.open(2);
+      for (int from = 0; from < 50; from += 10) {
+        load(spaces, kept, from, from + 10, 1 << 20, false);
+        load(spaces, abandoned, from, from + 10, 1 << 20, false);
+      }
+      assertThat(database.spaces()).containsExactly(1L, 2L);
+      spaces.discard(abandoned);
+      load(spaces, kept, 50, 51, 1 << 20, true);
+      assertThat(database.spaces()).containsExactly(1L);
+      assertThat(folder.resolve("loading")).isEmptyDirectory();
+      for (int key = 0; key < 51; key++) {
+        assertThat(kept.get(new byte[] {(byte) key})).isEqualTo(noise(key, 1 << 20));
+      }
+    }
+  }
+
+  private void load(Spaces spaces, Space space, int from, int to, int valueBytes, boolean last)
+      throws InterruptedException {
+    var pairs =
+        IntStream.range(from, to)
+            .mapToObj(key -> Map.entry(new byte[] {(byte) key}, noise(key, valueBytes)))
+            .toList();
+    await(done -> spaces.load(space, pairs, last, done));
+  }
+
+  /** Bytes that start with the key and do not compress. */
+  private static byte[] noise(int key, int length) {
+    byte[] bytes = new byte[length];
+    new SplittableRandom(key).nextBytes(bytes);
+    bytes[0] = (byte) key;
+    return bytes;
+  }
+
+  private RocksDatabase open() throws IOException {
     return new RocksDatabase(
         folder,
         loop::execute,
@@ -110,9 +174,13 @@ class SpacesOnRocksTest {
   }
 
   private void makeDurable(Spaces spaces) throws InterruptedException {
-    var durable = new AtomicBoolean();
-    spaces.makeDurable(() -> durable.set(true));
-    while (!durable.get()) {
+    await(spaces::makeDurable);
+  }
+
+  private void await(Consumer<Runnable> work) throws InterruptedException {
+    var done = new AtomicBoolean();
+    work.accept(() -> done.set(true));
+    while (!done.get()) {
       loop.tasks.take().run();
     }
   }

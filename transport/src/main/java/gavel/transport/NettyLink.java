@@ -6,12 +6,14 @@ import gavel.protocol.wire.Envelope;
 import gavel.protocol.wire.Message;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.ProtocolException;
@@ -31,6 +33,10 @@ final class NettyLink implements Link {
   /** A turn that queues more than this leaves in several frames. */
   private static final int FULL_FRAME_BYTES = MIB;
 
+  /** So does one that lasts longer than this, so that the peer can work while it goes on. */
+  private static final long LONG_TURN_NANOS = 10_000_000;
+
+  private static final int MESSAGES_A_GLANCE = 16;
   private static final int MAX_FRAME_BYTES = MAX_MESSAGE_BYTES + FULL_FRAME_BYTES;
 
   /** All that a stranger can make us buffer. */
@@ -40,31 +46,38 @@ final class NettyLink implements Link {
 
   // Patience is counted in ticks, not time, so that our own pause is not taken for the peer's.
   static final int TICK_MILLIS = 500;
+  private static final long KEEP_ALIVE_NANOS = TICK_MILLIS * 1_000_000L / 2;
   private static final int OPENING_TICKS = 4;
   private static final int SILENT_TICKS = 5;
 
   private enum State {
     AWAITING_GREETING,
     AWAITING_PROOF,
+    /** Authenticated, and on its way to a {@link LinkThread}. */
+    MOVING,
     OPEN,
     CLOSED
   }
 
-  private final NettyNetwork network;
-  private final NettyLoop loop;
-  private final Listener listener;
+  // These three change if the link moves.
+  private NettyNetwork network;
+  private NettyLoop loop;
+  private Listener listener;
+
   private final boolean dialer;
   private final String remote;
   private final Handshake handshake;
   private final List<Message> queued = new ArrayList<>();
   private final Runnable endOfTurn = this::endTurn;
 
-  private State state = State.AWAITING_GREETING;
+  private volatile State state = State.AWAITING_GREETING;
   private Handshake.Peer peer = new Handshake.Peer("", Role.TOOL, "");
   private @Nullable Channel channel;
   private int queuedBytes;
   private boolean flushDue;
-  private boolean wroteThisTick;
+  private long gapNanos;
+  private long wroteAt;
+  private long queuedAt;
   private int quietTicks;
 
   NettyLink(NettyNetwork network, Listener listener, boolean dialer, String remote) {
@@ -117,12 +130,25 @@ final class NettyLink implements Link {
     }
     queued.add(message);
     queuedBytes += size;
-    if (queuedBytes >= FULL_FRAME_BYTES) {
+    if (queued.size() == 1) {
+      queuedAt = loop.nanos();
+    }
+    if (queuedBytes >= FULL_FRAME_BYTES || hasWaitedLong()) {
       flush();
     } else if (!flushDue) {
       flushDue = true;
-      loop.execute(endOfTurn);
+      long early = gapNanos == 0 ? 0 : wroteAt + gapNanos - loop.nanos();
+      if (early > 0) {
+        loop.schedule(early, endOfTurn);
+      } else {
+        loop.execute(endOfTurn);
+      }
     }
+  }
+
+  @Override
+  public void pace(int gapMicros) {
+    gapNanos = 1000L * gapMicros;
   }
 
   @Override
@@ -160,10 +186,14 @@ final class NettyLink implements Link {
     } else if (quietTicks >= SILENT_TICKS) {
       // Waiting longer would leave a healed link at the mercy of TCP's doubling retransmissions.
       abandon("it has gone silent");
-    } else if (!wroteThisTick) {
+    } else if (loop.nanos() - wroteAt >= KEEP_ALIVE_NANOS) {
       writeEnvelope();
     }
-    wroteThisTick = false;
+  }
+
+  private boolean hasWaitedLong() {
+    return queued.size() % MESSAGES_A_GLANCE == 0
+        && loop.nanos() - queuedAt > gapNanos + LONG_TURN_NANOS;
   }
 
   private void endTurn() {
@@ -217,7 +247,7 @@ final class NettyLink implements Link {
   }
 
   private void write(ByteBuf frame) {
-    wroteThisTick = true;
+    wroteAt = loop.nanos();
     channel().writeAndFlush(frame, channel().voidPromise());
   }
 
@@ -234,15 +264,47 @@ final class NettyLink implements Link {
       }
       case AWAITING_PROOF -> {
         peer = handshake.verify(ByteBufUtil.getBytes(frame));
-        state = State.OPEN;
-        quietTicks = 0;
-        loop.run(() -> listener.opened(this));
+        LinkThread thread = network.threadFor(peer.role());
+        if (thread == null) {
+          open();
+        } else {
+          state = State.MOVING;
+          channel().deregister().addListener(_ -> moveTo(thread));
+        }
       }
       case OPEN -> {
         Envelope envelope = Envelope.parseFrom(frame.nioBuffer());
         loop.run(() -> deliver(envelope));
       }
-      case CLOSED -> {}
+      case MOVING, CLOSED -> {}
+    }
+  }
+
+  private void open() {
+    state = State.OPEN;
+    quietTicks = 0;
+    loop.run(() -> listener.opened(this));
+  }
+
+  /** The last that the old loop does with the link. */
+  private void moveTo(LinkThread thread) {
+    if (state != State.MOVING) {
+      return;
+    }
+    network.forget(this);
+    network = thread.network();
+    loop = network.loop();
+    listener = thread.standIn(this, listener);
+    loop.execute(() -> loop.eventLoop().register(channel()).addListener(this::arrived));
+  }
+
+  private void arrived(Future<?> registered) {
+    if (registered.isSuccess() && state == State.MOVING && network.admit(this)) {
+      open();
+      // Frames that came close behind the proof are waiting in the reader.
+      channel().pipeline().fireChannelRead(Unpooled.EMPTY_BUFFER);
+    } else {
+      end();
     }
   }
 
@@ -278,7 +340,7 @@ final class NettyLink implements Link {
       if (state == State.OPEN) {
         quietTicks = 0;
       }
-      if (in.readableBytes() < Integer.BYTES) {
+      if (state == State.MOVING || in.readableBytes() < Integer.BYTES) {
         return;
       }
       long length = in.getUnsignedInt(in.readerIndex());

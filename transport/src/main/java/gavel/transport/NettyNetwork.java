@@ -40,7 +40,10 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private final Predicate<InetAddress> plaintext;
   private final Set<NettyLink> links = new LinkedHashSet<>();
   private final List<Channel> servers = new CopyOnWriteArrayList<>();
+  private final List<LinkThread> threads = new CopyOnWriteArrayList<>();
+  private final Inbox inbox;
   private volatile boolean closed;
+  private int moved;
   private long nextWarningAt = Long.MIN_VALUE;
 
   public NettyNetwork(NettyLoop loop, Identity self) {
@@ -50,9 +53,18 @@ public final class NettyNetwork implements Network, AutoCloseable {
   /** Lets tests use TLS on loopback: {@code plaintext} judges the listening end's address. */
   NettyNetwork(NettyLoop loop, Identity self, Predicate<InetAddress> plaintext) {
     this.loop = loop;
+    this.inbox = new Inbox(loop);
     this.self = self;
     this.plaintext = plaintext;
     scheduleTick();
+  }
+
+  /**
+   * Has another loop share in serving the sockets of gateways. Their listener still runs on this
+   * network's loop. Call it before {@link #listen}.
+   */
+  public void addThread(NettyLoop other) {
+    threads.add(new LinkThread(new NettyNetwork(other, self), inbox));
   }
 
   /** Loads in the background what {@link #listen} will need for this address. */
@@ -118,6 +130,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
   @Override
   public void close() {
     closed = true;
+    threads.forEach(thread -> thread.network().close());
     loop.execute(
         () -> {
           servers.forEach(Channel::close);
@@ -150,6 +163,18 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
   int linkCount() {
     return links.size();
+  }
+
+  /** Where a link that has just been authenticated belongs, or null if that is here. */
+  @Nullable LinkThread threadFor(Link.Role role) {
+    return role != Link.Role.GATEWAY || threads.isEmpty()
+        ? null
+        : threads.get(Math.floorMod(moved++, threads.size()));
+  }
+
+  /** Takes charge of a link that a peer began, if there is room. */
+  boolean admit(NettyLink link) {
+    return !closed && linkCount() < MAX_LINKS && links.add(link);
   }
 
   void forget(NettyLink link) {
@@ -185,12 +210,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
   }
 
   private void accept(SocketChannel channel, @Nullable SslContext tls, Link.Listener listener) {
-    if (closed || linkCount() >= MAX_LINKS) {
+    var link = new NettyLink(this, listener, false, String.valueOf(channel.remoteAddress()));
+    if (!admit(link)) {
       channel.close();
       return;
     }
-    var link = new NettyLink(this, listener, false, String.valueOf(channel.remoteAddress()));
-    links.add(link);
     link.attach(channel, plaintext.test(channel.localAddress().getAddress()) ? null : tls);
   }
 

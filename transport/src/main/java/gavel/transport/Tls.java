@@ -7,7 +7,8 @@ import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
-import java.security.KeyPairGenerator;
+import java.security.cert.X509Certificate;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,10 +31,9 @@ final class Tls {
 
   static SslContext listener() throws IOException {
     try {
-      KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
-      generator.initialize(256);
-      KeyPair keys = generator.generateKeyPair();
-      return build(SslContextBuilder.forServer(keys.getPrivate(), Certificates.selfSigned(keys)));
+      KeyPair keys = Certificates.newKeys();
+      X509Certificate own = Certificates.server(keys.getPublic(), List.of("gavel"), keys);
+      return build(SslContextBuilder.forServer(keys.getPrivate(), own));
     } catch (GeneralSecurityException e) {
       throw new IOException("Cannot make a TLS certificate", e);
     }

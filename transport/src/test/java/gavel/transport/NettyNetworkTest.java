@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,7 +29,7 @@ class NettyNetworkTest {
   private static final InetSocketAddress ANY_PORT =
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
 
-  private final EventLoopGroup loops = Sockets.loops("test", 2);
+  private final EventLoopGroup loops = Sockets.loops("test", 3);
   private final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
   private final CountDownLatch testOver = new CountDownLatch(1);
 
@@ -39,7 +40,11 @@ class NettyNetworkTest {
     final NettyNetwork network;
 
     End(String name, boolean tls, String... secrets) {
-      var self = new Identity(name, Link.Role.LEDGER, name + ":1", List.of(secrets));
+      this(name, Link.Role.LEDGER, tls, secrets);
+    }
+
+    End(String name, Link.Role role, boolean tls, String... secrets) {
+      var self = new Identity(name, role, name + ":1", List.of(secrets));
       network = new NettyNetwork(loop, self, address -> !tls);
     }
 
@@ -115,6 +120,47 @@ class NettyNetworkTest {
     assertThat(b.next()).isEqualTo("closed");
   }
 
+  /** The first messages follow the proof closely, so they arrive while the link is moving. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aGatewaysLinkKeepsItsOrderAndItsListenersLoopOnAnotherThread(boolean tls) throws Exception {
+    List<Message> sent =
+        IntStream.range(0, 3000).mapToObj(id -> message(id, id % 100 == 99 ? 400_000 : 9)).toList();
+    End ledger =
+        new End("ledger", tls, "secret") {
+          @Override
+          public void received(Link link, Message message) {
+            assertThat(loop.eventLoop().inEventLoop()).isTrue();
+            link.send(message);
+          }
+        };
+    ledger.network.addThread(new NettyLoop(loops.next(), failures::add));
+    End gateway =
+        new End("gateway", Link.Role.GATEWAY, tls, "secret") {
+          @Override
+          public void opened(Link link) {
+            super.opened(link);
+            sent.forEach(link::send);
+          }
+        };
+    gateway.connect(ledger);
+    for (Message message : sent) {
+      assertThat(gateway.next().equals(message)).isTrue();
+    }
+
+    Link moved = (Link) ledger.next();
+    assertThat(moved).isNotInstanceOf(NettyLink.class);
+    assertThat(moved.peer()).isEqualTo("gateway");
+    ledger.loop.execute(
+        () -> {
+          moved.send(message(1, 1));
+          moved.close();
+        });
+    assertThat(gateway.next()).isEqualTo(message(1, 1));
+    assertThat(gateway.next()).isEqualTo("closed");
+    assertThat(ledger.next()).isEqualTo("closed");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void refusesAnotherClustersSecret(boolean tls) throws Exception {
@@ -123,6 +169,43 @@ class NettyNetworkTest {
     a.dial(b.listen());
     assertThat(a.next()).isEqualTo("closed");
     assertThat(b.heard).isEmpty();
+  }
+
+  @Test
+  void aLongTurnSendsAsItGoes() throws Exception {
+    End a = new End("a", false, "secret");
+    End b = new End("b", false, "secret");
+    Link link = a.connect(b);
+    b.next();
+    a.loop
+        .eventLoop()
+        .submit(
+            () -> {
+              for (int id = 0; id < 40; id++) {
+                link.send(message(id, 1));
+                Thread.sleep(1);
+              }
+              return testOver.await(120, SECONDS);
+            });
+    assertThat(b.next()).isEqualTo(message(0, 1));
+  }
+
+  @Test
+  void aPacedLinkHoldsMessagesUntilItsGapHasPassed() throws Exception {
+    End a = new End("a", false, "secret");
+    End b = new End("b", false, "secret");
+    Link link = a.connect(b);
+    b.next();
+    long start = System.nanoTime();
+    a.loop.execute(
+        () -> {
+          link.pace(50_000);
+          link.send(message(1, 1));
+          link.flush();
+          a.loop.schedule(0, () -> link.send(message(2, 1)));
+        });
+    assertThat(List.of(b.next(), b.next())).containsExactly(message(1, 1), message(2, 1));
+    assertThat(System.nanoTime() - start).isGreaterThanOrEqualTo(50_000_000);
   }
 
   @Test

@@ -9,6 +9,7 @@ import gavel.protocol.directory.ClusterStatus.ShardView;
 import gavel.protocol.directory.Export;
 import gavel.protocol.directory.Facts;
 import gavel.protocol.directory.NodeStatus;
+import gavel.protocol.directory.Pairs;
 import gavel.protocol.directory.Pull;
 import gavel.protocol.directory.ReplicaStatus;
 import gavel.protocol.directory.ShardRecord;
@@ -21,6 +22,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -46,7 +49,7 @@ public final class BackupCommand implements Callable<Integer> {
     Path draft = Files.createTempFile(file.toAbsolutePath().resolveSibling("."), ".backup", null);
     try (Ledgers ledgers = target.connect();
         var disk = new FileOutputStream(draft.toFile());
-        var out = new GZIPOutputStream(disk, 1 << 16)) {
+        var out = new QuickGzip(disk)) {
       long sales = write(ledgers, out);
       out.finish();
       disk.getFD().sync();
@@ -100,11 +103,15 @@ public final class BackupCommand implements Callable<Integer> {
       String address = Objects.requireNonNull(survey.statuses().get(source)).getNode().getAddress();
       Answer answer = ledgers.ask(address, first).join();
       boolean begun = answer.hasPairs();
-      for (; answer.hasPairs(); answer = ledgers.ask(address, next).join()) {
-        BackupPart.newBuilder().setPairs(answer.getPairs()).build().writeDelimitedTo(out);
-        if (answer.getPairs().getLast()) {
+      while (answer.hasPairs()) {
+        Pairs pairs = answer.getPairs();
+        // The ledger reads the next piece while this one is compressed.
+        CompletableFuture<Answer> coming = pairs.getLast() ? null : ledgers.ask(address, next);
+        BackupPart.newBuilder().setPairs(pairs).build().writeDelimitedTo(out);
+        if (coming == null) {
           return;
         }
+        answer = coming.join();
       }
       if (begun) {
         break;
@@ -138,5 +145,12 @@ public final class BackupCommand implements Callable<Integer> {
               .formatted(shard.getRecord().getShard()));
     }
     return owner;
+  }
+
+  private static final class QuickGzip extends GZIPOutputStream {
+    QuickGzip(OutputStream out) throws IOException {
+      super(out, 1 << 16);
+      def.setLevel(Deflater.BEST_SPEED);
+    }
   }
 }

@@ -1,6 +1,10 @@
 package gavel.cli.operator;
 
+import com.sun.net.httpserver.Authenticator;
 import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpPrincipal;
+import com.sun.net.httpserver.HttpsConfigurator;
+import gavel.gateway.auth.MetricsToken;
 import gavel.protocol.directory.NodeStatus;
 import gavel.protocol.directory.ReplicaStatus;
 import io.prometheus.metrics.exporter.httpserver.HTTPServer;
@@ -20,6 +24,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /** A ledger node's {@code /metrics}, {@code /healthz} and {@code /readyz}. */
 public final class LedgerMonitor implements AutoCloseable {
@@ -36,13 +42,26 @@ public final class LedgerMonitor implements AutoCloseable {
   private final Source source;
   private final HTTPServer server;
 
-  public LedgerMonitor(InetSocketAddress address, Source source) throws IOException {
+  /** Without a token, anyone may read the metrics. */
+  public LedgerMonitor(
+      InetSocketAddress address,
+      @Nullable SSLContext tls,
+      @Nullable MetricsToken token,
+      Source source)
+      throws IOException {
     this.source = source;
     PrometheusRegistry registry = new PrometheusRegistry();
     registry.register((MultiCollector) () -> metrics(sample().orElseThrow()));
+    HTTPServer.Builder builder = HTTPServer.builder();
+    if (tls != null) {
+      builder.httpsConfigurator(new HttpsConfigurator(tls));
+    }
+    if (token != null) {
+      builder.authenticator(new Guard(token));
+    }
     try {
       server =
-          HTTPServer.builder()
+          builder
               .inetAddress(address.getAddress())
               .port(address.getPort())
               .executorService(Executors.newVirtualThreadPerTaskExecutor())
@@ -51,6 +70,25 @@ public final class LedgerMonitor implements AutoCloseable {
               .buildAndStart();
     } catch (IOException e) {
       throw new IOException("cannot serve metrics on " + address + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Lets anyone at the health checks, and only the token's holder at anything else. */
+  private static final class Guard extends Authenticator {
+    private final MetricsToken token;
+
+    Guard(MetricsToken token) {
+      this.token = token;
+    }
+
+    @Override
+    public Result authenticate(HttpExchange exchange) {
+      if (List.of("/healthz", "/readyz").contains(exchange.getRequestURI().getPath())
+          || token.isIn(exchange.getRequestHeaders().getFirst("Authorization"))) {
+        return new Success(new HttpPrincipal("monitor", "gavel"));
+      }
+      exchange.getResponseHeaders().set("WWW-Authenticate", "Bearer");
+      return new Retry(401);
     }
   }
 

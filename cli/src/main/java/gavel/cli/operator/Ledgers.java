@@ -7,6 +7,8 @@ import gavel.ports.Link;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Control;
+import gavel.protocol.directory.Inspect;
+import gavel.protocol.directory.NodeRecord;
 import gavel.protocol.wire.Message;
 import gavel.transport.Identity;
 import gavel.transport.NettyLoop;
@@ -14,21 +16,25 @@ import gavel.transport.NettyNetwork;
 import gavel.transport.Sockets;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
-import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
 
 /** A command's links to a cluster's ledger nodes. */
 public final class Ledgers implements AutoCloseable {
   private static final long TIMEOUT_MILLIS = 3000;
   private static final Answer SILENCE =
       Answer.newBuilder().setStatus(Answer.Status.UNAVAILABLE).setDetail("no answer").build();
-  private static final Ask INSPECT =
-      Ask.newBuilder().setInspect(Ask.Empty.getDefaultInstance()).build();
+
+  /** Hundreds of handshakes at once would all time out together on a small machine. */
+  private static final int DIALS_AT_ONCE = 64;
 
   private final List<String> seeds;
   private final EventLoopGroup group = Sockets.loops("tool", 1);
@@ -50,22 +56,57 @@ public final class Ledgers implements AutoCloseable {
         folder.secrets().cluster());
   }
 
-  /** Asks every ledger node about itself, so it needs no quorum. */
+  /**
+   * Asks every ledger node about itself, so it needs no quorum. Only the node with the newest copy
+   * of the directory is asked for that.
+   */
   public Survey survey() {
-    Map<String, Answer> answers = inspect(seeds);
+    Map<String, Answer.Inspection> answers = new LinkedHashMap<>();
+    inspect(seeds, answers);
+    Answer.Inspection copy = newestCopy(answers, Answer.Inspection.getDefaultInstance());
     List<String> others =
-        new Survey(answers.values())
-            .addresses().stream().filter(address -> !answers.containsKey(address)).toList();
-    answers.putAll(inspect(others));
-    return new Survey(answers.values());
+        copy.getNodesList().stream()
+            .map(NodeRecord::getAddress)
+            .filter(address -> !seeds.contains(address))
+            .toList();
+    inspect(others, answers);
+    return new Survey(
+        answers.values().stream().map(Answer.Inspection::getStatus).toList(),
+        newestCopy(answers, copy));
   }
 
-  private Map<String, Answer> inspect(Collection<String> addresses) {
+  /** The newest copy that one of these nodes will give, unless it is no newer than the one held. */
+  private Answer.Inspection newestCopy(
+      Map<String, Answer.Inspection> nodes, Answer.Inspection held) {
+    ToLongFunction<String> revision =
+        address -> Objects.requireNonNull(nodes.get(address)).getStatus().getRevision();
+    return nodes.keySet().stream()
+        .filter(address -> revision.applyAsLong(address) > held.getStatus().getRevision())
+        .sorted(Comparator.comparingLong(revision).reversed())
+        .map(address -> ask(address, inspection(false)).join())
+        .filter(Answer::hasInspection)
+        .map(Answer::getInspection)
+        .findFirst()
+        .orElse(held);
+  }
+
+  private void inspect(List<String> addresses, Map<String, Answer.Inspection> answers) {
+    var room = new Semaphore(DIALS_AT_ONCE);
     Map<String, CompletableFuture<Answer>> asked = new LinkedHashMap<>();
-    addresses.forEach(address -> asked.put(address, ask(address, INSPECT)));
-    Map<String, Answer> answers = new LinkedHashMap<>();
-    asked.forEach((address, answer) -> answers.put(address, answer.join()));
-    return answers;
+    for (String address : addresses) {
+      room.acquireUninterruptibly();
+      asked.put(address, ask(address, inspection(true)).whenComplete((_, _) -> room.release()));
+    }
+    asked.forEach(
+        (address, answer) -> {
+          if (answer.join().hasInspection()) {
+            answers.put(address, answer.join().getInspection());
+          }
+        });
+  }
+
+  private static Ask inspection(boolean statusOnly) {
+    return Ask.newBuilder().setInspect(Inspect.newBuilder().setStatusOnly(statusOnly)).build();
   }
 
   /** Asks the directory through any node that can reach it, and fails unless it agrees. */

@@ -29,7 +29,7 @@ public final class RestartCommand implements Callable<Integer> {
     List<ClusterFile.Node> nodes = folder.read().nodes();
     try (Ledgers ledgers = Ledgers.of(folder)) {
       if (!ledgers.survey().serving()) {
-        throw new Failure("the cluster is not serving; see 'gavel status'");
+        throw new Failure("the cluster is not serving; see: " + folder.command("status"));
       }
       for (ClusterFile.Node node : nodes) {
         await("every replica to be current", () -> ledgers.survey().healthy());
@@ -55,9 +55,9 @@ public final class RestartCommand implements Callable<Integer> {
     return survey.node(name).filter(ClusterStatus.NodeView::getCaughtUp).isPresent();
   }
 
-  private static void await(String what, Poll.Condition condition) throws InterruptedException {
+  private void await(String what, Poll.Condition condition) throws InterruptedException {
     if (!Poll.until(LONGEST_WAIT, condition)) {
-      throw new Failure("gave up waiting for " + what + "; see 'gavel status'");
+      throw new Failure("gave up waiting for " + what + "; see: " + folder.command("status"));
     }
   }
 }

@@ -9,12 +9,14 @@ import gavel.directory.Epochs;
 import gavel.protocol.auction.Settlement;
 import gavel.protocol.directory.BackupPart;
 import gavel.protocol.directory.Fact;
+import gavel.protocol.directory.Pairs;
 import gavel.storage.RestoredFolder;
 import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -83,7 +85,8 @@ public final class RestoreCommand implements Callable<Integer> {
       for (ClusterFile.Node ledger : ledgers) {
         Path old = folder.dataDir(ledger.name());
         if (!RestoredFolder.isEmpty(old)) {
-          throw new Failure(old + " holds data; run 'gavel down' and move it away first");
+          throw new Failure(
+              old + " holds data; move it away first, after: " + folder.command("down"));
         }
       }
       String first = ledgers.getFirst().name();
@@ -100,7 +103,7 @@ public final class RestoreCommand implements Callable<Integer> {
       Contents backup = load(disk);
       long last = Math.max(afterEpoch, Epochs.of(backup.facts.getLast().getRevision()));
       long epoch = Epochs.next(last, Instant.now());
-      disk.restore().begin(epoch, backup.facts, disk::breathe);
+      digest(() -> disk.restore().begin(epoch, backup.facts, disk::breathe));
       int unknown = 0;
       for (Settlement booking : booked) {
         Optional<String> obstacle = disk.restore().reconcile(booking);
@@ -131,7 +134,8 @@ public final class RestoreCommand implements Callable<Integer> {
       boolean complete = false;
       for (BackupPart part; (part = BackupPart.parseDelimitedFrom(in)) != null; ) {
         if (part.hasPairs()) {
-          disk.restore().load(part.getPairs());
+          Pairs pairs = part.getPairs();
+          digest(() -> disk.restore().load(pairs));
           disk.breathe();
         }
         facts.addAll(part.getFacts().getFactsList());
@@ -142,7 +146,24 @@ public final class RestoreCommand implements Callable<Integer> {
       }
       return new Contents(Instant.ofEpochMilli(first.getHeader().getTakenAt()), facts);
     } catch (ZipException | EOFException | InvalidProtocolBufferException e) {
-      throw new Failure(file + " is damaged or is not a backup; nothing was restored", e);
+      throw damaged(e);
     }
+  }
+
+  /** A ledger takes a broken invariant for a bug of its own. Here the file is the likely cause. */
+  private void digest(Runnable step) {
+    try {
+      step.run();
+    } catch (UncheckedIOException diskFault) {
+      throw diskFault;
+    } catch (RuntimeException e) {
+      throw damaged(e);
+    }
+  }
+
+  private Failure damaged(Exception cause) {
+    return new Failure(
+        "%s is damaged or is not a backup (%s); nothing was restored".formatted(file, cause),
+        cause);
   }
 }

@@ -4,9 +4,7 @@ import gavel.directory.Overview;
 import gavel.directory.Shards;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.ClusterStatus;
-import gavel.protocol.directory.NodeRecord;
 import gavel.protocol.directory.NodeStatus;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -15,25 +13,15 @@ import java.util.TreeMap;
 /** What the ledger nodes that answered said, with the newest copy of the directory among them. */
 public final class Survey {
   private final Map<String, NodeStatus> statuses = new TreeMap<>();
-  private final List<NodeRecord> records;
   private final ClusterStatus cluster;
   private final long replicas;
 
-  Survey(Collection<Answer> answers) {
-    Answer.Inspection newest = Answer.Inspection.getDefaultInstance();
-    for (Answer answer : answers) {
-      if (answer.hasInspection()) {
-        NodeStatus status = answer.getInspection().getStatus();
-        statuses.put(status.getNode().getName(), status);
-        if (status.getRevision() > newest.getStatus().getRevision()) {
-          newest = answer.getInspection();
-        }
-      }
-    }
-    records = newest.getNodesList();
-    long active = records.stream().filter(node -> !node.getDraining()).count();
+  Survey(List<NodeStatus> answered, Answer.Inspection newest) {
+    answered.forEach(status -> statuses.put(status.getNode().getName(), status));
+    cluster = Overview.of(newest.getNodesList(), newest.getShardsList(), statuses);
+    // A node that answers but has yet to be registered counts too: it is about to get replicas.
+    long active = cluster.getNodesList().stream().filter(n -> !n.getNode().getDraining()).count();
     replicas = Math.min(newest.getPolicy().getReplicas(), active);
-    cluster = Overview.of(records, newest.getShardsList(), statuses);
   }
 
   public ClusterStatus cluster() {
@@ -66,9 +54,5 @@ public final class Survey {
 
   Map<String, NodeStatus> statuses() {
     return statuses;
-  }
-
-  List<String> addresses() {
-    return records.stream().map(NodeRecord::getAddress).toList();
   }
 }

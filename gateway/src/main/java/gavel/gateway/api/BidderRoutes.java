@@ -36,9 +36,7 @@ final class BidderRoutes {
   }
 
   static void putMany(Call call) {
-    call.offLane(
-        () -> putBidders(call.request()).toByteString(),
-        command -> call.command(command, LotRoutes::imported));
+    LotRoutes.putList(call, () -> putBidders(call.request()));
   }
 
   private static Command putBidders(Request request) {

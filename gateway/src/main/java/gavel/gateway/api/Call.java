@@ -76,18 +76,30 @@ final class Call {
 
   /** Commits a command, and replies with its refusal or else with what {@code render} makes. */
   void command(Command command, Function<Result, FullHttpResponse> render) {
-    command(command.toByteString(), render);
-  }
-
-  /** Likewise for a command that a worker has already encoded. */
-  void command(ByteString command, Function<Result, FullHttpResponse> render) {
-    lane.router().command(request.sale(), command, rendering(render));
+    send(command.toByteString(), rendering(render));
   }
 
   /** Likewise for a command that may be the sale's first. */
   void create(Command command, Function<Result, FullHttpResponse> render) {
     String house = command.getActor().getHouse();
-    lane.router().create(request.sale(), house, command.toByteString(), rendering(render));
+    ImportWait.outlast(
+        lane.loop(),
+        done -> lane.router().create(request.sale(), house, command.toByteString(), done),
+        rendering(render));
+  }
+
+  /** Commits a command, and leaves its outcome to the caller. */
+  void send(ByteString command, Consumer<Outcome<ByteString>> next) {
+    ImportWait.outlast(
+        lane.loop(), done -> lane.router().command(request.sale(), command, done), next);
+  }
+
+  /** Asks a query, and leaves its outcome to the caller. */
+  void fetch(Query query, Consumer<Outcome<ByteString>> next) {
+    ImportWait.outlast(
+        lane.loop(),
+        done -> lane.router().query(query.getSale(), query.toByteString(), done),
+        next);
   }
 
   // Never on a worker: a full queue would say "not recorded" of a command that was.
@@ -110,7 +122,7 @@ final class Call {
             next.accept(digest.apply(Bids.result(bytes)));
           }
         };
-    lane.router().query(query.getSale(), query.build().toByteString(), then(digesting));
+    fetch(query.build(), then(digesting));
   }
 
   /** Carries on with the sale, if it is the caller's house's. */
@@ -181,8 +193,8 @@ final class Call {
     }
   }
 
-  private static FullHttpResponse respond(
-      Result result, Function<Result, FullHttpResponse> render) {
+  /** The refusal, or else what {@code render} makes. */
+  static FullHttpResponse respond(Result result, Function<Result, FullHttpResponse> render) {
     return result.hasRefusal()
         ? Responses.of(Answer.of(result.getRefusal()))
         : render.apply(result);

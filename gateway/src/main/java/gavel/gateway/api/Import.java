@@ -1,168 +1,129 @@
 package gavel.gateway.api;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.MessageLite;
-import gavel.auction.Limits;
-import gavel.catalogue.Fault;
-import gavel.catalogue.Listing;
+import gavel.auction.ImportSteps;
 import gavel.gateway.json.Bids;
 import gavel.gateway.json.Problem;
-import gavel.gateway.json.SaleJson;
 import gavel.protocol.auction.Command;
-import gavel.protocol.auction.Imported;
-import gavel.protocol.auction.Refusal;
+import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Result;
 import gavel.routing.Failure;
 import gavel.routing.Outcome;
-import java.util.ArrayList;
+import io.netty.handler.codec.http.FullHttpResponse;
 import java.util.List;
-import java.util.UUID;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Sends one file's rows to the sale. A file that fits one command is saved whole or not at all. A
- * longer one is first tried in full as a dry run, and then saved part by part, through a short
- * outage if need be.
+ * Sends a list of lots or bidders to its sale, in steps and through a short outage if need be. Only
+ * the last step saves anything, so stopping early leaves the sale as it was.
  */
-final class Import<T extends MessageLite> {
-  private static final int MAX_PART_BYTES = 16 << 20;
+final class Import {
+  /** Enough to hide the round trips, and few enough to be applied together without a stall. */
+  private static final int STEPS_IN_FLIGHT = 4;
+
   private static final int MAX_RETRIES = 20;
   private static final long RETRY_NANOS = 500_000_000;
 
-  interface Commands<T> {
-    Command.Builder of(List<T> items, boolean dryRun);
-  }
-
-  private record Step(int first, boolean saves, boolean counts, ByteString command) {}
-
   private final Call call;
-  private final Listing<T> listing;
-  private final List<Step> steps = new ArrayList<>();
-  private final List<Fault> faults = new ArrayList<>();
-  private final Imported.Builder total = Imported.newBuilder();
-  private final boolean inParts;
-  private int next;
+  private final List<ByteString> steps;
+  private final Function<Result, FullHttpResponse> render;
+  private boolean begun;
+  private boolean lastSent;
   private int retries;
+  private int unsent;
+  private int inFlight;
 
-  /** Encodes every command, so it belongs on a worker. */
-  Import(Call call, Listing<T> listing, Commands<T> commands, boolean dryRun) {
+  /** Taken once every step in flight is answered, so that none outlives the reply. */
+  private @Nullable Runnable detour;
+
+  /** Encodes every step, so it belongs on a worker. {@code render} is given refusals too. */
+  Import(Call call, Command whole, Function<Result, FullHttpResponse> render) {
     this.call = call;
-    this.listing = listing;
-    total.setDryRun(dryRun);
-    List<Integer> bounds = bounds(listing.items());
-    inParts = bounds.size() > 2;
-    if (dryRun || inParts) {
-      plan(bounds, commands, /* saves= */ false);
-    }
-    if (!dryRun) {
-      plan(bounds, commands, /* saves= */ true);
+    this.steps = ImportSteps.of(whole);
+    this.render = render;
+  }
+
+  void start() {
+    resume(0);
+  }
+
+  /** Sends a step, and as many of those after it as may be in flight. The last goes alone. */
+  private void resume(int step) {
+    unsent = step;
+    lastSent |= begun && step == steps.size() - 1;
+    sendNext();
+    if (step > 0) {
+      sendAhead();
     }
   }
 
-  /** Where each part starts, and then where the last one ends. */
-  private static List<Integer> bounds(List<? extends MessageLite> items) {
-    var bounds = new ArrayList<>(List.of(0));
-    long bytes = 0;
-    for (int i = 0; i < items.size(); i++) {
-      if (i - bounds.getLast() == Limits.MAX_LIST || bytes > MAX_PART_BYTES) {
-        bounds.add(i);
-        bytes = 0;
-      }
-      bytes += items.get(i).getSerializedSize();
-    }
-    bounds.add(items.size());
-    return bounds;
-  }
-
-  private void plan(List<Integer> bounds, Commands<T> commands, boolean saves) {
-    for (int part = 1; part < bounds.size(); part++) {
-      int first = bounds.get(part - 1);
-      Command command =
-          commands
-              .of(listing.items().subList(first, bounds.get(part)), !saves)
-              .setActor(call.request().caller().actor())
-              .setSale(call.request().sale())
-              .setKey(UUID.randomUUID().toString())
-              .build();
-      steps.add(new Step(first, saves, saves || total.getDryRun(), command.toByteString()));
+  private void sendAhead() {
+    while (inFlight < STEPS_IN_FLIGHT && detour == null && unsent < steps.size() - 1) {
+      sendNext();
     }
   }
 
-  void proceed() {
-    boolean checked = next == steps.size() || steps.get(next).saves();
-    if (checked && !faults.isEmpty()) {
-      call.reply(ImportRoutes.refusal(faults));
-    } else if (next == steps.size()) {
-      finish();
+  private void sendNext() {
+    int step = unsent++;
+    inFlight++;
+    call.send(steps.get(step), outcome -> call.step(() -> answered(step, outcome)));
+  }
+
+  private void answered(int step, Outcome<ByteString> outcome) {
+    inFlight--;
+    if (detour == null) {
+      detour = detourAfter(step, outcome);
+    }
+    if (inFlight > 0) {
+      sendAhead();
+    } else if (detour == null) {
+      resume(unsent);
     } else {
-      send(steps.get(next++));
+      Runnable next = detour;
+      detour = null;
+      next.run();
     }
   }
 
-  private void send(Step step) {
-    call.lane()
-        .router()
-        .command(
-            call.request().sale(),
-            step.command(),
-            outcome -> call.step(() -> answered(step, outcome)));
-  }
-
-  private void answered(Step step, Outcome<ByteString> outcome) {
-    switch (outcome) {
-      case Outcome.Failed<ByteString>(Failure why) -> {
-        if (!inParts || !step.saves() || retries++ == MAX_RETRIES) {
-          throw stopped(step, Problem.of(why));
-        }
-        // Giving up would leave half a catalogue. The part keeps its key, so it is saved once.
-        call.lane().loop().schedule(RETRY_NANOS, () -> send(step));
-      }
+  /** What to do in place of sending the following steps, or null if this one went as planned. */
+  private @Nullable Runnable detourAfter(int step, Outcome<ByteString> outcome) {
+    return switch (outcome) {
+      case Outcome.Failed<ByteString>(Failure why) -> () -> retry(step, why);
       case Outcome.Done<ByteString>(ByteString bytes) -> {
         Result result = Bids.result(bytes);
-        if (result.hasRefusal()) {
-          refused(step, result.getRefusal());
-        } else if (step.counts()) {
-          count(result.getImported());
+        int wanted = result.getProgress().getNext();
+        if (begun && result.getRefusal().getCode().equals("outcome_unknown")) {
+          yield () -> retry(step, Failure.OVERLOADED);
+        } else if (!result.hasProgress()) {
+          yield () -> finish(result);
+        } else if (wanted == 0) {
+          // The ledger heard nothing for so long that it gave the import up.
+          yield () -> retry(0, Failure.NO_QUORUM);
         }
-        proceed();
+        begun = true;
+        yield wanted > step && wanted <= unsent ? null : () -> resume(wanted);
       }
+    };
+  }
+
+  private void retry(int step, Failure why) {
+    if (begun && retries++ < MAX_RETRIES) {
+      call.lane().loop().schedule(RETRY_NANOS, () -> resume(step));
+    } else if (lastSent || steps.size() == 1) {
+      throw Problem.of(lastSent ? Failure.OUTCOME_UNKNOWN : why);
+    } else {
+      throw Problem.of(why == Failure.OUTCOME_UNKNOWN ? Failure.NO_QUORUM : why);
     }
   }
 
-  private void refused(Step step, Refusal refusal) {
-    if (refusal.getProblemsCount() == 0 || savedBefore(step)) {
-      throw stopped(step, new Problem(refusal.getStatus(), refusal.getCode(), refusal.getDetail()));
+  /** The list is saved already. Waiting for the sale only spares the caller's next request. */
+  private void finish(Result result) {
+    Runnable reply = () -> call.step(() -> call.reply(render.apply(result)));
+    if (steps.size() == 1 || result.hasRefusal()) {
+      reply.run();
+    } else {
+      call.fetch(call.request().query(Query.Kind.SALE).build(), _ -> reply.run());
     }
-    refusal.getProblemsList().forEach(problem -> faults.add(listing.locate(problem, step.first())));
-  }
-
-  private static boolean savedBefore(Step step) {
-    return step.saves() && step.first() > 0;
-  }
-
-  private static Problem stopped(Step step, Problem cause) {
-    return savedBefore(step)
-        ? new Problem(
-            cause.status(),
-            "partly_imported",
-            "the first %d rows were saved, and importing the file again saves the rest: %s"
-                .formatted(step.first(), cause.detail()))
-        : cause;
-  }
-
-  private void count(Imported part) {
-    total
-        .setCreated(total.getCreated() + part.getCreated())
-        .setUpdated(total.getUpdated() + part.getUpdated())
-        .setUnchanged(total.getUnchanged() + part.getUnchanged())
-        .setApproved(total.getApproved() + part.getApproved());
-  }
-
-  private void finish() {
-    call.reply(
-        Responses.ok(
-            out ->
-                SaleJson.imported(out.number("rows", listing.items().size()), total.build())
-                    .numberIfAny("approved", total.getApproved())
-                    .texts("ignored_columns", listing.ignoredColumns())));
   }
 }

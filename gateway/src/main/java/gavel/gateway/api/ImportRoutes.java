@@ -1,6 +1,5 @@
 package gavel.gateway.api;
 
-import com.google.protobuf.MessageLite;
 import gavel.catalogue.BadFile;
 import gavel.catalogue.BidderList;
 import gavel.catalogue.Catalogue;
@@ -10,9 +9,14 @@ import gavel.catalogue.Listing;
 import gavel.gateway.json.Answer;
 import gavel.gateway.json.Json;
 import gavel.gateway.json.Problem;
+import gavel.gateway.json.SaleJson;
 import gavel.protocol.auction.Command;
+import gavel.protocol.auction.Imported;
 import gavel.protocol.auction.PutBidders;
 import gavel.protocol.auction.PutLots;
+import gavel.protocol.auction.Query;
+import gavel.protocol.auction.Refusal;
+import gavel.protocol.auction.Result;
 import gavel.protocol.auction.SaleView;
 import io.netty.handler.codec.http.FullHttpResponse;
 import java.util.List;
@@ -29,41 +33,71 @@ final class ImportRoutes {
 
   private ImportRoutes() {}
 
+  /** Puts a file's rows into the start of a command. */
+  private interface Body<T> {
+    Command.Builder fill(Command.Builder command, List<T> items, boolean dryRun);
+  }
+
   static void catalogue(Call call) {
     start(
         call,
         Catalogue::read,
-        (lots, dryRun) ->
-            Command.newBuilder()
-                .setPutLots(PutLots.newBuilder().addAllLots(lots).setDryRun(dryRun)));
+        (command, lots, dryRun) ->
+            command.setPutLots(PutLots.newBuilder().addAllLots(lots).setDryRun(dryRun)));
   }
 
   static void bidders(Call call) {
     start(
         call,
         BidderList::read,
-        (bidders, dryRun) ->
-            Command.newBuilder()
-                .setPutBidders(PutBidders.newBuilder().addAllBidders(bidders).setDryRun(dryRun)));
+        (command, bidders, dryRun) ->
+            command.setPutBidders(
+                PutBidders.newBuilder().addAllBidders(bidders).setDryRun(dryRun)));
   }
 
-  private static <T extends MessageLite> void start(
-      Call call, Reader<T> reader, Import.Commands<T> commands) {
+  static void progress(Call call) {
+    call.query(
+        call.request().query(Query.Kind.IMPORT),
+        result ->
+            Responses.ok(
+                out ->
+                    out.number("rows", result.getProgress().getRows())
+                        .number("checked", result.getProgress().getChecked())
+                        .number("saved", result.getProgress().getSaved())));
+  }
+
+  private static <T> void start(Call call, Reader<T> reader, Body<T> body) {
     Hints hints = hints(call.request());
     boolean dryRun = call.request().flag("dry_run");
+    Command.Builder command = call.request().command();
     call.withSale(
         sale ->
             call.<Runnable>offLane(
                 () -> {
                   try {
                     Listing<T> listing = reader.read(call.request().body(), sale, hints);
-                    return new Import<>(call, listing, commands, dryRun)::proceed;
+                    Command whole = body.fill(command, listing.items(), dryRun).build();
+                    return new Import(call, whole, result -> answer(listing, result))::start;
                   } catch (BadFile bad) {
-                    FullHttpResponse refusal = refusal(bad.faults());
+                    FullHttpResponse refusal = refusal(bad.faults(), 0);
                     return () -> call.reply(refusal);
                   }
                 },
                 Runnable::run));
+  }
+
+  private static FullHttpResponse answer(Listing<?> listing, Result result) {
+    Refusal refusal = result.getRefusal();
+    if (refusal.getProblemsCount() > 0) {
+      List<Fault> faults = refusal.getProblemsList().stream().map(listing::locate).toList();
+      return refusal(faults, refusal.getUnlistedProblems());
+    }
+    Imported imported = Call.unrefused(result).getImported();
+    return Responses.ok(
+        out ->
+            SaleJson.imported(out.number("rows", listing.items().size()), imported)
+                .numberIfAny("approved", imported.getApproved())
+                .texts("ignored_columns", listing.ignoredColumns()));
   }
 
   private static Hints hints(Request request) {
@@ -74,10 +108,14 @@ final class ImportRoutes {
     }
   }
 
-  static FullHttpResponse refusal(List<Fault> faults) {
+  private static FullHttpResponse refusal(List<Fault> faults, int unlisted) {
+    int count = faults.size() + unlisted;
     String detail =
-        "nothing was imported, because of %d %s in the file"
-            .formatted(faults.size(), faults.size() == 1 ? "fault" : "faults");
+        "nothing was imported, because of %d %s in the file%s"
+            .formatted(
+                count,
+                count == 1 ? "fault" : "faults",
+                unlisted == 0 ? "" : "; the first " + faults.size() + " are listed");
     return Responses.json(
         422,
         Json.object(

@@ -16,6 +16,7 @@ import gavel.protocol.auction.Result;
 import gavel.protocol.auction.SaleView;
 import gavel.protocol.wire.Topic;
 import io.netty.handler.codec.http.FullHttpResponse;
+import java.util.function.Supplier;
 
 /** Cataloguing lots, reading them and bidding on them. */
 final class LotRoutes {
@@ -92,11 +93,14 @@ final class LotRoutes {
   }
 
   static void putMany(Call call) {
-    call.withSale(
-        sale ->
-            call.offLane(
-                () -> putLots(call.request(), sale).toByteString(),
-                command -> call.command(command, LotRoutes::imported)));
+    call.withSale(sale -> putList(call, () -> putLots(call.request(), sale)));
+  }
+
+  /** Sends the list of lots or bidders that a worker reads from the request. */
+  static void putList(Call call, Supplier<Command> list) {
+    call.offLane(
+        () -> new Import(call, list.get(), result -> Call.respond(result, LotRoutes::imported)),
+        Import::start);
   }
 
   private static Command putLots(Request request, SaleView sale) {
@@ -108,7 +112,7 @@ final class LotRoutes {
     return request.command().setPutLots(lots).build();
   }
 
-  static FullHttpResponse imported(Result result) {
+  private static FullHttpResponse imported(Result result) {
     Imported imported = result.getImported();
     return Responses.saved(
         imported.getCreated() > 0 && !imported.getDryRun(),

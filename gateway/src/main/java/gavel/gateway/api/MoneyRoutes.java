@@ -8,7 +8,7 @@ import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Result;
 import io.netty.handler.codec.http.FullHttpResponse;
 
-/** Settlements, results and invoices. */
+/** Settlements and results. */
 final class MoneyRoutes {
   private MoneyRoutes() {}
 
@@ -36,21 +36,5 @@ final class MoneyRoutes {
 
   static void results(Call call) {
     call.query(call.request().query(Query.Kind.RESULTS), LotRoutes::page);
-  }
-
-  static void invoice(Call call) {
-    call.query(
-        BidderRoutes.about(call.request(), Query.Kind.INVOICE),
-        result -> Responses.ok(out -> MoneyJson.invoice(out, result.getInvoice())));
-  }
-
-  static void invoices(Call call) {
-    call.query(
-        call.request().query(Query.Kind.INVOICES),
-        result -> {
-          var page = result.getInvoices();
-          return Responses.page(
-              "invoices", page.getInvoicesList(), MoneyJson::invoice, page.getNext());
-        });
   }
 }

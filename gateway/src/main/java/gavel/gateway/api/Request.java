@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import gavel.gateway.auth.Caller;
 import gavel.gateway.auth.Role;
 import gavel.gateway.auth.Tokens;
+import gavel.gateway.json.BidderJson;
 import gavel.gateway.json.Bids;
 import gavel.gateway.json.Fields;
 import gavel.gateway.json.Problem;
@@ -22,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What a client asked, once its route is known and its right to that route is checked. */
 final class Request {
-  private static final String BEARER = "Bearer ";
   private static final byte[] EMPTY_OBJECT = {'{', '}'};
 
   private final Route route;
@@ -68,11 +68,11 @@ final class Request {
   }
 
   private Caller bearer() {
-    String value = headers.get(HttpHeaderNames.AUTHORIZATION);
-    if (value == null || !value.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
+    String token = Tokens.bearer(headers.get(HttpHeaderNames.AUTHORIZATION));
+    if (token == null) {
       throw Problem.unauthorized("send a token as Authorization: Bearer TOKEN");
     }
-    return tokens.verify(value.substring(BEARER.length()).strip());
+    return tokens.verify(token);
   }
 
   String sale() {
@@ -178,6 +178,15 @@ final class Request {
             .setKind(kind)
             .setAfter(parameter("after"))
             .setLimit(limit());
+    if (!parameter("search").isEmpty()) {
+      query.setSearch(Fields.checkText("search", parameter("search"), Fields.MAX_LINE_CHARS));
+    }
+    if (target.query().containsKey("closed")) {
+      query.setClosed(flag("closed"));
+    }
+    if (target.query().containsKey("status")) {
+      query.setStatus(BidderJson.status(parameter("status")));
+    }
     if (headers.contains(HttpHeaderNames.AUTHORIZATION) && caller().covers(sale())) {
       query.setActor(caller().actor());
     }

@@ -4,6 +4,7 @@ import gavel.gateway.auth.Role;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,8 +32,9 @@ record Route(
     return new Route(method, segments, role, handler, List.of(names), maxBody);
   }
 
-  Route paged() {
-    return withQuery("after", "limit");
+  Route paged(String... filters) {
+    return withQuery(
+        Stream.concat(Stream.of("after", "limit"), Stream.of(filters)).toArray(String[]::new));
   }
 
   Route withLargeBody() {

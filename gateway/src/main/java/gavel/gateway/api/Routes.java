@@ -28,10 +28,11 @@ final class Routes {
           Route.of(GET, LOT, ANYONE, LotRoutes::state),
           Route.of(GET, LOT + "/entry", ANYONE, LotRoutes::entry),
           Route.of(PUT, LOT, ADMIN, LotRoutes::put),
-          Route.of(GET, SALE + "/lots", ANYONE, LotRoutes::list).paged(),
+          Route.of(GET, SALE + "/lots", ANYONE, LotRoutes::list).paged("search", "closed"),
           Route.of(POST, SALE + "/lots", ADMIN, LotRoutes::putMany)
               .withLargeBody()
               .withQuery("dry_run"),
+          Route.of(GET, SALE + "/import", VIEWER, ImportRoutes::progress),
           Route.of(POST, SALE + "/catalogue", ADMIN, ImportRoutes::catalogue)
               .withLargeBody()
               .withQuery(ImportRoutes.QUERY),
@@ -49,15 +50,15 @@ final class Routes {
           Route.of(GET, SALE + "/owner", VIEWER, SaleRoutes::owner),
           Route.of(GET, LOT + "/settlement", VIEWER, MoneyRoutes::settlement),
           Route.of(POST, LOT + "/adjustments", ADMIN, MoneyRoutes::adjust),
-          Route.of(GET, SALE + "/results", VIEWER, MoneyRoutes::results).paged(),
+          Route.of(GET, SALE + "/results", VIEWER, MoneyRoutes::results).paged("search", "closed"),
           Route.of(GET, SALE + "/results.csv", VIEWER, ResultsExport::start).withQuery("bom"),
-          Route.of(GET, SALE + "/invoices", VIEWER, MoneyRoutes::invoices).paged(),
-          Route.of(GET, SALE + "/invoices/{bidder}", VIEWER, MoneyRoutes::invoice),
-          Route.of(GET, SALE + "/my/invoice", BIDDER, MoneyRoutes::invoice),
+          Route.of(GET, SALE + "/invoices", VIEWER, InvoiceRoutes::list).paged(),
+          Route.of(GET, SALE + "/invoices/{bidder}", VIEWER, InvoiceRoutes::one),
+          Route.of(GET, SALE + "/my/invoice", BIDDER, InvoiceRoutes::one),
           Route.of(PUT, SALE + "/my/registration", BIDDER, BidderRoutes::register),
           Route.of(GET, SALE + "/my/registration", BIDDER, BidderRoutes::registration),
           Route.of(GET, SALE + "/my/bids", BIDDER, BidderRoutes::bids).paged(),
-          Route.of(GET, BIDDERS, VIEWER, BidderRoutes::list).paged(),
+          Route.of(GET, BIDDERS, VIEWER, BidderRoutes::list).paged("search", "status"),
           Route.of(POST, BIDDERS, CLERK, BidderRoutes::putMany)
               .withLargeBody()
               .withQuery("dry_run"),

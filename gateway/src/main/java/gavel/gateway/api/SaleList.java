@@ -55,15 +55,12 @@ final class SaleList {
               .setActor(call.request().caller().actor())
               .setSale(sale.getSale())
               .setKind(Query.Kind.SUMMARY);
-      call.lane()
-          .router()
-          .query(
-              sale.getSale(),
-              query.build().toByteString(),
-              outcome -> {
-                answers.put(sale.getSale(), outcome);
-                call.step(this::replyIfComplete);
-              });
+      call.fetch(
+          query.build(),
+          outcome -> {
+            answers.put(sale.getSale(), outcome);
+            call.step(this::replyIfComplete);
+          });
     }
     replyIfComplete();
   }

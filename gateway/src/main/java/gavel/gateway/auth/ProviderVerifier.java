@@ -20,6 +20,7 @@ import java.text.ParseException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.Date;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -39,14 +40,21 @@ final class ProviderVerifier {
   /** Anyone can send a token with an unknown key, so that must not set the pace of fetching. */
   private static final Duration LEAST_GAP = Duration.ofSeconds(10);
 
+  /** How far the provider's clock may be behind ours. */
+  private static final Duration SKEW = Duration.ofSeconds(5);
+
   private static final int TIMEOUT_MILLIS = 5_000;
   private static final int MAX_BYTES = 256 << 10;
 
+  /** The token under test, of which only the time of issue is needed, if it gives one. */
+  private record Issued(@Nullable Instant at) implements SecurityContext {}
+
   private final IdentityProvider provider;
   private final InstantSource clock;
-  private final DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
+  private final DefaultJWTProcessor<Issued> processor = new DefaultJWTProcessor<>();
 
   private @Nullable JWKSet keys;
+  private Instant keysAskedAt = Instant.EPOCH;
   private Instant lastAsked = Instant.EPOCH;
   private boolean fetching;
 
@@ -55,8 +63,7 @@ final class ProviderVerifier {
     this.clock = clock;
     Set<JWSAlgorithm> asymmetric = new HashSet<>(JWSAlgorithm.Family.RSA);
     asymmetric.addAll(JWSAlgorithm.Family.EC);
-    processor.setJWSKeySelector(
-        new JWSVerificationKeySelector<>(asymmetric, (selector, _) -> select(selector)));
+    processor.setJWSKeySelector(new JWSVerificationKeySelector<>(asymmetric, this::select));
     processor.setJWSTypeVerifier(
         new DefaultJOSEObjectTypeVerifier<>(
             JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), null));
@@ -78,18 +85,22 @@ final class ProviderVerifier {
         && claims.getAudience().contains(provider.audience());
   }
 
-  void verify(SignedJWT jwt) throws JOSEException {
+  @SuppressWarnings("JavaUtilDate") // Nimbus gives nothing else.
+  void verify(SignedJWT jwt) throws JOSEException, ParseException {
+    Date issued = jwt.getJWTClaimsSet().getIssueTime();
     try {
-      processor.process(jwt, null);
+      processor.process(jwt, new Issued(issued == null ? null : issued.toInstant()));
     } catch (BadJOSEException e) {
       throw Problem.unauthorized("the token was refused: " + e.getMessage());
     }
   }
 
-  private synchronized List<JWK> select(JWKSelector selector) {
+  /** An unknown key is refused for good only by keys that were fetched after it was used. */
+  private synchronized List<JWK> select(JWKSelector selector, Issued issued) {
     List<JWK> found = keys == null ? List.of() : selector.select(keys);
     fetchUnlessWithin(found.isEmpty() ? LEAST_GAP : REFRESH);
-    if (found.isEmpty() && (fetching || keys == null)) {
+    Instant usedBy = issued.at() == null ? lastAsked : issued.at().plus(SKEW);
+    if (found.isEmpty() && (fetching || keys == null || keysAskedAt.isBefore(usedBy))) {
       throw new Problem(503, "keys_unavailable", "the identity provider's keys are not here yet");
     }
     return found;
@@ -109,11 +120,14 @@ final class ProviderVerifier {
     JWKSet fetched = null;
     try {
       fetched = JWKSet.load(provider.keys().toURL(), TIMEOUT_MILLIS, TIMEOUT_MILLIS, MAX_BYTES);
-    } catch (IOException | ParseException e) {
+    } catch (IOException | ParseException | RuntimeException e) {
       log.warn("Cannot fetch keys from {}: {}", provider.keys(), e.toString());
     } finally {
       synchronized (this) {
-        keys = fetched != null ? fetched : keys;
+        if (fetched != null) {
+          keys = fetched;
+          keysAskedAt = lastAsked;
+        }
         fetching = false;
       }
     }

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Tokens {
   private static final String ISSUER = "gavel";
+  private static final String BEARER = "Bearer ";
   private static final int MAX_TOKEN_CHARS = 8192;
   private static final int REMEMBERED_TOKENS = 50_000;
 
@@ -58,6 +59,13 @@ public final class Tokens {
     } catch (JOSEException e) {
       throw new IllegalArgumentException("a token secret needs at least 32 bytes", e);
     }
+  }
+
+  /** The token in an Authorization header, if it holds one. */
+  public static @Nullable String bearer(@Nullable String authorization) {
+    return authorization != null && authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())
+        ? authorization.substring(BEARER.length()).strip()
+        : null;
   }
 
   /** A token for all of a house's sales. */

@@ -49,6 +49,10 @@ public final class BidderJson {
     return spec.build();
   }
 
+  public static RegistrationStatus status(String word) {
+    return Fields.choose("status", word, STATUSES);
+  }
+
   /** The field {@code paddle}, or zero. */
   public static int paddle(Fields fields) {
     return (int) fields.optionalNumber("paddle", 1, 999_999_999, 0);

@@ -118,14 +118,16 @@ public final class Fields {
 
   /** One of some enum constants, by its name in lower case. */
   public <E extends Enum<E>> E choice(String name, List<E> choices) {
-    String word = string(required(name), nameOf(name));
+    return choose(nameOf(name), string(required(name), nameOf(name)), choices);
+  }
+
+  static <E extends Enum<E>> E choose(String name, String word, List<E> choices) {
     for (E choice : choices) {
       if (Json.wordFor(choice).equals(word)) {
         return choice;
       }
     }
-    throw Problem.invalid(
-        nameOf(name) + " must be one of " + choices.stream().map(Json::wordFor).toList());
+    throw Problem.invalid(name + " must be one of " + choices.stream().map(Json::wordFor).toList());
   }
 
   /** A choice whose default is the first. */

@@ -18,25 +18,35 @@ import tools.jackson.core.util.JsonRecyclerPools;
 public final class Json {
   static final JsonFactory FACTORY =
       JsonFactory.builder()
+          .rootValueSeparator("")
           .recyclerPool(JsonRecyclerPools.threadLocalPool())
           .streamReadConstraints(StreamReadConstraints.builder().maxNestingDepth(16).build())
           .build();
 
-  private final JsonGenerator out;
+  /**
+   * Starting a generator costs a quarter as much as writing a receipt, so each thread keeps one.
+   */
+  private static final ThreadLocal<Json> KEPT = ThreadLocal.withInitial(Json::new);
 
-  private Json(JsonGenerator out) {
-    this.out = out;
-  }
+  private final ByteArrayBuilder bytes = new ByteArrayBuilder();
+  private final JsonGenerator out = FACTORY.createGenerator(ObjectWriteContext.empty(), bytes);
+
+  private Json() {}
 
   /** The UTF-8 bytes of an object. */
   public static byte[] object(Consumer<Json> members) {
-    var bytes = new ByteArrayBuilder(320);
-    try (JsonGenerator out = FACTORY.createGenerator(ObjectWriteContext.empty(), bytes)) {
-      out.writeStartObject();
-      members.accept(new Json(out));
-      out.writeEndObject();
+    Json json = KEPT.get();
+    if (!json.out.streamWriteContext().inRoot()) {
+      // It is in use further up the stack, or an exception left it half-way through an object.
+      json = new Json();
+      KEPT.set(json);
     }
-    return bytes.toByteArray();
+    json.bytes.reset();
+    json.out.writeStartObject();
+    members.accept(json);
+    json.out.writeEndObject();
+    json.out.flush();
+    return json.bytes.toByteArray();
   }
 
   public Json text(String name, @Nullable String value) {

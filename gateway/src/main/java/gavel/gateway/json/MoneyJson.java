@@ -48,6 +48,7 @@ public final class MoneyJson {
                         line.getAmounts())
                     .text("settlement", line.getSettlement())
                     .text("status", status(line.getSettled()))
+                    .time("closed_at", line.getClosedAt())
                     .flag("adjusted", line.getAdjusted()))
         .nested("totals", totals -> amounts(totals, invoice.getTotals()));
   }

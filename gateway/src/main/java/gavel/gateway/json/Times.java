@@ -18,11 +18,25 @@ public final class Times {
   private static final Instant EARLIEST = Instant.parse("2000-01-01T00:00:00Z");
   private static final Instant LATEST = Instant.parse("3000-01-01T00:00:00Z");
 
+  private record Formatted(long unixMillis, String text) {}
+
+  /**
+   * The answers to a batch of bids repeat the same two times. Threads share this without a lock,
+   * since an entry is immutable and a lost one is only formatted again.
+   */
+  private static final @Nullable Formatted[] RECENT = new Formatted[61];
+
   private Times() {}
 
   /** UTC, always with milliseconds. */
   public static String format(long unixMillis) {
-    return UTC.format(Instant.ofEpochMilli(unixMillis));
+    int slot = Math.floorMod(unixMillis, RECENT.length);
+    Formatted recent = RECENT[slot];
+    if (recent == null || recent.unixMillis() != unixMillis) {
+      recent = new Formatted(unixMillis, UTC.format(Instant.ofEpochMilli(unixMillis)));
+      RECENT[slot] = recent;
+    }
+    return recent.text();
   }
 
   /**

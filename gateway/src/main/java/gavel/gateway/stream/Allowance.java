@@ -1,8 +1,8 @@
 package gavel.gateway.stream;
 
 /** A token bucket that can be overdrawn: work already read is done, and paid for by a pause. */
-final class Allowance {
-  /** Units a second. A bid or a ping costs one. */
+public final class Allowance {
+  /** A stream's units a second. A bid or a ping costs one. */
   static final int BIDDER = 25_000;
 
   static final int ANONYMOUS = 5_000;
@@ -15,13 +15,13 @@ final class Allowance {
   private final long nanosPerUnit;
   private long paidUntil;
 
-  Allowance(int unitsPerSecond, long now) {
+  public Allowance(int unitsPerSecond, long now) {
     nanosPerUnit = SECOND / unitsPerSecond;
     paidUntil = now;
   }
 
   /** Returns how many nanoseconds the spender must now wait. */
-  long spend(int units, long now) {
+  public long spend(int units, long now) {
     if (paidUntil - now < 0) {
       paidUntil = now;
     }

@@ -22,6 +22,9 @@ final class Feed implements Watcher {
   /** Fewer than one slice of the sweep reaches. */
   private static final int SMALL_AUDIENCE = 32;
 
+  /** A newcomer's first state goes ahead of the sweep, unless so many must be paced. */
+  private static final int CROWD_OF_NEWCOMERS = 1_024;
+
   final Topic topic;
   private final Streams lane;
   private final Watch.Parked onlookers = new Watch.Parked();
@@ -34,6 +37,7 @@ final class Feed implements Watcher {
   private byte @Nullable [] frame;
   private long states;
   private boolean stale;
+  private boolean resting;
 
   // Confirmations are numbered, and one is out at a time.
   private long wanted;
@@ -130,9 +134,28 @@ final class Feed implements Watcher {
     lane.metrics.updates.inc();
     bidders.wake(Turn.FIRST);
     changeLeader(next);
-    // A small audience need not wait behind another lot's crowd to hear of a close.
-    boolean quick = watches <= SMALL_AUDIENCE && Screen.isClosed(next.getStatus());
-    onlookers.wake(quick ? Turn.FIRST : Turn.IN_ORDER);
+    if (Screen.isClosed(next.getStatus())) {
+      // A small audience need not wait behind another lot's crowd to hear of a close.
+      onlookers.wake(watches <= SMALL_AUDIENCE ? Turn.FIRST : Turn.IN_ORDER);
+    } else if (!resting) {
+      wakeOnlookers();
+    }
+  }
+
+  private void wakeOnlookers() {
+    onlookers.wake(Turn.IN_ORDER);
+    if (watches > SMALL_AUDIENCE) {
+      long shown = states;
+      resting = true;
+      lane.sweeper.rest(
+          watches,
+          () -> {
+            resting = false;
+            if (states != shown) {
+              wakeOnlookers();
+            }
+          });
+    }
   }
 
   @Override
@@ -204,7 +227,7 @@ final class Feed implements Watcher {
       missing = asked;
     }
     unreachable = false;
-    unconfirmed.wake(Turn.IN_ORDER);
+    unconfirmed.wake(unconfirmed.size() < CROWD_OF_NEWCOMERS ? Turn.FIRST : Turn.IN_ORDER);
     ask();
   }
 }

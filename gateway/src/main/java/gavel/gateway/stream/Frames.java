@@ -23,6 +23,11 @@ final class Frames {
     return frame(PING, new byte[0]);
   }
 
+  /** A ping whose pong can be told from that of {@link #ping}, by having a payload. */
+  static byte[] probe() {
+    return frame(PING, new byte[1]);
+  }
+
   static byte[] pong(ByteBuf ping) {
     byte[] echo = new byte[ping.readableBytes()];
     ping.readBytes(echo);

@@ -2,6 +2,7 @@ package gavel.gateway.stream;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelOutboundInvoker;
 import io.netty.channel.unix.Socket;
 import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.ssl.SslHandler;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 
 /** The frames on their way to one socket. At most one write is ever left waiting in Netty. */
@@ -16,8 +18,13 @@ final class Outbox {
   private final Channel channel;
   private final Runnable unblocked;
 
-  /** Null where the bytes must pass through the pipeline: under TLS, or without epoll. */
+  /** Null without epoll. */
   private final @Nullable Socket socket;
+
+  private final @Nullable SSLEngine tls;
+
+  /** The part of the pipeline that lies beyond TLS. */
+  private final ChannelOutboundInvoker wire;
 
   private @Nullable List<byte[]> queued;
   private int queuedBytes;
@@ -27,12 +34,10 @@ final class Outbox {
   Outbox(Channel channel, Runnable unblocked) {
     this.channel = channel;
     this.unblocked = unblocked;
-    this.socket =
-        channel instanceof UnixChannel unix
-                && unix.fd() instanceof Socket plain
-                && channel.pipeline().get(SslHandler.class) == null
-            ? plain
-            : null;
+    socket = channel instanceof UnixChannel unix && unix.fd() instanceof Socket fd ? fd : null;
+    SslHandler secure = channel.pipeline().get(SslHandler.class);
+    tls = secure == null ? null : secure.engine();
+    wire = secure == null ? channel : channel.pipeline().context(secure);
   }
 
   /** Keeps a frame for the next write. */
@@ -87,24 +92,23 @@ final class Outbox {
 
   /** Returns whether there was anything to write. Not to be called while blocked. */
   boolean write(Batch batch) {
-    ByteBuffer bytes = batch.bytes();
-    if (!bytes.hasRemaining()) {
+    if (batch.size() == 0) {
       return false;
     }
     writes++;
-    // In a long sweep each channel's pipeline is out of cache, so it is used only for what the
-    // socket will not take now. Netty closes on this thread, so an open descriptor is still ours.
-    if (socket != null && socket.isOpen()) {
-      try {
+    try {
+      ByteBuffer bytes = tls == null ? batch.bytes() : batch.encrypt(tls);
+      // In a long sweep each channel's pipeline is out of cache, so it is used only for what the
+      // socket will not take now. Netty closes on this thread, so an open descriptor is still ours.
+      if (socket != null && socket.isOpen()) {
         bytes.position(socket.send(bytes, 0, bytes.limit()));
-      } catch (IOException gone) {
-        blocked = true;
-        channel.close();
-        return true;
       }
-    }
-    if (bytes.hasRemaining()) {
-      await(channel.writeAndFlush(channel.alloc().ioBuffer(bytes.remaining()).writeBytes(bytes)));
+      if (bytes.hasRemaining()) {
+        await(wire.writeAndFlush(channel.alloc().ioBuffer(bytes.remaining()).writeBytes(bytes)));
+      }
+    } catch (IOException gone) {
+      blocked = true;
+      channel.close();
     }
     return true;
   }

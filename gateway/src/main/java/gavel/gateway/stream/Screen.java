@@ -49,6 +49,9 @@ final class Screen {
   boolean queuedFirst;
   boolean queuedInOrder;
 
+  /** Set on the few screens by which the sweep is paced. */
+  Pacer.@Nullable Probe probe;
+
   Screen(Streams lane, Outbox outbox) {
     this.lane = lane;
     this.outbox = outbox;
@@ -58,6 +61,15 @@ final class Screen {
   void send(byte[] frame, Turn turn) {
     outbox.queue(frame);
     lane.sweeper.add(this, turn);
+  }
+
+  /** Has a ping go with the next write, if this screen is sampled and can take one. */
+  boolean ping(long now) {
+    if (probe == null || outbox.isBlocked() || !probe.ping(now)) {
+      return false;
+    }
+    outbox.queue(Frames.probe());
+    return true;
   }
 
   /** Sets whose notices this screen gets, and under what token. */
@@ -94,7 +106,7 @@ final class Screen {
     watch.shown = 0;
     watch.floor = Math.max(watch.floor, since);
     watch.confirmation = watch.feed.confirmAfresh();
-    wake(watch, Turn.IN_ORDER);
+    wake(watch, Turn.FIRST);
   }
 
   void unwatch(Topic topic) {
@@ -179,6 +191,7 @@ final class Screen {
   void clear() {
     List.copyOf(watches.values()).forEach(this::end);
     visible = 0;
+    probe = null;
   }
 
   private void catchUp(Watch watch) {

@@ -130,7 +130,7 @@ final class Session {
       throw Problem.unauthorized("send auth with a bidder's token before bidding");
     }
     caller.requireCurrent(lane.loop.wallMillis());
-    Topic lot = Messages.topic(message.id("sale"), message.id("lot"));
+    Topic lot = lane.lot(message.id("sale"), message.id("lot"));
     String key = message.text("key", Bids.MAX_KEY_CHARS);
     ByteString command =
         Bids.command(caller, lot.getSale(), lot.getLot(), key, message).toByteString();

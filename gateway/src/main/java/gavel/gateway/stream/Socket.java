@@ -3,9 +3,11 @@ package gavel.gateway.stream;
 import gavel.gateway.json.Problem;
 import gavel.gateway.stream.Sweeper.Turn;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
@@ -35,7 +37,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> {
   private static final long CLOSE_WAIT_NANOS = 2_000_000_000L;
 
   /** Time for a bidder to open another stream before this one stops taking bids. */
-  private static final long NOTICE_NANOS = 1_000_000_000L;
+  private static final long NOTICE_NANOS = 5_000_000_000L;
 
   private enum State {
     OPEN,
@@ -67,6 +69,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> {
     screen = new Screen(lane, outbox);
     session = new Session(lane, this, screen);
     outbox.await(handshake);
+    lane.sweeper.welcome(screen);
   }
 
   @Override
@@ -89,7 +92,11 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> {
     }
     switch (frame) {
       case PingWebSocketFrame _ -> send(Frames.pong(frame.content()));
-      case PongWebSocketFrame _ -> {}
+      case PongWebSocketFrame _ -> {
+        if (frame.content().isReadable()) {
+          lane.sweeper.ponged(screen);
+        }
+      }
       case BinaryWebSocketFrame _ ->
           refuse(
               Problem.invalid("messages must be text"), WebSocketCloseStatus.INVALID_MESSAGE_TYPE);
@@ -100,6 +107,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> {
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
     bytesThisTurn = 0;
+    awaitOtherWrites();
     session.readEnded();
     pace();
   }
@@ -220,6 +228,17 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> {
     }
   }
 
+  /**
+   * TLS may answer what it reads, such as a key update, through Netty. If the socket has yet to
+   * take that record, a direct write would overtake it.
+   */
+  private void awaitOtherWrites() {
+    ChannelOutboundBuffer waiting = channel.unsafe().outboundBuffer();
+    if (!outbox.isBlocked() && waiting != null && !waiting.isEmpty()) {
+      outbox.await(channel.writeAndFlush(Unpooled.EMPTY_BUFFER));
+    }
+  }
+
   private void throttleEnded() {
     throttled = false;
     charge(0);
@@ -228,6 +247,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> {
 
   private void unblocked() {
     blockedChecks = 0;
+    awaitOtherWrites();
     lane.sweeper.add(screen, outbox.queuedBytes() > 0 ? Turn.FIRST : Turn.IN_ORDER);
     pace();
   }

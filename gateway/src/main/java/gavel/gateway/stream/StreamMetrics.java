@@ -14,6 +14,7 @@ public final class StreamMetrics {
   final Counter updates;
   final Counter writes;
   final Counter sweepSeconds;
+  final Counter pacedSeconds;
   final Counter throttled;
   private final Histogram bidSeconds;
 
@@ -24,6 +25,7 @@ public final class StreamMetrics {
     updates = counter(registry, "updates", "Newer states received from owners");
     writes = counter(registry, "socket_writes", "Writes to WebSockets");
     sweepSeconds = counter(registry, "sweep_seconds", "Lane time spent writing to watchers");
+    pacedSeconds = counter(registry, "paced_seconds", "Time that sweeps waited for the network");
     throttled = counter(registry, "throttled", "Times that a stream was paused for its rate");
     bidSeconds = answerSeconds(registry, "stream_bid_seconds", "a bid on a stream");
   }

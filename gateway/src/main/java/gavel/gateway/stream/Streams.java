@@ -4,6 +4,7 @@ import gavel.gateway.Limits;
 import gavel.gateway.auth.Tokens;
 import gavel.gateway.json.Problem;
 import gavel.ports.Loop;
+import gavel.protocol.wire.Topic;
 import gavel.routing.Router;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -48,14 +49,16 @@ public final class Streams {
   private final SequencedSet<Socket> sockets = new LinkedHashSet<>();
 
   private double checksOwed;
+  private Topic lastLot = Topic.getDefaultInstance();
 
-  public Streams(Loop loop, Router router, Tokens tokens, Limits limits, StreamMetrics metrics) {
+  public Streams(
+      Loop loop, Router router, Tokens tokens, Limits limits, int lanes, StreamMetrics metrics) {
     this.loop = loop;
     this.router = router;
     this.tokens = tokens;
     this.limits = limits;
     this.metrics = metrics;
-    sweeper = new Sweeper(loop, metrics);
+    sweeper = new Sweeper(loop, lanes, metrics);
     decoding =
         WebSocketDecoderConfig.newBuilder()
             .maxFramePayloadLength(limits.messageBytes())
@@ -98,6 +101,14 @@ public final class Streams {
     for (int i = 0; i < all.size(); i++) {
       loop.schedule(overNanos / all.size() * i, all.get(i)::shed);
     }
+  }
+
+  /** Bids in a row on one lot share its topic, whose hash is slow to work out but is then kept. */
+  Topic lot(String sale, String lot) {
+    if (!lot.equals(lastLot.getLot()) || !sale.equals(lastLot.getSale())) {
+      lastLot = Messages.topic(sale, lot);
+    }
+    return lastLot;
   }
 
   void closed(Socket socket) {

@@ -20,14 +20,38 @@ final class Sweeper {
   /** How long a slice of the sweep may keep input waiting. */
   private static final long SLICE_NANOS = 400_000;
 
+  /** After a long wait for its turn, a slice lasts for an eighth of that wait, up to this. */
+  private static final long LONGEST_SLICE_NANOS = 50_000_000;
+
+  /** A lot's audience rests between states, for this long a watcher up to a limit. */
+  private static final long REST_NANOS_A_WATCHER = 50_000;
+
+  private static final long USUAL_REST_NANOS = 16_000_000;
+
+  /** The limit while the network is behind. */
+  private static final long LONGEST_REST_NANOS = 100_000_000;
+
+  /** A new probe's round trip is timed a few times, since it may have arrived in a crowd. */
+  private static final long[] TIMING_MILLIS = {200, 1_000, 2_500, 6_000, 15_000};
+
+  private static final long RECHECK_NANOS = 1_000_000;
+  private static final long REST_RECHECK_NANOS = 4_000_000;
+
   private final Loop loop;
   private final StreamMetrics metrics;
   private final ArrayDeque<Screen> first = new ArrayDeque<>();
   private final ArrayDeque<Screen> inOrder = new ArrayDeque<>();
+  private final Pacer pacer;
+  private long welcomed;
   private boolean firstPlanned;
   private boolean slicePlanned;
+  private boolean recheckPlanned;
+  private boolean held;
+  private long heldSince;
+  private long slicePlannedAt;
 
-  Sweeper(Loop loop, StreamMetrics metrics) {
+  Sweeper(Loop loop, int lanes, StreamMetrics metrics) {
+    pacer = new Pacer(lanes);
     this.loop = loop;
     this.metrics = metrics;
   }
@@ -46,6 +70,48 @@ final class Sweeper {
     }
   }
 
+  /** Takes some new screens as probes. */
+  void welcome(Screen screen) {
+    if (++welcomed % Pacer.SOCKETS_A_PROBE == 0) {
+      screen.probe = new Pacer.Probe();
+      for (long millis : TIMING_MILLIS) {
+        loop.schedule(millis * 1_000_000, () -> time(screen));
+      }
+    }
+  }
+
+  void ponged(Screen screen) {
+    if (screen.probe != null) {
+      pacer.answered(screen.probe, loop.nanos());
+      planSlice();
+    }
+  }
+
+  /**
+   * Calls back when an audience that has just been queued may be queued again. A small one never
+   * fills the pacer's window, and would otherwise be lapped as fast as the lane can write.
+   */
+  void rest(int audience, Runnable rested) {
+    long latest = loop.nanos() + LONGEST_REST_NANOS;
+    long usual = Math.min(audience * REST_NANOS_A_WATCHER, USUAL_REST_NANOS);
+    loop.schedule(usual, () -> awaitNetwork(latest, rested));
+  }
+
+  private void awaitNetwork(long latest, Runnable rested) {
+    long now = loop.nanos();
+    if (latest - now > 0 && pacer.isBehind(now)) {
+      loop.schedule(REST_RECHECK_NANOS, () -> awaitNetwork(latest, rested));
+    } else {
+      rested.run();
+    }
+  }
+
+  private void time(Screen screen) {
+    if (screen.ping(loop.nanos())) {
+      add(screen, Turn.FIRST);
+    }
+  }
+
   private void planFirst() {
     if (!firstPlanned) {
       firstPlanned = true;
@@ -56,6 +122,7 @@ final class Sweeper {
   private void planSlice() {
     if (!slicePlanned && !inOrder.isEmpty()) {
       slicePlanned = true;
+      slicePlannedAt = loop.nanos();
       loop.schedule(0, this::writeSlice);
     }
   }
@@ -71,17 +138,50 @@ final class Sweeper {
     metrics.writes.inc(writes);
   }
 
+  /** Input comes first, but a lane that is full of it must not leave its watchers behind. */
+  private static long sliceNanos(long waited) {
+    return Math.clamp(waited / 8, SLICE_NANOS, LONGEST_SLICE_NANOS);
+  }
+
   private void writeSlice() {
     long start = loop.nanos();
+    if (held) {
+      metrics.pacedSeconds.inc((start - heldSince) / 1e9);
+    }
+    long length = sliceNanos(start - slicePlannedAt);
+    held = pacer.isFull(start);
     int writes = 0;
-    while (!inOrder.isEmpty() && loop.nanos() - start < SLICE_NANOS) {
+    long now = start;
+    for (; !held && !inOrder.isEmpty() && now - start < length; now = loop.nanos()) {
       Screen screen = inOrder.remove();
       screen.queuedInOrder = false;
+      if (screen.probe != null && pacer.wantsPing() && screen.ping(now)) {
+        pacer.sent(screen.probe);
+        held = pacer.isFull(now);
+      }
       writes += screen.write() ? 1 : 0;
     }
     slicePlanned = false;
-    planSlice();
+    if (held) {
+      hold(now);
+    } else {
+      planSlice();
+    }
     metrics.writes.inc(writes);
-    metrics.sweepSeconds.inc((loop.nanos() - start) / 1e9);
+    metrics.sweepSeconds.inc((now - start) / 1e9);
+  }
+
+  /** A pong normally ends the wait, but so may the passing of time. */
+  private void hold(long now) {
+    heldSince = now;
+    if (!recheckPlanned) {
+      recheckPlanned = true;
+      loop.schedule(
+          RECHECK_NANOS,
+          () -> {
+            recheckPlanned = false;
+            planSlice();
+          });
+    }
   }
 }

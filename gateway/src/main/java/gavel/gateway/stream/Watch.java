@@ -78,6 +78,10 @@ final class Watch {
       watches.add(watch);
     }
 
+    int size() {
+      return watches.size();
+    }
+
     /** Makes them all due. */
     void wake(Sweeper.Turn turn) {
       for (Watch watch : watches) {

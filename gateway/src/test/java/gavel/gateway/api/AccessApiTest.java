@@ -58,6 +58,15 @@ class AccessApiTest extends ApiFixture {
   }
 
   @Test
+  void aSaleThatOneHouseFailedToCreateIsListedForTheHouseThatDid() {
+    String rival = token("rival", "bob", Role.ADMIN);
+    put("/v1/sales/late", admin, "{'title':' ','currency':'GBP'}").is(400);
+    put("/v1/sales/late", rival, "{'title':'T','currency':'GBP'}").is(201);
+    get("/v1/sales", rival).is(200, "sales/0/sale=late");
+    assertThat(get("/v1/sales", admin).json().get("sales")).hasSize(1);
+  }
+
+  @Test
   void anotherHouseCanNeitherSeeNorChangeTheSale() {
     for (Route route : GUARDED) {
       if (route.segments().contains("{sale}")) {

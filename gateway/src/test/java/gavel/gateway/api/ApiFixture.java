@@ -75,6 +75,7 @@ class ApiFixture {
             List.of(),
             1,
             null,
+            true,
             demo,
             List.of("https://other.example"),
             Limits.DEFAULT,

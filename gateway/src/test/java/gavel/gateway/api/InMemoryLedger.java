@@ -19,11 +19,13 @@ import gavel.protocol.wire.Request;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 
 /** One ledger node with the real auction rules, and the loop that a test drives it on. */
@@ -46,12 +48,18 @@ final class InMemoryLedger implements Loop, Network {
       new AuctionMachine(new MemoryStore(), AuctionMachine.Listener.NONE);
   private final PriorityQueue<Task> tasks =
       new PriorityQueue<>(Comparator.comparingLong(Task::due).thenComparingLong(Task::order));
-  private final Map<String, String> houseOfSale = new LinkedHashMap<>();
+  private final Map<String, Set<String>> housesOfSale = new LinkedHashMap<>();
   private long now;
   private long order;
 
   InMemoryLedger() {
-    every(200, () -> machine.apply(1, wallMillis(), List.of(AuctionMachine.closeDue(1_000))));
+    every(200, this::closeDue);
+  }
+
+  private void closeDue() {
+    do {
+      machine.apply(1, wallMillis(), List.of(AuctionMachine.closeDue(1_000)));
+    } while (machine.nextDeadline() <= wallMillis());
   }
 
   @Override
@@ -118,10 +126,10 @@ final class InMemoryLedger implements Loop, Network {
 
   private Located.Builder locate(Locate locate) {
     if (locate.getPlace()) {
-      houseOfSale.putIfAbsent(locate.getSale(), locate.getHouse());
+      housesOfSale.computeIfAbsent(locate.getSale(), _ -> new HashSet<>()).add(locate.getHouse());
     }
     Located.Builder located = Located.newBuilder().setId(locate.getId());
-    return houseOfSale.containsKey(locate.getSale())
+    return housesOfSale.containsKey(locate.getSale())
         ? located.setShard(1).addReplicas(NODE)
         : located.setStatus(Located.Status.NO_SUCH_SALE);
   }
@@ -146,9 +154,9 @@ final class InMemoryLedger implements Loop, Network {
     Answer.Builder answer = Answer.newBuilder();
     if (control.getAsk().hasListSales()) {
       List<SaleRecord> sales = new ArrayList<>();
-      houseOfSale.forEach(
-          (sale, house) -> {
-            if (house.equals(control.getAsk().getListSales().getHouse())) {
+      housesOfSale.forEach(
+          (sale, houses) -> {
+            if (houses.contains(control.getAsk().getListSales().getHouse())) {
               sales.add(SaleRecord.newBuilder().setSale(sale).build());
             }
           });

@@ -5,39 +5,66 @@ import static java.util.stream.Collectors.joining;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A file of three parts, whose ledger falls silent as it saves the second. */
+/** A file that takes 103 steps, whose ledger falls silent after one of them. */
 class LongImportApiTest extends ApiFixture {
+  private static final int LAST_STEP = 103;
   private static final String FILE =
       IntStream.rangeClosed(1, 20_001)
           .mapToObj(lot -> lot + ",Vase,100\n")
           .collect(joining("", "Lot,Title,Opening\n", ""));
 
+  @BeforeEach
+  void createSale() {
+    put(SALE, admin, "{'title':'T','currency':'GBP','kind':'live'}").is(201);
+  }
+
   @Test
-  void aShortOutageLeavesNoHalfCatalogue() {
-    importThroughOutage(10).is(200, "created=20001", "unchanged=0");
+  void aShortOutageIsOnlyADelay() {
+    importThroughOutage(60, 10).is(200, "created=20001", "unchanged=0");
     get(SALE, admin).is(200, "lots=20001");
   }
 
   @Test
-  void aLongOutageIsReportedAndImportingAgainFinishes() {
-    importThroughOutage(300).refuses(503, "partly_imported", "the first 10000 rows were saved");
+  void aLongOutageLeavesNothing() {
+    importThroughOutage(60, 300).is(503, "code=no_quorum");
     ledger.pass(300_000);
-    post(SALE + "/catalogue", admin, FILE).is(200, "created=1", "unchanged=20000");
+    get(SALE, admin).is(200, "lots=0");
+    get(SALE + "/import", admin).is(200, "rows=0");
+    upload(FILE).is(200, "created=20001");
   }
 
-  private Reply importThroughOutage(int seconds) {
-    put(SALE, admin, "{'title':'T','currency':'GBP','kind':'live'}").is(201);
+  @Test
+  void theKeyFetchesAnAnswerThatWasLost() {
+    importThroughOutage(LAST_STEP, 300).is(503, "code=outcome_unknown");
+    ledger.pass(300_000);
+    get(SALE, admin).is(200, "lots=20001");
+    upload(FILE).is(200, "created=20001");
+    upload(FILE + "0,Urn,100\n").is(422, "code=key_reused");
+    post(SALE + "/catalogue", admin, FILE).is(200, "unchanged=20001");
+  }
+
+  @Test
+  void aFaultInTheLastRowThatOnlyTheSaleCanSeeSavesNothing() {
+    upload(FILE + "0," + "x".repeat(1_001) + ",100\n").is(422, "errors/0/cell=B20003");
+    get(SALE, admin).is(200, "lots=0");
+  }
+
+  private Reply importThroughOutage(int afterStep, int seconds) {
     var commands = new AtomicInteger();
     ledger.afterCommand =
         () -> {
-          // Three dry runs come first.
-          if (commands.incrementAndGet() == 5) {
+          if (commands.incrementAndGet() == afterStep) {
             ledger.mute = true;
             ledger.schedule(TimeUnit.SECONDS.toNanos(seconds), () -> ledger.mute = false);
           }
         };
-    return post(SALE + "/catalogue", admin, FILE);
+    return upload(FILE);
+  }
+
+  private Reply upload(String file) {
+    return send("POST", SALE + "/catalogue", admin, file, "Idempotency-Key", "k");
   }
 }

@@ -54,6 +54,22 @@ class StaffApiTest extends ApiFixture {
   }
 
   @Test
+  void listsCanBeFiltered() {
+    put(SALE, admin, LIVE).is(201);
+    post(SALE + "/lots", admin, lots(12)).is(201);
+    post(SALE + "/lots/11/withdraw", admin, "{}").is(200);
+    post(SALE + "/bidders", admin, "[{'bidder':'a'},{'bidder':'b','status':'pending'}]").is(201);
+    get(SALE + "/lots?search=lot%201&closed=false", NOBODY)
+        .is(200, "lots/0/lot=1", "lots/1/lot=10", "lots/2/lot=12", "lots/3=", "next=null");
+    get(SALE + "/results?closed=true&search=", admin).is(200, "lots/0/lot=11", "lots/1=");
+    get(SALE + "/bidders?status=pending", admin).is(200, "bidders/0/bidder=b", "bidders/1=");
+    get(SALE + "/bidders?status=gone", admin).refuses(400, "invalid", "status must be one of");
+    get(SALE + "/lots?closed=no", NOBODY).refuses(400, "invalid", "true or false");
+    get(SALE + "/lots?search=" + "x".repeat(1001), NOBODY).refuses(400, "invalid", "search");
+    get(SALE + "/lots?status=pending", NOBODY).refuses(400, "invalid", "status");
+  }
+
+  @Test
   void anIdMayHoldAnyText() {
     put(SALE, admin, LIVE).is(201);
     put(SALE + "/lots/27%2F%C3%A9+1", admin, "{'title':'T','opening':100}").is(201, "lot=27/é+1");

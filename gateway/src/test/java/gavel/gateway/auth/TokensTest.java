@@ -176,6 +176,21 @@ class TokensTest {
   }
 
   @Test
+  void anUnknownKeyIsRefusedForGoodOnlyOnceNewerKeysLackIt() throws Exception {
+    assertThat(statusAfterFetch(signed(key, claims()))).isEqualTo(200);
+    ECKey next = newKey("two");
+    published = new JWKSet(next);
+    var fresh = claims().claim("iat", now.getEpochSecond());
+    String rotated = signed(next, fresh);
+    String forged = signed(newKey("three"), fresh);
+    assertThat(List.of(status(rotated), status(forged))).containsOnly(503);
+    assertThat(fetches).hasValue(1);
+    now = now.plusSeconds(10);
+    assertThat(statusAfterFetch(rotated)).isEqualTo(200);
+    assertThat(status(forged)).isEqualTo(401);
+  }
+
+  @Test
   void keysAreNeverFetchedInTheClear() {
     assertThatThrownBy(() -> IdentityProvider.parse("h,i,a,http://id.example/keys"))
         .hasMessageContaining("https");

@@ -36,6 +36,19 @@ public interface Database {
    */
   void write(List<Changes> changes, boolean durable, Runnable done);
 
+  /**
+   * Adds pairs, in key order, to a space that is new and gets no other writes, and then runs {@code
+   * done} on the node's loop. They are read off the loop. Only after the {@code last} is the space
+   * sure to be readable and durable.
+   */
+  void load(Changes sorted, boolean last, Runnable done);
+
+  /**
+   * Runs slow work with a {@link Cursor} off the loop, and then {@code done} on it. Each keeps the
+   * order of the calls. Close such a cursor this way too, behind any read that is waiting.
+   */
+  void inBackground(Runnable work, Runnable done);
+
   /** Deletes a whole space, after earlier writes. */
   void clear(long space);
 

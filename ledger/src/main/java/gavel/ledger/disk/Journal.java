@@ -53,6 +53,13 @@ public final class Journal {
     waiting.add(synced);
   }
 
+  /** Gives an idle journal an empty batch to sync, so that the disk can be timed. */
+  public void probe() {
+    if (!syncing && waiting.isEmpty()) {
+      waiting.add(() -> {});
+    }
+  }
+
   /**
    * Starts a sync if there is work and none is under way. Every replica's changes so far must have
    * been added: the witness will speak for all of them.

@@ -9,8 +9,8 @@ public final class Space implements Store {
   private final long id;
   private final Database database;
   private final Spaces spaces;
-  private Unwritten fresh = new Unwritten();
-  private Unwritten writing = new Unwritten();
+  private Unwritten fresh = new Unwritten(0);
+  private Unwritten writing = new Unwritten(0);
 
   Space(long id, Database database, Spaces spaces) {
     this.id = id;
@@ -47,9 +47,8 @@ public final class Space implements Store {
 
   @Override
   public void scan(byte[] from, byte[] to, Visitor visitor) {
-    var written =
-        new OverlayCursor(database.cursor(id, from, to), writing.sorted().subMap(from, to));
-    try (var cursor = new OverlayCursor(written, fresh.sorted().subMap(from, to))) {
+    var written = new OverlayCursor(database.cursor(id, from, to), writing.between(from, to));
+    try (var cursor = new OverlayCursor(written, fresh.between(from, to))) {
       boolean wanted = true;
       while (wanted && cursor.next()) {
         wanted = visitor.visit(cursor.key(), cursor.value());
@@ -59,18 +58,18 @@ public final class Space implements Store {
 
   /** Every pair as it is now, whatever is written later. */
   public Database.Cursor snapshot() {
-    var changes = new TreeMap<>(writing.sorted());
-    changes.putAll(fresh.sorted());
+    var changes = new TreeMap<>(writing.all());
+    changes.putAll(fresh.all());
     return new OverlayCursor(database.cursor(id, new byte[0], null), changes);
   }
 
   Database.Changes startWrite() {
     writing = fresh;
-    fresh = new Unwritten();
+    fresh = new Unwritten(writing.writes().size());
     return new Database.Changes(id, writing.writes());
   }
 
   void finishWrite() {
-    writing = new Unwritten();
+    writing = new Unwritten(0);
   }
 }

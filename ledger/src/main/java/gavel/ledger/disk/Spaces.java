@@ -3,6 +3,7 @@ package gavel.ledger.disk;
 import gavel.ports.Loop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Hands the changes of every {@link Space} to the database in the background. Changes are taken
@@ -57,6 +58,12 @@ public final class Spaces {
   public void discard(Space space) {
     changed.remove(space);
     database.clear(space.id());
+  }
+
+  /** Fills a space that nothing uses yet, as {@link Database#load} describes. */
+  public void load(
+      Space space, Iterable<Map.Entry<byte[], byte[]>> sorted, boolean last, Runnable done) {
+    database.load(new Database.Changes(space.id(), sorted), last, done);
   }
 
   /** Runs {@code done} once every change made so far is on disk. */

@@ -2,10 +2,11 @@ package gavel.ledger.disk;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -34,10 +35,16 @@ final class Unwritten {
   }
 
   private final List<Map.Entry<byte[], byte[]>> writes = new ArrayList<>();
-  private final Map<Key, byte[]> hashed = new HashMap<>();
-  private final NavigableMap<byte[], byte[]> sorted = new TreeMap<>(Arrays::compareUnsigned);
+  private final Map<Key, byte[]> hashed;
+  private final SortedMap<byte[], byte[]> sorted = new TreeMap<>(Arrays::compareUnsigned);
+  private final BitSet scanned = new BitSet();
   private int writesHashed;
   private int writesSorted;
+
+  /** {@code expected} spares the index from growing step by step in a storm. */
+  Unwritten(int expected) {
+    hashed = HashMap.newHashMap(expected);
+  }
 
   void put(byte[] key, byte[] value) {
     writes.add(Map.entry(key, value));
@@ -51,12 +58,32 @@ final class Unwritten {
     return hashed.get(new Key(key));
   }
 
-  NavigableMap<byte[], byte[]> sorted() {
+  SortedMap<byte[], byte[]> between(byte[] from, byte[] to) {
+    return sorted(table(from), table(to)).subMap(from, to);
+  }
+
+  SortedMap<byte[], byte[]> all() {
+    return sorted(0, 255);
+  }
+
+  /** Sorts only the tables that have been scanned, since most are only written or looked up. */
+  private SortedMap<byte[], byte[]> sorted(int firstTable, int lastTable) {
+    if (scanned.nextClearBit(firstTable) <= lastTable) {
+      scanned.set(firstTable, lastTable + 1);
+      writesSorted = 0;
+    }
     while (writesSorted < writes.size()) {
       var write = writes.get(writesSorted++);
-      sorted.put(write.getKey(), write.getValue());
+      if (scanned.get(table(write.getKey()))) {
+        sorted.put(write.getKey(), write.getValue());
+      }
     }
     return sorted;
+  }
+
+  /** A table is the keys that share a first byte. */
+  private static int table(byte[] key) {
+    return key.length == 0 ? 0 : Byte.toUnsignedInt(key[0]);
   }
 
   /** Oldest first. Another thread may read them once nothing more is put. */

@@ -70,6 +70,8 @@ final class AnswerCheck {
           findings.add(RECEIPTS, name + sent + ", and got " + attempt.body());
         } else if (Answer.settles(attempt.status())) {
           answers.add(attempt);
+        } else if (attempt.code().equals(Attempt.ERROR_PAGE)) {
+          findings.add(HONEST_REFUSAL, name + " got an error page in place of an answer");
         }
       }
     }

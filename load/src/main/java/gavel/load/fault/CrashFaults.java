@@ -45,6 +45,22 @@ final class CrashFaults {
     stage.musts().errorsOnly("no_quorum", "outcome_unknown");
   }
 
+  /** A long run's second outage meets what the first has left of its retries. */
+  static void noQuorumTwice(Stage stage) throws IOException, InterruptedException {
+    List<String> followers = stage.shardAt(stage.peak() / 4, stage.hotSale()).followers();
+    for (String follower : followers) {
+      stage.cluster.pause(follower);
+    }
+    long from = stage.now();
+    stage.waitFor(5 * SECOND);
+    long to = stage.now();
+    for (String follower : followers) {
+      stage.cluster.resume(follower);
+    }
+    outage(stage, from, to);
+    noQuorum(stage);
+  }
+
   /** As near to a power cut as one machine gets: the page cache survives, the witnesses do not. */
   static void killAll(Stage stage) throws IOException, InterruptedException {
     List<String> ledgers = stage.cluster.names("ledger");
@@ -80,7 +96,7 @@ final class CrashFaults {
     }
     stage.waitUntil(stage.peak());
     stage.cluster.kill(List.of(gateways.getLast()));
-    stage.musts().errorsOnly("disconnected");
+    stage.musts().errorsOnly("disconnected", "overtaken");
   }
 
   /** Every node dies while a backlog of closes is being worked off, and all start together. */
@@ -101,6 +117,7 @@ final class CrashFaults {
     try {
       cluster.up();
       stage.musts().firstAnswerAfter("first_receipt_after_start", started.get());
+      stage.musts().bidsDuringBacklog(started.get());
     } catch (ExecutionException e) {
       throw new IOException("cannot tell when the ledgers started", e);
     } finally {

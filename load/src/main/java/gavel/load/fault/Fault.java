@@ -13,6 +13,7 @@ public enum Fault {
   CUT_OWNER_IN(0, stage -> NetworkFaults.cutOwner(stage, Direction.IN)),
   CUT_OWNER_OUT(0, stage -> NetworkFaults.cutOwner(stage, Direction.OUT)),
   NO_QUORUM(0, _ -> CrashFaults::noQuorum),
+  NO_QUORUM_TWICE(0, _ -> CrashFaults::noQuorumTwice),
   KILL_ALL(0, _ -> CrashFaults::killAll),
   TWO_CRASH(0, _ -> CrashFaults::twoCrash),
   REPLICA_EMPTY(0, stage -> DiskFaults.returnSpoilt(stage, Spoil.EMPTY)),

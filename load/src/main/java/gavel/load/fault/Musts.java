@@ -2,17 +2,20 @@ package gavel.load.fault;
 
 import static gavel.load.trace.Violation.Promise.HONEST_REFUSAL;
 import static gavel.load.trace.Violation.Promise.RIGHT_ANSWERS;
+import static java.util.Objects.requireNonNull;
 
 import gavel.client.Answer;
 import gavel.load.check.Replay;
 import gavel.load.plan.Lot.Sale;
 import gavel.load.report.Report;
+import gavel.load.report.Times;
 import gavel.load.trace.Recording;
 import gavel.load.trace.Request;
 import gavel.load.trace.Request.Attempt;
 import gavel.load.trace.Trace;
 import gavel.load.trace.Trace.Placed;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -36,7 +39,7 @@ final class Musts {
     }
   }
 
-  /** Bidders see no error but those with these codes. */
+  /** Gateways answer every attempt, and with no error but those that have these codes. */
   void errorsOnly(String... codes) {
     Set<String> allowed = Set.of(codes);
     checks.add(
@@ -89,18 +92,51 @@ final class Musts {
   /** Reports how long after this time the first bid was answered. */
   void firstAnswerAfter(String name, long time) {
     checks.add(
-        (recording, report) ->
-            report
-                .figures()
-                .micros(
-                    name,
-                    recording.bids().stream()
-                        .flatMap(Musts::attempts)
-                        .filter(
-                            attempt -> Answer.settles(attempt.status()) && attempt.ended() > time)
-                        .mapToDouble(attempt -> attempt.ended() - time)
-                        .min()
-                        .orElse(Double.POSITIVE_INFINITY)));
+        (recording, report) -> report.figures().micros(name, firstAnswer(recording, time) - time));
+  }
+
+  /** Reports on bids sent from the first answer after a start until the last overdue lot closed. */
+  void bidsDuringBacklog(long started) {
+    checks.add(
+        (recording, report) -> {
+          double from = firstAnswer(recording, started);
+          long[] overdue =
+              report.verdict().replays().stream()
+                  .filter(
+                      replay ->
+                          replay.close() != null && recording.sinceStart(replay.endsAt()) < started)
+                  .mapToLong(replay -> recording.sinceStart(requireNonNull(replay.close()).at()))
+                  .filter(closed -> closed > started)
+                  .toArray();
+          long to = Arrays.stream(overdue).max().orElse(started);
+          Times waits = new Times();
+          recording.bids().stream()
+              .flatMap(Musts::attempts)
+              .filter(
+                  attempt ->
+                      attempt.sent() >= from && attempt.sent() <= to && attempt.gateway() >= 0)
+              .forEach(
+                  attempt -> {
+                    if (attempt.failed()) {
+                      waits.addInfinite(1);
+                    } else {
+                      waits.add(attempt.ended() - attempt.sent(), 1);
+                    }
+                  });
+          report.figures().put("backlog_lots", overdue.length);
+          report.figures().micros("backlog_cleared_after_start", to - started);
+          report.figures().put("backlog_bids", waits.count());
+          report.figures().spread("backlog_receipt", waits);
+        });
+  }
+
+  private static double firstAnswer(Recording recording, long after) {
+    return recording.bids().stream()
+        .flatMap(Musts::attempts)
+        .filter(attempt -> Answer.settles(attempt.status()) && attempt.ended() > after)
+        .mapToDouble(Attempt::ended)
+        .min()
+        .orElse(Double.POSITIVE_INFINITY);
   }
 
   private static Stream<Attempt> attempts(Placed placed) {

@@ -11,6 +11,7 @@ package gavel.load.plan;
  * @param closing further lots that fall due at the peak
  * @param closingSeconds the time after the peak over which the second half of those is spread
  * @param approval whether bidders are registered, approved and given spending limits
+ * @param unboundedRetries whether each failed request is retried on a timer of its own
  */
 public record Plan(
     Scenario scenario,
@@ -25,7 +26,8 @@ public record Plan(
     int sales,
     int closing,
     double closingSeconds,
-    boolean approval) {
+    boolean approval,
+    boolean unboundedRetries) {
 
   /** How long the bids go on. Times in a run are microseconds from its start. */
   public long micros() {

@@ -53,7 +53,7 @@ public final class Workload {
     Lot lot = addLot(room, "1", 0, plan.micros() * 9 / 10, true);
     addAudience(plan.watchers(), lot.index());
     contests.add(
-        plan.scenario() == Scenario.ALL_ACCEPTED
+        takesTurns()
             ? bidding -> bidding.turns(room, lot, plan.bids())
             : bidding -> bidding.storm(room, lot, plan.bids()));
   }
@@ -152,7 +152,12 @@ public final class Workload {
 
   /** One bidder in 19 uses HTTP, except where bids must keep their order. */
   public boolean bidsOverHttp(int bidder) {
-    return bidder % 19 == 5 && plan.scenario() != Scenario.ALL_ACCEPTED;
+    return bidder % 19 == 5 && !takesTurns();
+  }
+
+  /** Whether the hot lot's bidders bid one after another, in the order of their numbers. */
+  public boolean takesTurns() {
+    return plan.scenario() == Scenario.ALL_ACCEPTED;
   }
 
   /** Another one in 19 falls back on HTTP for retries. */

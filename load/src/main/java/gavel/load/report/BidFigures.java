@@ -76,7 +76,7 @@ final class BidFigures {
       step.receipts.addInfinite(1);
       return;
     }
-    Attempt answer = request.attempts().getLast();
+    Attempt answer = request.answer().orElseThrow();
     long wait = answer.ended() - request.due();
     answers.add(wait, 1);
     step.receipts.add(wait, 1);
@@ -85,7 +85,8 @@ final class BidFigures {
       reused++;
       return;
     }
-    lag.add(request.attempts().getFirst().sent() - request.due(), 1);
+    long sent = request.attempts().stream().mapToLong(Attempt::sent).min().orElseThrow();
+    lag.add(sent - request.due(), 1);
     waits.add(new Wait(request.due(), answer.ended()));
     lastAnswer = Math.max(lastAnswer, answer.ended());
     if (request.purpose() == Purpose.COPY) {
@@ -122,6 +123,7 @@ final class BidFigures {
     figures.put("unanswered", unanswered);
     figures.put("refusals", refusals);
     figures.put("errors", errors);
+    figures.put("overtaken", errors.getOrDefault(Attempt.OVERTAKEN, 0));
     figures.put("over_http", overHttp);
     figures.put("lost_requests", lostRequests);
     figures.put("background_bids", background);

@@ -29,7 +29,7 @@ public final class Figures {
     micros(name, (double) micros);
   }
 
-  void spread(String name, Times times) {
+  public void spread(String name, Times times) {
     millis(name + "_p50", times.millis(50));
     millis(name + "_p99", times.millis(99));
     millis(name + "_max", times.millis(100));

@@ -68,6 +68,6 @@ final class OutbidFigures {
 
   private static Optional<Attempt> receipt(Placed placed) {
     Request first = placed.requests().getFirst();
-    return first.answered() ? Optional.of(first.attempts().getLast()) : Optional.empty();
+    return first.answer();
   }
 }

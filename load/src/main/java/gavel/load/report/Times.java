@@ -3,20 +3,20 @@ package gavel.load.report;
 import org.HdrHistogram.Histogram;
 
 /** Durations in microseconds, some of which never ended. */
-final class Times {
+public final class Times {
   private final Histogram finite = new Histogram(3);
   private long infinite;
 
   /** A negative time, which only the error between two clocks can cause, counts as zero. */
-  void add(long micros, long count) {
+  public void add(long micros, long count) {
     finite.recordValueWithCount(Math.max(0, micros), count);
   }
 
-  void addInfinite(long count) {
+  public void addInfinite(long count) {
     infinite += count;
   }
 
-  long count() {
+  public long count() {
     return finite.getTotalCount() + infinite;
   }
 

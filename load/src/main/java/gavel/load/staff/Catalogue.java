@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 /** Creates what a run needs. Every step may be repeated. */
 public final class Catalogue {
   private static final int LOTS_A_REQUEST = 10_000;
+  private static final int LISTS_AT_ONCE = 3;
   private static final int BIDDERS_A_REQUEST = 5_000;
 
   /** Checked on every bid, but above anything that a run bids. */
@@ -101,22 +102,28 @@ public final class Catalogue {
   /** Makes sure that at least this many lots are pending, keeping those of earlier runs. */
   public void createTimers(int count) throws IOException, InterruptedException {
     Instant first = Instant.now().plus(Duration.ofDays(300)).truncatedTo(ChronoUnit.SECONDS);
-    for (int made = 0; made < count; made += LOTS_A_REQUEST) {
-      int size = Math.min(LOTS_A_REQUEST, count - made);
-      Sale sale = new Sale("load-timers-" + made / LOTS_A_REQUEST + "-" + size, 0);
-      // A request creates all its lots or none, so one lot tells.
-      if (staff.ask(path(sale.id(), "1")).status() == 200) {
-        continue;
-      }
-      createSale(sale, false);
-      Instant from = first.plusSeconds(made);
-      staff.call(
-          "POST",
-          path(sale.id()) + "/lots",
-          IntStream.rangeClosed(1, size)
-              .mapToObj(i -> entry(new Lot(i, sale, "" + i, 100, 0, 0, false), from.plusSeconds(i)))
-              .toList());
+    var lists = IntStream.iterate(0, made -> made < count, made -> made + LOTS_A_REQUEST).boxed();
+    for (List<Integer> some : lists.gather(Gatherers.windowFixed(LISTS_AT_ONCE)).toList()) {
+      staff.each(some, made -> createTimers(first, made, Math.min(LOTS_A_REQUEST, count - made)));
     }
+  }
+
+  private Sale createTimers(Instant first, int made, int size)
+      throws IOException, InterruptedException {
+    Sale sale = new Sale("load-timers-" + made / LOTS_A_REQUEST + "-" + size, 0);
+    // A request creates all its lots or none, so one lot tells.
+    if (staff.ask(path(sale.id(), "1")).status() == 200) {
+      return sale;
+    }
+    createSale(sale, false);
+    Instant from = first.plusSeconds(made);
+    staff.call(
+        "POST",
+        path(sale.id()) + "/lots",
+        IntStream.rangeClosed(1, size)
+            .mapToObj(i -> entry(new Lot(i, sale, "" + i, 100, 0, 0, false), from.plusSeconds(i)))
+            .toList());
+    return sale;
   }
 
   /** Adds a lot that stays open for a day to an existing sale. */

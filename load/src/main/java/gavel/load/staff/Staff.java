@@ -66,6 +66,11 @@ public final class Staff implements AutoCloseable {
     return cursor.isEmpty() ? "" : "&after=" + GavelClient.escape(cursor);
   }
 
+  /** Many at a time, since each waits for a whole turn of a gateway that is busy. */
+  public List<String> tokens(List<Integer> bidders) throws IOException, InterruptedException {
+    return each(bidders, 4 * AT_ONCE, this::token);
+  }
+
   public String token(int bidder) throws IOException, InterruptedException {
     return token(Workload.bidderName(bidder));
   }
@@ -77,9 +82,14 @@ public final class Staff implements AutoCloseable {
   /** Makes a call for each item, several at a time, and returns the results in order. */
   public <T, R> List<R> each(List<T> items, Call<T, R> call)
       throws IOException, InterruptedException {
+    return each(items, AT_ONCE, call);
+  }
+
+  private static <T, R> List<R> each(List<T> items, int atOnce, Call<T, R> call)
+      throws IOException, InterruptedException {
     List<Callable<R>> tasks =
         items.stream().<Callable<R>>map(item -> () -> call.apply(item)).toList();
-    try (ExecutorService pool = Executors.newFixedThreadPool(AT_ONCE)) {
+    try (ExecutorService pool = Executors.newFixedThreadPool(atOnce)) {
       List<R> results = new ArrayList<>();
       try {
         for (Future<R> result : tasks.stream().map(pool::submit).toList()) {

@@ -2,6 +2,7 @@ package gavel.load.trace;
 
 import gavel.client.Answer;
 import java.util.List;
+import java.util.Optional;
 
 /** One planned sending of a bid, with the attempts that it took to get an answer. */
 public record Request(Purpose purpose, long due, List<Attempt> attempts) {
@@ -18,10 +19,15 @@ public record Request(Purpose purpose, long due, List<Attempt> attempts) {
    *
    * @param gateway its index, or -1 if the bidder had no connection to send on
    * @param status the HTTP status or its equivalent on the stream; zero if no answer came
-   * @param code {@code receipt}, an error's code, or {@code disconnected}
+   * @param code {@code receipt}, an error's code, or why no answer came
    */
   public record Attempt(
       long sent, int gateway, boolean http, long ended, int status, String code, String body) {
+    /** Its gateway never answered, but the bidder had an answer through another. */
+    public static final String OVERTAKEN = "overtaken";
+
+    /** A 5xx that was not JSON, so nothing that a client can act on. */
+    public static final String ERROR_PAGE = "error_page";
 
     /** Whether the bidder is left without a receipt or a definite refusal. */
     public boolean failed() {
@@ -37,8 +43,17 @@ public record Request(Purpose purpose, long due, List<Attempt> attempts) {
     }
   }
 
-  /** Whether the last attempt got the answer that ends this request. */
+  /** The first attempt to end with an answer that settles this request. Copies may end later. */
+  public Optional<Attempt> answer() {
+    for (Attempt attempt : attempts) {
+      if (!attempt.failed()) {
+        return Optional.of(attempt);
+      }
+    }
+    return Optional.empty();
+  }
+
   public boolean answered() {
-    return !attempts.isEmpty() && !attempts.getLast().failed();
+    return answer().isPresent();
   }
 }

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 
@@ -104,16 +105,27 @@ public record Trace(
    * @param longestRecovery the longest time from such a loss to holding every lot's state again
    * @param unrecovered watchers who were still waiting for a state at the end
    */
-  public record Links(int lost, long longestRecovery, int unrecovered, int staleNotices) {
-    public static final Links NONE = new Links(0, 0, 0, 0);
+  public record Links(
+      int lost,
+      long longestRecovery,
+      int unrecovered,
+      int staleNotices,
+      List<Recovery> recoveries) {
+    public static final Links NONE = new Links(0, 0, 0, 0, List.of());
 
     public Links plus(Links other) {
       return new Links(
           lost + other.lost,
           Math.max(longestRecovery, other.longestRecovery),
           unrecovered + other.unrecovered,
-          staleNotices + other.staleNotices);
+          staleNotices + other.staleNotices,
+          Stream.concat(recoveries.stream(), other.recoveries.stream()).toList());
     }
+  }
+
+  /** From the first of some watchers losing its connection until all held every lot again. */
+  public record Recovery(Cohort cohort, long from, long to, int watchers) {
+    public static final long UNFINISHED = Long.MAX_VALUE;
   }
 
   /** In the file each sighting is the difference from the one before, which compresses better. */

@@ -11,7 +11,8 @@ import java.util.regex.Pattern;
 public final class HttpSocket extends Connection {
   /** Receives a socket's events. */
   public interface Listener {
-    void answered(int status, String body);
+    /** After the {@code last} answer the socket takes no more requests, and is lost. */
+    void answered(int status, String body, boolean last);
 
     void lost();
   }
@@ -54,8 +55,9 @@ public final class HttpSocket extends Connection {
     if (body + size > to) {
       return from;
     }
-    listener.answered(Integer.parseInt(head, 9, 12, 10), new String(data, body, size, UTF_8));
-    if (LAST.matcher(head).find()) {
+    boolean last = LAST.matcher(head).find();
+    listener.answered(Integer.parseInt(head, 9, 12, 10), new String(data, body, size, UTF_8), last);
+    if (last) {
       fail();
     }
     return body + size;

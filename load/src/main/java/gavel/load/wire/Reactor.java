@@ -75,14 +75,19 @@ public final class Reactor {
     return longest;
   }
 
+  /** Runs the timers that are due, and sends what they wrote. Not to be called from a timer. */
+  public void runDue() {
+    for (long now = now(); !timers.isEmpty() && timers.element().due() <= now; ) {
+      timers.remove().task().run();
+    }
+    while (!unflushed.isEmpty()) {
+      unflushed.remove().flush();
+    }
+  }
+
   public void runUntil(BooleanSupplier done) throws IOException {
     for (long began = now(); !done.getAsBoolean(); ) {
-      while (!timers.isEmpty() && timers.element().due() <= began) {
-        timers.remove().task().run();
-      }
-      while (!unflushed.isEmpty()) {
-        unflushed.remove().flush();
-      }
+      runDue();
       if (selector.selectNow(key -> ((Connection) key.attachment()).ready()) < BUSY
           && unflushed.isEmpty()) {
         long untilTimer = timers.isEmpty() ? napMicros : timers.element().due() - now();

@@ -17,6 +17,7 @@ import gavel.load.worker.Messages.Message;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +30,6 @@ final class Bidders implements Crowd {
   private static final long GIVE_UP_MICROS = 5_000_000;
 
   private static final long EXPIRY_SWEEP_MICROS = 500_000;
-  private static final long REUSE_WAIT_MICROS = 20_000;
   private static final int MOST_WATCHING = 4;
   private static final int REHEARSALS = 2_000;
 
@@ -40,6 +40,13 @@ final class Bidders implements Crowd {
   private final List<Sending> schedule = new ArrayList<>();
   private final Map<Integer, List<Line>> lines = new LinkedHashMap<>();
   private final List<Notice> notices = new ArrayList<>();
+  private final Map<Integer, String> tokens = new HashMap<>();
+
+  /** Requests that reuse a key, by the id of the bid whose answer they wait for. */
+  private final Map<Integer, Sending> reuses = new HashMap<>();
+
+  private final Copies copies;
+  private final Retries retries;
   private long start;
   private int nextDue;
   private int ended;
@@ -55,6 +62,9 @@ final class Bidders implements Crowd {
             assignment.target().addresses(),
             messages,
             new SplittableRandom(~workload.plan().seed() + share.index()));
+    this.copies =
+        new Copies(network, this::ended, bidder -> Objects.requireNonNull(tokens.get(bidder)));
+    this.retries = new Retries(network, workload.plan().unboundedRetries(), this::send);
     workload.forEachBid(
         bid -> {
           if (bid.bidder() % share.count() == share.index()) {
@@ -64,7 +74,7 @@ final class Bidders implements Crowd {
     schedule.sort(Comparator.comparingLong(sending -> sending.request.due()));
     List<Integer> bidders = placed.stream().map(each -> each.bid().bidder()).distinct().toList();
     try (Staff staff = new Staff(assignment.target())) {
-      List<String> tokens = staff.each(bidders, staff::token);
+      List<String> tokens = staff.tokens(bidders);
       for (int i = 0; i < bidders.size(); i++) {
         connect(bidders.get(i), tokens.get(i));
       }
@@ -93,8 +103,11 @@ final class Bidders implements Crowd {
   }
 
   private void connect(int bidder, String token) {
+    tokens.put(bidder, token);
     // Drawn, since any rule by the bidder's number would fall in step with the split over workers.
-    int home = network.random().nextInt(network.gateways().size());
+    // But turns go round the gateways, so that none waits behind the answers to the one before.
+    int gateways = network.gateways().size();
+    int home = workload.takesTurns() ? bidder % gateways : network.random().nextInt(gateways);
     int spare = network.another(home);
     lines.put(
         bidder,
@@ -158,16 +171,20 @@ final class Bidders implements Crowd {
   }
 
   private void expire() {
-    long sentBefore = reactor.now() - GIVE_UP_MICROS;
-    lines.values().forEach(pair -> pair.forEach(line -> line.expire(sentBefore)));
+    expire(reactor.now() - GIVE_UP_MICROS);
     reactor.at(reactor.now() + EXPIRY_SWEEP_MICROS, this::expire);
+  }
+
+  private void expire(long sentBefore) {
+    lines.values().forEach(pair -> pair.forEach(line -> line.expire(sentBefore)));
+    copies.expire(sentBefore);
   }
 
   private void send(Sending sending) {
     if (sending.request.purpose() == Purpose.REUSE
         && !sending.placed.requests().getFirst().answered()) {
       // Sent any sooner, the other amount might be the one that is recorded.
-      reactor.at(reactor.now() + REUSE_WAIT_MICROS, () -> send(sending));
+      reuses.put(sending.bid().id(), sending);
       return;
     }
     List<Line> pair = linesOf(sending.bid());
@@ -175,8 +192,10 @@ final class Bidders implements Crowd {
       sending.line ^= 1;
     }
     sending.sentAt = reactor.now();
+    sending.inFlight++;
     if (pair.get(sending.line).ready()) {
       pair.get(sending.line).send(sending);
+      copies.watch(sending);
     } else {
       ended(sending, -1, false, 0, Line.DISCONNECTED, "");
     }
@@ -184,15 +203,31 @@ final class Bidders implements Crowd {
 
   private void ended(
       Sending sending, int gateway, boolean http, int status, String code, String body) {
+    Sending original = sending.original;
+    Request request = sending.request;
     long now = reactor.now() - start;
-    sending
-        .request
+    String outcome =
+        request.answered() && code.equals(Line.DISCONNECTED) ? Attempt.OVERTAKEN : code;
+    request
         .attempts()
-        .add(new Attempt(sending.sentAt - start, gateway, http, now, status, code, body));
-    if ((status == 0 || Answer.isTemporary(status)) && !sending.placed.abandoned()) {
-      sending.line ^= 1;
-      reactor.at(network.backoff(++sending.failures), () -> send(sending));
+        .add(new Attempt(sending.sentAt - start, gateway, http, now, status, outcome, body));
+    sending.via = null;
+    if (!reuses.isEmpty() && Answer.settles(status)) {
+      Sending reuse = reuses.remove(sending.bid().id());
+      if (reuse != null) {
+        reactor.at(reactor.now(), () -> send(reuse));
+      }
+    }
+    if (--original.inFlight > 0) {
+      return;
+    }
+    if (!request.answered()
+        && (status == 0 || Answer.isTemporary(status))
+        && !sending.placed.abandoned()) {
+      original.line ^= 1;
+      retries.failed(original);
     } else {
+      retries.ended(original);
       ended++;
     }
   }
@@ -205,7 +240,7 @@ final class Bidders implements Crowd {
   @Override
   public List<Placed> bids() {
     // What is still in flight goes into the trace as an attempt with no answer.
-    lines.values().forEach(pair -> pair.forEach(line -> line.expire(Long.MAX_VALUE)));
+    expire(Long.MAX_VALUE);
     return placed;
   }
 

@@ -23,15 +23,25 @@ abstract class Device implements StreamSocket.Listener {
 
     /** Any gateway but the given one, unless it is the only one. */
     int another(int gateway) {
-      return (gateway + 1 + random.nextInt(Math.max(1, gateways.size() - 1))) % gateways.size();
+      return another(List.of(gateway));
+    }
+
+    /** Any gateway that has not been tried, unless all have. */
+    int another(List<Integer> tried) {
+      int gateway;
+      do {
+        gateway = random.nextInt(gateways.size());
+      } while (tried.contains(gateway) && tried.size() < gateways.size());
+      return gateway;
     }
   }
 
   final Network network;
   int gateway;
+  long listeningSince;
   private final int receiveBuffer;
   private @Nullable StreamSocket socket;
-  private int failures;
+  private boolean reading = true;
 
   Device(Network network, int gateway, int receiveBuffer) {
     this.network = network;
@@ -50,12 +60,31 @@ abstract class Device implements StreamSocket.Listener {
   }
 
   final void connect() {
-    socket =
-        StreamSocket.open(network.reactor(), network.gateways().get(gateway), receiveBuffer, this);
+    listeningSince = network.reactor().now();
+    socket = dial(gateway, this);
+  }
+
+  final StreamSocket dial(int gateway, StreamSocket.Listener listener) {
+    return StreamSocket.open(
+        network.reactor(), network.gateways().get(gateway), receiveBuffer, listener);
+  }
+
+  /** Takes an open connection in place of one that was lost. */
+  final void adopt(StreamSocket open, int through) {
+    socket = open;
+    gateway = through;
+    listeningSince = network.reactor().now();
+    reading = true;
+    onOpen();
   }
 
   final boolean isOpen() {
     return socket != null && socket.isOpen();
+  }
+
+  /** Whether it would notice if its gateway spoke. */
+  final boolean isListening() {
+    return socket != null && reading;
   }
 
   final void send(String json) {
@@ -66,6 +95,8 @@ abstract class Device implements StreamSocket.Listener {
 
   final void setReading(boolean reading) {
     if (socket != null) {
+      this.reading = reading;
+      listeningSince = network.reactor().now();
       socket.setReading(reading);
     }
   }
@@ -79,7 +110,6 @@ abstract class Device implements StreamSocket.Listener {
 
   @Override
   public final void opened() {
-    failures = 0;
     onOpen();
   }
 
@@ -93,8 +123,7 @@ abstract class Device implements StreamSocket.Listener {
     socket = null;
     onLoss();
     if (reconnects()) {
-      gateway = network.another(gateway);
-      network.reactor().at(network.backoff(++failures), this::connect);
+      Redial.start(this);
     }
   }
 }

@@ -1,6 +1,8 @@
 package gavel.load.worker;
 
 import gavel.client.Json;
+import gavel.load.trace.Request.Attempt;
+import gavel.load.trace.Violation.Promise;
 import gavel.load.wire.HttpSocket;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +30,10 @@ final class HttpLine implements Line {
     slots.add(new Slot());
   }
 
+  void close() {
+    slots.forEach(slot -> slot.socket.close());
+  }
+
   private @Nullable Slot idle() {
     for (Slot slot : slots) {
       if (slot.sending == null) {
@@ -50,6 +56,8 @@ final class HttpLine implements Line {
       slots.add(slot);
     }
     slot.sending = sending;
+    sending.via = this;
+    sending.gateway = slot.through;
     slot.socket.send(
         sending.httpRequest(network.gateways().get(slot.through).getHostString(), token));
   }
@@ -70,7 +78,24 @@ final class HttpLine implements Line {
     @Nullable Sending sending;
 
     @Override
-    public void answered(int status, String body) {
+    public void answered(int status, String body, boolean last) {
+      if (last) {
+        leave();
+      }
+      if (sending == null) {
+        // A 408 is how some balancers say that they are closing an idle connection.
+        if (status != 408) {
+          network
+              .messages()
+              .reject(Promise.RIGHT_ANSWERS, "a " + status + " to no request: " + body);
+        }
+        return;
+      }
+      if (status >= 500 && !body.startsWith("{")) {
+        // A balancer's own page says nothing of the bid.
+        end(0, Attempt.ERROR_PAGE, "");
+        return;
+      }
       String code =
           status == 201 ? "receipt" : Json.MAPPER.readTree(body).path("code").asString("");
       end(status, code, body);
@@ -78,11 +103,15 @@ final class HttpLine implements Line {
 
     @Override
     public void lost() {
+      leave();
+      end(0, DISCONNECTED, "");
+    }
+
+    private void leave() {
       slots.remove(this);
       if (gateway == through) {
         gateway = network.another(gateway);
       }
-      end(0, DISCONNECTED, "");
     }
 
     private void end(int status, String code, String body) {

@@ -8,6 +8,13 @@ interface Line {
 
   void send(Sending sending);
 
+  /** Asks for a sign of life, if this kind of line can. */
+  default void ping() {}
+
+  default boolean heardSince(long time) {
+    return false;
+  }
+
   /** Hangs up if an attempt sent before this time is still unanswered. */
   void expire(long sentBefore);
 }

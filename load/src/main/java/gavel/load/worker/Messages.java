@@ -131,8 +131,12 @@ final class Messages {
 
   /** Reports a message that its connection should never have been sent. */
   void reject(Promise promise, String why, Message message) {
+    reject(promise, why + ": " + new String(message.bytes(), UTF_8));
+  }
+
+  void reject(Promise promise, String what) {
     if (violations.size() < MOST_VIOLATIONS) {
-      violations.add(new Violation(promise, why + ": " + new String(message.bytes(), UTF_8)));
+      violations.add(new Violation(promise, what));
     }
   }
 

@@ -6,6 +6,7 @@ import gavel.load.trace.Request;
 import gavel.load.trace.Request.Attempt;
 import gavel.load.trace.Trace.Placed;
 import gavel.load.wire.Say;
+import org.jspecify.annotations.Nullable;
 
 /** A request on its way: sent now, or waiting to be sent again. */
 final class Sending {
@@ -20,7 +21,17 @@ final class Sending {
   /** Which of its bidder's two lines carries the next attempt. */
   int line;
 
+  /** What carries the attempt in flight, if there is one, and to which gateway. */
+  @Nullable Line via;
+
+  int gateway;
   int failures;
+
+  /** This one, unless it is a copy. */
+  Sending original = this;
+
+  /** In the original: how many attempts are in flight, copies included. */
+  int inFlight;
 
   Sending(Placed placed, Request request, Lot lot, int line) {
     this.placed = placed;
@@ -34,6 +45,15 @@ final class Sending {
   interface Listener {
     /** The arguments are those of {@link Attempt}. */
     void ended(Sending sending, int gateway, boolean http, int status, String code, String body);
+  }
+
+  /** The same request, to be sent now while this attempt is still in flight. */
+  Sending copy(long now) {
+    Sending copy = new Sending(placed, request, lot, line);
+    copy.original = this;
+    copy.sentAt = now;
+    inFlight++;
+    return copy;
   }
 
   PlannedBid bid() {

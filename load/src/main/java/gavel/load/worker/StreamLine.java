@@ -24,6 +24,8 @@ final class StreamLine extends Device implements Line {
   private final Map<Integer, Long> newest = new HashMap<>();
   private List<Lot> watched = List.of();
   private boolean signedIn;
+  private boolean pinged;
+  private long heardAt;
 
   /** The stream that takes over when this one's gateway has said that it is stopping. */
   private @Nullable StreamLine successor;
@@ -65,8 +67,23 @@ final class StreamLine extends Device implements Line {
       successor.send(sending);
       return;
     }
+    sending.via = this;
+    sending.gateway = gateway;
     inFlight.add(sending);
     send(sending.message());
+  }
+
+  @Override
+  public void ping() {
+    if (!pinged) {
+      pinged = true;
+      send(Say.PING);
+    }
+  }
+
+  @Override
+  public boolean heardSince(long time) {
+    return heardAt >= time;
   }
 
   @Override
@@ -88,6 +105,8 @@ final class StreamLine extends Device implements Line {
 
   @Override
   void onMessage(Message message) {
+    pinged = false;
+    heardAt = network.reactor().now();
     switch (message.type()) {
       case "pong" -> signedIn = true;
       case "receipt" -> {
@@ -116,6 +135,8 @@ final class StreamLine extends Device implements Line {
       if (sending.key.equals(message.key())) {
         each.remove();
         listener.ended(sending, gateway, false, status, code, new String(message.bytes(), UTF_8));
+        // One read can hold milliseconds' worth of answers, and a bid that is due cannot wait.
+        network.reactor().runDue();
         return;
       }
     }

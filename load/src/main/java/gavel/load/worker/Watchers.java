@@ -4,6 +4,7 @@ import gavel.load.plan.Cohort;
 import gavel.load.plan.Workload;
 import gavel.load.trace.State;
 import gavel.load.trace.Trace;
+import gavel.load.trace.Trace.Recovery;
 import gavel.load.trace.Violation.Promise;
 import gavel.load.wire.Reactor;
 import gavel.load.wire.Say;
@@ -29,6 +30,8 @@ final class Watchers implements Crowd {
   private final long tick;
   private final List<Watcher> watchers = new ArrayList<>();
   private final Map<Group, Census> censuses = new LinkedHashMap<>();
+  private final Recoveries recoveries = new Recoveries();
+  private final Pulses pulses;
   private int dialled;
   private int connected;
   private long start = NEVER;
@@ -47,6 +50,7 @@ final class Watchers implements Crowd {
             assignment.target().addresses(),
             messages,
             new SplittableRandom(workload.plan().seed() + share.index()));
+    this.pulses = new Pulses(network, watchers);
     // Coarser with more workers, to keep their traces small in all.
     this.tick = share.count() <= 32 ? 250 : share.count() <= 200 ? 1_000 : 2_000;
     // Each worker's watchers sit on few gateways, so they see the same few messages.
@@ -71,6 +75,7 @@ final class Watchers implements Crowd {
   public void begin(long start) {
     this.start = start;
     watchers.forEach(Watcher::begin);
+    pulses.check();
   }
 
   @Override
@@ -85,8 +90,11 @@ final class Watchers implements Crowd {
 
   @Override
   public Trace.Links links() {
-    int unrecovered = (int) watchers.stream().filter(each -> each.lostAt != NEVER).count();
-    return new Trace.Links(lost, longestRecovery, unrecovered, staleNotices);
+    Recoveries unfinished = new Recoveries();
+    List<Watcher> waiting = watchers.stream().filter(each -> each.lostAt != NEVER).toList();
+    waiting.forEach(each -> unfinished.add(each.cohort, each.lostAt - start, Recovery.UNFINISHED));
+    return new Trace.Links(lost, longestRecovery, 0, staleNotices, recoveries.all())
+        .plus(new Trace.Links(0, 0, waiting.size(), 0, unfinished.all()));
   }
 
   private final class Watcher extends Device {
@@ -99,6 +107,7 @@ final class Watchers implements Crowd {
     private long awaited;
     private boolean everOpened;
     private boolean dropping;
+    private boolean pauseOwed;
     private long lostAt = NEVER;
 
     Watcher(int id, int gateway) {
@@ -125,14 +134,20 @@ final class Watchers implements Crowd {
       long from = start + network.random().nextLong(length / 2);
       switch (cohort) {
         case STEADY -> {}
-        case SLOW -> {
-          reactor.at(from, () -> setReading(false));
-          reactor.at(from + length / 2, () -> setReading(true));
-        }
+        case SLOW -> reactor.at(from, this::pauseReading);
         case FLAKY -> {
           reactor.at(from, this::dropOnPurpose);
           reactor.at(from + length / 2, this::dropOnPurpose);
         }
+      }
+    }
+
+    /** Waits for the end of a recovery, in which the pause would be charged to the gateways. */
+    private void pauseReading() {
+      pauseOwed = lostAt != NEVER;
+      if (!pauseOwed) {
+        setReading(false);
+        reactor.at(reactor.now() + workload.plan().micros() / 2, () -> setReading(true));
       }
     }
 
@@ -153,6 +168,7 @@ final class Watchers implements Crowd {
 
     @Override
     void onOpen() {
+      pulses.heard(gateway);
       if (!everOpened) {
         everOpened = true;
         connected++;
@@ -169,12 +185,16 @@ final class Watchers implements Crowd {
     void onLoss() {
       if (start != NEVER && !dropping && lostAt == NEVER) {
         lost++;
-        lostAt = reactor.now();
+        lostAt = Math.max(listeningSince, reactor.now() - pulses.silentMicros(gateway));
       }
     }
 
     @Override
     void onMessage(Message message) {
+      // What a slow reader reads may have been sent long ago.
+      if (cohort != Cohort.SLOW || message.type().equals("pong")) {
+        pulses.heard(gateway);
+      }
       int slot = 0;
       while (slot < lots.length && lots[slot] != message.lot()) {
         slot++;
@@ -184,7 +204,7 @@ final class Watchers implements Crowd {
         show(slot, state, message);
       } else if (slot < lots.length && message.type().equals("stale")) {
         staleNotices++;
-      } else {
+      } else if (!message.type().equals("pong")) {
         network.messages().reject(Promise.RIGHT_ANSWERS, "a watcher was sent", message);
       }
     }
@@ -205,7 +225,11 @@ final class Watchers implements Crowd {
       awaited &= ~bit;
       if (lostAt != NEVER && awaited == 0) {
         longestRecovery = Math.max(longestRecovery, now - lostAt);
+        recoveries.add(cohort, lostAt - start, now - start);
         lostAt = NEVER;
+        if (pauseOwed) {
+          pauseReading();
+        }
       }
     }
   }

@@ -201,6 +201,12 @@ class CheckerTest {
   }
 
   @Test
+  void catchesAnErrorPage() {
+    run.bids.get(1).requests().set(0, request(Purpose.FIRST, problem(0, "error_page")));
+    assertCaught(HONEST_REFUSAL, "error page");
+  }
+
+  @Test
   void allowsAnUnknownOutcomeToBeRecorded() {
     run.bids.get(1).requests().set(0, request(Purpose.FIRST, problem(503, "outcome_unknown")));
     assertThat(run.violations()).isEmpty();

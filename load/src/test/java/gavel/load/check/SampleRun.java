@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 final class SampleRun {
   static final String SALE = "load-test-hot";
   private static final Plan PLAN =
-      new Plan(Scenario.HOT_LOT, 1, "test", 1, 4, 5, 3, 0, 0, 1, 0, 0, false);
+      new Plan(Scenario.HOT_LOT, 1, "test", 1, 4, 5, 3, 0, 0, 1, 0, 0, false, false);
 
   final List<Placed> bids = new ArrayList<>();
   final List<Event> history = new ArrayList<>();

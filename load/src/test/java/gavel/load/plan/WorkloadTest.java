@@ -11,7 +11,20 @@ class WorkloadTest {
   private static List<PlannedBid> bids(Scenario scenario, long seed) {
     Plan plan =
         new Plan(
-            scenario, seed, "t", 100, 2_000, 20_000, 3, 0.333, 50_000, scenario.sales, 0, 0, false);
+            scenario,
+            seed,
+            "t",
+            100,
+            2_000,
+            20_000,
+            3,
+            0.333,
+            50_000,
+            scenario.sales,
+            0,
+            0,
+            false,
+            false);
     List<PlannedBid> bids = new ArrayList<>();
     new Workload(plan).forEachBid(bids::add);
     return bids;

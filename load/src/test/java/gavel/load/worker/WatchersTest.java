@@ -3,6 +3,7 @@ package gavel.load.worker;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.load.plan.Cohort;
 import gavel.load.plan.Plan;
 import gavel.load.plan.Scenario;
 import gavel.load.plan.Target;
@@ -19,6 +20,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -27,6 +29,20 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 class WatchersTest {
   private static final int CLOSED_AT = 9;
+
+  /** In a script: the connection stays open and says no more. */
+  private static final int FREEZE = -1;
+
+  /** In a script: for 2.7 s the gateway answers pings, and sends no state. */
+  private static final int DAWDLE = -2;
+
+  /** In a script: the gateway waits until the watcher has read two versions. */
+  private static final int AWAIT_TWO = -3;
+
+  /** First in a script: the handshake is answered only once the watcher has dialled again. */
+  private static final int LAG = -4;
+
+  private static final int SLOW_WATCHER = 7;
 
   private record Seen(List<Violation> violations, Trace.Links links, List<Trace.Sighting> states) {}
 
@@ -39,6 +55,36 @@ class WatchersTest {
         .containsExactly(1L, 4L, 9L);
     assertThat(seen.links().lost()).isEqualTo(1);
     assertThat(seen.links().unrecovered()).isZero();
+    assertThat(seen.links().recoveries())
+        .extracting(each -> each.to() - each.from())
+        .containsExactly(seen.links().longestRecovery());
+  }
+
+  @Test
+  void dialsAgainBesideASlowAttemptAndKeepsTheFirstToOpen() throws Exception {
+    Seen seen = watch(List.of(List.of(1), List.of(LAG, CLOSED_AT)));
+    assertThat(seen.states()).extracting(each -> each.state().version()).containsExactly(1L, 9L);
+    assertThat(seen.links().lost()).isEqualTo(1);
+    assertThat(seen.links().unrecovered()).isZero();
+  }
+
+  @Test
+  void leavesAGatewayThatFreezes() throws Exception {
+    Seen seen = watch(List.of(List.of(1, FREEZE), List.of(CLOSED_AT)));
+    assertThat(seen.states()).extracting(each -> each.state().version()).containsExactly(1L, 9L);
+    assertThat(seen.links().lost()).isEqualTo(1);
+    assertThat(seen.links().unrecovered()).isZero();
+  }
+
+  /** In a run of 1 s that starts in 2 s, its pause of 0.5 s falls due as the gateway dawdles. */
+  @Test
+  void aSlowWatcherPutsOffAPauseThatFallsInARecoveryAndThenTakesAllOfIt() throws Exception {
+    Seen seen = watch(SLOW_WATCHER, List.of(List.of(1), List.of(DAWDLE, 2, AWAIT_TWO, CLOSED_AT)));
+    assertThat(seen.links().recoveries())
+        .extracting(Trace.Recovery::cohort)
+        .containsExactly(Cohort.SLOW);
+    assertThat(seen.states().get(2).at() - seen.states().get(1).at())
+        .isGreaterThanOrEqualTo(500_000);
   }
 
   @Test
@@ -56,23 +102,29 @@ class WatchersTest {
   }
 
   private static Seen watch(List<List<Integer>> connections) throws Exception {
+    return watch(0, connections);
+  }
+
+  private static Seen watch(int watcher, List<List<Integer>> connections) throws Exception {
     try (ServerSocket gateway = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      CountDownLatch twoRead = new CountDownLatch(1);
       FutureTask<Void> serving =
           new FutureTask<>(
               () -> {
                 for (List<Integer> versions : connections) {
-                  serve(gateway, versions);
+                  serve(gateway, versions, twoRead);
                 }
                 return null;
               });
       Thread.ofVirtual().start(serving);
       URI uri = URI.create("http://localhost:" + gateway.getLocalPort());
-      Plan plan = new Plan(Scenario.HOT_LOT, 1, "t", 1, 2, 2, 3, 0, 0, 1, 0, 0, false);
+      Plan plan =
+          new Plan(Scenario.HOT_LOT, 1, "t", watcher + 1, 2, 2, 1, 0, 0, 1, 0, 0, false, false);
       Assignment assignment =
           new Assignment(
               plan,
               new Target(List.of(uri), "", uri, ""),
-              new Trace.Share(false, 0, 1),
+              new Trace.Share(false, watcher, watcher + 1),
               Duration.ZERO,
               Duration.ZERO,
               Duration.ZERO,
@@ -81,19 +133,41 @@ class WatchersTest {
       Workload workload = new Workload(plan);
       Messages messages = new Messages(workload, reactor);
       Watchers watchers = new Watchers(assignment, workload, reactor, messages);
-      watchers.begin(reactor.now());
-      reactor.runUntil(() -> watchers.finished() || Thread.currentThread().isInterrupted());
+      watchers.begin(reactor.now() + 2_000_000);
+      reactor.runUntil(
+          () -> {
+            if (messages.sightings().size() >= 2) {
+              twoRead.countDown();
+            }
+            return watchers.finished() || Thread.currentThread().isInterrupted();
+          });
       serving.get();
       return new Seen(messages.violations(), watchers.links(), messages.sightings());
     }
   }
 
-  private static void serve(ServerSocket gateway, List<Integer> versions) throws IOException {
+  private static void serve(ServerSocket gateway, List<Integer> versions, CountDownLatch twoRead)
+      throws IOException, InterruptedException {
     Socket socket = gateway.accept();
+    if (versions.getFirst() == LAG) {
+      gateway.accept();
+      versions = versions.subList(1, versions.size());
+    }
     socket.setTcpNoDelay(true);
     OutputStream out = socket.getOutputStream();
     out.write("HTTP/1.1 101 Switching Protocols\r\n\r\n".getBytes(UTF_8));
     for (int version : versions) {
+      if (version == FREEZE) {
+        return;
+      }
+      if (version == DAWDLE) {
+        dawdle(out);
+        continue;
+      }
+      if (version == AWAIT_TWO) {
+        twoRead.await();
+        continue;
+      }
       byte[] state =
           """
           {"type":"lot","sale":"load-t-hot","lot":"1","title":"A clock","version":%d,"status":"%s",\
@@ -109,5 +183,14 @@ class WatchersTest {
     }
     // Closing outright could reset the connection before the watcher has read everything.
     socket.shutdownOutput();
+  }
+
+  private static void dawdle(OutputStream out) throws IOException, InterruptedException {
+    byte[] pong = "{\"type\":\"pong\"}".getBytes(UTF_8);
+    for (int i = 0; i < 27; i++) {
+      Thread.sleep(100);
+      out.write(new byte[] {(byte) 0x81, (byte) pong.length});
+      out.write(pong);
+    }
   }
 }

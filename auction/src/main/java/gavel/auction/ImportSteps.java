@@ -1,0 +1,84 @@
+package gavel.auction;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import gavel.protocol.auction.Command;
+import gavel.protocol.auction.ImportStep;
+import gavel.protocol.auction.PutBidders;
+import gavel.protocol.auction.PutLots;
+import gavel.protocol.auction.Result;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/**
+ * Cuts a list of lots or bidders into commands that are each quick to apply. Send the first, and
+ * then whichever one each answer's progress names, until an answer has no progress: that one is the
+ * answer to the whole list. Any of them may be sent again at any time.
+ */
+public final class ImportSteps {
+  static final Result WAITING =
+      Code.IMPORTING.result("the sale is busy with an import; try again shortly");
+
+  /** The answer to a command or query that must wait for an import. Nothing was recorded. */
+  public static final ByteString WAIT = WAITING.toByteString();
+
+  private static final int PART_BYTES = 64 << 10;
+
+  private ImportSteps() {}
+
+  /** The steps of a command that puts lots or bidders. A short list is its own only step. */
+  public static List<ByteString> of(Command whole) {
+    return of(whole, Limits.MAX_PART);
+  }
+
+  /** Likewise, with fewer rows in a step than the most that are allowed. */
+  public static List<ByteString> of(Command whole, int partRows) {
+    if (whole.hasPutLots()) {
+      var blank = PutLots.newBuilder().setDryRun(whole.getPutLots().getDryRun()).build();
+      return of(
+          whole,
+          cut(whole.getPutLots().getLotsList(), partRows),
+          (step, lots) -> step.setLots(blank.toBuilder().addAllLots(lots)));
+    }
+    var blank = PutBidders.newBuilder().setDryRun(whole.getPutBidders().getDryRun()).build();
+    return of(
+        whole,
+        cut(whole.getPutBidders().getBiddersList(), partRows),
+        (step, bidders) -> step.setBidders(blank.toBuilder().addAllBidders(bidders)));
+  }
+
+  private static <T> List<ByteString> of(
+      Command whole, List<List<T>> parts, BiConsumer<ImportStep.Builder, List<T>> fill) {
+    if (parts.size() == 1) {
+      return List.of(whole.toByteString());
+    }
+    var step =
+        ImportStep.newBuilder()
+            .setDigest(Commands.digest(whole))
+            .setRows(parts.stream().mapToInt(List::size).sum());
+    List<ByteString> steps = new ArrayList<>();
+    for (int number = 0; number <= parts.size() + 1; number++) {
+      boolean hasRows = number >= 1 && number <= parts.size();
+      fill.accept(step.setNumber(number), hasRows ? parts.get(number - 1) : List.of());
+      steps.add(whole.toBuilder().setImportStep(step).build().toByteString());
+    }
+    return steps;
+  }
+
+  private static <T extends MessageLite> List<List<T>> cut(List<T> rows, int partRows) {
+    List<List<T>> parts = new ArrayList<>();
+    int start = 0;
+    long bytes = 0;
+    for (int i = 0; i < rows.size(); i++) {
+      if (i - start == partRows || bytes >= PART_BYTES) {
+        parts.add(rows.subList(start, i));
+        start = i;
+        bytes = 0;
+      }
+      bytes += rows.get(i).getSerializedSize();
+    }
+    parts.add(rows.subList(start, rows.size()));
+    return parts;
+  }
+}

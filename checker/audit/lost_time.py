@@ -1,0 +1,115 @@
+"""How much time an outage gives back.
+
+A gap has no event. But bids never stop, so it shows as a silence in a sale's history, which begins
+a little before the gap and ends a little after it.
+"""
+
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from .record import Json, SaleRecord, millis
+
+LONG_MS = 2000
+NOTICEABLE_MS = 300
+MAX_GRACE_MS = 120_000
+SLACK_MS = 500
+RECONNECT_MS = 1500  # Gateways may reach a new owner this long after its first entry.
+
+
+class Silence(NamedTuple):
+    began: int
+    ended: int
+
+    @property
+    def length(self) -> int:
+        return self.ended - self.began
+
+
+class Move(NamedTuple):
+    """A lot's end at two events in a row, and the end that the second would give by itself."""
+
+    lot: str
+    since: int
+    until: int
+    old: int
+    new: int
+    unaided: int
+
+
+def silences(record: SaleRecord) -> list[Silence]:
+    events = (event for events in record.histories.values() for event in events)
+    stamps = sorted(millis(event["at"]) for event in events if event["type"] != "lot_created")
+    return [Silence(a, b) for a, b in zip(stamps, stamps[1:]) if b - a >= NOTICEABLE_MS]
+
+
+def _moves(record: SaleRecord, lot: str, events: list[Json]) -> Iterator[Move]:
+    for before, after in zip(events, events[1:]):
+        if before["status"] == "open" and before.get("ends_at"):
+            old, at = millis(before["ends_at"]), millis(after["at"])
+            soft = at + record.terms["soft_close_ms"] if after["price"] != before["price"] else 0
+            new = millis(after["ends_at"])
+            yield Move(lot, millis(before["at"]), at, old, new, max(old, soft))
+
+
+def _new_owners(record: SaleRecord, silence: Silence) -> int:
+    """How far the token rose. It is polled, so the new one is seen a little late."""
+    seen = sorted(
+        (note.at * 1000, int(note.value)) for note in record.notes if note.what == "owner"
+    )
+    before = [token for at, token in seen if at <= silence.began]
+    after = [token for at, token in seen if at <= silence.ended + LONG_MS]
+    return after[-1] - before[-1] if before else 0
+
+
+def _end_after(gap: Silence, end: int) -> int:
+    """Where a long gap leaves the first open lot."""
+    return max(end + gap.length, gap.ended + min(gap.length, MAX_GRACE_MS))
+
+
+def _long_gap(silence: Silence, moves: list[Move], single: bool, earlier: int) -> Iterator[str]:
+    """Several gaps in one silence each have their own, shorter grace. A short gap just before
+    the silence adds its length, which is at most `earlier`."""
+    due = [move for move in moves if move.old > silence.began + SLACK_MS or move.new > move.unaided]
+    shortest = Silence(silence.began + SLACK_MS, silence.ended - RECONNECT_MS)
+    first = min(due, key=lambda move: move.old, default=None)
+    if first is None or first.old > _end_after(shortest, 0):
+        return
+    least = _end_after(shortest, first.old) if single else first.old + shortest.length
+    most = _end_after(Silence(silence.began - earlier, silence.ended), first.old)
+    if not least <= first.new <= most:
+        yield f"after {silence}, the end should be from {least} to {most}: {first}"
+    if single and len({move.new - move.old for move in due}) > 1:
+        yield f"after {silence}, lots moved by different amounts: {due}"
+
+
+def _short_gap(silence: Silence, moves: list[Move]) -> Iterator[str]:
+    gap_end = max(silence.began, silence.ended - RECONNECT_MS)
+    for move in moves:
+        if move.old > silence.began + SLACK_MS and move.new < gap_end + LONG_MS:
+            yield f"after {silence}, a lot has less than 2 s left: {move}"
+
+
+def lost_time_is_given_back(record: SaleRecord) -> Iterator[str]:
+    moves = [m for lot, events in record.histories.items() for m in _moves(record, lot, events)]
+    quiet = silences(record)
+    across = [move for move in moves if move.until - move.since >= NOTICEABLE_MS]
+    for silence in quiet:
+        near = [
+            move
+            for move in across
+            if 0 <= silence.began - move.since < SLACK_MS
+            and 0 <= move.until - silence.ended < SLACK_MS
+        ]
+        owners = _new_owners(record, silence)
+        # Owners may stall before or after a gap, and then which silence holds it is not known.
+        followed = any(0 <= other.began - silence.ended < LONG_MS for other in quiet)
+        before = [other.length for other in quiet if 0 <= silence.began - other.ended < LONG_MS]
+        if owners and silence.length >= LONG_MS + SLACK_MS + RECONNECT_MS:
+            yield from _long_gap(silence, near, owners == 1, NOTICEABLE_MS + sum(before))
+        elif owners and not before and not followed:
+            yield from _short_gap(silence, near)
+    long = [silence.began for silence in quiet if silence.length >= LONG_MS]
+    for move in moves:
+        if move.new > move.unaided and not move.since <= move.new - LONG_MS <= move.until:
+            if not any(move.since <= began < move.until for began in long):
+                yield f"no gap explains {move}"

@@ -1,0 +1,206 @@
+"""One method for each action of a timetable. What it returns is written down."""
+
+import asyncio
+import contextlib
+import errno
+import json
+import os
+import shutil
+import signal
+import subprocess
+import time
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+
+from audit.net import Http
+from audit.record import NO_ANSWER, Json, rfc3339
+
+from .processes import Processes
+from .site import Site
+from .timetable import ACCOUNTS
+
+STORM_RATE = 6667
+STORM_WATCHERS = 2000
+DAMAGE_AT = 32 * 1024
+LOTS_A_REQUEST = 10_000
+LOTS_A_SALE = 100_000
+IMPORTS_AT_ONCE = 2
+PATIENCE_S = 120
+
+
+def _run(command: list[object]) -> str:
+    done = subprocess.run(list(map(str, command)), capture_output=True, text=True)
+    if done.returncode:
+        raise RuntimeError(f"exit {done.returncode}: {done.stdout}{done.stderr}")
+    return done.stdout
+
+
+class Actions:
+    """A rehearsal has a tenth of the storm, and leaves the clock alone."""
+
+    def __init__(self, site: Site, node: str, start: float = 0, rehearsal: bool = False) -> None:
+        self.storms: list["subprocess.Popen[bytes]"] = []
+        self._site = site
+        self._node = node
+        self._start = start
+        self._rehearsal = rehearsal
+        self._processes = Processes(site)
+        self._data = site.disk / node
+        self._old = site.disk / f"{node}.old"
+        self._filler = site.disk / "filler"
+        self._backup = site.work / "backup"
+
+    def start(self, founding: bool = False) -> str:
+        (self._site.witness / self._node).mkdir(parents=True, exist_ok=True)
+        names = [self._node, "tap"] if self._node == ACCOUNTS else [self._node]
+        stopped = [name for name in names if not self._processes.pid(name)]
+        for name in stopped:
+            self._processes.spawn(name, self._site.command(name, founding))
+        return "started" if stopped else "already running"
+
+    def kill(self) -> None:
+        self._processes.kill(self._node)
+
+    def kill_survivor(self) -> str:
+        if not self._processes.pid(self._node):
+            return "had stopped"
+        self.kill()
+        return "was still running"
+
+    def pause(self) -> None:
+        self._processes.send(self._node, signal.SIGSTOP)
+
+    def wake(self) -> None:
+        self._processes.send(self._node, signal.SIGCONT)
+
+    def crawl(self, seconds: float) -> None:
+        for _ in range(int(seconds / 2)):
+            self.pause()
+            time.sleep(1.98)
+            self.wake()
+            time.sleep(0.02)
+
+    def _own_disk(self) -> str:
+        if not self._site.disk.is_mount() or self._site.disk.stat().st_dev == os.stat("/").st_dev:
+            raise RuntimeError(f"{self._site.disk} is not a file system of its own")
+        return str(self._site.disk)
+
+    def freeze_disk(self) -> None:
+        _run(["fsfreeze", "--freeze", self._own_disk()])
+
+    def thaw_disk(self) -> None:
+        _run(["fsfreeze", "--unfreeze", self._own_disk()])
+
+    def fill_disk(self) -> None:
+        size = shutil.disk_usage(self._own_disk()).total
+        with self._filler.open("wb") as file:
+            while size >= 4096:
+                try:
+                    os.posix_fallocate(file.fileno(), self._filler.stat().st_size, size)
+                except OSError as error:
+                    if error.errno != errno.ENOSPC:
+                        raise
+                    size //= 2
+
+    def free_disk(self) -> None:
+        self._filler.unlink()
+
+    def copy_disk(self) -> None:
+        """Two copies, so that putting one back takes no time."""
+        for copy in ("1", "2"):
+            shutil.copytree(self._data, self._old / copy)
+
+    def restore_old_disk(self) -> None:
+        self.empty_disk()
+        min(self._old.iterdir()).rename(self._data)
+
+    def damage_disk(self) -> None:
+        with max((self._data / "log").glob("*.segment")).open("r+b") as segment:
+            segment.seek(DAMAGE_AT)
+            segment.write(os.urandom(16))
+
+    def empty_disk(self) -> None:
+        shutil.rmtree(self._data)
+
+    def lose_witness(self) -> None:
+        shutil.rmtree(self._site.witness / self._node)
+
+    def shift_clock(self, seconds: float) -> None:
+        if not self._rehearsal:
+            time.clock_settime(time.CLOCK_REALTIME, time.time() + seconds)
+
+    def lose_replies(self) -> None:
+        self._site.losing_replies.touch()
+
+    def pass_replies(self) -> None:
+        self._site.losing_replies.unlink()
+
+    def back_up(self) -> str:
+        return _run(self._site.operator("backup", self._backup))
+
+    def restore(self) -> str:
+        where = ["--name", self._node, "--data", self._data]
+        books = self._site.disk / ACCOUNTS
+        return _run([self._site.gavel, "restore", self._backup, *where, "--bookings", books])
+
+    def vouch(self, lost: str, expected: str) -> str:
+        try:
+            outcome, said = "accepted", _run(self._site.operator("vouch", "--lost", lost))
+        except RuntimeError as error:
+            outcome, said = "refused", str(error)
+        if outcome != expected:
+            raise RuntimeError(f"{outcome}: {said}")
+        return said
+
+    def status(self) -> str:
+        status = json.loads(_run(self._site.operator("status", "--json")))
+        behind = [node["name"] for node in status["nodes"] if not node["caught_up"]]
+        return "healthy" if status["healthy"] else f"not healthy; behind: {behind}"
+
+    def await_health(self) -> None:
+        give_up = time.monotonic() + PATIENCE_S
+        while time.monotonic() < give_up:
+            with contextlib.suppress(RuntimeError):
+                if self.status() == "healthy":
+                    return
+            time.sleep(1)
+        raise RuntimeError(self.status())
+
+    def resume_sales(self) -> None:
+        self.await_health()
+        for sale in self._site.record.iterdir():
+            asyncio.run(self._as_staff("POST", f"/v1/sales/{sale.name}/resume", {}))
+
+    def storm(self, seconds: float, begins: float) -> None:
+        share = 0.1 if self._rehearsal else 1
+        name = f"storm-{len(self.storms) + 1}"
+        size = ["--watchers", int(STORM_WATCHERS * share), "--seconds", int(seconds)]
+        size += ["--bids", int(STORM_RATE * share * int(seconds))]
+        command = [self._site.gavel, "load", "hot-lot", *size, *self._site.client_options]
+        command += ["--not-before", rfc3339(self._start + begins)]
+        command += ["--json", "--out", self._site.work / name]
+        self.storms.append(self._processes.spawn(name, command))
+
+    def add_timers(self, count: int, due: float) -> None:
+        sizes = [min(LOTS_A_SALE, count - first) for first in range(0, count, LOTS_A_SALE)]
+        with ThreadPoolExecutor(IMPORTS_AT_ONCE) as pool:
+            list(pool.map(lambda size: asyncio.run(self._add_sale(size, due)), sizes))
+
+    async def _add_sale(self, size: int, due: float) -> None:
+        path = f"/v1/sales/timers-{uuid.uuid4().hex[:8]}"
+        await self._as_staff("PUT", path, {"title": "Timers", "currency": "GBP"})
+        spec: Json = {"title": "A timer", "opening": 100, "ends_at": rfc3339(self._start + due)}
+        for first in range(0, size, LOTS_A_REQUEST):
+            numbers = range(first, min(first + LOTS_A_REQUEST, size))
+            lots = [{"lot": str(number), **spec} for number in numbers]
+            await self._as_staff("POST", f"{path}/lots", lots)
+
+    async def _as_staff(self, method: str, path: str, body: object) -> None:
+        token, key = self._site.token_file.read_text().strip(), uuid.uuid4().hex
+        for url in self._site.gateway_urls * 10:
+            status, text = await Http(url).call(method, path, token, body, key)
+            if status not in (NO_ANSWER, 429, 503):
+                break
+            await asyncio.sleep(0.5)
+        if status not in (200, 201):
+            raise RuntimeError(f"{method} {path}: {status} {text}")

@@ -1,0 +1,102 @@
+"""One machine's part in a run. It follows the client's clock, and takes no orders."""
+
+import json
+import shutil
+import sys
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
+from audit.record import Clock
+from audit.staff import LEAD_IN_S
+
+from .actions import Actions
+from .counters import PROBE_GAP_S, watch
+from .pace import Pace
+from .processes import Processes
+from .site import AUDIT, Site
+from .timetable import CLIENT, Timetable
+
+STEPS, PHASES, FIGURES = "steps.jsonl", "phases.txt", "figures.json"
+RECOVERIES = ".recoveries"
+AFTERMATH_S = 120
+
+
+def found(site: Site) -> None:
+    """Starts this machine's nodes for the first time. The client waits for a healthy cluster."""
+    for node in site.here:
+        if node != CLIENT:
+            Actions(site, node).start(founding=True)
+    if CLIENT in site.here:
+        Actions(site, CLIENT).await_health()
+
+
+class Machine:
+    def __init__(self, site: Site, timetable: Timetable, start: float, rehearsal: bool) -> None:
+        self._site = site
+        self._timetable = timetable
+        self._start = start
+        self._rehearsal = rehearsal
+        self._clock = Clock()
+        self._pace = Pace(self._clock, start)
+        self._processes = Processes(site)
+
+    def follow(self, since: float) -> None:
+        """Skips the steps before `since`, which were done before the machine lost power."""
+        watch(self._site, self._processes, self._clock, self._pace)
+        with ThreadPoolExecutor(len(self._site.here)) as pool:
+            list(pool.map(partial(self._play, since), self._site.here))
+        if CLIENT not in self._site.here:
+            self._wait_until(self._timetable.now + AFTERMATH_S)
+
+    def _wait_until(self, at: float) -> None:
+        while (left := at - self._pace.elapsed()) > 0:
+            time.sleep(min(left, PROBE_GAP_S))
+
+    def _note(self, node: str, action: str, due: float, work: Callable[[], object]) -> None:
+        self._wait_until(due)
+        began, failed = self._clock.now(), False
+        try:
+            result = work()
+        except (OSError, RuntimeError, ValueError) as error:
+            result, failed = str(error), True
+        times = {"due": due, "began": began, "ended": self._clock.now()}
+        line = {"node": node, "action": action, **times, "failed": failed, "result": result}
+        with (self._site.out / STEPS).open("a") as file:
+            print(json.dumps(line), file=file)
+
+    def _play(self, since: float, node: str) -> None:
+        actions = Actions(self._site, node, self._start, self._rehearsal)
+        if node == CLIENT:
+            self._wait_until(-LEAD_IN_S)
+            checker = self._processes.spawn("record", self._record_command())
+        for number in range(self._timetable.busy_loops if node in self._site.ledgers else 0):
+            self._processes.spawn(f"busy-{number}", [sys.executable, "-c", "while True: pass"])
+        for step in sorted(self._timetable.steps, key=lambda step: step.at):
+            if step.node == node and step.at >= since:
+                work = partial(getattr(actions, step.action), *step.values)
+                self._note(node, step.action, step.at, work)
+        if node == CLIENT:
+            for process in (checker, *actions.storms):
+                process.wait()
+            self._note(node, "await_health", self._timetable.now, actions.await_health)
+            self._note(node, "judge", self._timetable.now, self._judge)
+
+    def _record_command(self) -> list[object]:
+        load = ["--rate", self._timetable.rate, "--sales", self._timetable.sales]
+        load += ["--seconds", self._timetable.seconds_of_lots, "--patience", 300]
+        return [*AUDIT, "record", self._site.record, *self._site.client_options, *load]
+
+    def _judge(self) -> None:
+        """The record is large, so it is judged where it lies."""
+        out = self._site.out
+        for timeline in self._site.work.glob("storm-*/timeline.csv"):
+            shutil.copy(timeline, out / f"{timeline.parent.name}.csv")
+        for table in self._site.work.glob("storm-*/recoveries.csv"):
+            shutil.copy(table, out / f"{table.parent.name}{RECOVERIES}")
+        marks = [(period.at, period.name) for period in self._timetable.periods]
+        marks.append((self._timetable.now, "the end"))
+        (out / PHASES).write_text("".join(f"{self._start + at} {name}\n" for at, name in marks))
+        options = ["--phases", out / PHASES, "--figures", out / FIGURES, "--workers", 6]
+        self._processes.spawn("judge", [*AUDIT, "judge", self._site.record, *options]).wait()

@@ -1,0 +1,79 @@
+"""Where a run's nodes and files are, and the command lines that follow from that."""
+
+import sys
+from dataclasses import dataclass
+from pathlib import Path
+
+from .timetable import ACCOUNTS, GATEWAYS
+
+PORTS = {"gateway": 8079, "probe": 8170, "tap": 8178, ACCOUNTS: 8179, "ledger": 8179}
+AUDIT = [sys.executable, "-m", "audit"]
+
+
+@dataclass
+class Site:
+    hosts: dict[str, str]
+    host: str
+    gavel: Path
+    secrets: Path
+    token_file: Path
+    disk: Path
+    witness: Path
+    work: Path
+    out: Path
+
+    @property
+    def here(self) -> list[str]:
+        return [node for node, host in self.hosts.items() if host == self.host]
+
+    @property
+    def ledgers(self) -> list[str]:
+        return [node for node in self.hosts if node.startswith("ledger")]
+
+    @property
+    def gateway_urls(self) -> list[str]:
+        return [self.url(gateway) for gateway in GATEWAYS]
+
+    @property
+    def record(self) -> Path:
+        return self.work / "record"
+
+    @property
+    def losing_replies(self) -> Path:
+        return self.work / "losing-replies"
+
+    def address(self, node: str) -> str:
+        kind, _, number = node.partition("-")
+        return f"{self.hosts[ACCOUNTS if node == 'tap' else node]}:{PORTS[kind] + int(number or 0)}"
+
+    def url(self, node: str) -> str:
+        return f"http://{self.address(node)}"
+
+    def command(self, node: str, founding: bool) -> list[object]:
+        if node == "tap":
+            relay = ["--listen", self.address(node), "--accounts", self.url(ACCOUNTS)]
+            return [*AUDIT, "tap", self.out, *relay, "--lose-replies-while", self.losing_replies]
+        kind = node.partition("-")[0]
+        line = [self.gavel, kind, "--listen", self.address(node), "--secrets", self.secrets]
+        if kind == ACCOUNTS:
+            return [*line, "--data", self.disk / node, "--plain-http"]
+        if kind == "gateway":
+            return [*line, "--name", node, "--ledger", self._seeds, "--plain-http"]
+        line += ["--name", node, "--data", self.disk / node, "--witness", self.witness / node]
+        line += ["--seed", self._seeds, "--accounts", f"{self.url('tap')}/v1/settlements"]
+        if founding:
+            members = ",".join(f"{name}={self.address(name)}" for name in self.ledgers)
+            line += ["--found", members, "--replicas", len(self.ledgers)]
+        return line
+
+    def operator(self, *words: object) -> list[object]:
+        return [self.gavel, *words, "--ledger", self._seeds, "--secrets", self.secrets]
+
+    @property
+    def client_options(self) -> list[object]:
+        servers = ["--gateways", ",".join(self.gateway_urls), "--accounts", self.url(ACCOUNTS)]
+        return [*servers, "--token-file", self.token_file]
+
+    @property
+    def _seeds(self) -> str:
+        return ",".join(map(self.address, self.ledgers))

@@ -1,0 +1,153 @@
+"""What a timetable is made of. Times are seconds from the checker's first bid."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+from typing import Literal, NamedTuple
+
+CLIENT, ACCOUNTS = "client", "accounts"
+GATEWAYS = ("gateway-1", "gateway-2")
+Names = tuple[str, ...]
+
+# A storm is launched 16 s before its first fault, and holds its bids for 11 s while it connects.
+STORM_CONNECTS_S = 11
+STORM_EARLY_S = 6
+STORM_LEAD_IN_S = 10
+# How far a fault from outside may stray from its time. No quorum is declared only within that.
+STRAY_S = 1
+
+Action = Literal[
+    "start",
+    "kill",
+    "kill_survivor",
+    "pause",
+    "wake",
+    "crawl",
+    "freeze_disk",
+    "thaw_disk",
+    "fill_disk",
+    "free_disk",
+    "copy_disk",
+    "restore_old_disk",
+    "damage_disk",
+    "empty_disk",
+    "lose_witness",
+    "shift_clock",
+    "lose_replies",
+    "pass_replies",
+    "back_up",
+    "restore",
+    "resume_sales",
+    "vouch",
+    "status",
+    "storm",
+    "add_timers",
+]
+Fault = Literal[
+    "partition",
+    "one_way_partition",
+    "heal",
+    "cap_disk",
+    "lossy_network",
+    "lift_conditions",
+    "power_off",
+    "destroy",
+    "replace",
+    "power_on",
+]
+
+
+class Step(NamedTuple):
+    """Something that a node's own machine does."""
+
+    at: float
+    node: str
+    action: Action
+    values: tuple[float | str, ...]
+
+
+class OutsideStep(NamedTuple):
+    """Something that whatever hosts the machines does to them."""
+
+    at: float
+    fault: Fault
+    sides: tuple[Names, ...]
+
+
+class Aim(NamedTuple):
+    """What a phase must meet. In every phase, an error must also come within 3 s."""
+
+    gap_ms: int | None = 1000
+    errors: Names = ()
+    no_election: bool = False
+    replaced: Names = ()  # Within 2 s, these must own none of the shards that they did.
+    resumes: bool = True
+    stale: bool = False
+    close_late_ms: int | None = None
+    first_answer_ms: int | None = None
+
+
+class Period(NamedTuple):
+    at: float
+    name: str
+    aim: Aim
+
+
+@dataclass
+class Timetable:
+    replicas: int
+    rate: int
+    sales: int = 12
+    busy_loops: int = 0
+    now: float = 0
+    steps: list[Step] = field(default_factory=list)
+    outside: list[OutsideStep] = field(default_factory=list)
+    periods: list[Period] = field(default_factory=list)
+
+    @property
+    def ledgers(self) -> Names:
+        return tuple(f"ledger-{number + 1}" for number in range(self.replicas))
+
+    @property
+    def nodes(self) -> Names:
+        return (*self.ledgers, *GATEWAYS, ACCOUNTS, CLIENT)
+
+    @property
+    def minorities(self) -> list[Names]:
+        """Three largest minorities, which between them hold every ledger."""
+        size, ring = self.replicas // 2, self.ledgers * 2
+        return [ring[turn * size :][:size] for turn in range(3)]
+
+    @property
+    def seconds_of_lots(self) -> float:
+        """An outage gives back its time and as much again, so fewer lots last until the end."""
+        spans = zip(self.periods, self.periods[1:])
+        return self.now + 10 - 2 * sum(b.at - a.at for a, b in spans if a.name.startswith("!"))
+
+    @property
+    def outages(self) -> list[tuple[float, float]]:
+        """The periods in which no bid need succeed. A recovery is not one of them."""
+        ends = [period.at for period in self.periods[1:]] + [self.now]
+        return [(p.at, end) for p, end in zip(self.periods, ends) if not p.aim.resumes]
+
+    def others(self, nodes: Names) -> Names:
+        return tuple(node for node in self.nodes if node not in nodes)
+
+    def do(self, nodes: Names, action: Action, *values: float | str, after: float = 0) -> None:
+        self.steps += [Step(self.now + after, node, action, values) for node in nodes]
+
+    def inflict(self, fault: Fault, *sides: Names, after: float = 0) -> None:
+        self.outside.append(OutsideStep(self.now + after, fault, sides))
+
+    def hold(self, seconds: float, name: str, aim: Aim) -> None:
+        self.periods.append(Period(self.now, name, aim))
+        self.now += seconds
+
+    @contextmanager
+    def storm(self) -> Iterator[None]:
+        """A hot-lot storm runs through everything that is added within."""
+        launched = self.now - STORM_EARLY_S
+        self.hold(STORM_LEAD_IN_S, "a storm begins", Aim())
+        yield
+        begins = launched + STORM_CONNECTS_S
+        self.steps.append(Step(launched, CLIENT, "storm", (self.now - begins, begins)))

@@ -1,0 +1,98 @@
+package gavel.cli.fuzz;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.cli.Failure;
+import gavel.cli.Secrets;
+import gavel.cli.operator.RestoreCommand;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+/** The files that operators hand to commands. */
+class FileFuzzTest {
+  /** Format 1, of the demo sales after a few bids. */
+  private static final Path BACKUP = Path.of("src/test/resources/demo.backup");
+
+  private final Damage damage = new Damage();
+  @TempDir Path temp;
+
+  @Test
+  void aDamagedBackupIsRefusedUnlessItsContentIsWhole() throws IOException {
+    byte[] good = Files.readAllBytes(BACKUP);
+    assertThat(restores(good)).isTrue();
+    for (int round = 0; round < Damage.rounds(150); round++) {
+      if (restores(damage.bytes(good))) {
+        assertThat(unpacked(temp.resolve("backup"))).isEqualTo(unpacked(BACKUP));
+      }
+    }
+  }
+
+  @Test
+  void damageUnderAGoodChecksumIsRestoredOrRefused() throws IOException {
+    byte[] content = unpacked(BACKUP);
+    int refused = 0;
+    for (int round = 0; round < Damage.rounds(60); round++) {
+      var packed = new ByteArrayOutputStream();
+      try (var gzip = new GZIPOutputStream(packed)) {
+        gzip.write(damage.bytes(content));
+      }
+      refused += restores(packed.toByteArray()) ? 0 : 1;
+    }
+    assertThat(refused).isPositive();
+  }
+
+  /** A refusal must be in words, and leave the folder ready for another try. */
+  private boolean restores(byte[] backup) throws IOException {
+    Path file = Files.write(temp.resolve("backup"), backup);
+    Path bookings = Files.writeString(temp.resolve("bookings"), "");
+    Path data = Files.createTempDirectory(temp, "data");
+    var restore = new RestoreCommand();
+    new CommandLine(restore)
+        .setOut(new PrintWriter(new StringWriter()))
+        .parseArgs(file.toString(), "--name=a", "--data=" + data, "--bookings=" + bookings);
+    try {
+      return restore.call() == 0;
+    } catch (Failure refusal) {
+      assertThat(refusal).hasMessageContaining("not a backup");
+      assertThat(List.of(data.resolve("log"), data.resolve("state"))).noneMatch(Files::exists);
+      return false;
+    } finally {
+      try (var written = Files.walk(data)) {
+        for (Path path : written.toList().reversed()) {
+          Files.delete(path);
+        }
+      }
+    }
+  }
+
+  private static byte[] unpacked(Path file) throws IOException {
+    try (var in = new GZIPInputStream(Files.newInputStream(file))) {
+      return in.readAllBytes();
+    }
+  }
+
+  @Test
+  void aSecretsFileNeverYieldsAnEmptySecret() throws IOException {
+    Path file = temp.resolve("secrets");
+    for (int round = 0; round < Damage.rounds(1_000); round++) {
+      String text = damage.text("token=one\ncluster=new, old\n");
+      Files.writeString(file, text, ISO_8859_1);
+      try {
+        assertThat(Secrets.read(file).cluster()).as(text).isNotEmpty().doesNotContain("");
+      } catch (Failure refusal) {
+        assertThat(refusal).hasMessageContaining(file.toString());
+      }
+    }
+  }
+}

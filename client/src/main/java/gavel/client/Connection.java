@@ -1,0 +1,135 @@
+package gavel.client;
+
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.WebSocket;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** One WebSocket to a gateway, and its pulse. It is used, and reports, on its stream's thread. */
+final class Connection implements WebSocket.Listener {
+  interface Events {
+    void opened(Connection connection);
+
+    void received(Connection connection, String json, Instant at);
+
+    void lost(Connection connection);
+  }
+
+  static final Duration CHECK_EVERY = Duration.ofMillis(100);
+  static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  /** A busy stream is pinged only for the clock's sake. */
+  private static final Duration PING_AT_LEAST = Duration.ofSeconds(10);
+
+  /** Its gateway's place in the client's list. */
+  final int through;
+
+  private final Executor thread;
+  private final Events events;
+  private final CompletableFuture<WebSocket> opened = new CompletableFuture<>();
+  private final StringBuilder text = new StringBuilder();
+  private final Map<Long, Instant> pings = new HashMap<>();
+  // A WebSocket takes one message at a time, so sends are chained.
+  private CompletableFuture<WebSocket> sending = opened;
+  private long nextPing;
+
+  // Counted in checks, so that a pause of this process does not pass for the gateway's.
+  private int quietChecks;
+  private int checksSincePing;
+
+  Connection(int through, Executor thread, Events events) {
+    this.through = through;
+    this.thread = thread;
+    this.events = events;
+  }
+
+  void open(HttpClient http, URI gateway) {
+    URI uri = URI.create(gateway.resolve("/v1/stream").toString().replaceFirst("http", "ws"));
+    http.newWebSocketBuilder()
+        .connectTimeout(TIMEOUT)
+        .buildAsync(uri, this)
+        .exceptionally(
+            _ -> {
+              reportLoss();
+              return null;
+            });
+  }
+
+  void send(Map<String, Object> message) {
+    String json = Json.MAPPER.writeValueAsString(message);
+    sending = sending.thenCompose(socket -> socket.sendText(json, true));
+  }
+
+  void ping() {
+    checksSincePing = 0;
+    pings.put(++nextPing, Instant.now());
+    send(Map.of("type", "ping", "id", nextPing));
+  }
+
+  /** When the ping that a pong answers was sent, if it was. */
+  @Nullable Instant takePing(long id) {
+    return pings.remove(id);
+  }
+
+  /** Makes one check, with a ping if one is due. */
+  boolean isSilent() {
+    if (++quietChecks == LotStream.QUIET.dividedBy(CHECK_EVERY)
+        || ++checksSincePing >= PING_AT_LEAST.dividedBy(CHECK_EVERY)) {
+      ping();
+    }
+    return quietChecks >= LotStream.SILENCE.dividedBy(CHECK_EVERY);
+  }
+
+  void abort() {
+    opened.thenAccept(WebSocket::abort);
+  }
+
+  @Override
+  public void onOpen(WebSocket socket) {
+    opened.complete(socket);
+    thread.execute(() -> events.opened(this));
+    socket.request(1);
+  }
+
+  @Override
+  public @Nullable CompletionStage<?> onText(WebSocket socket, CharSequence part, boolean last) {
+    text.append(part);
+    if (!last) {
+      socket.request(1);
+      return null;
+    }
+    String json = text.toString();
+    text.setLength(0);
+    Instant received = Instant.now();
+    // The next message is asked for only now, so a slow listener skips versions at the gateway.
+    thread.execute(
+        () -> {
+          socket.request(1);
+          quietChecks = 0;
+          events.received(this, json, received);
+        });
+    return null;
+  }
+
+  @Override
+  public @Nullable CompletionStage<?> onClose(WebSocket socket, int status, String reason) {
+    reportLoss();
+    return null;
+  }
+
+  @Override
+  public void onError(WebSocket socket, Throwable error) {
+    reportLoss();
+  }
+
+  private void reportLoss() {
+    thread.execute(() -> events.lost(this));
+  }
+}

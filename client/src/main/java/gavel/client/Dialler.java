@@ -1,0 +1,159 @@
+package gavel.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a stream connected. While its connection is lost or silent, gateways are tried in turn, and
+ * the first connection to open or speak is kept. Used on the stream's thread.
+ */
+final class Dialler implements Connection.Events {
+  interface Listener {
+    /** A new connection is about to be chosen. */
+    void greet(Connection fresh);
+
+    /** This is the connection from now on. It may be the old one, after a silence. */
+    void chosen(Connection connection);
+
+    /** The connection is lost or silent. */
+    void doubted();
+
+    void received(Connection connection, String json, Instant at);
+  }
+
+  private final HttpClient http;
+  private final List<URI> gateways;
+  private final ScheduledExecutorService thread;
+  private final Listener listener;
+
+  /** The attempts under way while there is no connection, or a silent one. */
+  private final List<Connection> opening = new ArrayList<>();
+
+  private int gateway;
+  private int failures;
+  private @Nullable Connection connection;
+  private @Nullable Future<?> nextAttempt;
+
+  Dialler(HttpClient http, List<URI> gateways, ScheduledExecutorService thread, Listener listener) {
+    this.http = http;
+    this.gateways = gateways;
+    this.thread = thread;
+    this.listener = listener;
+    this.gateway = ThreadLocalRandom.current().nextInt(gateways.size());
+  }
+
+  void start() {
+    thread.execute(this::connect);
+    long period = Connection.CHECK_EVERY.toMillis();
+    var _ = thread.scheduleWithFixedDelay(this::checkPulse, period, period, MILLISECONDS);
+  }
+
+  @Nullable Connection connection() {
+    return connection;
+  }
+
+  /** Notes that a gateway has answered, so that the next search starts promptly. */
+  void succeeded() {
+    failures = 0;
+  }
+
+  void abortAll() {
+    if (connection != null) {
+      connection.abort();
+    }
+    opening.forEach(Connection::abort);
+  }
+
+  @Override
+  public void opened(Connection fresh) {
+    if (opening.contains(fresh)) {
+      listener.greet(fresh);
+      settleOn(fresh);
+      fresh.ping();
+    }
+  }
+
+  @Override
+  public void received(Connection from, String json, Instant at) {
+    if (from.equals(connection)) {
+      if (nextAttempt != null) {
+        settleOn(from);
+      }
+      listener.received(from, json, at);
+    }
+  }
+
+  @Override
+  public void lost(Connection lost) {
+    lost.abort();
+    if (lost.equals(connection)) {
+      connection = null;
+      lookElsewhere();
+    } else if (opening.remove(lost)) {
+      lookElsewhere();
+    }
+  }
+
+  private void connect() {
+    gateway = (gateway + 1) % gateways.size();
+    var fresh = new Connection(gateway, thread, this);
+    opening.add(fresh);
+    fresh.open(http, gateways.get(gateway));
+    connectAfter(LotStream.HEAD_START);
+  }
+
+  private void connectAfter(Duration least) {
+    cancelNextAttempt();
+    Duration wait = least.plus(Backoff.DEFAULT.after(failures + 1, ThreadLocalRandom.current()));
+    nextAttempt =
+        thread.schedule(
+            () -> {
+              failures++;
+              connect();
+            },
+            wait.toMillis(),
+            MILLISECONDS);
+  }
+
+  private void cancelNextAttempt() {
+    if (nextAttempt != null) {
+      nextAttempt.cancel(false);
+      nextAttempt = null;
+    }
+  }
+
+  /** Keeps this connection, and gives up every other. */
+  private void settleOn(Connection chosen) {
+    cancelNextAttempt();
+    if (connection != null && !connection.equals(chosen)) {
+      connection.abort();
+    }
+    opening.remove(chosen);
+    opening.forEach(Connection::abort);
+    opening.clear();
+    connection = chosen;
+    gateway = chosen.through;
+    listener.chosen(chosen);
+  }
+
+  private void checkPulse() {
+    if (connection != null && nextAttempt == null && connection.isSilent()) {
+      lookElsewhere();
+    }
+  }
+
+  private void lookElsewhere() {
+    connectAfter(Duration.ZERO);
+    listener.doubted();
+  }
+}

@@ -1,0 +1,111 @@
+package gavel.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.security.MessageDigest;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** A stream that holds version 1 from a scripted gateway, which has then fallen silent. */
+@Timeout(60)
+class LotStreamTest implements LotStream.Listener {
+  private static final String WEBSOCKET_GUID = "258EAFA5-E914-47DA-95CA-C5AB0DC85B11";
+
+  private final BlockingQueue<String> heard = new LinkedBlockingQueue<>();
+  private final ServerSocket gateway = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+  private final GavelClient client =
+      new GavelClient(
+          List.of(URI.create("http://localhost:" + gateway.getLocalPort())), Duration.ZERO);
+  private final LotStream stream = client.stream(null, this);
+  private Socket first;
+
+  LotStreamTest() throws IOException {}
+
+  @Override
+  public void lot(LotState state) {
+    heard.add("version " + state.version());
+  }
+
+  @Override
+  public void stale(String sale, String lot) {
+    heard.add("stale");
+  }
+
+  @BeforeEach
+  void fallSilent() throws Exception {
+    stream.watch("s", "1");
+    first = upgrade(gateway.accept());
+    send(first, 1);
+    assertThat(List.of(heard.take(), heard.take())).containsExactly("version 1", "stale");
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    stream.close();
+    client.close();
+    first.close();
+    gateway.close();
+  }
+
+  @Test
+  void movesToWhicheverConnectionOpensFirst() throws Exception {
+    try (Socket _ = gateway.accept();
+        Socket third = upgrade(gateway.accept())) {
+      send(third, 2);
+      assertThat(heard.take()).isEqualTo("version 2");
+    }
+  }
+
+  @Test
+  void keepsASlowConnectionThatSpeaksBeforeAnotherOpens() throws Exception {
+    try (Socket _ = gateway.accept()) {
+      send(first, 2);
+      assertThat(heard.take()).isEqualTo("version 2");
+    }
+  }
+
+  private static Socket upgrade(Socket socket) throws Exception {
+    String key =
+        new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8))
+            .lines()
+            .filter(line -> line.startsWith("Sec-WebSocket-Key"))
+            .findFirst()
+            .orElseThrow()
+            .replaceFirst(".*: ", "");
+    byte[] proof =
+        MessageDigest.getInstance("SHA-1").digest((key + WEBSOCKET_GUID).getBytes(UTF_8));
+    String head =
+        "HTTP/1.1 101 Switching Protocols\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
+            + "Sec-WebSocket-Accept: %s\r\n\r\n"
+                .formatted(Base64.getEncoder().encodeToString(proof));
+    socket.getOutputStream().write(head.getBytes(UTF_8));
+    return socket;
+  }
+
+  private static void send(Socket socket, int version) throws IOException {
+    byte[] state =
+        """
+        {"type":"lot","sale":"s","lot":"1","title":"A clock","version":%d,"status":"open",\
+        "price":null,"ask":10000,"bids":0,"reserve_met":true,"ends_at":"2030-01-01T00:00:00.000Z"}\
+        """
+            .formatted(version)
+            .getBytes(UTF_8);
+    socket.getOutputStream().write(new byte[] {(byte) 0x81, 126, 0, (byte) state.length});
+    socket.getOutputStream().write(state);
+  }
+}

@@ -1,0 +1,49 @@
+package gavel.gateway;
+
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
+import java.util.function.LongSupplier;
+
+/**
+ * Decides how many connections a lane accepts in a turn. A few keep a crowd of newcomers from
+ * delaying those already served. But a busy lane takes few turns, so it accepts more in each, or a
+ * bid on a new connection would wait for seconds before any deadline began.
+ */
+final class Admissions extends ChannelInboundHandlerAdapter {
+  private static final int FEWEST = 8;
+
+  /** A longer interval is more likely to be a lull than a turn. */
+  private static final long LONGEST_TURN_NANOS = 500_000_000;
+
+  // Each is more than a newcomer costs, so that newcomers alone cannot make turns ever longer.
+  private static final long PLAIN_NANOS = 500_000;
+  private static final long TLS_NANOS = 4_000_000;
+
+  private final ServerChannelRecvByteBufAllocator batch = new ServerChannelRecvByteBufAllocator();
+  private final long nanosEach;
+  private final LongSupplier nanos;
+  private long acceptedAt;
+
+  Admissions(boolean tls, LongSupplier nanos) {
+    this.nanos = nanos;
+    nanosEach = tls ? TLS_NANOS : PLAIN_NANOS;
+    acceptedAt = nanos.getAsLong();
+    // Otherwise Netty's epoll transport guesses after each connection that no other is waiting.
+    batch.respectMaybeMoreData(false).maxMessagesPerRead(FEWEST);
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    context.channel().config().setRecvByteBufAllocator(batch);
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    long now = nanos.getAsLong();
+    long turn = Math.min(now - acceptedAt, LONGEST_TURN_NANOS);
+    batch.maxMessagesPerRead(Math.max(FEWEST, (int) (turn / nanosEach)));
+    acceptedAt = now;
+    context.fireChannelReadComplete();
+  }
+}

@@ -1,0 +1,36 @@
+package gavel.gateway;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import gavel.auction.ImportSteps;
+import gavel.catalogue.BadFile;
+import gavel.catalogue.Catalogue;
+import gavel.catalogue.Hints;
+import gavel.protocol.auction.Command;
+import gavel.protocol.auction.PutLots;
+import gavel.protocol.auction.SaleTerms;
+import gavel.protocol.auction.SaleView;
+
+/** Reads a made-up catalogue and sends it nowhere, so that a real one finds its code loaded. */
+final class CatalogueRehearsal {
+  private static final int LOTS = 1000;
+
+  private CatalogueRehearsal() {}
+
+  /** Returns how many steps the catalogue would take. */
+  static int run() {
+    var file = new StringBuilder("Lot,Title,Description,LowEst,HighEst,StartPrice\r\n");
+    for (int lot = 1; lot <= LOTS; lot++) {
+      file.append(lot).append(",A Sèvres vase,\"Blue, with gilt\",£900,\"£1,200\",500\r\n");
+    }
+    var sale = SaleView.newBuilder().setTerms(SaleTerms.newBuilder().setCurrency("GBP")).build();
+    Hints hints = Hints.parse(name -> name.equals("first_close") ? "2099-01-01T12:00Z" : "");
+    try {
+      var lots = Catalogue.read(file.toString().getBytes(ISO_8859_1), sale, hints).items();
+      var whole = Command.newBuilder().setPutLots(PutLots.newBuilder().addAllLots(lots));
+      return ImportSteps.of(whole.build()).size();
+    } catch (BadFile e) {
+      throw new IllegalStateException("the made-up catalogue was refused: " + e.faults(), e);
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package gavel.gateway.api;
+
+import com.google.protobuf.ByteString;
+import gavel.auction.ImportSteps;
+import gavel.ports.Loop;
+import gavel.routing.Outcome;
+import java.util.function.Consumer;
+
+/**
+ * Repeats a request for as long as its sale is busy with an import, so that callers see a delay.
+ */
+final class ImportWait {
+  private static final long PATIENCE_MILLIS = 30_000;
+  private static final long MIN_PAUSE_MILLIS = 10;
+  private static final long MAX_PAUSE_MILLIS = 200;
+
+  /** Sends the request once. */
+  interface Attempt {
+    void make(Consumer<Outcome<ByteString>> done);
+  }
+
+  private ImportWait() {}
+
+  static void outlast(Loop loop, Attempt attempt, Consumer<Outcome<ByteString>> done) {
+    outlast(loop, loop.millis(), attempt, done);
+  }
+
+  private static void outlast(
+      Loop loop, long start, Attempt attempt, Consumer<Outcome<ByteString>> done) {
+    attempt.make(
+        outcome -> {
+          long waited = loop.millis() - start;
+          if (outcome instanceof Outcome.Done<ByteString>(ByteString bytes)
+              && bytes.equals(ImportSteps.WAIT)
+              && waited < PATIENCE_MILLIS) {
+            long pause = Math.clamp(waited / 10, MIN_PAUSE_MILLIS, MAX_PAUSE_MILLIS);
+            loop.schedule(pause * 1_000_000, () -> outlast(loop, start, attempt, done));
+          } else {
+            done.accept(outcome);
+          }
+        });
+  }
+}

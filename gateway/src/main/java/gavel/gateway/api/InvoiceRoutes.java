@@ -1,0 +1,100 @@
+package gavel.gateway.api;
+
+import gavel.auction.Money;
+import gavel.gateway.json.MoneyJson;
+import gavel.protocol.auction.Invoice;
+import gavel.protocol.auction.InvoicePage;
+import gavel.protocol.auction.Query;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Whole invoices, read from the ledger a few lines at a time so that no bid waits behind them. */
+final class InvoiceRoutes {
+  private static final int LINES_A_READ = 100;
+
+  /** A page ends with the read that brings it to this many lines. */
+  private static final int LINES_A_PAGE = 5_000;
+
+  private final Call call;
+  private final List<Invoice> invoices = new ArrayList<>();
+
+  private InvoiceRoutes(Call call) {
+    this.call = call;
+  }
+
+  static void one(Call call) {
+    var reader = new InvoiceRoutes(call);
+    reader.read(
+        BidderRoutes.about(call.request(), Query.Kind.INVOICE),
+        start ->
+            reader.complete(
+                start.toBuilder(),
+                whole ->
+                    call.offLane(
+                        () -> Responses.ok(out -> MoneyJson.invoice(out, whole)), call::reply)));
+  }
+
+  static void list(Call call) {
+    new InvoiceRoutes(call).readAfter(call.request().parameter("after"));
+  }
+
+  private void readAfter(String buyer) {
+    call.read(
+        call.request()
+            .query(Query.Kind.INVOICES)
+            .setAfter(buyer)
+            .setLimit(call.request().limit() - invoices.size())
+            .setMaxLines(LINES_A_READ),
+        result -> Call.unrefused(result).getInvoices(),
+        this::add);
+  }
+
+  private void add(InvoicePage page) {
+    if (page.getInvoicesCount() == 0) {
+      carryOn("");
+      return;
+    }
+    invoices.addAll(page.getInvoicesList());
+    complete(
+        invoices.removeLast().toBuilder(),
+        whole -> {
+          invoices.add(whole);
+          carryOn(page.getNext());
+        });
+  }
+
+  private void carryOn(String next) {
+    int lines = invoices.stream().mapToInt(Invoice::getLinesCount).sum();
+    if (next.isEmpty() || invoices.size() == call.request().limit() || lines >= LINES_A_PAGE) {
+      call.offLane(
+          () -> Responses.page("invoices", invoices, MoneyJson::invoice, next), call::reply);
+    } else {
+      readAfter(next);
+    }
+  }
+
+  /** Adds the lines that did not fit the invoice's first read. */
+  private void complete(Invoice.Builder invoice, Consumer<Invoice> done) {
+    if (invoice.getNext().isEmpty()) {
+      done.accept(invoice.build());
+      return;
+    }
+    read(
+        call.request()
+            .query(Query.Kind.INVOICE)
+            .setBidder(invoice.getBuyer().getBidder())
+            .setAfter(invoice.getNext()),
+        more ->
+            complete(
+                invoice
+                    .addAllLines(more.getLinesList())
+                    .setTotals(Money.add(invoice.getTotals(), 1, more.getTotals()))
+                    .setNext(more.getNext()),
+                done));
+  }
+
+  private void read(Query.Builder query, Consumer<Invoice> next) {
+    call.read(query.setMaxLines(LINES_A_READ), result -> Call.unrefused(result).getInvoice(), next);
+  }
+}

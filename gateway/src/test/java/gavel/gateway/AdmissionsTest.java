@@ -1,0 +1,96 @@
+package gavel.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.transport.Sockets;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class AdmissionsTest {
+  private static final int WAITING = 100;
+
+  @Test
+  void shortTurnsAcceptAFew() throws Exception {
+    assertThat(batches(false, 1)).hasSize(13).startsWith(8, 8, 8);
+  }
+
+  @Test
+  void longTurnsAcceptMore() throws Exception {
+    assertThat(batches(false, 100)).containsExactly(8, 92);
+    assertThat(batches(true, 100)).containsExactly(8, 25, 25, 25, 17);
+  }
+
+  /** How many waiting connections each turn accepts, if turns are this long. */
+  private static List<Integer> batches(boolean tls, long turnMillis) throws Exception {
+    AtomicLong clock = new AtomicLong();
+    BlockingQueue<Integer> turns = new LinkedBlockingQueue<>();
+    List<Socket> clients = new ArrayList<>();
+    EventLoopGroup loops = Sockets.loops("test", 1);
+    try {
+      Channel listener =
+          new ServerBootstrap()
+              .group(loops)
+              .channelFactory(Sockets.servers(loops))
+              .option(ChannelOption.AUTO_READ, false)
+              .handler(new Admissions(tls, () -> clock.getAndAdd(turnMillis * 1_000_000)))
+              .childHandler(new ChannelInboundHandlerAdapter())
+              .bind(InetAddress.getLoopbackAddress(), 0)
+              .sync()
+              .channel();
+      listener.pipeline().addFirst(new Counter(turns));
+      InetSocketAddress address = (InetSocketAddress) listener.localAddress();
+      while (clients.size() < WAITING) {
+        clients.add(new Socket(address.getAddress(), address.getPort()));
+      }
+      listener.config().setAutoRead(true);
+      List<Integer> batches = new ArrayList<>();
+      for (int accepted = 0; accepted < WAITING; accepted += batches.getLast()) {
+        batches.add(turns.take());
+      }
+      return batches;
+    } finally {
+      for (Socket client : clients) {
+        client.close();
+      }
+      loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
+    }
+  }
+
+  private static final class Counter extends ChannelInboundHandlerAdapter {
+    private final BlockingQueue<Integer> turns;
+    private int accepted;
+
+    Counter(BlockingQueue<Integer> turns) {
+      this.turns = turns;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object connection) {
+      accepted++;
+      ((Channel) connection).unsafe().closeForcibly();
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+      turns.add(accepted);
+      accepted = 0;
+      context.fireChannelReadComplete();
+    }
+  }
+}

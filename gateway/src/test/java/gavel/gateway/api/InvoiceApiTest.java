@@ -1,0 +1,35 @@
+package gavel.gateway.api;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class InvoiceApiTest extends ApiFixture {
+  @Test
+  void invoicesAndPagesThatTakeSeveralReadsArriveWhole() {
+    put(SALE, admin, "{'title':'T','currency':'GBP','registration':'open','soft_close_ms':0}");
+    String lot = "{'lot':'%d','title':'Vase','opening':100,'ends_at':'" + IN_A_MINUTE + "'}";
+    post(
+            SALE + "/lots",
+            admin,
+            IntStream.range(0, 400).mapToObj(lot::formatted).collect(joining(",", "[", "]")))
+        .is(201, "created=400");
+    // 150 buyers have a lot each, and one in the middle of them has 250.
+    for (int n = 0; n < 400; n++) {
+      String buyer = bidder(n < 150 ? "b" + (100 + n) : "b130x");
+      String uri = SALE + "/lots/" + n + "/bids";
+      send("POST", uri, buyer, "{\"amount\":100}", "Idempotency-Key", "k" + n).is(201);
+    }
+    ledger.pass(61_000);
+
+    String[] whole = {"lines/0/lot=150", "lines/249/lot=399", "totals/total=25000"};
+    get(SALE + "/my/invoice", bidder("b130x")).is(200, whole);
+    Reply dealer = get(SALE + "/invoices/b130x", admin).is(200, whole);
+    Reply first = get(SALE + "/invoices", admin).is(200, "next=b198");
+    assertThat(first.json().get("invoices")).hasSize(100).element(31).isEqualTo(dealer.json());
+    Reply second = get(SALE + "/invoices?after=b198", admin).is(200, "next=null");
+    assertThat(second.json().get("invoices")).hasSize(51);
+  }
+}

@@ -1,0 +1,116 @@
+package gavel.ledger;
+
+import com.google.protobuf.ByteString;
+import gavel.ports.Loop;
+import gavel.protocol.wire.Reply.Status;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+
+/**
+ * The commands that an owner has yet to log. It is bounded in time as well as in size: a command
+ * that is applied after its gateway gave up on it comes back as a retry, and an owner that works
+ * through such commands answers nobody.
+ */
+final class Backlog {
+  /** Small enough that applying one entry keeps nothing else waiting for long. */
+  static final int BATCH_COMMANDS = 512;
+
+  private static final int BATCH_BYTES = 128 << 10;
+  private static final int MAX_COMMANDS = 50_000;
+  private static final long MAX_BYTES = 64L << 20;
+
+  /** A command that has waited this long is refused, with a second of its gateway's wait left. */
+  static final long LONGEST_MILLIS = 1300;
+
+  /** Under overload, new commands are refused while the oldest has waited this long. */
+  private static final long FULL_MILLIS = 400;
+
+  /** Overload is a recent refusal, or more waiting than a hiccup leaves in an evening's storm. */
+  private static final long RECENT_MILLIS = 1000;
+
+  private static final int HICCUP_COMMANDS = 16_384;
+
+  /** A command in the queue. The owner's own are never refused. */
+  record Waiting(ByteString command, Answer answer, long since, boolean own) {}
+
+  private final Loop loop;
+  private final Deque<Waiting> queue = new ArrayDeque<>();
+  private long bytes;
+  private long heldUntil = Long.MIN_VALUE;
+  private long overloadedUntil = Long.MIN_VALUE;
+
+  Backlog(Loop loop) {
+    this.loop = loop;
+  }
+
+  /** Queues a client's command, or refuses it. */
+  void offer(ByteString command, Answer answer) {
+    long now = loop.millis();
+    boolean overloaded = now < overloadedUntil || queue.size() >= HICCUP_COMMANDS;
+    if (queue.size() >= MAX_COMMANDS
+        || bytes >= MAX_BYTES
+        || (overloaded && oldestWaited(FULL_MILLIS, now))) {
+      refuse(answer, now);
+    } else {
+      add(new Waiting(command, answer, now, false));
+    }
+  }
+
+  void addOwn(ByteString command, Answer answer) {
+    add(new Waiting(command, answer, loop.millis(), true));
+  }
+
+  /** Notes that nothing may be logged just now, as in a hand-over, which is no sign of overload. */
+  void hold() {
+    heldUntil = loop.millis();
+  }
+
+  boolean isEmpty() {
+    return queue.isEmpty();
+  }
+
+  boolean hasFullBatch() {
+    return queue.size() >= BATCH_COMMANDS || bytes >= BATCH_BYTES;
+  }
+
+  /** Takes the commands for one batch, and refuses those that have waited too long. */
+  List<Waiting> takeBatch() {
+    long now = loop.millis();
+    List<Waiting> batch = new ArrayList<>(Math.min(queue.size(), BATCH_COMMANDS));
+    long taken = 0;
+    while (!queue.isEmpty() && batch.size() < BATCH_COMMANDS && taken < BATCH_BYTES) {
+      boolean late = oldestWaited(LONGEST_MILLIS, now);
+      Waiting next = queue.remove();
+      bytes -= next.command().size();
+      if (late && !next.own()) {
+        refuse(next.answer(), now);
+      } else {
+        batch.add(next);
+        taken += next.command().size();
+      }
+    }
+    return batch;
+  }
+
+  void abandon() {
+    queue.forEach(unlogged -> unlogged.answer().fail(Status.NOT_OWNER));
+  }
+
+  private void refuse(Answer answer, long now) {
+    overloadedUntil = now + RECENT_MILLIS;
+    answer.fail(Status.OVERLOADED);
+  }
+
+  private void add(Waiting waiting) {
+    queue.add(waiting);
+    bytes += waiting.command().size();
+  }
+
+  /** Less than a batch waits only for the log, and so for a quorum, however long that takes. */
+  private boolean oldestWaited(long millis, long now) {
+    return queue.size() >= BATCH_COMMANDS
+        && now - Math.max(queue.element().since(), heldUntil) >= millis;
+  }
+}

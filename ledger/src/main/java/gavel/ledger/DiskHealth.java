@@ -1,0 +1,85 @@
+package gavel.ledger;
+
+import gavel.protocol.wire.Pulse;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Judges whether a node's disk is fit to own shards. It counts ticks, so that a pause of this
+ * process does not pass for a stalled disk.
+ */
+final class DiskHealth {
+  private static final Logger LOG = LoggerFactory.getLogger(DiskHealth.class);
+  private static final int STALL_TICKS = 1000 / Replicas.TICK_MILLIS;
+  private static final int SUSPECT_TICKS = 60_000 / Replicas.TICK_MILLIS;
+  private static final int REPORT_TICKS = 500 / Replicas.TICK_MILLIS;
+
+  private record Report(int syncTicks, long expires) {}
+
+  private final SyncRace race = new SyncRace();
+  private final Map<String, Report> reports = new HashMap<>();
+  private long now;
+  private long suspectUntil;
+  private boolean outrun;
+
+  /** Takes the journal's state, and the least {@link #quorumTicks} among this node's shards. */
+  void tick(boolean syncing, long syncs, IntSupplier rival) {
+    now++;
+    reports.values().removeIf(report -> report.expires() <= now);
+    boolean wasStalled = isStalled();
+    outrun = race.tick(syncing, syncs, rival);
+    boolean onRecord = now < suspectUntil;
+    if (isStalled() != wasStalled) {
+      LOG.warn(wasStalled ? "the disk is syncing again" : "the disk has stalled; giving up shards");
+    } else if (outrun && !onRecord) {
+      LOG.warn("the disk is far slower than the other replicas'; giving up shards");
+    }
+    if (isStalled() || outrun || (onRecord && race.ticksInThisSync() >= SyncRace.SLOW_TICKS)) {
+      suspectUntil = now + SUSPECT_TICKS;
+    }
+  }
+
+  boolean isStalled() {
+    return race.ticksInThisSync() >= STALL_TICKS;
+  }
+
+  /** Whether a leader should resign in this tick, to a quorum that syncs in this many. */
+  boolean yieldsTo(IntSupplier rival) {
+    return outrun && race.isOutrunBy(rival.getAsInt());
+  }
+
+  /** Whether it is falling behind, or was unfit and has not gone a minute without a slow sync. */
+  boolean isSuspect() {
+    return race.isBehind() || now < suspectUntil;
+  }
+
+  boolean wantsSync() {
+    return race.wantsSync();
+  }
+
+  void describe(Pulse.Builder pulse) {
+    pulse.setSuspectDisk(isSuspect()).setSyncMillis(race.syncTicks() * Replicas.TICK_MILLIS);
+  }
+
+  void heard(String peer, Pulse pulse) {
+    if (pulse.hasSyncMillis()) {
+      int ticks = pulse.getSyncMillis() / Replicas.TICK_MILLIS;
+      reports.put(peer, new Report(ticks, now + REPORT_TICKS));
+    }
+  }
+
+  /** How long the fastest quorum of so many voters takes to sync, if only these peers are in it. */
+  int quorumTicks(int voters, List<String> peers) {
+    return peers.stream()
+        .map(reports::get)
+        .mapToInt(report -> report == null ? SyncRace.NO_RIVAL : report.syncTicks())
+        .sorted()
+        .skip(voters / 2)
+        .findFirst()
+        .orElse(SyncRace.NO_RIVAL);
+  }
+}

@@ -1,0 +1,90 @@
+package gavel.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import gavel.protocol.wire.Reply.Status;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BacklogTest {
+  private static final ByteString BID = ByteString.copyFrom(new byte[100]);
+
+  private final StillLoop loop = new StillLoop();
+  private final Backlog backlog = new Backlog(loop);
+  private final List<Long> refusedAfter = new ArrayList<>();
+
+  /** An owner that logs 10,240 commands a second would take 5 s to work off a full queue. */
+  @ParameterizedTest
+  @ValueSource(ints = {12, 30, 200})
+  void pastCapacityEveryBatchIsFullAndWorthLogging(int offeredAMilli) {
+    int logged = 0;
+    for (loop.millis = 1; loop.millis <= 10_000; loop.millis++) {
+      offer(offeredAMilli);
+      if (loop.millis % 50 == 0) {
+        List<Backlog.Waiting> batch = backlog.takeBatch();
+        assertThat(loop.millis - batch.getFirst().since())
+            .isLessThanOrEqualTo(Backlog.LONGEST_MILLIS + 50);
+        logged += batch.size();
+      }
+    }
+    assertThat(logged).isGreaterThan(200 * Backlog.BATCH_COMMANDS * 95 / 100);
+    assertThat(refusedAfter).isNotEmpty().allMatch(millis -> millis <= Backlog.LONGEST_MILLIS + 50);
+  }
+
+  @Test
+  void aBurstThatIsWorkedOffInTimeIsNotRefused() {
+    offer(40_000);
+    for (; !backlog.isEmpty(); loop.millis += 4) {
+      backlog.takeBatch();
+    }
+    assertThat(refusedAfter).isEmpty();
+  }
+
+  @Test
+  void aStallInAnEveningsStormIsNotOverload() {
+    for (; loop.millis < 1200; loop.millis++) {
+      offer(7);
+    }
+    for (; !backlog.isEmpty(); loop.millis += 4) {
+      offer(28);
+      backlog.takeBatch();
+    }
+    assertThat(refusedAfter).isEmpty();
+  }
+
+  @Test
+  void aHandOverIsNotOverload() {
+    for (; loop.millis < 1500; loop.millis++) {
+      backlog.hold();
+      offer(7);
+    }
+    assertThat(backlog.takeBatch()).hasSize(Backlog.BATCH_COMMANDS);
+    assertThat(refusedAfter).isEmpty();
+  }
+
+  @Test
+  void theOwnersOwnCommandsOutlastTheRest() {
+    ByteString close = ByteString.copyFromUtf8("close");
+    backlog.addOwn(close, (status, _) -> assertThat(status).isEqualTo(Status.OK));
+    offer(2000);
+    loop.millis = Backlog.LONGEST_MILLIS;
+    assertThat(backlog.takeBatch().getFirst().command()).isEqualTo(close);
+    assertThat(refusedAfter).isNotEmpty();
+  }
+
+  private void offer(int count) {
+    long at = loop.millis;
+    for (int i = 0; i < count; i++) {
+      backlog.offer(
+          BID,
+          (status, _) -> {
+            assertThat(status).isEqualTo(Status.OVERLOADED);
+            refusedAfter.add(loop.millis - at);
+          });
+    }
+  }
+}

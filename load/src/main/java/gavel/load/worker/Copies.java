@@ -1,0 +1,106 @@
+package gavel.load.worker;
+
+import gavel.client.GavelClient;
+import gavel.load.wire.Reactor;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntFunction;
+
+/**
+ * Sends copies of a bid over HTTP, through other gateways, while its own gateway is silent. A
+ * stream is pinged first, so a bid that is only waiting for its owner is not copied.
+ */
+final class Copies {
+  private static final long COPY_MICROS = GavelClient.COPY_AFTER.toNanos() / 1000;
+  private static final long PING_MICROS = COPY_MICROS / 2;
+  private static final long SWEEP_MICROS = 10_000;
+
+  /** Each takes a socket, and a worker has only so many. Further bids wait without a copy. */
+  private static final int MOST_IN_FLIGHT = 3_000;
+
+  private record Sent(Sending sending, long at) {}
+
+  private final Device.Network network;
+  private final Reactor reactor;
+  private final Sending.Listener listener;
+  private final IntFunction<String> tokens;
+
+  /** Oldest first, so that the many bids which are answered in time need no timer. */
+  private final ArrayDeque<Sent> recent = new ArrayDeque<>();
+
+  private final Map<Sending, HttpLine> inFlight = new LinkedHashMap<>();
+
+  Copies(Device.Network network, Sending.Listener listener, IntFunction<String> tokens) {
+    this.tokens = tokens;
+    this.network = network;
+    this.reactor = network.reactor();
+    this.listener = listener;
+    sweep();
+  }
+
+  /** Keeps an eye on an attempt that has just been sent. */
+  void watch(Sending sending) {
+    recent.add(new Sent(sending, sending.sentAt));
+  }
+
+  /** Hangs up on the copies that were sent before this time. */
+  void expire(long sentBefore) {
+    List.copyOf(inFlight.values()).forEach(line -> line.expire(sentBefore));
+  }
+
+  private void sweep() {
+    while (!recent.isEmpty() && recent.element().at() + PING_MICROS <= reactor.now()) {
+      ping(recent.remove());
+    }
+    reactor.at(reactor.now() + SWEEP_MICROS, this::sweep);
+  }
+
+  private void ping(Sent sent) {
+    Line line = sent.sending().via;
+    if (line == null || !isWaiting(sent)) {
+      return;
+    }
+    long askedAt = reactor.now();
+    line.ping();
+    reactor.at(
+        askedAt + PING_MICROS,
+        () -> {
+          if (line.heardSince(askedAt)) {
+            ping(sent);
+          } else {
+            copy(sent, new ArrayList<>(List.of(sent.sending().gateway)));
+          }
+        });
+  }
+
+  private void copy(Sent sent, List<Integer> tried) {
+    if (!isWaiting(sent)
+        || inFlight.size() >= MOST_IN_FLIGHT
+        || tried.size() > GavelClient.MOST_COPIES
+        || tried.size() == network.gateways().size()) {
+      return;
+    }
+    int gateway = network.another(tried);
+    tried.add(gateway);
+    Sending copy = sent.sending().copy(reactor.now());
+    HttpLine line = new HttpLine(network, gateway, tokens.apply(copy.bid().bidder()), this::ended);
+    inFlight.put(copy, line);
+    line.send(copy);
+    reactor.at(reactor.now() + COPY_MICROS, () -> copy(sent, tried));
+  }
+
+  private void ended(
+      Sending copy, int gateway, boolean http, int status, String code, String body) {
+    Objects.requireNonNull(inFlight.remove(copy)).close();
+    listener.ended(copy, gateway, http, status, code, body);
+  }
+
+  private static boolean isWaiting(Sent sent) {
+    Sending sending = sent.sending();
+    return sending.via != null && sending.sentAt == sent.at() && !sending.request.answered();
+  }
+}

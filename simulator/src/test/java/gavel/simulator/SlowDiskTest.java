@@ -1,0 +1,156 @@
+package gavel.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.protocol.auction.Result;
+import gavel.protocol.directory.ReplicaStatus;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Scripted runs in which disks are slow but never stall. All times are simulated. */
+class SlowDiskTest {
+  static Stream<Arguments> clusters() {
+    return IntStream.range(0, 6).mapToObj(seed -> Arguments.of(seed, seed % 2 == 0 ? 3 : 5));
+  }
+
+  static Stream<Arguments> busyAndQuiet() {
+    return IntStream.range(0, 12)
+        .mapToObj(seed -> Arguments.of(seed, seed % 2 == 0 ? 3 : 5, seed % 4 < 2));
+  }
+
+  @ParameterizedTest
+  @MethodSource("clusters")
+  void aSlowOwnerIsReplacedAndGetsNothingBackUntilItHasRecovered(int seed, int replicas) {
+    var sale = new CalmSale(seed, replicas, false);
+    Machine slow = sale.owner();
+    slow.disk.throttle();
+    sale.world.run(2000);
+    assertThat(sale.owner()).isNotSameAs(slow);
+
+    sale.world.run(1000);
+    sale.bidding = false;
+    assertThat(sale.world.poll(() -> owns(slow), 70_000)).isFalse();
+    slow.disk.unthrottle();
+    assertThat(sale.world.poll(() -> owns(slow), 50_000)).isFalse();
+    assertThat(sale.world.poll(() -> !isSuspect(slow), 15_000)).isTrue();
+  }
+
+  @ParameterizedTest
+  @MethodSource("clusters")
+  void nobodyIsReplacedWhenAllDisksAreSlow(int seed, int replicas) {
+    var sale = new CalmSale(seed, replicas, true);
+    List<Long> tokens = sale.tokens();
+    sale.cluster.machines.forEach(machine -> machine.disk.throttle());
+    sale.world.run(20_000);
+    assertThat(sale.tokens()).isEqualTo(tokens);
+  }
+
+  /** Of five, two are slow. The seed picks them, so they may own only shards without a sale. */
+  @ParameterizedTest
+  @MethodSource("busyAndQuiet")
+  void slowDisksLoseEveryShardAndHealWithoutAnElection(int seed, int replicas, boolean busy) {
+    var sale = new CalmSale(seed, replicas, false);
+    sale.bidding = busy;
+    sale.world.run(sale.world.between(0, 1000));
+    List<Machine> fast = new ArrayList<>(sale.cluster.machines);
+    List<Machine> slow = new ArrayList<>();
+    while (slow.size() < replicas / 2) {
+      slow.add(fast.remove(sale.world.between(0, fast.size() - 1)));
+    }
+    long shards = owned(sale.cluster.machines);
+
+    slow.forEach(machine -> machine.disk.throttle());
+    assertThat(sale.world.poll(() -> owned(fast) == shards, 1600)).isTrue();
+    assertThat(sale.world.poll(() -> owned(slow) > 0, 8000)).isFalse();
+
+    List<Long> tokens = sale.tokens();
+    slow.forEach(machine -> machine.disk.unthrottle());
+    sale.world.run(5000);
+    assertThat(sale.tokens()).isEqualTo(tokens);
+  }
+
+  @ParameterizedTest
+  @MethodSource("busyAndQuiet")
+  void nobodyIsReplacedWhenAllDisksSlowDownAndRecover(int seed, int replicas, boolean busy) {
+    var sale = new CalmSale(seed, replicas, true);
+    sale.bidding = busy;
+    List<Long> tokens = sale.tokens();
+    for (int spell = 0; spell < 3; spell++) {
+      sale.cluster.machines.forEach(machine -> machine.disk.throttle());
+      sale.world.run(6000);
+      sale.cluster.machines.forEach(machine -> machine.disk.unthrottle());
+      sale.world.run(4000);
+    }
+    assertThat(sale.tokens()).isEqualTo(tokens);
+  }
+
+  @ParameterizedTest
+  @MethodSource("clusters")
+  void aSlowOwnerStaysIfTheOthersAreNoFastQuorum(int seed, int replicas) {
+    var sale = new CalmSale(seed, replicas, true);
+    Machine owner = sale.owner();
+    List<Machine> others = new ArrayList<>(sale.cluster.machines);
+    others.remove(owner);
+    others.subList(0, replicas / 2).forEach(machine -> machine.disk.throttle());
+    owner.disk.throttle();
+    long shards = owned(List.of(owner));
+    assertThat(sale.world.poll(() -> owned(List.of(owner)) < shards, 20_000)).isFalse();
+  }
+
+  @ParameterizedTest
+  @MethodSource("busyAndQuiet")
+  void aSyncThatIsLateNowAndThenMovesNothing(int seed, int replicas, boolean busy) {
+    var sale = new CalmSale(seed, replicas, false);
+    sale.bidding = busy;
+    List<Long> tokens = sale.tokens();
+    Machine starved = sale.owner();
+    for (int spell = 0; spell < 20; spell++) {
+      starved.disk.stall();
+      sale.world.run(sale.world.between(200, 500));
+      starved.disk.unstall();
+      sale.world.run(sale.world.between(300, 1500));
+    }
+    assertThat(sale.tokens()).isEqualTo(tokens);
+  }
+
+  @ParameterizedTest
+  @MethodSource("clusters")
+  void aBidThatWaitsForTheLogIsStampedWithItsArrival(int seed, int replicas) {
+    var sale = new CalmSale(seed, replicas, true);
+    sale.cluster.machines.forEach(machine -> machine.disk.throttle());
+    sale.world.run(6000);
+    List<Long> lateness = new ArrayList<>();
+    for (Bidders.Bid bid : sale.bidders.bids()) {
+      Result answer = bid.answer;
+      if (answer != null) {
+        long at = answer.hasReceipt() ? answer.getReceipt().getAt() : answer.getRefusal().getAt();
+        lateness.add(at - bid.madeAt);
+      }
+    }
+    // The stamp's slack, the clocks' skew and the network.
+    assertThat(lateness)
+        .hasSizeGreaterThan(100)
+        .allMatch(millis -> millis >= -Evidence.SKEW_MILLIS && millis <= 50);
+  }
+
+  private static boolean owns(Machine machine) {
+    return Cluster.replicasOn(machine).stream().anyMatch(ReplicaStatus::getOwner);
+  }
+
+  private static long owned(List<Machine> machines) {
+    return machines.stream()
+        .flatMap(machine -> Cluster.replicasOn(machine).stream())
+        .filter(ReplicaStatus::getOwner)
+        .count();
+  }
+
+  private static boolean isSuspect(Machine machine) {
+    Machine.Running running = machine.running();
+    return running != null && running.node().agent().status().getSuspectDisk();
+  }
+}

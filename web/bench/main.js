@@ -1,0 +1,54 @@
+import assert from "node:assert/strict";
+import { startCluster } from "../e2e/cluster.js";
+import { timeCommands } from "./commands.js";
+import { timePages } from "./pages.js";
+import { Plan } from "./plan.js";
+import { timeReading } from "./reading.js";
+import { timeRunning } from "./running.js";
+import { Stopwatch } from "./stopwatch.js";
+import { caller } from "./wire.js";
+
+/** @import { Row } from "./stopwatch.js" */
+
+/**
+ * @typedef {object} Rig
+ * @property {Awaited<ReturnType<typeof startCluster>>} cluster
+ * @property {ReturnType<typeof caller>} staff
+ * @property {Plan} plan
+ * @property {Stopwatch} watch
+ */
+
+/** @param {number} lots */
+async function measure(lots) {
+  assert.ok(lots >= 100 && lots % 100 === 0, "a size is a multiple of 100 lots");
+  const cluster = await startCluster();
+  const watch = new Stopwatch();
+  try {
+    const staff = caller(cluster.gateways[0], `${cluster.staff.token}`);
+    const rig = { cluster, staff, plan: new Plan(lots), watch };
+    for (const part of [timeRunning, timeReading, timePages, timeCommands]) await part(rig);
+    return watch.rows;
+  } finally {
+    await watch.stopNeighbour();
+    cluster.stop();
+  }
+}
+
+const sizes = process.argv.slice(2).map(Number);
+/** @type {Row[][]} */
+const runs = [];
+for (const lots of sizes) runs.push(await measure(lots));
+
+/** @param {string[]} cells */
+const print = (cells) => console.log(`| ${cells.join(" | ")} |`);
+const whole = (/** @type {number | undefined} */ figure) =>
+  figure === undefined ? "" : Math.round(figure).toLocaleString("en");
+const headings = [
+  "",
+  ...sizes.map((lots) => `${whole(lots)} lots, ms`),
+  "Other sale's slowest bid, ms",
+];
+print(headings);
+console.log(`|${"---|".repeat(headings.length)}`);
+for (const [index, { name, stall }] of runs[runs.length - 1].entries())
+  print([name, ...runs.map((rows) => whole(rows[index].ms)), whole(stall)]);

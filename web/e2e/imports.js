@@ -1,0 +1,102 @@
+import assert from "node:assert/strict";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+import { fits, press, sees } from "./browser.js";
+
+/** @import { World } from "./pages.test.js" */
+
+/** Saved by LibreOffice, with a title above the header, a formula, and real dates and amounts. */
+const WORKBOOK = fileURLToPath(new URL("catalogue.xlsx", import.meta.url));
+const LOTS = 50_000;
+const LONG = `Lot,Title,Opening\n${Array.from({ length: LOTS }, (_, n) => `${n},Vase,100\n`).join("")}`;
+
+/**
+ * @param {World} world
+ * @param {string} sale
+ * @param {string} kind
+ */
+async function createSale({ cluster }, sale, kind) {
+  const terms = { title: sale, currency: "GBP", kind, time_zone: "Europe/London" };
+  await cluster.staff.write("PUT", `/v1/sales/${sale}`, terms);
+  return `/v1/sales/${sale}`;
+}
+
+/**
+ * @param {World} world
+ * @param {string} sale
+ */
+async function importPage({ cluster, browser }, sale) {
+  const page = await browser.device();
+  await page.goto(`${cluster.gateways[0]}/staff#token=${cluster.staff.token}`);
+  await page.getByRole("link", { name: sale }).click();
+  await page.getByRole("link", { name: "Import" }).click();
+  return page;
+}
+
+/** @param {World} world */
+export async function importWorkbook(world) {
+  const { cluster } = world;
+  const api = await createSale(world, "workbook", "timed");
+  const page = await importPage(world, "workbook");
+  await page.getByLabel("Catalogue file").setInputFiles(WORKBOOK);
+  await page.getByText("How to read the file").first().click();
+  await page.getByLabel("Sheet").first().fill("Prices");
+  await press(page, "Check catalogue");
+  await sees(page, "tbody tr", "no such sheet; choose one of");
+  await page.getByLabel("Sheet").first().fill("catalogue");
+  await page.keyboard.press("Enter");
+  await sees(page, ".note", "Nothing is saved yet. The file has 3 lots: 3 new");
+  await sees(page, "[role=status]", "Columns not used: Shelf");
+  await fits(page, "staff-import-checked");
+  assert.equal((await cluster.staff.get(api)).lots, 0);
+  await press(page, "Import 3 lots");
+  await sees(page, ".note", "Imported 3 lots");
+  await sees(page, ".eyebrow", "3 lots");
+  const lots = await cluster.staff.all(`${api}/lots`, "lots");
+  assert.deepEqual(
+    lots.map(({ lot, title, ask, ends_at }) => [lot, title, ask, ends_at]),
+    [
+      ["1", "Sèvres vase", 10_000, "2099-07-01T18:00:00.000Z"],
+      ["2", "Bureau", 120_000, "2099-07-01T18:01:00.000Z"],
+      ["2A", "Rug", 4_550, "2099-07-01T18:02:00.000Z"],
+    ],
+  );
+
+  const other = await createSale(world, "by-command", "timed");
+  assert.match(cluster.gavel("import", WORKBOOK, "--sale", "by-command"), /3 new/);
+  const same = await cluster.staff.all(`${other}/lots`, "lots");
+  assert.deepEqual(
+    same.map((lot) => ({ ...lot, sale: "workbook" })),
+    lots,
+  );
+}
+
+/** @param {World} world */
+export async function importThroughFaults(world) {
+  const { cluster } = world;
+  const api = await createSale(world, "long", "live");
+  const page = await importPage(world, "long");
+  const lotCount = async () => (await cluster.staff.get(api)).lots;
+
+  const headers = { authorization: `Bearer ${cluster.staff.token}` };
+  const request = { method: "POST", headers, body: LONG };
+  const cutOff = assert.rejects(fetch(`${cluster.gateways[1]}${api}/catalogue`, request));
+  while ((await cluster.staff.get(`${api}/import`)).checked === 0) await sleep(5);
+  cluster.kill("gateway-2");
+  await cutOff;
+  assert.equal(await lotCount(), 0);
+  cluster.start("gateway-2");
+
+  const file = { name: "long.csv", mimeType: "text/csv", buffer: Buffer.from(LONG) };
+  await page.getByLabel("Catalogue file").setInputFiles(file);
+  await press(page, "Check catalogue");
+  await press(page, "Import 50,000 lots");
+  await sees(page, ".meter", /(Checked|Saved) [\d,]+ of 50,000 lots/);
+  const owner = (await cluster.staff.get(`${api}/owner`)).node;
+  cluster.kill(owner);
+  await fits(page, "staff-import-progress");
+  assert.ok([0, LOTS].includes(await lotCount()));
+  await sees(page, ".note", "Imported 50,000 lots: 50,000 new");
+  assert.equal(await lotCount(), LOTS);
+  cluster.start(owner);
+}
