@@ -1,7 +1,6 @@
 package gavel.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
 import java.net.URI;
@@ -33,6 +32,7 @@ public final class GavelClient implements AutoCloseable {
   /** The most copies that join an unanswered bid. */
   public static final int MOST_COPIES = 2;
 
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(10);
 
   private record Ending(
@@ -41,6 +41,7 @@ public final class GavelClient implements AutoCloseable {
   private final HttpClient http;
   private final List<URI> gateways;
   private final Duration patience;
+  private final Stopwatch stopwatch;
   private final AtomicInteger preferred;
   private final RetryTurns turns = new RetryTurns();
 
@@ -51,13 +52,18 @@ public final class GavelClient implements AutoCloseable {
 
   /** With the caller's own settings for TLS, proxies or threads. */
   public GavelClient(List<URI> gateways, Duration patience, HttpClient.Builder settings) {
+    this(gateways, patience, settings.connectTimeout(CONNECT_TIMEOUT), new Stopwatch());
+  }
+
+  GavelClient(
+      List<URI> gateways, Duration patience, HttpClient.Builder settings, Stopwatch stopwatch) {
     if (gateways.isEmpty()) {
       throw new IllegalArgumentException("at least one gateway is needed");
     }
-    this.http =
-        settings.version(HttpClient.Version.HTTP_1_1).connectTimeout(Duration.ofSeconds(2)).build();
+    this.http = settings.version(HttpClient.Version.HTTP_1_1).build();
     this.gateways = List.copyOf(gateways);
     this.patience = patience;
+    this.stopwatch = stopwatch;
     this.preferred = new AtomicInteger(ThreadLocalRandom.current().nextInt(gateways.size()));
   }
 
@@ -111,7 +117,7 @@ public final class GavelClient implements AutoCloseable {
 
   /** Opens a stream, which reconnects by itself until it is closed. */
   public LotStream stream(@Nullable String token, LotStream.Listener listener) {
-    return LotStream.open(http, gateways, token, listener);
+    return LotStream.open(http, gateways, token, listener, LotStream.newThread());
   }
 
   /** Only a bid has a ticket, and only a bid is copied. */
@@ -130,9 +136,9 @@ public final class GavelClient implements AutoCloseable {
       request.header("Content-Type", "application/json");
       request.method(method, BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(body)));
     }
-    long began = System.nanoTime();
+    long began = stopwatch.nanos();
     for (int attempt = 1; ; attempt++) {
-      boolean last = System.nanoTime() - began >= patience.toNanos();
+      boolean last = stopwatch.nanos() - began >= patience.toNanos();
       int first = preferred.get();
       Duration wait = Backoff.DEFAULT.after(attempt, ThreadLocalRandom.current());
       Ending ending = race(request, path, first, ticket == null ? 0 : MOST_COPIES);
@@ -150,9 +156,9 @@ public final class GavelClient implements AutoCloseable {
         wait = wait.plusSeconds(response.headers().firstValueAsLong("Retry-After").orElse(0));
       }
       preferred.compareAndSet(first, (ending.gateway() + 1) % gateways.size());
-      Thread.sleep(wait);
+      stopwatch.sleep(wait);
       if (ticket != null) {
-        ticket.awaitTurn(patience.toNanos() - (System.nanoTime() - began));
+        ticket.awaitTurn(patience.toNanos() - (stopwatch.nanos() - began));
       }
     }
   }
@@ -172,7 +178,7 @@ public final class GavelClient implements AutoCloseable {
               (response, failure) -> endings.add(new Ending(gateway, response, failure)));
           sent.add(exchange);
         }
-        Ending ending = endings.poll(COPY_AFTER.toMillis(), MILLISECONDS);
+        Ending ending = stopwatch.poll(endings, COPY_AFTER);
         if (ending != null && (ending.response() != null || ++failures == sent.size())) {
           return ending;
         }

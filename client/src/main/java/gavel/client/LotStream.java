@@ -56,12 +56,8 @@ public final class LotStream implements AutoCloseable {
     boolean stale;
   }
 
-  // All state below belongs to this thread. Events that arrive after close() are dropped.
-  private final ScheduledExecutorService thread =
-      new ScheduledThreadPoolExecutor(
-          1,
-          Thread.ofPlatform().name("gavel-stream").daemon().factory(),
-          new ThreadPoolExecutor.DiscardPolicy());
+  // All state below belongs to this thread.
+  private final ScheduledExecutorService thread;
   private final @Nullable String token;
   private final Listener listener;
   private final ServerClock clock = new ServerClock();
@@ -70,17 +66,34 @@ public final class LotStream implements AutoCloseable {
   private final Dialler dialler;
 
   private LotStream(
-      HttpClient http, List<URI> gateways, @Nullable String token, Listener listener) {
+      HttpClient http,
+      List<URI> gateways,
+      @Nullable String token,
+      Listener listener,
+      ScheduledExecutorService thread) {
+    this.thread = thread;
     this.token = token;
     this.listener = listener;
     this.dialler = new Dialler(http, gateways, thread, new Conversation());
   }
 
   static LotStream open(
-      HttpClient http, List<URI> gateways, @Nullable String token, Listener listener) {
-    LotStream stream = new LotStream(http, gateways, token, listener);
+      HttpClient http,
+      List<URI> gateways,
+      @Nullable String token,
+      Listener listener,
+      ScheduledExecutorService thread) {
+    LotStream stream = new LotStream(http, gateways, token, listener, thread);
     stream.dialler.start();
     return stream;
+  }
+
+  /** A thread for one stream. It drops events that arrive after the stream's close. */
+  static ScheduledExecutorService newThread() {
+    return new ScheduledThreadPoolExecutor(
+        1,
+        Thread.ofPlatform().name("gavel-stream").daemon().factory(),
+        new ThreadPoolExecutor.DiscardPolicy());
   }
 
   /** Server time, kept current by pings. */

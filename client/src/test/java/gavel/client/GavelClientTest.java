@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.net.http.HttpClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +25,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
+/** Scripted gateways on real sockets, and a client whose time passes only when the test says. */
+@Timeout(60)
 class GavelClientTest {
   private static final int HANG_UP = 0;
   private static final int SAY_NOTHING = 1;
@@ -34,6 +37,9 @@ class GavelClientTest {
   private final Queue<Integer> script = new ConcurrentLinkedQueue<>();
   private final List<Received> received = new CopyOnWriteArrayList<>();
   private final List<HttpServer> gateways = List.of(gateway(), gateway());
+  private final ManualStopwatch stopwatch = new ManualStopwatch();
+  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+  private final List<GavelClient> clients = new ArrayList<>();
 
   /** The status once the script has run out. */
   private volatile int otherwise = HANG_UP;
@@ -46,13 +52,13 @@ class GavelClientTest {
     server.createContext(
         "/",
         exchange -> {
+          int status = requireNonNullElse(script.poll(), otherwise);
           received.add(
               new Received(
                   server.getAddress().getPort(),
                   exchange.getRequestURI().getRawPath(),
                   String.valueOf(exchange.getRequestHeaders().getFirst("Idempotency-Key")),
                   new String(exchange.getRequestBody().readAllBytes(), UTF_8)));
-          int status = requireNonNullElse(script.poll(), otherwise);
           if (status == SAY_NOTHING) {
             return;
           }
@@ -67,14 +73,15 @@ class GavelClientTest {
 
   @AfterEach
   void stop() {
+    threads.shutdownNow();
+    clients.forEach(GavelClient::close);
     gateways.forEach(server -> server.stop(0));
   }
 
-  private Answer bid(Duration patience, Integer... answers) throws Exception {
+  private Future<Answer> bid(Duration patience, Integer... answers) {
     script.addAll(List.of(answers));
-    try (GavelClient client = client(patience)) {
-      return client.bid("token", BID);
-    }
+    GavelClient client = client(patience);
+    return threads.submit(() -> client.bid("token", BID));
   }
 
   private GavelClient client(Duration patience) {
@@ -82,30 +89,30 @@ class GavelClientTest {
         gateways.stream()
             .map(server -> URI.create("http://localhost:" + server.getAddress().getPort()))
             .toList();
-    return new GavelClient(uris, patience);
+    clients.add(new GavelClient(uris, patience, HttpClient.newBuilder(), stopwatch));
+    return clients.getLast();
   }
 
   @Test
-  @Timeout(60)
   void retriesOneOfABiddersBidsAtATimeAndInTheEndAll() throws Exception {
     otherwise = 503;
-    try (GavelClient client = client(Duration.ofMinutes(1));
-        ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      List<Future<Answer>> answers = new ArrayList<>();
-      for (int i = 0; i < 12; i++) {
-        Bid bid = Bid.of("spring", "1", 100 + i, Bid.Kind.EXACT);
-        answers.add(threads.submit(() -> client.bid("token", bid)));
-      }
-      // One attempt and its copies come to three, so a key that came four times was retried.
-      while (keysSent(1) < 12 || keysSent(5) == 0) {
-        Thread.sleep(10);
-      }
-      long retried = keysSent(4);
-      otherwise = 201;
-      for (Future<Answer> answer : answers) {
-        assertThat(answer.get().status()).isEqualTo(201);
-      }
-      assertThat(retried).isOne();
+    GavelClient client = client(Duration.ofHours(1));
+    List<Future<Answer>> answers = new ArrayList<>();
+    for (int i = 0; i < 12; i++) {
+      Bid bid = Bid.of("spring", "1", 100 + i, Bid.Kind.EXACT);
+      answers.add(threads.submit(() -> client.bid("token", bid)));
+    }
+    stopwatch.passSleeps(12);
+    for (int retries = 1; retries < 4; retries++) {
+      stopwatch.passSleeps(1);
+    }
+    stopwatch.awaitSleeps(1);
+    assertThat(List.of(keysSent(1), keysSent(2), keysSent(5))).containsExactly(12L, 1L, 1L);
+
+    otherwise = 201;
+    stopwatch.passSleeps(1);
+    for (Future<Answer> answer : answers) {
+      assertThat(answer.get().status()).isEqualTo(201);
     }
   }
 
@@ -117,7 +124,10 @@ class GavelClientTest {
 
   @Test
   void retriesTheSameBidThroughTheOtherGateway() throws Exception {
-    assertThat(bid(Duration.ofMinutes(1), HANG_UP, 503, 201).status()).isEqualTo(201);
+    Future<Answer> answer = bid(Duration.ofMinutes(1), HANG_UP, 503, 201);
+    stopwatch.passSleeps(1);
+    stopwatch.passSleeps(1);
+    assertThat(answer.get().status()).isEqualTo(201);
     assertThat(received).extracting(Received::key).containsExactly(BID.key(), BID.key(), BID.key());
     assertThat(received).extracting(Received::body).containsOnly(received.getFirst().body());
     assertThat(received.get(0).port()).isNotEqualTo(received.get(1).port());
@@ -127,19 +137,25 @@ class GavelClientTest {
   @Test
   void sendsACopyThroughTheOtherGatewayWhileTheFirstIsSilent() throws Exception {
     // With no patience there is no retry, so only a copy can get the receipt.
-    assertThat(bid(Duration.ZERO, SAY_NOTHING, 201, 201).status()).isEqualTo(201);
-    assertThat(received).extracting(Received::key).containsOnly(BID.key());
-    assertThat(received.stream().map(Received::port).distinct()).hasSize(2);
+    Future<Answer> answer = bid(Duration.ZERO, SAY_NOTHING, 201);
+    while (received.isEmpty()) {
+      Thread.sleep(1);
+    }
+    stopwatch.passPoll();
+    assertThat(answer.get().status()).isEqualTo(201);
+    assertThat(Duration.ofNanos(stopwatch.nanos())).isEqualTo(GavelClient.COPY_AFTER);
+    assertThat(received).extracting(Received::key).containsExactly(BID.key(), BID.key());
+    assertThat(received.get(0).port()).isNotEqualTo(received.get(1).port());
   }
 
   @Test
   void takesARefusalAsFinal() throws Exception {
-    assertThat(bid(Duration.ofMinutes(1), 409).status()).isEqualTo(409);
+    assertThat(bid(Duration.ofMinutes(1), 409).get().status()).isEqualTo(409);
     assertThat(received).hasSize(1);
   }
 
   @Test
   void handsBackATemporaryAnswerWhenPatienceRunsOut() throws Exception {
-    assertThat(bid(Duration.ZERO, 503).status()).isEqualTo(503);
+    assertThat(bid(Duration.ZERO, 503).get().status()).isEqualTo(503);
   }
 }

@@ -10,6 +10,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
+import java.net.http.HttpClient;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.Base64;
@@ -22,16 +23,21 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /** A stream that holds version 1 from a scripted gateway, which has then fallen silent. */
-@Timeout(60)
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class LotStreamTest implements LotStream.Listener {
   private static final String WEBSOCKET_GUID = "258EAFA5-E914-47DA-95CA-C5AB0DC85B11";
 
   private final BlockingQueue<String> heard = new LinkedBlockingQueue<>();
   private final ServerSocket gateway = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
-  private final GavelClient client =
-      new GavelClient(
-          List.of(URI.create("http://localhost:" + gateway.getLocalPort())), Duration.ZERO);
-  private final LotStream stream = client.stream(null, this);
+  private final HttpClient http = HttpClient.newHttpClient();
+  private final ManualThread thread = new ManualThread();
+  private final LotStream stream =
+      LotStream.open(
+          http,
+          List.of(URI.create("http://localhost:" + gateway.getLocalPort())),
+          null,
+          this,
+          thread);
   private Socket first;
 
   LotStreamTest() throws IOException {}
@@ -47,25 +53,32 @@ class LotStreamTest implements LotStream.Listener {
   }
 
   @BeforeEach
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void fallSilent() throws Exception {
     stream.watch("s", "1");
     first = upgrade(gateway.accept());
     send(first, 1);
-    assertThat(List.of(heard.take(), heard.take())).containsExactly("version 1", "stale");
+    assertThat(heard.take()).isEqualTo("version 1");
+    thread.advance(LotStream.SILENCE.minusMillis(1));
+    assertThat(heard).isEmpty();
+    thread.advance(Duration.ofMillis(1));
+    assertThat(heard.remove()).isEqualTo("stale");
   }
 
   @AfterEach
   void stop() throws IOException {
     stream.close();
-    client.close();
+    http.shutdownNow();
     first.close();
     gateway.close();
   }
 
   @Test
   void movesToWhicheverConnectionOpensFirst() throws Exception {
-    try (Socket _ = gateway.accept();
-        Socket third = upgrade(gateway.accept())) {
+    try (Socket _ = acceptAfter(Backoff.DEFAULT.first());
+        Socket third =
+            upgrade(
+                acceptAfter(LotStream.HEAD_START.plus(Backoff.DEFAULT.first().multipliedBy(2))))) {
       send(third, 2);
       assertThat(heard.take()).isEqualTo("version 2");
     }
@@ -73,10 +86,15 @@ class LotStreamTest implements LotStream.Listener {
 
   @Test
   void keepsASlowConnectionThatSpeaksBeforeAnotherOpens() throws Exception {
-    try (Socket _ = gateway.accept()) {
+    try (Socket _ = acceptAfter(Backoff.DEFAULT.first())) {
       send(first, 2);
       assertThat(heard.take()).isEqualTo("version 2");
     }
+  }
+
+  private Socket acceptAfter(Duration longestWait) throws Exception {
+    thread.advance(longestWait);
+    return gateway.accept();
   }
 
   private static Socket upgrade(Socket socket) throws Exception {
