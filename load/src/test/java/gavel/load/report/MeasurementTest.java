@@ -11,18 +11,24 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
-import net.jqwik.api.ForAll;
-import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class MeasurementTest {
   private static final long NEVER = -1;
 
   private record Arrival(int change, long at) {}
 
+  static LongStream seeds() {
+    long first = Long.getLong("gavel.seed", 1);
+    return LongStream.range(first, first + 200);
+  }
+
   /** The definition, pair by pair: the first time that a watcher held that version or a newer. */
-  @Property(tries = 200)
-  void bidToScreenMatchesItsDefinition(@ForAll long seed) {
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void bidToScreenMatchesItsDefinition(long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     long[] versions = LongStream.range(2, 30).filter(_ -> random.nextInt(4) > 0).toArray();
     Map<Arrival, Long> expected = new HashMap<>();
