@@ -35,12 +35,14 @@ import tools.jackson.databind.JsonNode;
 /** Real processes under {@code gavel load}. {@code -Dgavel.faults=a,b} picks other faults. */
 @Tag("faults")
 class LoadIT {
+  private static final long SEED = Long.getLong("gavel.seed", 1);
   private static final Duration BYSTANDER_PAUSE = Duration.ofMillis(100);
 
   @TempDir static Path dir;
 
   @BeforeAll
   static void up() throws Exception {
+    System.out.println("LoadIT's seed: " + SEED);
     gavel("up", "--dir", dir, "--port", FreePorts.range(), "--no-demo", "--detach").succeeded();
   }
 
@@ -71,7 +73,8 @@ class LoadIT {
       List<String> tokens = List.of(token(client, "left"), token(client, "right"));
       String storm =
           "hot-lot --unbounded-retries --fault no-quorum-twice --bids 40000 --seconds 20";
-      List<Object> command = new ArrayList<>(List.of("load", "--dir", dir, "--json"));
+      List<Object> command =
+          new ArrayList<>(List.of("load", "--dir", dir, "--json", "--seed", SEED));
       command.addAll(List.of(storm.split(" ")));
       FutureTask<Run> crowd = new FutureTask<>(() -> gavel(command.toArray()));
       Thread.ofVirtual().start(crowd);
@@ -204,7 +207,7 @@ class LoadIT {
   }
 
   private static Run load(List<Object> shared, Object... arguments) throws Exception {
-    List<Object> all = new ArrayList<>(List.of("load", "--dir", dir, "--json"));
+    List<Object> all = new ArrayList<>(List.of("load", "--dir", dir, "--json", "--seed", SEED));
     all.addAll(List.of("--watchers", 120, "--bids", 900, "--seconds", 3));
     all.addAll(shared);
     all.addAll(List.of(arguments));

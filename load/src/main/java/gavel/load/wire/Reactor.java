@@ -6,10 +6,12 @@ import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
 import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -36,6 +38,7 @@ public final class Reactor {
 
   private final PriorityQueue<Timer> timers =
       new PriorityQueue<>(Comparator.comparingLong(Timer::due).thenComparingLong(Timer::order));
+  private final ArrayDeque<Runnable> awaitingInput = new ArrayDeque<>();
   private final RunClock clock;
   private final long napMicros;
   private final @Nullable SslContext tls;
@@ -68,6 +71,14 @@ public final class Reactor {
     timers.add(new Timer(due, timersMade++, task));
   }
 
+  /**
+   * Runs a task once every socket that has input by now has been read. A pass reads only as many as
+   * one poll reports, so a busy worker could otherwise take its own delay for a gateway's silence.
+   */
+  public void afterInput(Runnable task) {
+    awaitingInput.add(task);
+  }
+
   /** The longest time that input went unpolled since the last call. */
   public long takeLongestPass() {
     long longest = longestPass;
@@ -88,8 +99,11 @@ public final class Reactor {
   public void runUntil(BooleanSupplier done) throws IOException {
     for (long began = now(); !done.getAsBoolean(); ) {
       runDue();
-      if (selector.selectNow(key -> ((Connection) key.attachment()).ready()) < BUSY
-          && unflushed.isEmpty()) {
+      if (!awaitingInput.isEmpty()) {
+        Runnable task = awaitingInput.remove();
+        serveAll();
+        task.run();
+      } else if (selector.selectNow(Reactor::serve) < BUSY && unflushed.isEmpty()) {
         long untilTimer = timers.isEmpty() ? napMicros : timers.element().due() - now();
         LockSupport.parkNanos(1000 * Math.min(napMicros, untilTimer));
       }
@@ -97,5 +111,17 @@ public final class Reactor {
       longestPass = Math.max(longestPass, ended - began);
       began = ended;
     }
+  }
+
+  private void serveAll() throws IOException {
+    // Polls report ready sockets in rotation, so one that adds none has been all the way round.
+    while (selector.selectNow() > 0) {}
+    List<SelectionKey> ready = List.copyOf(selector.selectedKeys());
+    selector.selectedKeys().clear();
+    ready.forEach(Reactor::serve);
+  }
+
+  private static void serve(SelectionKey key) {
+    ((Connection) key.attachment()).ready();
   }
 }

@@ -26,9 +26,6 @@ import java.util.SplittableRandom;
 
 /** A worker's bidders. Each has two lines, to different gateways, and sends every bid when due. */
 final class Bidders implements Crowd {
-  /** Longer than the 3 s in which a gateway must answer. */
-  private static final long GIVE_UP_MICROS = 5_000_000;
-
   private static final long EXPIRY_SWEEP_MICROS = 500_000;
   private static final int MOST_WATCHING = 4;
   private static final int REHEARSALS = 2_000;
@@ -45,6 +42,7 @@ final class Bidders implements Crowd {
   /** Requests that reuse a key, by the id of the bid whose answer they wait for. */
   private final Map<Integer, Sending> reuses = new HashMap<>();
 
+  private final Silence silence = new Silence();
   private final Copies copies;
   private final Retries retries;
   private long start;
@@ -171,8 +169,12 @@ final class Bidders implements Crowd {
   }
 
   private void expire() {
-    expire(reactor.now() - GIVE_UP_MICROS);
-    reactor.at(reactor.now() + EXPIRY_SWEEP_MICROS, this::expire);
+    long now = reactor.now();
+    reactor.afterInput(
+        () -> {
+          expire(silence.afterSweep(now, reactor.now()));
+          reactor.at(now + EXPIRY_SWEEP_MICROS, this::expire);
+        });
   }
 
   private void expire(long sentBefore) {
