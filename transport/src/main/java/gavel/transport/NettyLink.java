@@ -191,6 +191,10 @@ final class NettyLink implements Link {
     }
   }
 
+  int quietTicks() {
+    return quietTicks;
+  }
+
   private boolean hasWaitedLong() {
     return queued.size() % MESSAGES_A_GLANCE == 0
         && loop.nanos() - queuedAt > gapNanos + LONG_TURN_NANOS;

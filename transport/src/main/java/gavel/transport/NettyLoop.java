@@ -7,8 +7,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.LoggerFactory;
 
-/** A {@link Loop} on one Netty event loop. */
-public final class NettyLoop implements Loop {
+/** A {@link Loop} on one Netty event loop. Only tests extend it, to replace its clocks. */
+public class NettyLoop implements Loop {
   /** The exit status after an uncaught exception: EX_SOFTWARE. */
   private static final int BROKEN = 70;
 

@@ -2,8 +2,11 @@ package gavel.transport;
 
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoEventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -14,6 +17,9 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.MockTicker;
+import io.netty.util.concurrent.Ticker;
+import java.util.concurrent.Executor;
 
 /** Event loops and the channels that go with them: epoll on Linux, NIO elsewhere. */
 public final class Sockets {
@@ -21,10 +27,32 @@ public final class Sockets {
 
   /** A group of event loops whose threads are named after {@code name}. */
   public static EventLoopGroup loops(String name, int count) {
-    return new MultiThreadIoEventLoopGroup(
-        count,
-        new DefaultThreadFactory(name),
-        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    return new MultiThreadIoEventLoopGroup(count, new DefaultThreadFactory(name), io());
+  }
+
+  /**
+   * Loops whose timers follow a test's clock. One that falls due has run by the time that a task
+   * scheduled afterwards does.
+   */
+  public static EventLoopGroup loops(String name, int count, MockTicker clock) {
+    return new MultiThreadIoEventLoopGroup(count, new DefaultThreadFactory(name), io()) {
+      @Override
+      protected IoEventLoop newChild(Executor executor, IoHandlerFactory io, Object... unused) {
+        return new SingleThreadIoEventLoop(this, executor, io) {
+          /** A loop cannot stop unless time passes. */
+          @Override
+          public Ticker ticker() {
+            return isShuttingDown() ? Ticker.systemTicker() : clock;
+          }
+
+          /** Netty passes the system's time here, whatever the ticker. */
+          @Override
+          protected long delayNanos(long systemNanos) {
+            return super.delayNanos(ticker().initialNanoTime() + ticker().nanoTime());
+          }
+        };
+      }
+    };
   }
 
   /** For {@code Bootstrap.channelFactory}. */
@@ -35,6 +63,10 @@ public final class Sockets {
   /** For {@code ServerBootstrap.channelFactory}. */
   public static ChannelFactory<ServerSocketChannel> servers(EventLoopGroup loops) {
     return isEpoll(loops) ? EpollServerSocketChannel::new : NioServerSocketChannel::new;
+  }
+
+  private static IoHandlerFactory io() {
+    return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
   }
 
   private static boolean isEpoll(EventLoopGroup loops) {

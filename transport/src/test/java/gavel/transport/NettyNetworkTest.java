@@ -1,5 +1,6 @@
 package gavel.transport;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,6 +10,8 @@ import gavel.ports.Link;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Request;
 import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.MockTicker;
+import io.netty.util.concurrent.Ticker;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -17,25 +20,30 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+/** Real sockets, on a clock that only the test advances. */
+@Timeout(120)
 class NettyNetworkTest {
   private static final InetSocketAddress ANY_PORT =
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
 
-  private final EventLoopGroup loops = Sockets.loops("test", 3);
+  private final MockTicker clock = Ticker.newMockTicker();
+  private final EventLoopGroup loops = Sockets.loops("test", 3, clock);
   private final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
   private final CountDownLatch testOver = new CountDownLatch(1);
 
   /** One process: its loop, its network, and what its listener heard. */
   private class End implements Link.Listener {
-    final NettyLoop loop = new NettyLoop(loops.next(), failures::add);
+    final NettyLoop loop = newLoop();
     final BlockingQueue<Object> heard = new LinkedBlockingQueue<>();
     final NettyNetwork network;
 
@@ -60,16 +68,21 @@ class NettyNetworkTest {
       return Objects.requireNonNull(heard.poll(60, SECONDS));
     }
 
-    /** A dial may time out on a busy machine, so this redials as a node would. */
     Link connect(End other) throws Exception {
-      int port = other.listen();
-      for (int attempt = 0; attempt < 20; attempt++) {
-        dial(port);
-        if (next() instanceof Link link) {
-          return link;
-        }
+      dial(other.listen());
+      return (Link) next();
+    }
+
+    /** Runs a task on the loop, after its waiting input and the timers that are due. */
+    <T> T inTurn(Callable<T> task) throws Exception {
+      return loop.eventLoop().schedule(task, 0, SECONDS).get();
+    }
+
+    /** Returns once the link has heard its peer since the tick before last. */
+    void awaitKeepAlive(Link link) throws Exception {
+      while (inTurn(((NettyLink) link)::quietTicks) > 1) {
+        Thread.sleep(1);
       }
-      throw new AssertionError("The link never opened");
     }
 
     void freeze() {
@@ -134,7 +147,7 @@ class NettyNetworkTest {
             link.send(message);
           }
         };
-    ledger.network.addThread(new NettyLoop(loops.next(), failures::add));
+    ledger.network.addThread(newLoop());
     End gateway =
         new End("gateway", Link.Role.GATEWAY, tls, "secret") {
           @Override
@@ -183,7 +196,7 @@ class NettyNetworkTest {
             () -> {
               for (int id = 0; id < 40; id++) {
                 link.send(message(id, 1));
-                Thread.sleep(1);
+                clock.advanceMillis(1);
               }
               return testOver.await(120, SECONDS);
             });
@@ -196,7 +209,6 @@ class NettyNetworkTest {
     End b = new End("b", false, "secret");
     Link link = a.connect(b);
     b.next();
-    long start = System.nanoTime();
     a.loop.execute(
         () -> {
           link.pace(50_000);
@@ -204,8 +216,11 @@ class NettyNetworkTest {
           link.flush();
           a.loop.schedule(0, () -> link.send(message(2, 1)));
         });
-    assertThat(List.of(b.next(), b.next())).containsExactly(message(1, 1), message(2, 1));
-    assertThat(System.nanoTime() - start).isGreaterThanOrEqualTo(50_000_000);
+    assertThat(b.next()).isEqualTo(message(1, 1));
+    pass(49, a);
+    assertThat(b.heard.poll(100, MILLISECONDS)).isNull();
+    pass(1, a);
+    assertThat(b.next()).isEqualTo(message(2, 1));
   }
 
   @Test
@@ -245,9 +260,18 @@ class NettyNetworkTest {
   void keepsAnIdleLinkAndDropsASilentOne() throws Exception {
     End a = new End("a", false, "secret");
     End b = new End("b", false, "secret");
-    a.connect(b);
-    assertThat(a.heard.poll(4, SECONDS)).isNull();
+    Link out = a.connect(b);
+    Link in = (Link) b.next();
+    for (int tick = 0; tick < 20; tick++) {
+      pass(NettyLink.TICK_MILLIS, a, b);
+      a.awaitKeepAlive(out);
+      b.awaitKeepAlive(in);
+    }
+    assertThat(a.heard).isEmpty();
     b.freeze();
+    for (int tick = 0; tick < 20; tick++) {
+      pass(NettyLink.TICK_MILLIS, a);
+    }
     assertThat(a.next()).isEqualTo("closed");
   }
 
@@ -286,6 +310,23 @@ class NettyNetworkTest {
     Link link = a.connect(b);
     a.loop.execute(() -> link.send(message(1, 1)));
     assertThat(failures.poll(60, SECONDS)).isSameAs(broken);
+  }
+
+  private NettyLoop newLoop() {
+    return new NettyLoop(loops.next(), failures::add) {
+      @Override
+      public long nanos() {
+        return clock.nanoTime();
+      }
+    };
+  }
+
+  /** Advances the clock, and waits for these ends to run the timers that fall due. */
+  private void pass(long millis, End... ends) throws Exception {
+    clock.advanceMillis(millis);
+    for (End end : ends) {
+      end.inTurn(() -> true);
+    }
   }
 
   private static Message message(long id, int size) {
