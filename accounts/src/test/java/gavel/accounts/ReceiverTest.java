@@ -4,6 +4,7 @@ import static gavel.accounts.Samples.ANY_PORT;
 import static gavel.accounts.Samples.OTHER_SECRET;
 import static gavel.accounts.Samples.SECRET;
 import static gavel.accounts.Samples.deliver;
+import static gavel.accounts.Samples.patientSink;
 import static gavel.accounts.Samples.sold;
 import static gavel.ports.SettlementSink.Outcome.BOOKED;
 import static gavel.ports.SettlementSink.Outcome.CONFLICT;
@@ -51,7 +52,7 @@ class ReceiverTest {
   @BeforeEach
   void start() throws IOException {
     receiver = Receiver.start(ANY_PORT, null, data, List.of(SECRET), (token, _) -> token);
-    sink = new WebhookSink(url("/v1/settlements"), List.of(SECRET), List::of);
+    sink = patientSink(url("/v1/settlements"), SECRET);
   }
 
   @AfterEach
@@ -160,9 +161,8 @@ class ReceiverTest {
 
   @Test
   void acceptsANewSecretBesideTheOldButNotAlone() throws Exception {
-    try (var stranger = new WebhookSink(url("/v1/settlements"), List.of(OTHER_SECRET), List::of);
-        var rotating =
-            new WebhookSink(url("/v1/settlements"), List.of(OTHER_SECRET, SECRET), List::of)) {
+    try (var stranger = patientSink(url("/v1/settlements"), OTHER_SECRET);
+        var rotating = patientSink(url("/v1/settlements"), OTHER_SECRET, SECRET)) {
       assertThat(deliver(stranger, 1, 99, sold(1)).get()).isEqualTo(FAILED);
       assertThat(deliver(rotating, 1, 1, sold(2)).get()).isEqualTo(BOOKED);
     }

@@ -7,6 +7,8 @@ import gavel.protocol.auction.Settlement;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 final class Samples {
@@ -38,6 +40,11 @@ final class Samples {
 
   static URI url(InetSocketAddress server, String path) {
     return URI.create("http://127.0.0.1:" + server.getPort() + path);
+  }
+
+  /** A sink that waits for longer than any test may last. */
+  static WebhookSink patientSink(URI url, String... secrets) {
+    return new WebhookSink(url, List.of(secrets), List::of, Duration.ofMinutes(5));
   }
 
   static CompletableFuture<Outcome> deliver(

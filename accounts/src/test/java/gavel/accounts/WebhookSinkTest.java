@@ -4,6 +4,7 @@ import static gavel.accounts.Samples.ANY_PORT;
 import static gavel.accounts.Samples.OTHER_SECRET;
 import static gavel.accounts.Samples.SECRET;
 import static gavel.accounts.Samples.deliver;
+import static gavel.accounts.Samples.patientSink;
 import static gavel.accounts.Samples.sold;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -55,7 +56,7 @@ class WebhookSinkTest {
               headers.complete(exchange.getRequestHeaders());
               exchange.sendResponseHeaders(204, -1);
             });
-    try (var sink = new WebhookSink(url, List.of(SECRET), List::of)) {
+    try (var sink = patientSink(url, SECRET)) {
       sink.deliver(1, 1, 1_234_567_890, sold(1).build().toByteString(), _ -> {});
       assertThat(headers.get().get("webhook-timestamp")).containsExactly("1234567");
     }
@@ -72,7 +73,7 @@ class WebhookSinkTest {
               request.complete(new Seen(exchange.getRequestHeaders(), body));
               exchange.sendResponseHeaders(204, -1);
             });
-    try (var sink = new WebhookSink(url, List.of(SECRET, OTHER_SECRET), List::of)) {
+    try (var sink = patientSink(url, SECRET, OTHER_SECRET)) {
       assertThat(deliver(sink, 3, 9, sold(1).setBuyer("Zoë \"Z\"")).get())
           .isEqualTo(Outcome.BOOKED);
     }
@@ -109,7 +110,7 @@ class WebhookSinkTest {
   })
   void onlySuccessMeansBooked(int status, Outcome expected) throws Exception {
     URI url = serve(exchange -> exchange.sendResponseHeaders(status, -1));
-    try (var sink = new WebhookSink(url, List.of(SECRET), List::of)) {
+    try (var sink = patientSink(url, SECRET)) {
       assertThat(deliver(sink, 1, 1, sold(1)).get()).isEqualTo(expected);
     }
   }
@@ -139,11 +140,7 @@ class WebhookSinkTest {
   void neverTakesAStrayAnswerForTheNextSettlements() throws Exception {
     String ok = "HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n";
     try (var listener = new ServerSocket(0, 5, ANY_PORT.getAddress());
-        var sink =
-            new WebhookSink(
-                URI.create("http://127.0.0.1:" + listener.getLocalPort()),
-                List.of(SECRET),
-                List::of)) {
+        var sink = patientSink(URI.create("http://127.0.0.1:" + listener.getLocalPort()), SECRET)) {
       var first = deliver(sink, 1, 1, sold(1));
       var second = first.thenCompose(_ -> deliver(sink, 1, 1, sold(2)));
       try (Socket stuttering = listener.accept()) {
@@ -158,8 +155,7 @@ class WebhookSinkTest {
 
   @Test
   void failsWhenTheConnectionDrops() throws Exception {
-    try (var sink =
-        new WebhookSink(serve(exchange -> exchange.close()), List.of(SECRET), List::of)) {
+    try (var sink = patientSink(serve(exchange -> exchange.close()), SECRET)) {
       assertThat(deliver(sink, 1, 1, sold(1)).get()).isEqualTo(Outcome.FAILED);
     }
   }

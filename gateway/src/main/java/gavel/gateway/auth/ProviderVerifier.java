@@ -43,7 +43,6 @@ final class ProviderVerifier {
   /** How far the provider's clock may be behind ours. */
   private static final Duration SKEW = Duration.ofSeconds(5);
 
-  private static final int TIMEOUT_MILLIS = 5_000;
   private static final int MAX_BYTES = 256 << 10;
 
   /** The token under test, of which only the time of issue is needed, if it gives one. */
@@ -51,6 +50,7 @@ final class ProviderVerifier {
 
   private final IdentityProvider provider;
   private final InstantSource clock;
+  private final int timeoutMillis;
   private final DefaultJWTProcessor<Issued> processor = new DefaultJWTProcessor<>();
 
   private @Nullable JWKSet keys;
@@ -58,9 +58,10 @@ final class ProviderVerifier {
   private Instant lastAsked = Instant.EPOCH;
   private boolean fetching;
 
-  ProviderVerifier(IdentityProvider provider, InstantSource clock) {
+  ProviderVerifier(IdentityProvider provider, InstantSource clock, Duration fetchTimeout) {
     this.provider = provider;
     this.clock = clock;
+    timeoutMillis = Math.toIntExact(fetchTimeout.toMillis());
     Set<JWSAlgorithm> asymmetric = new HashSet<>(JWSAlgorithm.Family.RSA);
     asymmetric.addAll(JWSAlgorithm.Family.EC);
     processor.setJWSKeySelector(new JWSVerificationKeySelector<>(asymmetric, this::select));
@@ -119,7 +120,7 @@ final class ProviderVerifier {
   private void fetch() {
     JWKSet fetched = null;
     try {
-      fetched = JWKSet.load(provider.keys().toURL(), TIMEOUT_MILLIS, TIMEOUT_MILLIS, MAX_BYTES);
+      fetched = JWKSet.load(provider.keys().toURL(), timeoutMillis, timeoutMillis, MAX_BYTES);
     } catch (IOException | ParseException | RuntimeException e) {
       log.warn("Cannot fetch keys from {}: {}", provider.keys(), e.toString());
     } finally {

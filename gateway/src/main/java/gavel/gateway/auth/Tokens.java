@@ -28,6 +28,7 @@ public final class Tokens {
   private static final String BEARER = "Bearer ";
   private static final int MAX_TOKEN_CHARS = 8192;
   private static final int REMEMBERED_TOKENS = 50_000;
+  private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(5);
 
   private final MACSigner signer;
   private final List<MACVerifier> verifiers = new ArrayList<>();
@@ -49,8 +50,17 @@ public final class Tokens {
   }
 
   public Tokens(List<String> secrets, List<IdentityProvider> providers, InstantSource clock) {
+    this(secrets, providers, clock, FETCH_TIMEOUT);
+  }
+
+  Tokens(
+      List<String> secrets,
+      List<IdentityProvider> providers,
+      InstantSource clock,
+      Duration fetchTimeout) {
     this.clock = clock;
-    this.providers = providers.stream().map(each -> new ProviderVerifier(each, clock)).toList();
+    this.providers =
+        providers.stream().map(each -> new ProviderVerifier(each, clock, fetchTimeout)).toList();
     try {
       signer = new MACSigner(secrets.getFirst());
       for (String secret : secrets) {

@@ -61,7 +61,7 @@ class TokensTest {
     provider.start();
     String described = "h,https://id.example,gavel,http://127.0.0.1:";
     var ours = IdentityProvider.parse(described + provider.getAddress().getPort());
-    tokens = new Tokens(List.of(NEW, OLD), List.of(ours), () -> now);
+    tokens = new Tokens(List.of(NEW, OLD), List.of(ours), () -> now, Duration.ofMinutes(1));
   }
 
   @AfterEach
