@@ -5,6 +5,7 @@ import gavel.gateway.auth.MetricsToken;
 import gavel.gateway.auth.Tokens;
 import gavel.gateway.stream.Streams;
 import gavel.ports.Link;
+import gavel.ports.Loop;
 import gavel.routing.Router;
 import gavel.transport.Identity;
 import gavel.transport.NettyLoop;
@@ -26,7 +27,6 @@ import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.time.InstantSource;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -49,11 +49,8 @@ public final class Gateway implements AutoCloseable {
   private static final Duration SHED_GAP = Duration.ofMillis(5);
   private static final Duration LONGEST_SHED = Duration.ofSeconds(15);
 
-  /** Long enough for a client's last bid to come and be answered, and its connection to close. */
-  private static final Duration SHED_GRACE =
-      Duration.ofMillis(HttpConnection.QUIET_MILLIS).plusSeconds(4);
-
   private final Limits limits;
+  private final Duration shedGrace;
   private final @Nullable Supplier<SslContext> tls;
   private final Api api;
   private final EventLoopGroup loops;
@@ -62,10 +59,11 @@ public final class Gateway implements AutoCloseable {
   private final Channel listener;
   private final InetSocketAddress address;
 
-  private Gateway(GatewayConfig config) throws IOException {
+  private Gateway(GatewayConfig config, Timing timing) throws IOException {
     limits = config.limits();
+    shedGrace = timing.shedGrace();
     tls = config.tls();
-    var tokens = new Tokens(config.tokenSecrets(), config.providers(), InstantSource.system());
+    var tokens = new Tokens(config.tokenSecrets(), config.providers(), timing.forTokens());
     var self = new Identity(config.name(), Link.Role.GATEWAY, "", config.clusterSecrets());
     var metrics =
         new Metrics(
@@ -73,16 +71,23 @@ public final class Gateway implements AutoCloseable {
             config.openMetrics() ? null : new MetricsToken(config.clusterSecrets()));
     var bodyBudget = new Semaphore(limits.bufferedBodyBytes());
     api = new Api(config, tokens);
-    loops = Sockets.loops("lane", config.lanes());
+    loops = timing.lanes(config.lanes());
     for (EventExecutor executor : loops) {
       var loop = new NettyLoop((EventLoop) executor);
       var lane =
           executor.submit(
               () -> {
-                var router = new Router(loop, new NettyNetwork(loop, self), config.ledgers());
+                Loop requests = timing.forRequests(loop);
+                var router = new Router(requests, new NettyNetwork(loop, self), config.ledgers());
                 var streams =
-                    new Streams(loop, router, tokens, limits, config.lanes(), metrics.stream);
-                return new Lane(limits, bodyBudget, api.lane(router, loop), streams, metrics);
+                    new Streams(
+                        timing.forStreams(loop),
+                        router,
+                        tokens,
+                        limits,
+                        config.lanes(),
+                        metrics.stream);
+                return new Lane(limits, bodyBudget, api.lane(router, requests), streams, metrics);
               });
       if (!lane.awaitUninterruptibly().isSuccess()) {
         release();
@@ -102,10 +107,14 @@ public final class Gateway implements AutoCloseable {
 
   /** Returns once the gateway is warm and listening. */
   public static Gateway start(GatewayConfig config) throws IOException {
+    return start(config, Timing.SYSTEM);
+  }
+
+  static Gateway start(GatewayConfig config, Timing timing) throws IOException {
     if (config.warmUp()) {
       Rehearsal.run(config.tls());
     }
-    var gateway = new Gateway(config);
+    var gateway = new Gateway(config, timing);
     if (config.warmUp()) {
       Thread.ofPlatform().name("warm-up").daemon().start(gateway::warmUp);
     }
@@ -140,7 +149,7 @@ public final class Gateway implements AutoCloseable {
     Duration shedding =
         Collections.min(List.of(SHED_GAP.multipliedBy(connections.get()), LONGEST_SHED));
     lanes.forEach((executor, lane) -> executor.execute(() -> lane.shed(shedding.toNanos())));
-    long deadline = System.nanoTime() + shedding.plus(SHED_GRACE).toNanos();
+    long deadline = System.nanoTime() + shedding.plus(shedGrace).toNanos();
     while (connections.get() > 0 && System.nanoTime() - deadline < 0) {
       LockSupport.parkNanos(5_000_000);
     }

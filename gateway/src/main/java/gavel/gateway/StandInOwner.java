@@ -41,12 +41,17 @@ class StandInOwner implements Link.Listener, AutoCloseable {
   final NettyLoop loop;
   final Map<Topic, LotView> lots = new HashMap<>();
 
-  private final EventLoopGroup thread = Sockets.loops(NAME, 1);
+  private final EventLoopGroup thread;
   private final Map<Link, Set<Topic>> links = new HashMap<>();
   private final Set<Topic> changed = new HashSet<>();
   private volatile Node node = Node.getDefaultInstance();
 
   StandInOwner() {
+    this(Sockets.loops(NAME, 1));
+  }
+
+  StandInOwner(EventLoopGroup thread) {
+    this.thread = thread;
     loop = new NettyLoop(thread.next());
   }
 
@@ -56,7 +61,7 @@ class StandInOwner implements Link.Listener, AutoCloseable {
     InetSocketAddress bound =
         network.listen(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), this);
     node = Node.newBuilder().setName(NAME).setAddress("127.0.0.1:" + bound.getPort()).build();
-    loop.execute(() -> loop.every(200, () -> links.keySet().forEach(this::beat)));
+    loop.execute(() -> loop.every(200, this::beatAll));
     return node.getAddress();
   }
 
@@ -87,6 +92,10 @@ class StandInOwner implements Link.Listener, AutoCloseable {
   @Override
   public void close() {
     thread.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  void beatAll() {
+    links.keySet().forEach(this::beat);
   }
 
   void beat(Link link) {

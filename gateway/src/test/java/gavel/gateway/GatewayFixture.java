@@ -24,6 +24,7 @@ abstract class GatewayFixture {
   final ScriptedOwner owner = new ScriptedOwner();
   final List<AutoCloseable> opened = new ArrayList<>();
   String ownerAddress;
+  ScriptedTiming time;
   Gateway gateway;
 
   @BeforeEach
@@ -31,7 +32,7 @@ abstract class GatewayFixture {
     ownerAddress = owner.listen(SECRET);
     owner.set(ScriptedOwner.lot("1", 1));
     owner.set(ScriptedOwner.lot("2", 1));
-    gateway = Gateway.start(Rehearsal.config(ownerAddress, SECRET, 1, Limits.DEFAULT, null));
+    launch(Rehearsal.config(ownerAddress, SECRET, 1, Limits.DEFAULT, null));
   }
 
   @AfterEach
@@ -45,7 +46,12 @@ abstract class GatewayFixture {
 
   void restart(int lanes, Limits limits) throws IOException {
     gateway.close();
-    gateway = Gateway.start(Rehearsal.config(ownerAddress, SECRET, lanes, limits, null));
+    launch(Rehearsal.config(ownerAddress, SECRET, lanes, limits, null));
+  }
+
+  void launch(GatewayConfig config) throws IOException {
+    time = new ScriptedTiming();
+    gateway = Gateway.start(config, time);
   }
 
   /** A connected socket whose small buffer soon fills if it is not read. */

@@ -13,6 +13,7 @@ import io.netty.handler.ssl.SslProvider;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -29,10 +30,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** The server around the routes and the stream: starting, framing HTTP, limits and stopping. */
 class GatewayTest extends GatewayFixture {
+  private static final InetSocketAddress ANY_PORT =
+      new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
   private static final String LAST = "GET /healthz HTTP/1.1\r\nConnection: close\r\n\r\n";
 
   @Test
@@ -76,7 +80,12 @@ class GatewayTest extends GatewayFixture {
   @Test
   void aConnectionThatNeverFinishesItsRequestIsClosed() throws IOException {
     restart(1, new Limits(9, 0, 1024, 9, 9, 99, Duration.ofMillis(200), Duration.ofMinutes(5)));
-    assertThat(exchange("GET /healthz HTT")).isEmpty();
+    Socket unfinished = socket();
+    unfinished.getOutputStream().write("GET /healthz HTT".getBytes(UTF_8));
+    // The lane takes connections in order, so the first is being timed once this is answered.
+    assertThat(statuses(exchange(LAST))).containsExactly("200");
+    time.passForSockets(Duration.ofMillis(200));
+    assertThat(unfinished.getInputStream().readAllBytes()).isEmpty();
   }
 
   @Test
@@ -116,8 +125,10 @@ class GatewayTest extends GatewayFixture {
         .contains("gavel_gateway_stream_bid_seconds_count{status=\"201\"} 1");
   }
 
-  @Test
-  void stoppingAnswersTheBidInFlightBeforeSendingItsBidderAway() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stoppingAnswersTheBidInFlightBeforeSendingItsBidderAway(boolean answeredLate)
+      throws Exception {
     BlockingStream bidder = bidder("a");
     BlockingStream watcher = watching(stream(), "2");
     owner.hold();
@@ -126,8 +137,16 @@ class GatewayTest extends GatewayFixture {
     Thread stopping = Thread.ofVirtual().start(gateway::close);
     expect(watcher, "close 1012");
     expect(bidder, "reconnect");
+    Duration notice = Duration.ofSeconds(5);
+    if (answeredLate) {
+      time.passForStreams(notice);
+    }
     owner.resume();
-    expect(bidder, "receipt 1 v2", "close 1012");
+    expect(bidder, "receipt 1 v2");
+    if (!answeredLate) {
+      time.passForStreams(notice);
+    }
+    expect(bidder, "close 1012");
     watcher.close();
     bidder.close();
     stopping.join();
@@ -164,7 +183,7 @@ class GatewayTest extends GatewayFixture {
   void warmingUpAsksNothingOfTheRealLedger() throws IOException {
     gateway.close();
     owner.hold();
-    gateway = Gateway.start(config(gateway.address(), null, true));
+    launch(config(ANY_PORT, null, true));
     expectNothing(stream());
     assertThat(owner.heldRequests.availablePermits()).isZero();
     assertThat(exchange(LAST.replace("healthz", "metrics"))).doesNotContain("status=\"201\"");
@@ -178,8 +197,7 @@ class GatewayTest extends GatewayFixture {
             Files.writeString(folder.resolve("chain.pem"), identity.getCertificatePEM()),
             Files.writeString(folder.resolve("key.pem"), identity.getPrivateKeyPEM()));
     gateway.close();
-    gateway =
-        Gateway.start(config(new InetSocketAddress(gateway.address().getAddress(), 0), tls, true));
+    launch(config(ANY_PORT, tls, true));
     BlockingStream stream = watching(secureStream(identity), "1");
     owner.change(ScriptedOwner.lot("1", 2));
     expect(stream, "lot 1 v2");
@@ -190,7 +208,7 @@ class GatewayTest extends GatewayFixture {
     X509Bundle identity = identity();
     SslContext tls = SslContextBuilder.forServer(identity.toKeyManagerFactory()).build();
     gateway.close();
-    gateway = Gateway.start(Rehearsal.config(ownerAddress, SECRET, 1, Limits.DEFAULT, () -> tls));
+    launch(Rehearsal.config(ownerAddress, SECRET, 1, Limits.DEFAULT, () -> tls));
     BlockingStream slow = watching(watching(secureStream(identity), "1"), "2");
     BlockingStream quick = watching(secureStream(identity), "2");
     String title = "x".repeat(31_000);
@@ -217,7 +235,7 @@ class GatewayTest extends GatewayFixture {
     SslContext tls =
         SslContextBuilder.forServer(identity.toKeyManagerFactory()).sslProvider(provider).build();
     gateway.close();
-    gateway = Gateway.start(Rehearsal.config(ownerAddress, SECRET, 1, Limits.DEFAULT, () -> tls));
+    launch(Rehearsal.config(ownerAddress, SECRET, 1, Limits.DEFAULT, () -> tls));
     SSLSocket socket = secureSocket(identity);
     var stream = new BlockingStream(socket);
     int unread = 150;
@@ -242,7 +260,7 @@ class GatewayTest extends GatewayFixture {
     Path key = Files.writeString(folder.resolve("key.pem"), old.getPrivateKeyPEM());
     var files = new CertificateFiles(chain, key);
     gateway.close();
-    gateway = Gateway.start(Rehearsal.config(ownerAddress, SECRET, 1, Limits.DEFAULT, files));
+    launch(Rehearsal.config(ownerAddress, SECRET, 1, Limits.DEFAULT, files));
     BlockingStream before = watching(secureStream(old), "1");
 
     Files.delete(chain);

@@ -4,12 +4,15 @@ import gavel.ports.Link;
 import gavel.protocol.auction.LotView;
 import gavel.protocol.wire.Request;
 import gavel.protocol.wire.Topic;
+import gavel.transport.Sockets;
+import io.netty.util.concurrent.Ticker;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 
 /**
  * An owner that a test can make late, quiet or disorderly. Its methods are for the test's thread.
+ * Its timers never run, so it beats only when a link opens and when it resumes.
  */
 final class ScriptedOwner extends StandInOwner {
   /** A permit for each request that has been held back. */
@@ -19,6 +22,10 @@ final class ScriptedOwner extends StandInOwner {
   private boolean holding;
   private boolean quiet;
   private boolean publishing = true;
+
+  ScriptedOwner() {
+    super(Sockets.loops("owner", 1, Ticker.newMockTicker()));
+  }
 
   static Topic topic(String lot) {
     return Topic.newBuilder().setSale("s").setLot(lot).build();
@@ -68,6 +75,7 @@ final class ScriptedOwner extends StandInOwner {
           quiet = false;
           held.forEach(Runnable::run);
           held.clear();
+          beatAll();
         });
   }
 

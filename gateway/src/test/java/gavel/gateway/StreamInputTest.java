@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -25,7 +26,7 @@ class StreamInputTest extends GatewayFixture {
   @Test
   void aPongEchoesAnyIdWithTheServersTime() throws IOException {
     BlockingStream stream = stream();
-    Instant before = Instant.now().minusSeconds(30);
+    Instant before = time.now().minusSeconds(1);
     stream.send(json("{'type':'ping','id':'a\\'b'}"));
     JsonNode pong = read(stream);
     assertThat(pong.get("id").asString()).isEqualTo("a\"b");
@@ -103,16 +104,23 @@ class StreamInputTest extends GatewayFixture {
   void aFloodThatNeverReadsIsHeldBackAndThenDropped() throws Exception {
     restart(1, new Limits(100, 0, 1024, 10, 50, 99, Duration.ofMinutes(1), Duration.ofSeconds(2)));
     BlockingStream honest = watching(bidder("a"), "2");
-    BlockingStream flood = stream();
+    // It watches, so that it cannot be dropped for its silence instead.
+    BlockingStream flood = watching(stream(), "2");
     String[] pings = Collections.nCopies(1_000, json("{'type':'ping'}")).toArray(String[]::new);
-    assertThatThrownBy(
+    var flooding =
+        new FutureTask<>(
             () -> {
               // 21 MB, which is more than the kernel's buffers hold.
               for (int i = 0; i < 1_000; i++) {
                 flood.send(pings);
               }
-            })
-        .isInstanceOf(IOException.class);
+              return true;
+            });
+    Thread sender = Thread.ofVirtual().start(flooding);
+    while (!sender.join(Duration.ofMillis(50))) {
+      time.passForStreams(Duration.ofMillis(200));
+    }
+    assertThatThrownBy(flooding::get).hasCauseInstanceOf(IOException.class);
     honest.send(bid("1", 20));
     expect(honest, "receipt 1 v2");
   }
@@ -121,7 +129,9 @@ class StreamInputTest extends GatewayFixture {
   void aSilentStreamIsClosedUnlessItWatches() throws IOException {
     restart(1, new Limits(100, 0, 1024, 10, 50, 99, Duration.ofMinutes(1), Duration.ofSeconds(2)));
     BlockingStream watcher = watching(stream(), "1");
-    expect(stream(), "close 1001");
+    BlockingStream silent = stream();
+    time.passForStreams(Duration.ofMillis(2_500));
+    expect(silent, "close 1001");
     expectNothing(watcher);
   }
 

@@ -4,9 +4,11 @@ import static gavel.gateway.ScriptedOwner.lot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.gateway.auth.Role;
+import gavel.gateway.auth.Tokens;
 import gavel.protocol.auction.LotStatus;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Each bidder learns their own standing, and nobody else's. */
@@ -85,11 +87,12 @@ class StreamNoticeTest extends GatewayFixture {
   }
 
   @Test
-  void anExpiredTokenNeitherBidsNorHearsNoticesUntilItIsRenewed() throws Exception {
+  void anExpiredTokenNeitherBidsNorHearsNoticesUntilItIsRenewed() throws IOException {
     BlockingStream a = stream();
-    a.send(auth(TOKENS.issue("h", "a", Role.BIDDER, Duration.ofSeconds(3))));
+    var issuer = new Tokens(List.of(SECRET), List.of(), time::now);
+    a.send(auth(issuer.issue("h", "a", Role.BIDDER, Duration.ofSeconds(3))));
     watching(a, "1");
-    Thread.sleep(3_100);
+    time.passForStreams(Duration.ofSeconds(3));
     a.send(bid("1", 20));
     expect(a, "token_expired 1");
     owner.change(lot("1", 2).setLeader("a"));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.protocol.auction.LotStatus;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -177,6 +178,7 @@ class StreamOrderTest extends GatewayFixture {
   void aQuietOwnerMakesTheLotStaleUntilItIsSentAgain() throws IOException {
     BlockingStream stream = watching(stream(), "1");
     owner.goQuiet();
+    time.passForRequests(Duration.ofMillis(1_001));
     expect(stream, "stale 1");
     BlockingStream late = stream();
     late.send(watch("1"));

@@ -1,0 +1,37 @@
+package gavel.gateway;
+
+import gavel.ports.Loop;
+import gavel.transport.NettyLoop;
+import gavel.transport.Sockets;
+import io.netty.channel.EventLoopGroup;
+import java.time.Duration;
+import java.time.InstantSource;
+
+/** A gateway's clocks and timers. They are the system's, unless a test replaces them. */
+interface Timing {
+  Timing SYSTEM = new Timing() {};
+
+  /** The lanes' threads, whose own timers serve links, TLS and HTTP connections. */
+  default EventLoopGroup lanes(int count) {
+    return Sockets.loops("lane", count);
+  }
+
+  /** A lane as its router and its HTTP routes see it. */
+  default Loop forRequests(NettyLoop lane) {
+    return lane;
+  }
+
+  /** A lane as its streams see it. */
+  default Loop forStreams(NettyLoop lane) {
+    return lane;
+  }
+
+  default InstantSource forTokens() {
+    return InstantSource.system();
+  }
+
+  /** Long enough for a client's last bid to come and be answered, and its connection to close. */
+  default Duration shedGrace() {
+    return Duration.ofMillis(HttpConnection.QUIET_MILLIS).plusSeconds(4);
+  }
+}
