@@ -20,8 +20,12 @@ import java.net.Socket;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -33,18 +37,35 @@ class WatchersTest {
   /** In a script: the connection stays open and says no more. */
   private static final int FREEZE = -1;
 
-  /** In a script: for 2.7 s the gateway answers pings, and sends no state. */
+  /** In a script: the gateway answers pings, and sends no state, until any pause is due. */
   private static final int DAWDLE = -2;
 
-  /** In a script: the gateway waits until the watcher has read two versions. */
-  private static final int AWAIT_TWO = -3;
+  /** In a script: the gateway waits until the watcher has read a version. */
+  private static final int AWAIT_ONE = -3;
 
   /** First in a script: the handshake is answered only once the watcher has dialled again. */
   private static final int LAG = -4;
 
+  /** In a script: the gateway hangs up, and only then does the run begin. */
+  private static final int HANG_UP = -5;
+
   private static final int SLOW_WATCHER = 7;
 
+  private final CountDownLatch hungUp = new CountDownLatch(1);
+  private final CountDownLatch pauseDue = new CountDownLatch(1);
+  private final CountDownLatch oneRead = new CountDownLatch(1);
+
+  /** Kept from the garbage collector, which would close them at a time of its own. */
+  private final Queue<Socket> accepted = new ConcurrentLinkedQueue<>();
+
   private record Seen(List<Violation> violations, Trace.Links links, List<Trace.Sighting> states) {}
+
+  @AfterEach
+  void closeSockets() throws IOException {
+    for (Socket socket : accepted) {
+      socket.close();
+    }
+  }
 
   @Test
   void acceptsSkippedAndRepeatedVersions() throws Exception {
@@ -76,14 +97,15 @@ class WatchersTest {
     assertThat(seen.links().unrecovered()).isZero();
   }
 
-  /** In a run of 1 s that starts in 2 s, its pause of 0.5 s falls due as the gateway dawdles. */
+  /** In a run of 1 s, its pause of 0.5 s falls due as the gateway dawdles. */
   @Test
   void aSlowWatcherPutsOffAPauseThatFallsInARecoveryAndThenTakesAllOfIt() throws Exception {
-    Seen seen = watch(SLOW_WATCHER, List.of(List.of(1), List.of(DAWDLE, 2, AWAIT_TWO, CLOSED_AT)));
+    Seen seen =
+        watch(SLOW_WATCHER, List.of(List.of(HANG_UP), List.of(DAWDLE, 2, AWAIT_ONE, CLOSED_AT)));
     assertThat(seen.links().recoveries())
         .extracting(Trace.Recovery::cohort)
         .containsExactly(Cohort.SLOW);
-    assertThat(seen.states().get(2).at() - seen.states().get(1).at())
+    assertThat(seen.states().get(1).at() - seen.states().get(0).at())
         .isGreaterThanOrEqualTo(500_000);
   }
 
@@ -101,18 +123,17 @@ class WatchersTest {
         .containsExactly(Violation.Promise.ORDER);
   }
 
-  private static Seen watch(List<List<Integer>> connections) throws Exception {
+  private Seen watch(List<List<Integer>> connections) throws Exception {
     return watch(0, connections);
   }
 
-  private static Seen watch(int watcher, List<List<Integer>> connections) throws Exception {
+  private Seen watch(int watcher, List<List<Integer>> connections) throws Exception {
     try (ServerSocket gateway = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      CountDownLatch twoRead = new CountDownLatch(1);
       FutureTask<Void> serving =
           new FutureTask<>(
               () -> {
                 for (List<Integer> versions : connections) {
-                  serve(gateway, versions, twoRead);
+                  serve(gateway, versions);
                 }
                 return null;
               });
@@ -133,11 +154,22 @@ class WatchersTest {
       Workload workload = new Workload(plan);
       Messages messages = new Messages(workload, reactor);
       Watchers watchers = new Watchers(assignment, workload, reactor, messages);
-      watchers.begin(reactor.now() + 2_000_000);
+      if (connections.getFirst().contains(HANG_UP)) {
+        reactor.runUntil(() -> watchers.connected() || Thread.currentThread().isInterrupted());
+        hungUp.await();
+      }
+      // Begun from a timer, the watcher reads its socket once before any of its own can fire.
+      reactor.at(
+          0,
+          () -> {
+            long start = reactor.now() + 1;
+            watchers.begin(start);
+            reactor.at(start + plan.micros() / 2, pauseDue::countDown);
+          });
       reactor.runUntil(
           () -> {
-            if (messages.sightings().size() >= 2) {
-              twoRead.countDown();
+            if (!messages.sightings().isEmpty()) {
+              oneRead.countDown();
             }
             return watchers.finished() || Thread.currentThread().isInterrupted();
           });
@@ -146,11 +178,12 @@ class WatchersTest {
     }
   }
 
-  private static void serve(ServerSocket gateway, List<Integer> versions, CountDownLatch twoRead)
+  private void serve(ServerSocket gateway, List<Integer> versions)
       throws IOException, InterruptedException {
     Socket socket = gateway.accept();
+    accepted.add(socket);
     if (versions.getFirst() == LAG) {
-      gateway.accept();
+      accepted.add(gateway.accept());
       versions = versions.subList(1, versions.size());
     }
     socket.setTcpNoDelay(true);
@@ -160,12 +193,17 @@ class WatchersTest {
       if (version == FREEZE) {
         return;
       }
+      if (version == HANG_UP) {
+        socket.shutdownOutput();
+        hungUp.countDown();
+        return;
+      }
       if (version == DAWDLE) {
         dawdle(out);
         continue;
       }
-      if (version == AWAIT_TWO) {
-        twoRead.await();
+      if (version == AWAIT_ONE) {
+        oneRead.await();
         continue;
       }
       byte[] state =
@@ -185,10 +223,9 @@ class WatchersTest {
     socket.shutdownOutput();
   }
 
-  private static void dawdle(OutputStream out) throws IOException, InterruptedException {
+  private void dawdle(OutputStream out) throws IOException, InterruptedException {
     byte[] pong = "{\"type\":\"pong\"}".getBytes(UTF_8);
-    for (int i = 0; i < 27; i++) {
-      Thread.sleep(100);
+    while (!pauseDue.await(100, TimeUnit.MILLISECONDS)) {
       out.write(new byte[] {(byte) 0x81, (byte) pong.length});
       out.write(pong);
     }
