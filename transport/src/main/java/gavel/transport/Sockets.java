@@ -20,6 +20,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.MockTicker;
 import io.netty.util.concurrent.Ticker;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 
 /** Event loops and the channels that go with them: epoll on Linux, NIO elsewhere. */
 public final class Sockets {
@@ -39,16 +40,24 @@ public final class Sockets {
       @Override
       protected IoEventLoop newChild(Executor executor, IoHandlerFactory io, Object... unused) {
         return new SingleThreadIoEventLoop(this, executor, io) {
-          /** A loop cannot stop unless time passes. */
           @Override
           public Ticker ticker() {
-            return isShuttingDown() ? Ticker.systemTicker() : clock;
+            return clock;
+          }
+
+          /** Even a quiet period of zero ends only once time has passed. */
+          @Override
+          protected boolean confirmShutdown() {
+            if (isShuttingDown()) {
+              clock.advance(1, TimeUnit.NANOSECONDS);
+            }
+            return super.confirmShutdown();
           }
 
           /** Netty passes the system's time here, whatever the ticker. */
           @Override
           protected long delayNanos(long systemNanos) {
-            return super.delayNanos(ticker().initialNanoTime() + ticker().nanoTime());
+            return super.delayNanos(clock.nanoTime());
           }
         };
       }
