@@ -31,10 +31,7 @@ public final class Sockets {
     return new MultiThreadIoEventLoopGroup(count, new DefaultThreadFactory(name), io());
   }
 
-  /**
-   * Loops whose timers follow a test's clock. One that falls due has run by the time that a task
-   * scheduled afterwards does.
-   */
+  /** Loops whose timers follow a test's clock. A loop sees that it has moved when it next wakes. */
   public static EventLoopGroup loops(String name, int count, MockTicker clock) {
     return new MultiThreadIoEventLoopGroup(count, new DefaultThreadFactory(name), io()) {
       @Override
@@ -45,7 +42,7 @@ public final class Sockets {
             return clock;
           }
 
-          /** Even a quiet period of zero ends only once time has passed. */
+          // Even a quiet period of zero ends only once time has passed.
           @Override
           protected boolean confirmShutdown() {
             if (isShuttingDown()) {
@@ -54,7 +51,7 @@ public final class Sockets {
             return super.confirmShutdown();
           }
 
-          /** Netty passes the system's time here, whatever the ticker. */
+          // Netty passes the system's time here, whatever the ticker.
           @Override
           protected long delayNanos(long systemNanos) {
             return super.delayNanos(clock.nanoTime());

@@ -75,7 +75,8 @@ class NettyNetworkTest {
 
     /** Runs a task on the loop, after its waiting input and the timers that are due. */
     <T> T inTurn(Callable<T> task) throws Exception {
-      return loop.eventLoop().schedule(task, 0, SECONDS).get();
+      // Scheduled from another thread, a task with no delay would go ahead of them.
+      return loop.eventLoop().submit(() -> loop.eventLoop().schedule(task, 0, SECONDS)).get().get();
     }
 
     /** Returns once the link has heard its peer since the tick before last. */
