@@ -45,11 +45,15 @@ abstract class GatewayFixture {
   }
 
   void restart(int lanes, Limits limits) throws IOException {
-    gateway.close();
-    launch(Rehearsal.config(ownerAddress, SECRET, lanes, limits, null));
+    restart(Rehearsal.config(ownerAddress, SECRET, lanes, limits, null));
   }
 
-  void launch(GatewayConfig config) throws IOException {
+  void restart(GatewayConfig config) throws IOException {
+    gateway.close();
+    launch(config);
+  }
+
+  private void launch(GatewayConfig config) throws IOException {
     time = new ScriptedTiming();
     gateway = Gateway.start(config, time);
   }

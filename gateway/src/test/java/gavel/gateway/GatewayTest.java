@@ -181,9 +181,8 @@ class GatewayTest extends GatewayFixture {
 
   @Test
   void warmingUpAsksNothingOfTheRealLedger() throws IOException {
-    gateway.close();
     owner.hold();
-    launch(config(ANY_PORT, null, true));
+    restart(config(ANY_PORT, null, true));
     expectNothing(stream());
     assertThat(owner.heldRequests.availablePermits()).isZero();
     assertThat(exchange(LAST.replace("healthz", "metrics"))).doesNotContain("status=\"201\"");
@@ -196,8 +195,7 @@ class GatewayTest extends GatewayFixture {
         new CertificateFiles(
             Files.writeString(folder.resolve("chain.pem"), identity.getCertificatePEM()),
             Files.writeString(folder.resolve("key.pem"), identity.getPrivateKeyPEM()));
-    gateway.close();
-    launch(config(ANY_PORT, tls, true));
+    restart(config(ANY_PORT, tls, true));
     BlockingStream stream = watching(secureStream(identity), "1");
     owner.change(ScriptedOwner.lot("1", 2));
     expect(stream, "lot 1 v2");
@@ -207,8 +205,7 @@ class GatewayTest extends GatewayFixture {
   void aSlowReaderOverTlsGetsWholeMessagesOfManyRecords() throws Exception {
     X509Bundle identity = identity();
     SslContext tls = SslContextBuilder.forServer(identity.toKeyManagerFactory()).build();
-    gateway.close();
-    launch(Rehearsal.config(ownerAddress, SECRET, 1, Limits.DEFAULT, () -> tls));
+    restart(Rehearsal.config(ownerAddress, SECRET, 1, Limits.DEFAULT, () -> tls));
     BlockingStream slow = watching(watching(secureStream(identity), "1"), "2");
     BlockingStream quick = watching(secureStream(identity), "2");
     String title = "x".repeat(31_000);
@@ -234,8 +231,7 @@ class GatewayTest extends GatewayFixture {
     X509Bundle identity = identity();
     SslContext tls =
         SslContextBuilder.forServer(identity.toKeyManagerFactory()).sslProvider(provider).build();
-    gateway.close();
-    launch(Rehearsal.config(ownerAddress, SECRET, 1, Limits.DEFAULT, () -> tls));
+    restart(Rehearsal.config(ownerAddress, SECRET, 1, Limits.DEFAULT, () -> tls));
     SSLSocket socket = secureSocket(identity);
     var stream = new BlockingStream(socket);
     int unread = 150;
@@ -259,8 +255,7 @@ class GatewayTest extends GatewayFixture {
     Path chain = Files.writeString(folder.resolve("chain.pem"), old.getCertificatePEM());
     Path key = Files.writeString(folder.resolve("key.pem"), old.getPrivateKeyPEM());
     var files = new CertificateFiles(chain, key);
-    gateway.close();
-    launch(Rehearsal.config(ownerAddress, SECRET, 1, Limits.DEFAULT, files));
+    restart(Rehearsal.config(ownerAddress, SECRET, 1, Limits.DEFAULT, files));
     BlockingStream before = watching(secureStream(old), "1");
 
     Files.delete(chain);

@@ -98,7 +98,7 @@ final class ScriptedTiming implements Timing {
         }
       }
 
-      /** Idleness is counted in these ticks. */
+      // Idleness is counted in these ticks.
       @Override
       public void every(long periodMillis, Runnable task) {
         hold(
