@@ -11,6 +11,7 @@ from audit.net import BROKEN, Http, read_head
 from audit.record import NO_ANSWER
 
 TCP_REPAIR = 19  # A socket that is closed in this mode tells its peer nothing.
+HANG_S = 120
 
 
 def can_vanish() -> bool:
@@ -25,7 +26,7 @@ class Pool(unittest.IsolatedAsyncioTestCase):
         self.accepted: list[asyncio.StreamWriter] = []
         self.server = await asyncio.start_server(self.serve, "127.0.0.1", 0)
         self.http = Http(f"http://127.0.0.1:{self.server.sockets[0].getsockname()[1]}")
-        self.enterContext(patch.multiple("audit.net", PROBE_AFTER_S=1, PATIENCE_S=2.5))
+        self.enterContext(patch.multiple("audit.net", PROBE_AFTER_S=1, PATIENCE_S=HANG_S))
 
     async def asyncTearDown(self) -> None:
         self.server.close()
@@ -43,8 +44,10 @@ class Pool(unittest.IsolatedAsyncioTestCase):
                 elif path == "/close":
                     writer.close()
                 elif path == "/vanish":
-                    await asyncio.sleep(0.3)  # Until the request has been acknowledged.
-                    writer.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, TCP_REPAIR, True)
+                    link = writer.get_extra_info("socket")
+                    # Acknowledged now, the request is not resent, so only a probe draws a reset.
+                    link.setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, True)
+                    link.setsockopt(socket.IPPROTO_TCP, TCP_REPAIR, True)
                     writer.transport.abort()
 
     @unittest.skipUnless(sys.platform == "linux" and can_vanish(), "needs CAP_NET_ADMIN")
@@ -52,7 +55,17 @@ class Pool(unittest.IsolatedAsyncioTestCase):
         self.assertEqual((NO_ANSWER, "connection_lost"), await self.http.call("GET", "/vanish"))
 
     async def test_a_live_server_that_says_nothing_is_still_silence(self) -> None:
-        self.assertEqual((NO_ANSWER, "silence"), await self.http.call("GET", "/ignore"))
+        # Long enough for a probe. Running out of time is the expected result, at any speed.
+        with patch("audit.net.PATIENCE_S", 2.5):
+            self.assertEqual((NO_ANSWER, "silence"), await self.http.call("GET", "/ignore"))
+
+    @unittest.skipUnless(sys.platform == "linux", "only Linux is probed")
+    async def test_probes_begin_when_they_are_due_and_come_every_second(self) -> None:
+        with patch("audit.net.PROBE_AFTER_S", 7):
+            await self.http.call("GET", "/answer")
+        link = self.http._idle[0].writer.get_extra_info("socket")
+        self.assertEqual(7, link.getsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE))
+        self.assertEqual(1, link.getsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL))
 
     async def test_an_idle_connection_is_not_probed(self) -> None:
         self.assertEqual((200, ""), await self.http.call("GET", "/answer"))
