@@ -19,7 +19,13 @@ final class Damage {
           """
               .split("[ \n]", 0));
 
-  private final Random random = new Random(Long.getLong("gavel.seed", 1));
+  private static final long SEED = Long.getLong("gavel.seed", 1);
+
+  private final Random random = new Random(SEED);
+
+  Damage() {
+    System.out.println("Damage from -Dgavel.seed=" + SEED);
+  }
 
   static int rounds(int usual) {
     return Integer.getInteger("gavel.fuzz", usual);

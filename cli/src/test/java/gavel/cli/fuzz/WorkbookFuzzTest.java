@@ -3,6 +3,7 @@ package gavel.cli.fuzz;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.github.rzymek.opczip.OpcOutputStream;
 import gavel.catalogue.BadFile;
 import gavel.catalogue.Catalogue;
 import gavel.catalogue.Hints;
@@ -33,6 +34,7 @@ class WorkbookFuzzTest {
   @Test
   void aDamagedWorkbookNeverGivesOtherLots() throws IOException {
     byte[] good = sample();
+    assertThat(sample()).isEqualTo(good);
     List<LotSpec> lots = read(good).orElseThrow();
     for (int round = 0; round < Damage.rounds(1_500); round++) {
       read(damage.bytes(good)).ifPresent(same -> assertThat(same).isEqualTo(lots));
@@ -94,6 +96,22 @@ class WorkbookFuzzTest {
         sheet.value(lot, 0, lot);
         sheet.value(lot, 1, "Vase " + lot * 7919);
         sheet.value(lot, 2, lot * 7919 % 10_000);
+      }
+    }
+    return undated(bytes.toByteArray());
+  }
+
+  /** The time of writing would move the bytes after it, and with them a seed's damage. */
+  private static byte[] undated(byte[] workbook) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    try (var in = new ZipArchiveInputStream(new ByteArrayInputStream(workbook));
+        var out = new OpcOutputStream(bytes)) {
+      for (ZipEntry entry; (entry = in.getNextEntry()) != null; ) {
+        String xml = new String(in.readAllBytes(), ISO_8859_1);
+        out.putNextEntry(new ZipEntry(entry.getName()));
+        out.write(
+            xml.replaceAll("(?<=W3CDTF\">)[^<]+", "2030-01-01T00:00:00Z").getBytes(ISO_8859_1));
+        out.closeEntry();
       }
     }
     return bytes.toByteArray();
