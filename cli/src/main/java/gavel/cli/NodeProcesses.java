@@ -19,8 +19,9 @@ final class NodeProcesses {
   private static final Duration GRACE = Duration.ofSeconds(30);
 
   // Job control gives the node a process group of its own, out of reach of the terminal's signals.
+  // SIGHUP is ignored before the fork, since nohup would leave a moment in which it could kill.
   private static final String DETACH =
-      "log=$1; shift; set -m; nohup \"$@\" >>\"$log\" 2>&1 </dev/null & echo $!";
+      "log=$1; shift; trap '' HUP; set -m; \"$@\" >>\"$log\" 2>&1 </dev/null & echo $!";
 
   private final ClusterFolder folder;
 
