@@ -27,6 +27,7 @@ final class Api {
   private final String url;
   private final String token;
   private @Nullable SSLSocketFactory tls;
+  private @Nullable String key;
 
   record Answer(int status, JsonNode body) {
     boolean ok() {
@@ -36,6 +37,11 @@ final class Api {
     /** Whether the same request may succeed a little later. */
     boolean temporary() {
       return status == 503;
+    }
+
+    /** Whether a gateway itself refused the request, which a silent one has not. */
+    boolean hasCode() {
+      return body.has("code");
     }
 
     String detail() {
@@ -59,6 +65,14 @@ final class Api {
     return this;
   }
 
+  /** A copy for one change, which the key makes safe to repeat. */
+  Api keyed(String key) {
+    var copy = new Api(url, token);
+    copy.tls = tls;
+    copy.key = key;
+    return copy;
+  }
+
   Answer get(String path) {
     return send("GET", path, "", new byte[0]);
   }
@@ -67,8 +81,15 @@ final class Api {
     return send(method, path, "application/json", JsonMapper.shared().writeValueAsBytes(body));
   }
 
-  /** A node that cannot be reached is reported as one that is unavailable. */
   Answer send(String method, String path, String type, byte[] body) {
+    return send(method, path, type, body, () -> {});
+  }
+
+  /**
+   * Runs {@code connected} once a change has a trusted connection. A node that cannot be reached is
+   * reported as one that is unavailable.
+   */
+  Answer send(String method, String path, String type, byte[] body, Runnable connected) {
     try {
       var http = (HttpURLConnection) URI.create(url + path).toURL().openConnection();
       if (tls != null && http instanceof HttpsURLConnection https) {
@@ -76,12 +97,16 @@ final class Api {
       }
       http.setRequestMethod(method);
       http.setRequestProperty("Authorization", "Bearer " + token);
+      if (key != null) {
+        http.setRequestProperty("Idempotency-Key", key);
+      }
       http.setConnectTimeout(QUESTION_MILLIS);
       http.setReadTimeout(method.equals("GET") ? QUESTION_MILLIS : CHANGE_MILLIS);
       if (!method.equals("GET")) {
         http.setRequestProperty("Content-Type", type);
         http.setDoOutput(true);
         http.getOutputStream().write(body);
+        connected.run();
       }
       int status = http.getResponseCode();
       try (InputStream in = status < 400 ? http.getInputStream() : http.getErrorStream()) {

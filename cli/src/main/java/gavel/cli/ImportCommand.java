@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -27,6 +28,8 @@ final class ImportCommand implements Callable<Integer> {
   static final Thread PRELOAD = Thread.ofPlatform().daemon().unstarted(ImportCommand::preload);
 
   private static final int MAX_FILE_BYTES = 32 << 20;
+  private static final int MAX_RETRIES = 20;
+  private static final String FILE_TYPE = "application/octet-stream";
 
   @Parameters(paramLabel = "FILE", description = "CSV, TSV or xlsx.")
   Path file;
@@ -87,8 +90,8 @@ final class ImportCommand implements Callable<Integer> {
     PRELOAD.join();
     Api api = connect();
     // A virtual thread would start the JDK's poller, for which the JVM waits 0.3 s as it exits.
-    Thread progress = Thread.ofPlatform().daemon().start(() -> showProgress(api, salePath));
-    Answer answer = api.send("POST", path, "application/octet-stream", content);
+    Thread progress = Thread.ofPlatform().daemon().unstarted(() -> showProgress(api, salePath));
+    Answer answer = upload(api, path, content, progress::start);
     progress.interrupt();
     progress.join();
     if (!answer.ok()) {
@@ -97,6 +100,18 @@ final class ImportCommand implements Callable<Integer> {
     }
     printSummary(answer.body());
     return 0;
+  }
+
+  /** Outlasts a change of owner. The key gets the first answer back, if that was lost. */
+  private static Answer upload(Api api, String path, byte[] content, Runnable connected)
+      throws InterruptedException {
+    Api keyed = api.keyed(Long.toHexString(ThreadLocalRandom.current().nextLong()));
+    Answer answer = keyed.send("POST", path, FILE_TYPE, content, connected);
+    for (int retry = 0; retry < MAX_RETRIES && answer.temporary() && answer.hasCode(); retry++) {
+      Thread.sleep(Duration.ofSeconds(1));
+      answer = keyed.send("POST", path, FILE_TYPE, content);
+    }
+    return answer;
   }
 
   private static void preload() {
