@@ -42,7 +42,7 @@ public final class BackupCommand implements Callable<Integer> {
   Path file;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     if (Files.exists(file)) {
       throw new Failure(file + " already exists");
     }
@@ -64,11 +64,12 @@ public final class BackupCommand implements Callable<Integer> {
   }
 
   /** The directory comes last, so that it names every sale that a shard's copy holds. */
-  private static long write(Ledgers ledgers, OutputStream out) throws IOException {
+  private static long write(Ledgers ledgers, OutputStream out)
+      throws IOException, InterruptedException {
     var header =
         BackupPart.Header.newBuilder().setFormat(FORMAT).setTakenAt(System.currentTimeMillis());
     BackupPart.newBuilder().setHeader(header).build().writeDelimitedTo(out);
-    Survey survey = ledgers.survey();
+    Survey survey = surveyWithOwners(ledgers);
     if (survey.cluster().getShardsCount() == 0) {
       throw new Failure("no ledger node of a running cluster answered");
     }
@@ -120,8 +121,9 @@ public final class BackupCommand implements Callable<Integer> {
     throw new Failure("shard " + id + " could not be read to its end; try again");
   }
 
-  private static long copyDirectory(Ledgers ledgers, OutputStream out) throws IOException {
-    Survey survey = ledgers.survey();
+  private static long copyDirectory(Ledgers ledgers, OutputStream out)
+      throws IOException, InterruptedException {
+    Survey survey = surveyWithOwners(ledgers);
     if (survey.cluster().getShardsCount() == 0) {
       throw new Failure("the ledger nodes have stopped answering");
     }
@@ -135,6 +137,22 @@ public final class BackupCommand implements Callable<Integer> {
       sales += page.getFactsList().stream().filter(fact -> fact.hasSale()).count();
     } while (page.getMore());
     return sales;
+  }
+
+  /** An election is soon over, and is no reason to go without a backup. */
+  private static Survey surveyWithOwners(Ledgers ledgers) throws InterruptedException {
+    long deadline = System.nanoTime() + Ledgers.OWNER_WAIT.toNanos();
+    Survey survey = ledgers.survey();
+    while (survey.cluster().getShardsList().stream().anyMatch(BackupCommand::isBetweenOwners)
+        && System.nanoTime() - deadline < 0) {
+      Thread.sleep(100);
+      survey = ledgers.survey();
+    }
+    return survey;
+  }
+
+  private static boolean isBetweenOwners(ShardView shard) {
+    return shard.getRecord().getState() == ShardRecord.State.FORMED && shard.getOwner().isEmpty();
   }
 
   private static NodeStatus owner(Survey survey, ShardView shard) {

@@ -16,6 +16,7 @@ import gavel.transport.NettyNetwork;
 import gavel.transport.Sockets;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -29,7 +30,13 @@ import java.util.function.ToLongFunction;
 
 /** A command's links to a cluster's ledger nodes. */
 public final class Ledgers implements AutoCloseable {
-  private static final long TIMEOUT_MILLIS = 3000;
+  // Patience is counted in ticks, so that this command's own pause is not taken for a node's.
+  private static final long TICK_NANOS = 100_000_000;
+  private static final int SILENT_TICKS = 30;
+
+  /** How long a command waits for a shard that is between owners. */
+  static final Duration OWNER_WAIT = Duration.ofSeconds(30);
+
   private static final Answer SILENCE =
       Answer.newBuilder().setStatus(Answer.Status.UNAVAILABLE).setDetail("no answer").build();
 
@@ -109,16 +116,24 @@ public final class Ledgers implements AutoCloseable {
     return Ask.newBuilder().setInspect(Inspect.newBuilder().setStatusOnly(statusOnly)).build();
   }
 
-  /** Asks the directory through any node that can reach it, and fails unless it agrees. */
+  /**
+   * Asks the directory through any node that can reach it, and fails unless it agrees. While nodes
+   * answer that it has no owner, they are asked again.
+   */
   Answer askDirectory(Ask ask) {
-    Answer answer = SILENCE;
-    for (String seed : seeds) {
-      answer = ask(seed, ask).join();
-      if (answer.getStatus() != Answer.Status.UNAVAILABLE) {
-        break;
+    long deadline = System.nanoTime() + OWNER_WAIT.toNanos();
+    Answer excuse;
+    do {
+      excuse = SILENCE;
+      for (String seed : seeds) {
+        Answer answer = ask(seed, ask).join();
+        if (answer.getStatus() != Answer.Status.UNAVAILABLE) {
+          return accepted(answer);
+        }
+        excuse = answer.equals(SILENCE) ? excuse : answer;
       }
-    }
-    return accepted(answer);
+    } while (!excuse.equals(SILENCE) && System.nanoTime() - deadline < 0);
+    throw new Failure(excuse.getDetail());
   }
 
   static Answer accepted(Answer answer) {
@@ -132,7 +147,16 @@ public final class Ledgers implements AutoCloseable {
   CompletableFuture<Answer> ask(String address, Ask ask) {
     var answer = new CompletableFuture<Answer>();
     loop.execute(() -> connections.computeIfAbsent(address, Connection::new).ask(ask, answer));
-    return answer.completeOnTimeout(SILENCE, TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+    giveUpAfter(SILENT_TICKS, answer);
+    return answer;
+  }
+
+  private void giveUpAfter(int ticks, CompletableFuture<Answer> answer) {
+    if (ticks == 0) {
+      answer.complete(SILENCE);
+    } else if (!answer.isDone()) {
+      loop.schedule(TICK_NANOS, () -> giveUpAfter(ticks - 1, answer));
+    }
   }
 
   @Override
