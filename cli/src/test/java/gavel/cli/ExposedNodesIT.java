@@ -98,10 +98,10 @@ class ExposedNodesIT {
   }
 
   @Test
-  void nothingIsServedInTheClear() throws IOException {
+  void nothingIsServedInTheClear() throws Exception {
     for (int port : List.of(GATEWAY, ACCOUNTS, MONITOR)) {
       assertThat(api(http(port), "").get("/healthz").ok()).isFalse();
-      assertThat(api(https(port), "").get("/healthz").ok()).isTrue();
+      assertThat(patient(https(port), "").get("/healthz").ok()).isTrue();
     }
   }
 
@@ -109,12 +109,12 @@ class ExposedNodesIT {
   void onlyTheirOwnTokenReadsMetrics() throws Exception {
     String token = printed("metrics-token");
     for (String url : List.of(https(GATEWAY), http(PLAIN_GATEWAY), https(MONITOR))) {
-      assertThat(api(url, "").get("/metrics").status()).as(url).isEqualTo(401);
-      assertThat(api(url, staff).get("/metrics").status()).as(url).isEqualTo(401);
-      assertThat(api(url, token).get("/metrics").status()).as(url).isEqualTo(200);
+      assertThat(patient(url, "").get("/metrics").status()).as(url).isEqualTo(401);
+      assertThat(patient(url, staff).get("/metrics").status()).as(url).isEqualTo(401);
+      assertThat(patient(url, token).get("/metrics").status()).as(url).isEqualTo(200);
     }
-    assertThat(api(https(GATEWAY), token).get("/v1/cluster").status()).isEqualTo(401);
-    assertThat(api(https(ACCOUNTS), token).get("/v1/balances?sale=s").status()).isEqualTo(401);
+    assertThat(patient(https(GATEWAY), token).get("/v1/cluster").status()).isEqualTo(401);
+    assertThat(patient(https(ACCOUNTS), token).get("/v1/balances?sale=s").status()).isEqualTo(401);
   }
 
   @Test
@@ -165,7 +165,9 @@ class ExposedNodesIT {
             return provider.failedFetches.get() > 0 && !notices.isEmpty();
           };
       assertThat(Poll.until(PATIENCE, askedInVain)).isTrue();
-      assertThat(once.get("/v1/me").body().path("code").asString()).isEqualTo("keys_unavailable");
+      Api.Answer refusal =
+          PatientApi.first(() -> once.get("/v1/me"), it -> it.hasCode() || it.ok());
+      assertThat(refusal.body().path("code").asString()).isEqualTo("keys_unavailable");
 
       provider.down = false;
       assertThat(bid(bob, 20_000)).isEqualTo(201);
@@ -196,8 +198,8 @@ class ExposedNodesIT {
   }
 
   private void call(String token, String method, String path, Object body) throws Exception {
-    var answer = client.call(token, method, path, body);
-    assertThat(answer.status()).as(answer.body()).isBetween(200, 201);
+    Api.Answer answer = patient(https(GATEWAY), token).sendJson(method, path, body);
+    assertThat(answer.status()).as(answer.detail()).isBetween(200, 201);
   }
 
   private void startGateway(int port, String ledger, String option) throws IOException {
@@ -224,6 +226,10 @@ class ExposedNodesIT {
 
   private Api api(String url, String token) throws IOException {
     return new Api(url, token).trusting(authority);
+  }
+
+  private PatientApi patient(String url, String token) throws IOException {
+    return new PatientApi(api(url, token));
   }
 
   private String everywhere(int port) {

@@ -35,7 +35,7 @@ final class FreePorts {
     return new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
   }
 
-  private static boolean isFree(int port) {
+  static boolean isFree(int port) {
     try (ServerSocket _ = occupy(port)) {
       return true;
     } catch (IOException busy) {

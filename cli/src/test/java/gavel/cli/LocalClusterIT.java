@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterAll;
@@ -41,7 +42,8 @@ class LocalClusterIT {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final HttpClient HTTP =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-  private static final String LOT = "/v1/sales/spring/lots/27A";
+  private static final String LOT = "/v1/sales/evening/lots/27A";
+  private static final String TIMED_LOT = "/v1/sales/spring/lots/1";
 
   private Path temp;
   private Path dir;
@@ -83,19 +85,20 @@ class LocalClusterIT {
     gavel("start", "ledger-1", "--dir", dir).failedWithOneLine("already running");
   }
 
+  /** The sale is live, so that the bids race no clock. */
   @Test
   @Order(2)
   void aLotIsBidOnClosedAndBookedOnce() throws Exception {
     staff(
         "PUT",
-        "/v1/sales/spring",
+        "/v1/sales/evening",
         """
-        {"title": "Spring", "currency": "GBP", "registration": "open", "soft_close_ms": 0,
-         "premium": [{"from": 0, "bps": 2400}], "tax_bps": 2000, "time_zone": "Europe/London"}
+        {"title": "Evening", "currency": "GBP", "kind": "live", "registration": "open",
+         "premium": [{"from": 0, "bps": 2400}], "tax_bps": 2000}
         """);
     bidder = json(staff("POST", "/v1/tokens", "{\"bidder\": \"ann\"}")).get("token").asString();
-    Instant end = Instant.now().plusSeconds(12).truncatedTo(ChronoUnit.MILLIS);
-    staff("PUT", LOT, "{\"title\": \"Vase\", \"opening\": 10000, \"ends_at\": \"" + end + "\"}");
+    staff("PUT", LOT, "{\"title\": \"Vase\", \"opening\": 10000}");
+    rostrum("open");
 
     HttpResponse<String> accepted = bid(0, 10_000);
     assertThat(accepted.statusCode()).as(accepted.body()).isEqualTo(201);
@@ -103,20 +106,49 @@ class LocalClusterIT {
     assertThat(bid(1, 10_000).body()).isEqualTo(receipt);
     assertThat(bid(1, 11_000).statusCode()).isEqualTo(422);
 
-    JsonNode settlement =
-        await(
-            gateway(1) + LOT + "/settlement",
-            it -> it.path("status").asString("").equals("settled"));
+    rostrum("hammer");
+    rostrum("confirm");
+    JsonNode settlement = awaitSettlement(LOT);
     assertThat(settlement.get("buyer").asString()).isEqualTo("ann");
     assertThat(settlement.get("total").asLong()).isEqualTo(12_880);
-    assertBookedOnce();
+    assertThat(booked("evening")).containsExactly("27A");
     assertThat(
-            send("GET", first.accounts() + "/v1/settlements?sale=spring", bidder, "").statusCode())
+            send("GET", first.accounts() + "/v1/settlements?sale=evening", bidder, "").statusCode())
         .isEqualTo(403);
   }
 
   @Test
   @Order(3)
+  void aTimedLotClosesByItselfAndIsBookedOnce() throws Exception {
+    staff(
+        "PUT",
+        "/v1/sales/spring",
+        """
+        {"title": "Spring", "currency": "GBP", "time_zone": "Europe/London"}
+        """);
+    Instant end = createLotThatEndsSoon();
+    assertThat(awaitSettlement(TIMED_LOT).get("outcome").asString()).isEqualTo("passed");
+    assertThat(Instant.now()).isAfterOrEqualTo(end);
+    assertBookedOnce();
+  }
+
+  /** An end must still be ahead when it reaches the ledger, so a slow machine needs a later one. */
+  private Instant createLotThatEndsSoon() throws InterruptedException {
+    var api = new PatientApi(gateway(0), first.staffToken());
+    for (Duration lead = Duration.ofSeconds(1); ; lead = lead.multipliedBy(2)) {
+      Instant end = Instant.now().plus(lead).truncatedTo(ChronoUnit.MILLIS);
+      var spec = Map.of("title", "Jug", "opening", 10_000, "ends_at", end.toString());
+      Api.Answer answer = api.sendJson("PUT", TIMED_LOT, spec);
+      if (answer.ok()) {
+        return end;
+      }
+      assertThat(answer.detail()).contains("must be after");
+      assertThat(Instant.now()).isAfterOrEqualTo(end);
+    }
+  }
+
+  @Test
+  @Order(4)
   void importsAllOfACatalogueOrNone() throws Exception {
     var rows = new StringBuilder("LotNum\tTitle\tStartPrice\tTax Code\r\n");
     for (int lot = 101; lot <= 10_150; lot++) {
@@ -141,12 +173,15 @@ class LocalClusterIT {
   }
 
   @Test
-  @Order(4)
+  @Order(5)
   void startsAKilledNodeWhosePidHasBeenReused() throws Exception {
     Node node = first.node("accounts");
     process(node).destroyForcibly();
     var processes = new NodeProcesses(folder);
     assertThat(Poll.until(PATIENCE, () -> !processes.isRunning(node))).isTrue();
+    // A killed process loses its command line some time before its port.
+    int port = Addresses.parse(node.address()).getPort();
+    assertThat(Poll.until(PATIENCE, () -> FreePorts.isFree(port))).isTrue();
     Process stranger = new ProcessBuilder("sleep", "600").start();
     try {
       folder.write(
@@ -164,7 +199,7 @@ class LocalClusterIT {
   }
 
   @Test
-  @Order(5)
+  @Order(6)
   void downStopsAPausedNodeGracefully() throws Exception {
     List<Node> nodes = folder.read().nodes();
     Run.of(new ProcessBuilder("sh", "-c", "kill -STOP " + first.node("ledger-2").pid()))
@@ -175,7 +210,7 @@ class LocalClusterIT {
   }
 
   @Test
-  @Order(6)
+  @Order(7)
   void aSecondUpKeepsEverythingAddsALedgerAndEndsOnASignal() throws Exception {
     Path printed = temp.resolve("up.out");
     Process up =
@@ -203,8 +238,25 @@ class LocalClusterIT {
   }
 
   private void assertBookedOnce() throws InterruptedException {
-    JsonNode books = await(first.accounts() + "/v1/settlements?sale=spring", it -> it.has("next"));
-    assertThat(books.findValuesAsString("lot")).containsExactly("27A");
+    assertThat(booked("evening")).containsExactly("27A");
+    assertThat(booked("spring")).containsExactly("1");
+  }
+
+  private List<String> booked(String sale) throws InterruptedException {
+    return await(first.accounts() + "/v1/settlements?sale=" + sale, it -> it.has("next"))
+        .findValuesAsString("lot");
+  }
+
+  private JsonNode awaitSettlement(String lot) throws InterruptedException {
+    return await(
+        gateway(1) + lot + "/settlement", it -> it.path("status").asString("").equals("settled"));
+  }
+
+  private void rostrum(String action) throws InterruptedException {
+    var command = Map.of("action", action, "version", json(staff("GET", LOT, "")).get("version"));
+    Api.Answer answer =
+        new PatientApi(gateway(0), first.staffToken()).sendJson("POST", LOT + "/rostrum", command);
+    assertThat(answer.ok()).as(answer.detail()).isTrue();
   }
 
   private Run importing(CharSequence text, String... options) throws Exception {

@@ -45,7 +45,7 @@ class OperationsIT {
   private Path dir;
   private ClusterFolder folder;
   private ClusterFile cluster;
-  private Api staff;
+  private PatientApi staff;
 
   @BeforeAll
   void up(@TempDir Path shared) throws Exception {
@@ -55,7 +55,7 @@ class OperationsIT {
     int port = FreePorts.range();
     gavel("up", "--dir", dir, "--port", port, "--gateways", 1, "--no-demo", "--detach").succeeded();
     cluster = folder.read();
-    staff = new Api(cluster.gateways().getFirst(), cluster.staffToken());
+    staff = new PatientApi(cluster.gateways().getFirst(), cluster.staffToken());
     var terms =
         Map.of("title", "Spring", "currency", "GBP", "registration", "open", "soft_close_ms", 0);
     assertThat(staff.sendJson("PUT", SALE, terms).ok()).isTrue();
@@ -109,7 +109,7 @@ class OperationsIT {
 
     send(cluster.staffToken(), SALE + "/resume", "resume", "{\"reason\": \"x\"}", 200);
     bid("cy", "2", 1000, 409);
-    var accounts = new Api(cluster.accounts(), cluster.staffToken());
+    var accounts = new PatientApi(cluster.accounts(), cluster.staffToken());
     assertThat(accounts.get("/v1/settlements?sale=spring").body().findValuesAsString("lot"))
         .containsExactly("2");
     assertThat(accounts.get("/v1/conflicts?sale=spring").body().get("conflicts")).isEmpty();
@@ -133,7 +133,8 @@ class OperationsIT {
     JsonNode status = JsonMapper.shared().readTree(gavel("status", "--dir", dir, "--json").out());
     assertThat(status.findValuesAsString("up")).startsWith("true", "true", "false");
     assertThat(status.findValuesAsString("caught_up")).startsWith("false", "false", "false");
-    assertThat(monitor("/healthz").statusCode()).isEqualTo(200);
+    var ledger = new Api("http://" + cluster.node("ledger-1").monitorAddress(), "");
+    assertThat(new PatientApi(ledger).get("/healthz").status()).isEqualTo(200);
     assertThat(monitor("/readyz").statusCode()).isEqualTo(503);
     assertThat(monitor("/metrics").body()).contains("gavel_shard_proven{shard=\"0\"} 0.0");
 
@@ -144,7 +145,6 @@ class OperationsIT {
         .isNotEmpty()
         .allMatch(shard -> shard.endsWith(" 1.0"));
     // Readiness also waits for the warm-up, which starts only once the node serves.
-    var ledger = new Api("http://" + cluster.node("ledger-1").monitorAddress(), "");
     assertThat(Poll.until(PATIENCE, () -> ledger.get("/readyz").ok())).isTrue();
   }
 
@@ -154,6 +154,14 @@ class OperationsIT {
     String receipt = bid("ed", "1", 5000, 201);
     gavel("drain", "ledger-1", "--dir", dir).failedWithOneLine("add one first");
     gavel("up", "--dir", dir, "--ledgers", 4, "--detach").succeeded();
+    // On a slow machine, that returns before the two nodes that it started have joined.
+    await(survey -> survey.node("ledger-3").filter(n -> n.getCaughtUp()).isPresent());
+    await(
+        survey ->
+            survey
+                .node("ledger-4")
+                .filter(n -> n.getCaughtUp() || n.getReplicas() > 0)
+                .isPresent());
     gavel("drain", "ledger-1", "--dir", dir).succeeded();
     LocalCluster.stop(folder, "ledger-1");
     LocalCluster.stop(folder, "ledger-2");
@@ -173,8 +181,7 @@ class OperationsIT {
   }
 
   private JsonNode get(String path) throws InterruptedException {
-    assertThat(Poll.until(PATIENCE, () -> staff.get(path).ok())).as(path).isTrue();
-    return staff.get(path).body();
+    return PatientApi.first(() -> staff.api().get(path), Api.Answer::ok).body();
   }
 
   private String bid(String bidder, String lot, long amount, int status) throws Exception {

@@ -59,8 +59,8 @@ class StoredDataIT {
         .succeeded();
     ClusterFile cluster =
         CommandLine.populateCommand(new ClusterFolder(), "--dir", dir.toString()).read();
-    var staff = new Api(cluster.gateways().getFirst(), cluster.staffToken());
-    var accounts = new Api(cluster.accounts(), cluster.staffToken());
+    var staff = new PatientApi(cluster.gateways().getFirst(), cluster.staffToken());
+    var accounts = new PatientApi(cluster.accounts(), cluster.staffToken());
 
     try (var client =
         new GavelClient(List.of(URI.create(cluster.gateways().getFirst())), PATIENCE)) {
@@ -95,7 +95,7 @@ class StoredDataIT {
     }
   }
 
-  private static void onlyTheCommittedImportIsSaved(Api staff) throws InterruptedException {
+  private static void onlyTheCommittedImportIsSaved(PatientApi staff) throws InterruptedException {
     for (String sale : List.of("/v1/sales/committed", "/v1/sales/staged")) {
       Poll.Condition over = () -> staff.get(sale + "/import").body().path("rows").asInt(1) == 0;
       assertThat(Poll.until(PATIENCE, over)).isTrue();

@@ -1,0 +1,47 @@
+package gavel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.cli.Api.Answer;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** Gives the first answer that is not temporary. Until then it repeats a request, under one key. */
+record PatientApi(Api api) {
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  PatientApi(String url, String token) {
+    this(new Api(url, token));
+  }
+
+  Answer get(String path) throws InterruptedException {
+    return lasting(() -> api.get(path));
+  }
+
+  Answer sendJson(String method, String path, Object body) throws InterruptedException {
+    Api keyed = api.keyed(UUID.randomUUID().toString());
+    return lasting(() -> keyed.sendJson(method, path, body));
+  }
+
+  Answer send(String method, String path, String type, byte[] body) throws InterruptedException {
+    Api keyed = api.keyed(UUID.randomUUID().toString());
+    return lasting(() -> keyed.send(method, path, type, body));
+  }
+
+  private static Answer lasting(Supplier<Answer> request) throws InterruptedException {
+    return first(request, answer -> !answer.temporary());
+  }
+
+  /** Repeats a request until its answer is the one wanted, and returns that same answer. */
+  static Answer first(Supplier<Answer> request, Predicate<Answer> wanted)
+      throws InterruptedException {
+    var last = new AtomicReference<Answer>();
+    boolean came = Poll.until(PATIENCE, () -> wanted.test(last.updateAndGet(_ -> request.get())));
+    assertThat(came).as("the last answer was %s", last).isTrue();
+    return Objects.requireNonNull(last.get());
+  }
+}
