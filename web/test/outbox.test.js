@@ -6,7 +6,8 @@ import { Outbox } from "../src/client/outbox.js";
 const BID = /** @type {const} */ ({ sale: "s", lot: "27/A", amount: 100, kind: "exact" });
 
 /**
- * A device whose requests get these answers in turn; null is a broken connection.
+ * A device whose requests get these answers in turn; null is a broken connection. Its timers move
+ * only when the test moves them.
  * @param {import("node:test").TestContext} t
  * @param {(Response | Promise<Response> | null)[]} answers
  */
@@ -15,6 +16,7 @@ function device(t, answers) {
   const saved = new Map();
   /** @type {{url: string, key: string, saved: number}[]} */
   const sent = [];
+  t.mock.timers.enable({ apis: ["setTimeout"] });
   t.mock.method(Math, "random", () => 0);
   t.mock.method(globalThis, "fetch", async (/** @type {string} */ url, /** @type {any} */ init) => {
     sent.push({ url, key: init.headers["idempotency-key"], saved: saved.size });
@@ -42,6 +44,17 @@ function device(t, answers) {
   return { saved, sent, heard, storage, visit };
 }
 
+/**
+ * Lets every retry that is due run, in less time than a copy waits.
+ * @param {import("node:test").TestContext} t
+ */
+async function letRetriesRun(t) {
+  for (let i = 0; i < 50; i++) {
+    await new Promise(setImmediate);
+    t.mock.timers.tick(1);
+  }
+}
+
 const problem = (/** @type {number} */ status, /** @type {string} */ code) =>
   Response.json({ code, detail: code }, { status });
 /** @returns {Promise<Response>} */
@@ -58,7 +71,7 @@ test("a bid is saved first, then sent under one key through each gateway until a
     null,
     receipt(),
   ]);
-  await visit("a").place(BID);
+  await Promise.all([visit("a").place(BID), letRetriesRun(t)]);
   assert.deepEqual(heard, ["r1"]);
   assert.equal(sent.length, 6);
   assert.equal(sent[0].saved, 1);
@@ -92,7 +105,6 @@ test("a bid that cannot be saved is not sent", (t) => {
 
 test("copies of an unanswered bid go through the next gateways, and the first answer wins", async (t) => {
   const { sent, heard, visit } = device(t, [silence(), silence(), receipt(), receipt()]);
-  t.mock.timers.enable({ apis: ["setTimeout"] });
   const outbox = visit("a", ["http://one", "http://two", "http://three"]);
   const placed = outbox.place(BID);
   t.mock.timers.tick(699);
@@ -114,7 +126,6 @@ test("a copy that fails does not cut short a slow first attempt", async (t) => {
   /** @type {(response: Response) => void} */
   let answer = () => {};
   const { sent, heard, visit } = device(t, [new Promise((resolve) => (answer = resolve)), null]);
-  t.mock.timers.enable({ apis: ["setTimeout"] });
   const placed = visit("a").place(BID);
   t.mock.timers.tick(700);
   await new Promise(setImmediate);
@@ -129,13 +140,9 @@ test("failed bids are retried one at a time, and a new bid never waits for them"
   let answer = () => {};
   const first = new Promise((resolve) => (answer = resolve));
   const { sent, heard, visit } = device(t, [...errors, first, ...[1, 2, 3].map(receipt)]);
-  t.mock.timers.enable({ apis: ["setTimeout"] });
   const outbox = visit("a");
   const placed = errors.map(() => outbox.place(BID));
-  for (let i = 0; i < 50; i++) {
-    await new Promise(setImmediate);
-    t.mock.timers.tick(1);
-  }
+  await letRetriesRun(t);
   assert.equal(sent.length, 4);
   await outbox.place(BID);
   assert.deepEqual([heard.length, sent.length], [1, 5]);

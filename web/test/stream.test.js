@@ -5,8 +5,9 @@ import { Stream } from "../src/client/stream.js";
 /**
  * A stream that watches lot 1 at version 7, over sockets and timers that the test works.
  * @param {import("node:test").TestContext} t
+ * @param {number} jitter what every random draw gives
  */
-function connected(t) {
+function connected(t, jitter = 0.5) {
   /** @type {FakeSocket[]} */
   const sockets = [];
   class FakeSocket {
@@ -42,6 +43,7 @@ function connected(t) {
   }
   Object.assign(globalThis, { WebSocket: FakeSocket });
   t.mock.timers.enable({ apis: ["setTimeout", "setInterval", "Date"] });
+  t.mock.method(Math, "random", () => jitter);
   t.mock.method(performance, "now", () => Date.now());
   const stream = new Stream(["http://one", "https://two"], "s", "token");
   stream.watch(["1"]);
@@ -107,8 +109,7 @@ test("a bidder who was outbid while away learns it from the first state, with no
 });
 
 test("two frozen gateways in a row are left behind in under 5 s", (t) => {
-  t.mock.method(Math, "random", () => 0.999);
-  const { stream, sockets, pass } = connected(t);
+  const { stream, sockets, pass } = connected(t, 0.999);
   pass(4400);
   assert.equal(sockets.length, 3);
   sockets[2].accept();
