@@ -3,11 +3,17 @@ import { execFileSync } from "node:child_process";
 import { join } from "node:path";
 import axe from "axe-core";
 import { chromium } from "playwright-core";
+import { advance, HANG_MS } from "./timing.js";
 
 /** @import { Page } from "playwright-core" */
 
 const PHONE = { width: 390, height: 844 };
 const LAPTOP = { width: 1280, height: 800 };
+const REACTION_MS = 400;
+
+/** Axe yields between rules. Yielding only to microtasks, it scans a page that cannot change. */
+const AXE = `((setTimeout) => { ${axe.source} })(
+  (task, millis) => millis ? setTimeout(task, millis) : queueMicrotask(task))`;
 
 /** Starts the browser that CHROMIUM names, or else the `chromium` on the path. */
 export async function startBrowser() {
@@ -24,7 +30,7 @@ export async function startBrowser() {
         locale: "en-GB",
         timezoneId: "America/New_York",
       });
-      context.setDefaultTimeout(60_000);
+      context.setDefaultTimeout(HANG_MS);
       const page = await context.newPage();
       page.on("pageerror", (error) => faults.push(`${error.stack}`));
       page.on(
@@ -83,7 +89,7 @@ export async function fits(page, name) {
 
 /** @param {Page} page */
 async function barriers(page) {
-  await page.evaluate(axe.source);
+  await page.evaluate(AXE);
   // On paper the masthead and its heading are hidden.
   const rules = '{"page-has-heading-one": {enabled: !matchMedia("print").matches}}';
   /** @type {axe.AxeResults} */
@@ -105,34 +111,12 @@ export async function bidUpTo(page, amount) {
 }
 
 /**
- * Taps the bid button as a person would: some time after it has come to say this.
+ * Taps the bid button as a person would: long enough after it has come to say this.
  * @param {Page} page
  * @param {string} label
  */
 export async function tap(page, label) {
   await sees(page, ".tap", label);
-  await page.waitForTimeout(500);
+  await advance(page, REACTION_MS);
   await press(page, label);
-}
-
-/**
- * Holds up a page's next request to a route, or only its answer, until `release`.
- * @param {Page} page
- * @param {string} route the end of the path
- * @param {"request" | "answer"} what
- */
-export async function holdUp(page, route, what) {
-  /** @type {(value?: unknown) => void} */
-  let release = () => {};
-  let arrived = release;
-  const released = new Promise((resolve) => (release = resolve));
-  const reached = new Promise((resolve) => (arrived = resolve));
-  // Retries are held too, since the page does not wait for ever.
-  await page.route(`**/${route}`, async (request) => {
-    const early = what === "answer" ? await request.fetch() : undefined;
-    arrived();
-    await released;
-    await (early ? request.fulfill({ response: early }) : request.continue());
-  });
-  return { reached, release };
 }

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
-import { bidUpTo, fits, holdUp, press, sees, tap } from "./browser.js";
+import { bidUpTo, fits, press, sees, tap } from "./browser.js";
+import { holdUp } from "./timing.js";
 
 /** @import { Page } from "playwright-core" */
 /** @import { World } from "./pages.test.js" */
@@ -83,6 +84,7 @@ async function register({ cluster }, { staff, alice, bob }) {
   await fits(staff, "staff-bidders");
   await press(staff, "Approve");
   await sees(bob, ".account", "Paddle");
+  await sees(staff, "tr", /Bob Birch.*Approved/);
   await press(staff, "Sign-in link");
   await alice.goto(await staff.getByRole("textbox", { name: "Link" }).inputValue());
   await press(staff, "Cancel");
@@ -94,18 +96,20 @@ async function register({ cluster }, { staff, alice, bob }) {
  * @param {Page} bob
  */
 async function bidFromATunnel({ cluster }, bob) {
-  await bob.route("**/bids", async (route) => {
-    if (route.request().method() === "POST") await route.fetch();
-    await route.abort();
-    await bob.context().setOffline(true);
-  });
+  const answer = await holdUp(bob, "bids", "answer");
+  const button = bob.locator(".tap");
+  const place = () => button.evaluate((it) => Math.round(it.getBoundingClientRect().top + scrollY));
+  const before = await place();
   await tap(bob, "Bid £240");
+  await answer.reached();
+  await bob.context().setOffline(true);
+  await answer.lose();
   await sees(bob, ".banner", "Prices and clocks may be out of date");
   await sees(bob, ".answer", "Sending your bid of £240");
   await sees(bob, ".standing", "When last heard");
+  assert.equal(await place(), before, "the banner moved the button");
   await fits(bob, "bidder-offline");
   await bob.goto("about:blank");
-  await bob.unrouteAll({ behavior: "wait" });
   await bob.context().setOffline(false);
   await bob.goto(`${cluster.gateways[1]}/sales/evening`);
   await sees(bob, ".answer", "Your bid of £240 is saved");
@@ -148,7 +152,7 @@ async function sellFirstLot(world, { alice, bob, clerk, room }) {
   await bidFromATunnel(world, bob);
 
   const owner = await cluster.staff.get(`${API}/owner`);
-  cluster.kill(owner.node);
+  await cluster.kill(owner.node);
   await tap(alice, "Bid £260");
   await sees(alice, ".answer", "Your bid of £260 is saved");
   assert.ok((await cluster.staff.get(`${API}/owner`)).fencing_token > owner.fencing_token);
@@ -157,14 +161,17 @@ async function sellFirstLot(world, { alice, bob, clerk, room }) {
   await sees(clerk, ".leader", "Alice Arden");
   await clerk.keyboard.type("f");
   await sees(room, ".status", "Fair warning");
+  await sees(alice, ".clock", "Fair warning");
+  await sees(clerk, ".log", "Fair warning");
+  await sees(clerk, ".block .badge", "Fair warning");
   await fits(room, "room");
   await fits(alice, "bidder-live");
   const hammer = await holdUp(clerk, "rostrum", "request");
   await clerk.keyboard.type("h");
-  await hammer.reached;
+  await hammer.reached();
   await tap(bob, "Bid £280");
   await sees(bob, ".standing", "You are leading");
-  hammer.release();
+  await hammer.release();
   await sees(clerk, "[role=alert]", "Refused. The lot changed just before");
   await sees(clerk, ".leader", "Bob Birch");
   await fits(clerk, "clerk");
@@ -176,6 +183,7 @@ async function sellFirstLot(world, { alice, bob, clerk, room }) {
   await clerk.keyboard.type("c");
   await sees(bob, ".standing", "You won this lot for £280");
   await sees(alice, ".standing", "This lot went to another bidder");
+  await sees(clerk, ".block .badge", "Sold");
 }
 
 /** @param {Record<string, Page>} devices */
@@ -189,9 +197,10 @@ async function passSecondLot({ alice, clerk, room }) {
   await sees(clerk, "[role=alert]", /Refused.*reserve/);
   await clerk.keyboard.type("p");
   await sees(alice, ".standing", "This lot was passed: its reserve was not met");
+  await sees(clerk, ".block .badge", "Passed");
 
   await clerk.keyboard.type("g10\n");
-  await sees(clerk, ".block h2", "bureau");
+  await sees(clerk, ".block header", /bureau.*On the block/);
   await clerk.getByRole("dialog").waitFor({ state: "detached" });
   await clerk.keyboard.type("bbb");
   await sees(room, ".price", "£900");
@@ -224,6 +233,7 @@ async function account({ staff, bob }) {
 
   await openTab(staff, "Bidders");
   await staff.getByLabel("Search bidders").fill("birch");
+  await staff.locator("tr", { hasText: "Alice Arden" }).waitFor({ state: "detached" });
   await staff
     .locator("tr", { hasText: "Bob Birch" })
     .getByRole("button", { name: "Invoice" })

@@ -2,12 +2,14 @@ import assert from "node:assert/strict";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { fits, press, sees } from "./browser.js";
+import { until } from "./timing.js";
 
 /** @import { World } from "./pages.test.js" */
 
 /** Saved by LibreOffice, with a title above the header, a formula, and real dates and amounts. */
 const WORKBOOK = fileURLToPath(new URL("catalogue.xlsx", import.meta.url));
 const LOTS = 50_000;
+const TURN_MS = 20;
 const LONG = `Lot,Title,Opening\n${Array.from({ length: LOTS }, (_, n) => `${n},Vase,100\n`).join("")}`;
 
 /**
@@ -71,6 +73,33 @@ export async function importWorkbook(world) {
   );
 }
 
+/**
+ * Starts a long import, and freezes its gateway with some rows checked and none saved. The gateway
+ * and the ledgers take turns to run, so the import moves only a few steps between two looks.
+ * @param {World} world
+ * @param {string} api
+ * @param {0 | 1} gateway
+ * @param {() => unknown} start
+ * @returns {Promise<{rows: number, checked: number}>} the progress that the sale reported
+ */
+async function freezePartWay({ cluster }, api, gateway, start) {
+  const name = `gateway-${gateway + 1}`;
+  const onlooker = cluster.staffThrough(cluster.gateways[1 - gateway]);
+  const ledgers = cluster.ledgers();
+  cluster.freeze(name);
+  await start();
+  return until(async () => {
+    ledgers.forEach(cluster.freeze);
+    cluster.thaw(name);
+    await sleep(TURN_MS);
+    cluster.freeze(name);
+    ledgers.forEach(cluster.thaw);
+    await sleep(TURN_MS);
+    const progress = await onlooker.get(`${api}/import`);
+    return progress.checked > 0 && progress;
+  });
+}
+
 /** @param {World} world */
 export async function importThroughFaults(world) {
   const { cluster } = world;
@@ -80,9 +109,12 @@ export async function importThroughFaults(world) {
 
   const headers = { authorization: `Bearer ${cluster.staff.token}` };
   const request = { method: "POST", headers, body: LONG };
-  const cutOff = assert.rejects(fetch(`${cluster.gateways[1]}${api}/catalogue`, request));
-  while ((await cluster.staff.get(`${api}/import`)).checked === 0) await sleep(5);
-  cluster.kill("gateway-2");
+  /** @type {Promise<void> | undefined} */
+  let cutOff;
+  await freezePartWay(world, api, 1, () => {
+    cutOff = assert.rejects(fetch(`${cluster.gateways[1]}${api}/catalogue`, request));
+  });
+  await cluster.kill("gateway-2");
   await cutOff;
   assert.equal(await lotCount(), 0);
   cluster.start("gateway-2");
@@ -90,11 +122,20 @@ export async function importThroughFaults(world) {
   const file = { name: "long.csv", mimeType: "text/csv", buffer: Buffer.from(LONG) };
   await page.getByLabel("Catalogue file").setInputFiles(file);
   await press(page, "Check catalogue");
-  await press(page, "Import 50,000 lots");
-  await sees(page, ".meter", /(Checked|Saved) [\d,]+ of 50,000 lots/);
-  const owner = (await cluster.staff.get(`${api}/owner`)).node;
-  cluster.kill(owner);
+  await sees(page, "button", "Import 50,000 lots");
+  // The page's own gateway will be frozen, so its polls get the answer that the other one gave.
+  /** @type {ReturnType<typeof freezePartWay>} */
+  const frozen = freezePartWay(world, api, 0, async () => {
+    await page.route("**/import", async (poll) => poll.fulfill({ json: await frozen }));
+    await press(page, "Import 50,000 lots");
+  });
+  const checked = (await frozen).checked.toLocaleString("en-GB");
+  await sees(page, ".meter", `Checked ${checked} of 50,000 lots`);
   await fits(page, "staff-import-progress");
+  await page.unrouteAll({ behavior: "wait" });
+  const owner = (await cluster.staffThrough(cluster.gateways[1]).get(`${api}/owner`)).node;
+  await cluster.kill(owner);
+  cluster.thaw("gateway-1");
   assert.ok([0, LOTS].includes(await lotCount()));
   await sees(page, ".note", "Imported 50,000 lots: 50,000 new");
   assert.equal(await lotCount(), LOTS);

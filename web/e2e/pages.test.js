@@ -1,12 +1,19 @@
 import assert from "node:assert/strict";
 import { after, afterEach, test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
-import { Http } from "../src/client/http.js";
-import { bidUpTo, fits, holdUp, press, sees, startBrowser, tap } from "./browser.js";
+import { bidUpTo, fits, press, sees, startBrowser, tap } from "./browser.js";
 import { startCluster } from "./cluster.js";
 import { runEvening } from "./evening.js";
 import { importThroughFaults, importWorkbook } from "./imports.js";
 import { listLotsClosedOutOfSight, searchLargeSale } from "./searches.js";
+import {
+  advance,
+  countsDown,
+  drawn,
+  holdUp,
+  stopCountdown,
+  stopStopwatch,
+  until,
+} from "./timing.js";
 
 /** @import { Page } from "playwright-core" */
 /** @typedef {{cluster: typeof cluster, browser: typeof browser}} World */
@@ -21,6 +28,11 @@ after(async () => {
 });
 
 const HOUR = 3_600_000;
+/**
+ * For a lot whose real end a test waits for. Its clock is stopped for all but a few requests, since
+ * the ledgers' time is not the test's to move.
+ */
+const SHORT = 20_000;
 
 /**
  * A timed sale whose one lot opens at £100. It is paused until `start`, so that loading pages
@@ -30,11 +42,13 @@ const HOUR = 3_600_000;
 async function timedSale(sale, millis = HOUR, soft_close_ms = 0) {
   const target = `/v1/sales/${sale}/lots/1`;
   const terms = { title: sale, currency: "GBP", registration: "open", time_zone: "Europe/London" };
+  const pause = () => staff.write("POST", `/v1/sales/${sale}/pause`);
   await staff.write("PUT", `/v1/sales/${sale}`, { ...terms, soft_close_ms });
+  await pause();
   const ends_at = new Date(Date.now() + millis);
   await staff.write("PUT", target, { title: "Clock", opening: 10_000, ends_at });
-  await staff.write("POST", `/v1/sales/${sale}/pause`);
   return {
+    pause,
     /** Starts the lot's clock, and returns its end. */
     async start() {
       await staff.write("POST", `/v1/sales/${sale}/resume`);
@@ -54,10 +68,22 @@ async function timedSale(sale, millis = HOUR, soft_close_ms = 0) {
      * @param {number} pounds
      */
     async bidUpTo(bidder, pounds) {
-      const http = new Http(gateways, await cluster.token(bidder));
+      const http = await cluster.bidder(bidder);
       return http.write("POST", `${target}/bids`, { amount: pounds * 100, kind: "max" });
     },
   };
+}
+
+/**
+ * Enters a maximum, which leaves the page only when it is released.
+ * @param {Page} page
+ * @param {string} amount
+ */
+async function readyToBidUpTo(page, amount) {
+  const bid = await holdUp(page, "bids", "request");
+  await bidUpTo(page, amount);
+  await bid.reached();
+  return bid;
 }
 
 test("two guests on different gateways bid against each other in the demo", async () => {
@@ -66,10 +92,12 @@ test("two guests on different gateways bid against each other in the demo", asyn
   await two.goto(gateways[1]);
   await tap(one, "Bid £800");
   await sees(one, ".standing", "You are leading");
-  await tap(two, await one.locator(".tap").innerText());
+  await sees(one, ".tap", "Bid £850");
+  await tap(two, "Bid £850");
   await sees(two, ".standing", "You are leading");
   await sees(one, ".standing", "You have been outbid");
-  await sees(one, ".price", await two.locator(".price").innerText());
+  for (const page of [one, two]) await sees(page, ".price", "£850");
+  await sees(two, ".answer", "Your bid of £850 is saved");
   await fits(two, "bidder");
   await two.emulateMedia({ colorScheme: "dark" });
   await fits(two, "bidder-dark");
@@ -109,11 +137,7 @@ test("a tap within 400 ms of the button appearing or changing must be confirmed"
   const lot = await timedSale("stray-tap");
   await lot.start();
   const page = await browser.device();
-  // The page's stopwatch moves only when this test moves it.
-  await page.addInitScript(() => void (performance.now = () => 10_000));
-  /** @param {number} millis */
-  const setStopwatch = (millis) =>
-    page.evaluate((now) => void (performance.now = () => now), 10_000 + millis);
+  await stopStopwatch(page);
   /** @type {Set<number>} */
   const sent = new Set();
   page.on("request", (request) => {
@@ -129,17 +153,17 @@ test("a tap within 400 ms of the button appearing or changing must be confirmed"
 
   await lot.open(page, "a");
   await sees(page, ".tap", "Bid £100");
-  await setStopwatch(399);
+  await advance(page, 399);
   await isAskedToConfirm("£100");
 
-  await setStopwatch(1000);
+  await advance(page, 601);
   await lot.bidUpTo("b", 100);
   await sees(page, ".tap", "Bid £110");
-  await setStopwatch(1399);
+  await advance(page, 399);
   await isAskedToConfirm("£110");
   assert.deepEqual([...sent], []);
 
-  await setStopwatch(1400);
+  await advance(page, 1);
   await press(page, "Bid £110");
   assert.equal(await page.getByRole("dialog").count(), 0);
   await sees(page, ".standing", "You are leading");
@@ -153,11 +177,14 @@ test("old states and a late receipt never take the screen back", async () => {
   const states = [];
   /** @type {(message: string) => void} */
   let deliver = () => {};
+  // Neither silence nor a failover may put the page in doubt, which would change its words.
+  await stopStopwatch(page);
   await page.routeWebSocket(/stream/, (socket) => {
-    deliver = (message) => socket.send(message);
     socket.connectToServer().onMessage((message) => {
-      if (JSON.parse(`${message}`).type === "lot") states.push(`${message}`);
-      socket.send(message);
+      const { type } = JSON.parse(`${message}`);
+      deliver = (message) => socket.send(message);
+      if (type === "lot") states.push(`${message}`);
+      if (type !== "stale") socket.send(message);
     });
   });
   await lot.start();
@@ -167,7 +194,9 @@ test("old states and a late receipt never take the screen back", async () => {
   await sees(page, ".figures", "1 bid");
   await lot.bidUpTo("b", 300);
   await sees(page, ".price", "£220");
-  await sees(page, ".standing", "outbid");
+  await sees(page, ".standing", /^You have been outbid/);
+  await until(() => states.some((state) => JSON.parse(state).price === 22_000));
+  await receipt.reached();
 
   const shown = await page.evaluateHandle(() => {
     const seen = new Set();
@@ -181,59 +210,71 @@ test("old states and a late receipt never take the screen back", async () => {
     return seen;
   });
   states.toReversed().concat(states).forEach(deliver);
-  receipt.release();
+  await drawn(page);
+  await receipt.release();
   await sees(page, ".answer", "Your maximum of £200 is saved");
   assert.deepEqual(await shown.evaluate((seen) => [...seen]), ["£220 You have been outbid."]);
 });
 
 test("a losing bid is saved and outbid, and nobody has won before the close", async () => {
-  const lot = await timedSale("last-seconds", 20_000);
+  const lot = await timedSale("last-seconds", SHORT);
   const a = await lot.open(await browser.device(), "a");
   const b = await lot.open(await browser.device(), "b", 1);
-  const end = await lot.start();
-  await bidUpTo(a, "450");
+  const [high, low] = [await readyToBidUpTo(a, "450"), await readyToBidUpTo(b, "200")];
+  await lot.start();
+  await high.release();
   await sees(a, ".standing", "You are leading");
-  await bidUpTo(b, "200");
+  await low.release();
   await sees(b, ".answer", "Your maximum of £200 is saved");
+  await lot.pause();
   await sees(b, ".standing", "You have been outbid");
   await sees(a, ".price", "£220");
   await sees(a, ".standing", "You are leading");
+  const end = await lot.start();
   await sees(a, ".standing", "You won this lot for £220");
   assert.ok(Date.now() >= end);
   await sees(b, ".standing", "This lot went to another bidder");
 });
 
 test("an extended lot is open after its old end, through another gateway", async () => {
-  const lot = await timedSale("extended", 10_000, 600_000);
-  const page = await lot.open(await browser.device(), "a");
+  const lot = await timedSale("extended", SHORT, 600_000);
+  const page = await browser.device();
+  const told = await stopCountdown(page);
+  await lot.open(page, "a");
+  const bid = await readyToBidUpTo(page, "100");
   const oldEnd = await lot.start();
-  await tap(page, "Bid £100");
+  await bid.release();
   await sees(page, ".answer", "is saved");
-  await sleep(oldEnd + 1000 - Date.now());
+  const events = await staff.all("/v1/sales/extended/lots/1/history", "events");
+  const end = Date.parse(events.find(({ type }) => type === "bid_accepted").at) + 600_000;
+  await until(() => Date.now() >= oldEnd + 1000);
   await lot.open(page, "a", 1);
-  await sees(page, ".panel .clock", /^[89]:\d\d$/);
-  await sees(page, ".lots li .badge", /^[89]:\d\d$/);
+  await countsDown(page, ".panel .clock", () => end - told());
+  await countsDown(page, ".lots li .badge:last-child", () => end - told());
   await sees(page, ".standing", "You are leading");
 });
 
 test("slow and fast devices show one countdown, and a late refusal gives both times", async () => {
-  const lot = await timedSale("skewed", 20_000);
+  const long = await timedSale("skewed", HOUR / 2);
+  const end = await long.start();
   const pages = [await browser.device(), await browser.device()];
   for (const [i, page] of pages.entries()) {
     await page.clock.setSystemTime(Date.now() + (i ? 10_000 : -10_000));
-    await lot.open(page, `b${i}`, i);
+    const told = await stopCountdown(page);
+    const opened = Date.now();
+    await long.open(page, `b${i}`, i);
+    await countsDown(page, ".clock", () => end - told());
+    assert.ok(opened - 5000 < told() && told() < Date.now() + 5000, "the gateway's time is wrong");
+    await advance(page, 1000);
+    await countsDown(page, ".clock", () => end - told() - 1000);
   }
-  const end = await lot.start();
-  const late = await holdUp(pages[0], "bids", "request");
-  await tap(pages[0], "Bid £100");
-  for (const page of pages) {
-    await sees(page, ".clock", /^0:/);
-    const shown = Number((await page.locator(".clock").innerText()).slice(2));
-    const left = (end - Date.now()) / 1000;
-    assert.ok(Math.abs(shown - left) < 5, `${shown} s shown with ${left} s left`);
-  }
+
+  const short = await timedSale("late", SHORT);
+  await short.open(pages[0], "b0");
+  const late = await readyToBidUpTo(pages[0], "100");
+  await short.start();
   await sees(pages[0], ".clock", "Passed");
-  late.release();
+  await late.release();
   await sees(
     pages[0],
     ".answer",
@@ -277,7 +318,7 @@ test("a page whose gateway dies carries on through another", async () => {
   const lot = await timedSale("moved");
   await lot.start();
   const page = await lot.open(await browser.device(), "a", 1);
-  cluster.kill("gateway-2");
+  await cluster.kill("gateway-2");
   await tap(page, "Bid £100");
   await sees(page, ".answer", "Your bid of £100 is saved");
   await lot.bidUpTo("b", 300);

@@ -1,5 +1,4 @@
 import assert from "node:assert/strict";
-import { Http } from "../src/client/http.js";
 import { fits, press, sees } from "./browser.js";
 
 /** @import { World } from "./pages.test.js" */
@@ -41,7 +40,7 @@ export async function searchLargeSale({ cluster, browser }) {
   await staff.write("POST", `${API}/lots`, lots);
   await staff.write("POST", `${API}/bidders`, bidders);
   await staff.write("POST", `${API}/lots/4300/withdraw`);
-  const bidder = new Http(gateways, await cluster.token("b1"));
+  const bidder = await cluster.bidder("b1");
   for (const lot of [4200, 30])
     await bidder.write("POST", `${API}/lots/${lot}/bids`, { amount: 100, kind: "max" });
 
