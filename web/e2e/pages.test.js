@@ -209,8 +209,10 @@ test("old states and a late receipt never take the screen back", async () => {
     new MutationObserver(look).observe(document.body, { subtree: true, childList: true });
     return seen;
   });
-  states.toReversed().concat(states).forEach(deliver);
-  await drawn(page);
+  for (const state of states.toReversed().concat(states)) {
+    deliver(state);
+    await drawn(page);
+  }
   await receipt.release();
   await sees(page, ".answer", "Your maximum of £200 is saved");
   assert.deepEqual(await shown.evaluate((seen) => [...seen]), ["£220 You have been outbid."]);

@@ -77,7 +77,9 @@ export async function countsDown(page, selector, millis) {
  * @param {Page} page
  */
 export function drawn(page) {
-  return page.evaluate(() => new Promise(requestAnimationFrame));
+  return page.evaluate(
+    () => new Promise((done) => requestAnimationFrame(() => requestAnimationFrame(done))),
+  );
 }
 
 /**
