@@ -25,10 +25,10 @@ async function createSale({ cluster }, sale, kind) {
 
 /**
  * @param {World} world
+ * @param {import("playwright-core").Page} page
  * @param {string} sale
  */
-async function importPage({ cluster, browser }, sale) {
-  const page = await browser.device();
+async function importPage({ cluster }, page, sale) {
   await page.goto(`${cluster.gateways[0]}/staff#token=${cluster.staff.token}`);
   await page.getByRole("link", { name: sale }).click();
   await page.getByRole("link", { name: "Import" }).click();
@@ -39,7 +39,16 @@ async function importPage({ cluster, browser }, sale) {
 export async function importWorkbook(world) {
   const { cluster } = world;
   const api = await createSale(world, "workbook", "timed");
-  const page = await importPage(world, "workbook");
+  const page = await world.browser.device();
+  /** @type {string[]} */
+  const keys = [];
+  // The first copy of the import itself meets a failover.
+  await page.route(/catalogue\?.*dry_run=false/, (route) =>
+    keys.push(route.request().headers()["idempotency-key"]) === 1
+      ? route.fulfill({ status: 503, json: { code: "outcome_unknown", detail: "unknown" } })
+      : route.continue(),
+  );
+  await importPage(world, page, "workbook");
   await page.getByLabel("Catalogue file").setInputFiles(WORKBOOK);
   await page.getByText("How to read the file").first().click();
   await page.getByLabel("Sheet").first().fill("Prices");
@@ -53,6 +62,7 @@ export async function importWorkbook(world) {
   assert.equal((await cluster.staff.get(api)).lots, 0);
   await press(page, "Import 3 lots");
   await sees(page, ".note", "Imported 3 lots");
+  assert.ok(keys.length > 1 && keys.every((key) => key && key === keys[0]));
   await sees(page, ".eyebrow", "3 lots");
   const lots = await cluster.staff.all(`${api}/lots`, "lots");
   assert.deepEqual(
@@ -97,6 +107,9 @@ async function freezePartWay({ cluster }, api, gateway, start) {
     await sleep(TURN_MS);
     const progress = await onlooker.get(`${api}/import`);
     return progress.checked > 0 && progress;
+  }).catch((error) => {
+    cluster.thaw(name);
+    throw error;
   });
 }
 
@@ -104,7 +117,7 @@ async function freezePartWay({ cluster }, api, gateway, start) {
 export async function importThroughFaults(world) {
   const { cluster } = world;
   const api = await createSale(world, "long", "live");
-  const page = await importPage(world, "long");
+  const page = await importPage(world, await world.browser.device(), "long");
   const lotCount = async () => (await cluster.staff.get(api)).lots;
 
   const headers = { authorization: `Bearer ${cluster.staff.token}` };
@@ -112,7 +125,10 @@ export async function importThroughFaults(world) {
   /** @type {Promise<void> | undefined} */
   let cutOff;
   await freezePartWay(world, api, 1, () => {
-    cutOff = assert.rejects(fetch(`${cluster.gateways[1]}${api}/catalogue`, request));
+    cutOff = assert.rejects(async () => {
+      // A failover may turn the import away before it has begun.
+      while ((await fetch(`${cluster.gateways[1]}${api}/catalogue`, request)).status === 503);
+    });
   });
   await cluster.kill("gateway-2");
   await cutOff;
