@@ -2,12 +2,14 @@ import assert from "node:assert/strict";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { fits, press, sees } from "./browser.js";
+import { until } from "./timing.js";
 
 /** @import { World } from "./pages.test.js" */
 
 /** Saved by LibreOffice, with a title above the header, a formula, and real dates and amounts. */
 const WORKBOOK = fileURLToPath(new URL("catalogue.xlsx", import.meta.url));
 const LOTS = 50_000;
+const TURN_MS = 20;
 const LONG = `Lot,Title,Opening\n${Array.from({ length: LOTS }, (_, n) => `${n},Vase,100\n`).join("")}`;
 
 /**
@@ -23,10 +25,10 @@ async function createSale({ cluster }, sale, kind) {
 
 /**
  * @param {World} world
+ * @param {import("playwright-core").Page} page
  * @param {string} sale
  */
-async function importPage({ cluster, browser }, sale) {
-  const page = await browser.device();
+async function importPage({ cluster }, page, sale) {
   await page.goto(`${cluster.gateways[0]}/staff#token=${cluster.staff.token}`);
   await page.getByRole("link", { name: sale }).click();
   await page.getByRole("link", { name: "Import" }).click();
@@ -37,7 +39,16 @@ async function importPage({ cluster, browser }, sale) {
 export async function importWorkbook(world) {
   const { cluster } = world;
   const api = await createSale(world, "workbook", "timed");
-  const page = await importPage(world, "workbook");
+  const page = await world.browser.device();
+  /** @type {string[]} */
+  const keys = [];
+  // The first copy of the import itself meets a failover.
+  await page.route(/catalogue\?.*dry_run=false/, (route) =>
+    keys.push(route.request().headers()["idempotency-key"]) === 1
+      ? route.fulfill({ status: 503, json: { code: "outcome_unknown", detail: "unknown" } })
+      : route.continue(),
+  );
+  await importPage(world, page, "workbook");
   await page.getByLabel("Catalogue file").setInputFiles(WORKBOOK);
   await page.getByText("How to read the file").first().click();
   await page.getByLabel("Sheet").first().fill("Prices");
@@ -51,6 +62,7 @@ export async function importWorkbook(world) {
   assert.equal((await cluster.staff.get(api)).lots, 0);
   await press(page, "Import 3 lots");
   await sees(page, ".note", "Imported 3 lots");
+  assert.ok(keys.length > 1 && keys.every((key) => key && key === keys[0]));
   await sees(page, ".eyebrow", "3 lots");
   const lots = await cluster.staff.all(`${api}/lots`, "lots");
   assert.deepEqual(
@@ -71,18 +83,54 @@ export async function importWorkbook(world) {
   );
 }
 
+/**
+ * Starts a long import, and freezes its gateway with some rows checked and none saved. The gateway
+ * and the ledgers take turns to run, so the import moves only a few steps between two looks.
+ * @param {World} world
+ * @param {string} api
+ * @param {0 | 1} gateway
+ * @param {() => unknown} start
+ * @returns {Promise<{rows: number, checked: number}>} the progress that the sale reported
+ */
+async function freezePartWay({ cluster }, api, gateway, start) {
+  const name = `gateway-${gateway + 1}`;
+  const onlooker = cluster.staffThrough(cluster.gateways[1 - gateway]);
+  const ledgers = cluster.ledgers();
+  cluster.freeze(name);
+  await start();
+  return until(async () => {
+    ledgers.forEach(cluster.freeze);
+    cluster.thaw(name);
+    await sleep(TURN_MS);
+    cluster.freeze(name);
+    ledgers.forEach(cluster.thaw);
+    await sleep(TURN_MS);
+    const progress = await onlooker.get(`${api}/import`);
+    return progress.checked > 0 && progress;
+  }).catch((error) => {
+    cluster.thaw(name);
+    throw error;
+  });
+}
+
 /** @param {World} world */
 export async function importThroughFaults(world) {
   const { cluster } = world;
   const api = await createSale(world, "long", "live");
-  const page = await importPage(world, "long");
+  const page = await importPage(world, await world.browser.device(), "long");
   const lotCount = async () => (await cluster.staff.get(api)).lots;
 
   const headers = { authorization: `Bearer ${cluster.staff.token}` };
   const request = { method: "POST", headers, body: LONG };
-  const cutOff = assert.rejects(fetch(`${cluster.gateways[1]}${api}/catalogue`, request));
-  while ((await cluster.staff.get(`${api}/import`)).checked === 0) await sleep(5);
-  cluster.kill("gateway-2");
+  /** @type {Promise<void> | undefined} */
+  let cutOff;
+  await freezePartWay(world, api, 1, () => {
+    cutOff = assert.rejects(async () => {
+      // A failover may turn the import away before it has begun.
+      while ((await fetch(`${cluster.gateways[1]}${api}/catalogue`, request)).status === 503);
+    });
+  });
+  await cluster.kill("gateway-2");
   await cutOff;
   assert.equal(await lotCount(), 0);
   cluster.start("gateway-2");
@@ -90,11 +138,20 @@ export async function importThroughFaults(world) {
   const file = { name: "long.csv", mimeType: "text/csv", buffer: Buffer.from(LONG) };
   await page.getByLabel("Catalogue file").setInputFiles(file);
   await press(page, "Check catalogue");
-  await press(page, "Import 50,000 lots");
-  await sees(page, ".meter", /(Checked|Saved) [\d,]+ of 50,000 lots/);
-  const owner = (await cluster.staff.get(`${api}/owner`)).node;
-  cluster.kill(owner);
+  await sees(page, "button", "Import 50,000 lots");
+  // The page's own gateway will be frozen, so its polls get the answer that the other one gave.
+  /** @type {ReturnType<typeof freezePartWay>} */
+  const frozen = freezePartWay(world, api, 0, async () => {
+    await page.route("**/import", async (poll) => poll.fulfill({ json: await frozen }));
+    await press(page, "Import 50,000 lots");
+  });
+  const checked = (await frozen).checked.toLocaleString("en-GB");
+  await sees(page, ".meter", `Checked ${checked} of 50,000 lots`);
   await fits(page, "staff-import-progress");
+  await page.unrouteAll({ behavior: "wait" });
+  const owner = (await cluster.staffThrough(cluster.gateways[1]).get(`${api}/owner`)).node;
+  await cluster.kill(owner);
+  cluster.thaw("gateway-1");
   assert.ok([0, LOTS].includes(await lotCount()));
   await sees(page, ".note", "Imported 50,000 lots: 50,000 new");
   assert.equal(await lotCount(), LOTS);
