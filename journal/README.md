@@ -2,7 +2,8 @@
 
 One file for each design decision: the problem, the options with their numbers, what was chosen, and the wrong guesses.
 Figures here are as they were on the day. The current ones are in [docs/performance.md](../docs/performance.md), and the
-designs that lost are in [experiments/](../experiments).
+designs that lost are in [experiments/](../experiments). The builds between 0.1.0 (`fad1142`) and 0.2.0 entered the history as one
+commit, `1a6cd07`, so their hashes here only tell them apart.
 
 ## The log
 
@@ -79,3 +80,4 @@ designs that lost are in [experiments/](../experiments).
 - [The checker and the faults](checker.md)
 - [A check from outside](independent-check.md)
 - [Reading the code against the promises](review.md)
+- [Taking chance out of the tests](steady-tests.md)

@@ -96,7 +96,7 @@ the slowest after 2,080 ms. None went unanswered, and a bystander's 201 bids eac
 `--fault flood` beside it 11 s.
 
 That is well short of the load at which the tool itself collapsed, on purpose: the test must give the same verdict on a slow
-machine. `bench/outages --unbounded-retries` is the full size, and asserts nothing about its bystander.
+machine. It did not, [through a fault in the tool](steady-tests.md#the-crowd-that-blamed-the-gateway). `bench/outages --unbounded-retries` is the full size, and asserts nothing about its bystander.
 
 ## Measuring watchers and phases across an outage
 

@@ -165,3 +165,18 @@ never be frozen, and would send as much. Three gateways with 12,500 watchers and
 The guess was wrong. Some machines were frozen nearly as much at 55,000 packets a second with a quarter of their time idle, and the
 watchers' machines, which also send the bids, were frozen too. The settings that sometimes reached 25 ms each had a run in which
 watchers waited three to five times as long, for a reason that was not found. Nothing was changed.
+
+## The same storm on other machines
+
+Version 0.2.0 ran the full storm on a new set of machines, with a round trip of about 3 ms in place of 1 to 2. No run had an error or a violation.
+
+| Scenario | Seed | Bid-to-screen p50, p99, slowest, ms | Receipt p50, p99, ms |
+|---|---|---|---|
+| `hot-lot` | 105135683 | 172, 453, 735 | 26, 59 |
+| `hot-lot` | 771364526 | 185, 599, 1,433 | 41, 101 |
+| `hot-lot` | 921970732 | 175, 698, 1,250 | 25, 77 |
+| `all-accepted` | 764720485 | 160, 575, 1,040 | 22, 301 |
+
+The median nearly doubled, so most gateways were slower, not only the worst. The workers' longest pass was 55 ms. Neither the bare
+write loop nor the earlier build ran on these machines, which was a mistake: the runs cannot tell slower machines from a slower
+build, or from a window that suits a shorter round trip. What they do show is that 230 ms is not a figure to count on.

@@ -1,0 +1,75 @@
+# Taking chance out of the tests
+
+**Problem.** `.ci/run` failed three times running on code that had just passed it, each time in different tests. It ran six lines of
+steps side by side, two of them searches that fill every core. In the last such run the gateway's tests took 111 s.
+
+| Option | Verdict |
+|---|---|
+| Retry a failed test, or raise its limits | Not built. Either would have hidden the real faults below |
+| Lower the searches' priority | Already in place, and not enough: the other four lines still starved each other |
+| **Run each step with real processes alone** | Chosen. It removes the usual cause of starvation, but not a host that stalls |
+| **Give scripted tests a clock that they advance** | Chosen. It also lets them assert exact times |
+| Run whole clusters on virtual time | That is the simulator. Tests of real processes keep [some real limits](../docs/testing.md#a-verdict-that-can-be-repeated) |
+
+Waiting for a failure by chance is slow, so [`stall.py`](../experiments/stalled-tests) freezes a whole run at seeded moments. Below,
+"1.2/2" is a freeze of 1.2 s about every 2 s. Pinning a run to one or two cores found other faults than freezing did.
+
+## A copy is not a retry
+
+`takesARefusalAsFinal` counted two requests. The client sends a copy of a bid that has had no answer for 700 ms, and the scripted
+gateway had been slower than that. The client was right. Under 1.2/0.3 with seeds 1 to 8, the old test failed four times, and on a
+clock that the test advances it failed none. The copy's own test now checks that it leaves at exactly 700 ms.
+
+## The crowd that blamed the gateway
+
+The bystander's test failed in three runs of three on two cores, two of two on one, and two of three on six cores under 1.2/5. In none
+did a bystander's bid lack its receipt. What failed was the check of the crowd: on two cores, up to thousands of its attempts were recorded as
+having met 5 s of silence, mostly copies on new HTTP connections.
+
+**The wrong guess** was a saturated gateway whose accept queue was filling, as [had happened before](long-outages.md#a-gateway-accepted-one-connection-a-turn).
+Letting a long turn accept four times as many changed nothing. A probe then showed turns of at most 0.55 s, and a queue of at most 842.
+So the worker was made to look into each socket as it hung up. **All 8,121 held unread data.**
+
+The JDK's selector reports at most 1,024 sockets in a poll, and the worker has up to 8,000. Between polls it runs its timers, which send
+more retries. Its own longest stall, about 1 s, looked too short to explain 5 s, but that was one poll, and a socket waited for several.
+
+| The worker | Two cores: runs with violations | One core | Longest pass on two cores |
+|---|---|---|---|
+| As it was | 5 of 7 | Ran out of file descriptors, twice | 0.8 to 1.6 s |
+| As it was, with the gateway accepting more | 2 of 3 | | 1.0 to 1.3 s |
+| Reads all waiting input before it gives up | 0 of 4 | 2 of 2 | 2.4 to 3.7 s |
+| **And gives a request that it wrote late 3 s** | 0 of 8 | 0 of 2 | 2.6 to 4.1 s |
+
+Seeds were 1 and up in each row. A worker that keeps up still gives an attempt up after 5 s. Counting those 5 s in sweeps would have been simpler, but would have
+let a slow worker overlook a long silence. Draining every socket on every pass would have changed how watchers are timed.
+
+On two cores the slowest error now reads 7 to 9 s, where it was cut off at 5.5. That is the worker's delay; on six cores it was 2.3 s. Earlier
+figures from a saturated worker understate its stalls in the same way.
+
+One run under 1.2/5 failed otherwise: as the quorum returned, some of the crowd got `overloaded`. That answer is honest, but the fault allows
+only `no_quorum` and `outcome_unknown`. The check was left as it is. It is one reason why the step runs alone.
+
+## The rest
+
+| Tests | Condition | Failed before | After |
+|---|---|---|---|
+| Gateway, transport, accounts and five more modules, 470 tests | 1.2/2; 3/2; 6/2 | 6; 5; 4 | None |
+| The command's `*IT` tests | 1.5/0.5 | `LocalClusterIT`, in its set-up | None |
+| The separately written checker's `test_net` | 3/0.15, three seeds | Every run | None |
+| The walk-through with `curl` | 3.5/0.5 | Failed | Passed |
+| Pages, 15 tests | Two cores; 1.2/1; 9/12 | A hang; 1; 1 | None |
+
+The gateway's failures were the router's real 1 s timer, which put `stale` into streams that did not expect it. The first rewrite of a link's test
+had a race of its own, in 21 of 1,000 repeats: Netty runs a task from another thread ahead of timers that are due.
+
+The browser's test of states that arrive out of order passed with the version check removed, because only the last state was ever drawn. It now draws after each.
+
+Stalls also found faults in the product, which retrying the tests would have hidden:
+
+| Fault | Found by |
+|---|---|
+| The warning of a lost connection pushed the bid button down by 42 px, so a tap during a failover could miss | A lost tap under 1.2/1 |
+| The import page and `gavel import` gave up on a 503, and sent no key | An upload under 4/4 |
+| `gavel backup` and `gavel drain` failed at once during an election | Reading the tests, then by hand |
+| A node that was stopped between its fork and `nohup` died of SIGHUP with no log | A set-up under 1.5/0.5 |
+| `gavel import` printed a stack trace after a slow, untrusted handshake | Reading the tests, then by hand |
