@@ -36,6 +36,27 @@ async function importPage({ cluster }, page, sale) {
 }
 
 /** @param {World} world */
+export async function importInDoubt(world) {
+  await createSale(world, "doubtful", "live");
+  const page = await world.browser.device();
+  const lost = [{ code: "outcome_unknown", detail: "it may yet be recorded" }];
+  await page.route(/catalogue\?.*dry_run=false/, (route) =>
+    route.fulfill({
+      status: 503,
+      json: lost.pop() ?? { code: "no_quorum", detail: "not recorded" },
+    }),
+  );
+  await importPage(world, page, "doubtful");
+  const buffer = Buffer.from("Lot,Title,Opening\n1,A vase,100\n2,A rug,50\n");
+  await page
+    .getByLabel("Catalogue file")
+    .setInputFiles({ name: "a.csv", mimeType: "text/csv", buffer });
+  await press(page, "Check catalogue");
+  await press(page, "Import 2 lots");
+  await sees(page, ".note", "It may yet be recorded");
+}
+
+/** @param {World} world */
 export async function importWorkbook(world) {
   const { cluster } = world;
   const api = await createSale(world, "workbook", "timed");

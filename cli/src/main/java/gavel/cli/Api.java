@@ -44,6 +44,11 @@ final class Api {
       return body.has("code");
     }
 
+    /** Whether the request may have taken effect in spite of this error. */
+    boolean inDoubt() {
+      return body.path("code").asString("").equals("outcome_unknown");
+    }
+
     String detail() {
       return body.path("detail").asString("the answer was HTTP " + status);
     }

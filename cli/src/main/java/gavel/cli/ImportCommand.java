@@ -107,11 +107,14 @@ final class ImportCommand implements Callable<Integer> {
       throws InterruptedException {
     Api keyed = api.keyed(Long.toHexString(ThreadLocalRandom.current().nextLong()));
     Answer answer = keyed.send("POST", path, FILE_TYPE, content, connected);
+    Answer reported = answer;
     for (int retry = 0; retry < MAX_RETRIES && answer.temporary() && answer.hasCode(); retry++) {
       Thread.sleep(Duration.ofSeconds(1));
       answer = keyed.send("POST", path, FILE_TYPE, content);
+      // That a later attempt was not recorded says nothing of an earlier one.
+      reported = answer.temporary() && reported.inDoubt() ? reported : answer;
     }
-    return answer;
+    return reported;
   }
 
   private static void preload() {

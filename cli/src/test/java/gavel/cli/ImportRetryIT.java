@@ -19,40 +19,55 @@ import org.junit.jupiter.api.io.TempDir;
 class ImportRetryIT {
   private record Upload(String key, String file) {}
 
+  private record Reply(int status, String body) {}
+
+  private static final Reply LOST =
+      new Reply(503, "{\"code\": \"outcome_unknown\", \"detail\": \"it may yet be recorded\"}");
+
   private final List<Upload> uploads = new CopyOnWriteArrayList<>();
   @TempDir Path temp;
 
   @Test
   void aFileWhoseAnswerWasLostIsSentAgainUnderItsKey() throws Exception {
+    var saved = new Reply(200, "{\"rows\": 1, \"created\": 1, \"updated\": 0, \"unchanged\": 0}");
+    assertThat(importThrough(LOST, saved).succeeded()).contains("1 new");
+    String key = uploads.getFirst().key();
+    assertThat(key).isNotBlank();
+    assertThat(uploads).hasSize(2).containsOnly(new Upload(key, "Lot\n1\n"));
+  }
+
+  @Test
+  void laterFailuresDoNotHideThatItMayHaveBeenSaved() throws Exception {
+    var noQuorum = new Reply(503, "{\"code\": \"no_quorum\", \"detail\": \"not recorded\"}");
+    Run run = importThrough(LOST, noQuorum, new Reply(503, "{}"));
+    assertThat(run.status()).isOne();
+    assertThat(run.err().lines()).last().isEqualTo("gavel: it may yet be recorded");
+    assertThat(uploads).hasSize(3);
+  }
+
+  private Run importThrough(Reply... script) throws Exception {
     var gateway = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    gateway.createContext("/v1/sales/s/catalogue", this::answer);
+    gateway.createContext(
+        "/v1/sales/s/catalogue", exchange -> answer(exchange, script[uploads.size()]));
     gateway.start();
     try {
       Path lots = Files.writeString(temp.resolve("lots.csv"), "Lot\n1\n");
       String url = "http://127.0.0.1:" + gateway.getAddress().getPort();
       ProcessBuilder command = Run.command(Run.GAVEL, "import", lots, "--sale=s", "--gateway", url);
       command.environment().put("GAVEL_TOKEN", "token");
-      assertThat(Run.of(command).succeeded()).contains("1 new");
+      return Run.of(command);
     } finally {
       gateway.stop(0);
     }
-    String key = uploads.getFirst().key();
-    assertThat(key).isNotBlank();
-    assertThat(uploads).hasSize(2).containsOnly(new Upload(key, "Lot\n1\n"));
   }
 
-  private void answer(HttpExchange exchange) throws IOException {
+  private void answer(HttpExchange exchange, Reply reply) throws IOException {
     try (exchange) {
-      boolean lost = uploads.isEmpty();
       String file = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
       uploads.add(new Upload(exchange.getRequestHeaders().getFirst("Idempotency-Key"), file));
-      String body =
-          lost
-              ? "{\"code\": \"outcome_unknown\"}"
-              : "{\"rows\": 1, \"created\": 1, \"updated\": 0, \"unchanged\": 0}";
       exchange.getResponseHeaders().add("Content-Type", "application/json");
-      exchange.sendResponseHeaders(lost ? 503 : 200, 0);
-      exchange.getResponseBody().write(body.getBytes(UTF_8));
+      exchange.sendResponseHeaders(reply.status(), 0);
+      exchange.getResponseBody().write(reply.body().getBytes(UTF_8));
     }
   }
 }
