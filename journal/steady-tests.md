@@ -64,6 +64,11 @@ had a race of its own, in 21 of 1,000 repeats: Netty runs a task from another th
 
 The browser's test of states that arrive out of order passed with the version check removed, because only the last state was ever drawn. It now draws after each.
 
+**A scripted clock hides the real one.** A separate review planted three bugs that the old tests caught and the new ones missed: a real wait in the
+wrong unit, no grace for a stopping gateway, and a link's tick a hundred times too long. Each lay in a value that the test had replaced, or took from the code.
+Each now has a check. The same review made a gateway swallow one answer in a hundred, or give it after 5.6 s, and the changed worker failed both runs as the old one did.
+It also found that the new retries of an import could end on "not recorded" after an earlier `outcome_unknown`. The doubt is now what is reported.
+
 Stalls also found faults in the product, which retrying the tests would have hidden:
 
 | Fault | Found by |

@@ -153,6 +153,11 @@ class GatewayTest extends GatewayFixture {
   }
 
   @Test
+  void theRealGraceOutlastsTheNoticeAndALastAnswer() {
+    assertThat(Timing.SYSTEM.shedGrace()).isGreaterThan(Duration.ofSeconds(5 + 3));
+  }
+
+  @Test
   void stoppingAnswersOneMoreRequestOnAnIdleConnection() throws Exception {
     byte[] request = "GET /healthz HTTP/1.1\r\n\r\n".getBytes(UTF_8);
     BlockingStream watcher = watching(stream(), "2");

@@ -264,14 +264,14 @@ class NettyNetworkTest {
     Link out = a.connect(b);
     Link in = (Link) b.next();
     for (int tick = 0; tick < 20; tick++) {
-      pass(NettyLink.TICK_MILLIS, a, b);
+      pass(500, a, b);
       a.awaitKeepAlive(out);
       b.awaitKeepAlive(in);
     }
     assertThat(a.heard).isEmpty();
     b.freeze();
     for (int tick = 0; tick < 20; tick++) {
-      pass(NettyLink.TICK_MILLIS, a);
+      pass(500, a);
     }
     assertThat(a.next()).isEqualTo("closed");
   }
