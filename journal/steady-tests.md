@@ -68,6 +68,8 @@ The browser's test of states that arrive out of order passed with the version ch
 wrong unit, no grace for a stopping gateway, and a link's tick a hundred times too long. Each lay in a value that the test had replaced, or took from the code.
 Each now has a check. The same review made a gateway swallow one answer in a hundred, or give it after 5.6 s, and the changed worker failed both runs as the old one did.
 It also found that the new retries of an import could end on "not recorded" after an earlier `outcome_unknown`. The doubt is now what is reported.
+A review of the browser tests found three more losses, now made good: a mock that answered any poll, a pause whose fresh state hid a dropped update, and the page's retry
+hiding a gateway that gave up.
 
 Stalls also found faults in the product, which retrying the tests would have hidden:
 

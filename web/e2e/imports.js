@@ -163,18 +163,35 @@ export async function importThroughFaults(world) {
   // The page's own gateway will be frozen, so its polls get the answer that the other one gave.
   /** @type {ReturnType<typeof freezePartWay>} */
   const frozen = freezePartWay(world, api, 0, async () => {
-    await page.route("**/import", async (poll) => poll.fulfill({ json: await frozen }));
+    let polls = 0;
+    await page.route(`**${api}/import`, async (poll) =>
+      poll.fulfill({ json: polls++ ? await frozen : { rows: 0, checked: 0, saved: 0 } }),
+    );
     await press(page, "Import 50,000 lots");
   });
-  const checked = (await frozen).checked.toLocaleString("en-GB");
-  await sees(page, ".meter", `Checked ${checked} of 50,000 lots`);
-  await fits(page, "staff-import-progress");
-  await page.unrouteAll({ behavior: "wait" });
-  const owner = (await cluster.staffThrough(cluster.gateways[1]).get(`${api}/owner`)).node;
-  await cluster.kill(owner);
-  cluster.thaw("gateway-1");
+  /** @type {number[]} */
+  const statuses = [];
+  let owner;
+  try {
+    const checked = (await frozen).checked.toLocaleString("en-GB");
+    await sees(page, ".meter", `Checked ${checked} of 50,000 lots`);
+    await fits(page, "staff-import-progress");
+    await page.unrouteAll({ behavior: "wait" });
+    page.on("response", (response) => {
+      if (response.url().includes("dry_run=false")) statuses.push(response.status());
+    });
+    owner = (await cluster.staffThrough(cluster.gateways[1]).get(`${api}/owner`)).node;
+    await cluster.kill(owner);
+  } finally {
+    cluster.thaw("gateway-1");
+  }
   assert.ok([0, LOTS].includes(await lotCount()));
   await sees(page, ".note", "Imported 50,000 lots: 50,000 new");
+  assert.deepEqual(
+    statuses,
+    [200],
+    "the gateway outlasts the failover, with no help from the page",
+  );
   assert.equal(await lotCount(), LOTS);
   cluster.start(owner);
 }

@@ -231,9 +231,9 @@ test("a losing bid is saved and outbid, and nobody has won before the close", as
   await sees(a, ".standing", "You are leading");
   await low.release();
   await sees(b, ".answer", "Your maximum of £200 is saved");
-  await lot.pause();
   await sees(b, ".standing", "You have been outbid");
   await sees(a, ".price", "£220");
+  await lot.pause();
   await sees(a, ".standing", "You are leading");
   const end = await lot.start();
   await sees(a, ".standing", "You won this lot for £220");
