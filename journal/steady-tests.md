@@ -22,7 +22,7 @@ clock that the test advances it failed none. The copy's own test now checks that
 
 ## The crowd that blamed the gateway
 
-The bystander's test failed in three runs of three on two cores, two of two on one, and two of three on six cores under 1.2/5. In none
+The bystander's test failed in three runs of four on two cores, two of two on one, and two of five on six cores under 1.2/5. In none
 did a bystander's bid lack its receipt. What failed was the check of the crowd: on two cores, up to thousands of its attempts were recorded as
 having met 5 s of silence, mostly copies on new HTTP connections.
 
@@ -40,7 +40,7 @@ more retries. Its own longest stall, about 1 s, looked too short to explain 5 s,
 | Reads all waiting input before it gives up | 0 of 4 | 2 of 2 | 2.4 to 3.7 s |
 | **And gives a request that it wrote late 3 s** | 0 of 8 | 0 of 2 | 2.6 to 4.1 s |
 
-Seeds were 1 and up in each row. A worker that keeps up still gives an attempt up after 5 s. Counting those 5 s in sweeps would have been simpler, but would have
+Seeds were 1 and up, except in the first row on one core. A worker that keeps up still gives an attempt up after 5 s. Counting those 5 s in sweeps would have been simpler, but would have
 let a slow worker overlook a long silence. Draining every socket on every pass would have changed how watchers are timed.
 
 On two cores the slowest error now reads 7 to 9 s, where it was cut off at 5.5. That is the worker's delay; on six cores it was 2.3 s. Earlier
