@@ -21,6 +21,9 @@ public final class AuctionMachine implements StateMachine {
   /** This long between two stamps is an outage, whose time is given back. */
   public static final long OUTAGE_MILLIS = Shard.LONG_GAP_MS;
 
+  /** The newest format of a shard's records and rules. */
+  public static final int FORMAT = Shard.FORMAT;
+
   /** Told what an entry changed, at the end of {@link #apply}. It may read from the machine. */
   public interface Listener {
     Listener NONE = new Listener() {};
@@ -79,6 +82,11 @@ public final class AuctionMachine implements StateMachine {
   /** A new owner's first command. Unless planned, the time since the last entry is a gap. */
   public static ByteString takeOver(boolean planned) {
     return command(OwnerCommand.newBuilder().setTakeOver(planned));
+  }
+
+  /** Applies later entries by the rules of {@link #FORMAT}. Every replica must know them. */
+  public static ByteString upgrade() {
+    return command(OwnerCommand.newBuilder().setUpgrade(FORMAT));
   }
 
   /**
@@ -197,6 +205,10 @@ public final class AuctionMachine implements StateMachine {
     return outbox.pending(afterSequence, max);
   }
 
+  public int format() {
+    return shard.state.getFormat();
+  }
+
   public long openLots() {
     return shard.state.getOpenLots();
   }
@@ -251,6 +263,7 @@ public final class AuctionMachine implements StateMachine {
       case BOOKED -> {
         return reconciliation.booked(command.getBooked());
       }
+      case UPGRADE -> shard.upgrade(command.getUpgrade());
       case BODY_NOT_SET -> {}
     }
     return Result.getDefaultInstance();

@@ -11,7 +11,10 @@ final class Shard {
   static final int REVISION_BITS = 32;
   static final long MAX_EPOCH = (1L << (53 - REVISION_BITS)) - 1;
 
-  private static final int FORMAT = 1;
+  /** A shard begins in the first format, and takes on the newest once all its replicas know it. */
+  static final int FORMAT = 2;
+
+  private static final int FIRST_FORMAT = 1;
 
   /** An owner whose last entry came this soon after its first has hardly served a bid. */
   private static final long FLEETING_OWNER_MS = 100;
@@ -24,10 +27,26 @@ final class Shard {
   Shard(Records records) {
     this.records = records;
     ShardRecord saved = records.find(Keys.shard(), ShardRecord.parser());
-    state = saved == null ? ShardRecord.newBuilder().setFormat(FORMAT) : saved.toBuilder();
-    if (state.getFormat() != FORMAT) {
+    state = saved == null ? ShardRecord.newBuilder().setFormat(FIRST_FORMAT) : saved.toBuilder();
+    if (state.getFormat() < FIRST_FORMAT || state.getFormat() > FORMAT) {
       throw new IllegalStateException(
-          "the shard is stored in format " + state.getFormat() + ", not " + FORMAT);
+          "the shard is stored in format "
+              + state.getFormat()
+              + ", which this version cannot read");
+    }
+  }
+
+  /**
+   * Whether entries are still applied by the rules of format 1. An entry's answers may have been
+   * given before an upgrade, so every later version must apply it as the one that logged it did.
+   */
+  boolean hasFirstRules() {
+    return state.getFormat() == FIRST_FORMAT;
+  }
+
+  void upgrade(int format) {
+    if (format == FORMAT) {
+      state.setFormat(format);
     }
   }
 

@@ -24,6 +24,7 @@ final class Replicas {
 
   Replicas(Random random) {
     this.random = random;
+    cold.apply(1, 0, List.of(AuctionMachine.upgrade()));
   }
 
   List<ByteString> apply(List<ByteString> entry) {

@@ -41,8 +41,21 @@ final class Saleroom {
   }
 
   Saleroom(Store store, AuctionMachine.Listener listener) {
+    this(new AuctionMachine(store, listener), store);
+    if (machine.format() < AuctionMachine.FORMAT) {
+      machine.apply(1, machine.lastStamp(), List.of(AuctionMachine.upgrade()));
+    }
+  }
+
+  private Saleroom(AuctionMachine machine, Store store) {
     this.store = store;
-    machine = new AuctionMachine(store, listener);
+    this.machine = machine;
+  }
+
+  /** A shard that has yet to be upgraded from format 1. */
+  static Saleroom withFirstRules() {
+    var store = new MemoryStore();
+    return new Saleroom(new AuctionMachine(store, AuctionMachine.Listener.NONE), store);
   }
 
   /** A time of day on the day of the sale. */

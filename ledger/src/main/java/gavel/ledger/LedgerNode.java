@@ -1,5 +1,6 @@
 package gavel.ledger;
 
+import gavel.auction.AuctionMachine;
 import gavel.directory.Agent;
 import gavel.ledger.disk.Database;
 import gavel.ledger.disk.Disk;
@@ -268,6 +269,7 @@ public final class LedgerNode implements Link.Listener {
             .setWallTime(loop.wallMillis())
             .setLeaving(agent.isLeaving())
             .setCold(agent.isCold())
+            .setFormat(AuctionMachine.FORMAT)
             .setGraceMillis(crowding.graceMillis());
     replicas.diskHealth().describe(pulse);
     return Message.newBuilder().setPulse(pulse).build();

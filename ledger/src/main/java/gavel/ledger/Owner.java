@@ -6,12 +6,14 @@ import gavel.consensus.Raft;
 import gavel.consensus.Role;
 import gavel.protocol.disk.Batch;
 import gavel.protocol.raft.Entry;
+import gavel.protocol.raft.Membership;
 import gavel.protocol.wire.Reply.Status;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +46,7 @@ final class Owner {
   /** Whether the entry that records this take-over has been applied. */
   private boolean established;
 
+  private boolean upgraded = true;
   private boolean deposed;
 
   Owner(Replica replica, Raft raft, ShardState state, Services services) {
@@ -60,6 +63,8 @@ final class Owner {
       enqueue(
           AuctionMachine.takeOver(replica.wasHandedOver()),
           (status, _) -> established = status == Status.OK);
+      upgraded = auction.format() == AuctionMachine.FORMAT;
+      upgrade();
     } else {
       closer = null;
       settler = null;
@@ -111,6 +116,7 @@ final class Owner {
       return;
     }
     boolean tickWanted = false;
+    upgrade();
     if (established) {
       if (closer != null && settler != null) {
         tickWanted = closer.drive(this, lastStamp);
@@ -124,6 +130,21 @@ final class Owner {
     while (raft.canPropose() && (tickWanted || !waiting.isEmpty()) && hasRoom()) {
       proposeBatch();
       tickWanted = false;
+    }
+  }
+
+  /** Moves the shard to the newest rules, once no member would go on applying the older ones. */
+  private void upgrade() {
+    if (upgraded) {
+      return;
+    }
+    Membership members = raft.membership();
+    upgraded =
+        Stream.concat(members.getVotersList().stream(), members.getLearnersList().stream())
+            .filter(member -> !member.equals(services.settings().name()))
+            .allMatch(member -> services.peers().format(member) >= AuctionMachine.FORMAT);
+    if (upgraded) {
+      enqueue(AuctionMachine.upgrade(), (_, _) -> {});
     }
   }
 

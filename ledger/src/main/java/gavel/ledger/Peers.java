@@ -121,6 +121,12 @@ final class Peers {
     return peer == null || peer.links.isEmpty() ? null : peer.pulse;
   }
 
+  /** The newest shard format that a node was last heard to know, or 0. */
+  int format(String name) {
+    Peer peer = peers.get(name);
+    return peer == null || peer.pulse == null ? 0 : peer.pulse.getFormat();
+  }
+
   /** Returns whether that was an open link, and the last one to its node. */
   boolean closed(Link link) {
     if (dialling.remove(link) != null) {

@@ -53,6 +53,7 @@ final class InMemoryLedger implements Loop, Network {
   private long order;
 
   InMemoryLedger() {
+    machine.apply(1, 0, List.of(AuctionMachine.upgrade()));
     every(200, this::closeDue);
   }
 
