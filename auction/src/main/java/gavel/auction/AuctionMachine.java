@@ -9,6 +9,7 @@ import gavel.protocol.auction.OwnerCommand;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.Settlement;
+import gavel.protocol.disk.Batch;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -84,14 +85,26 @@ public final class AuctionMachine implements StateMachine {
     return command(OwnerCommand.newBuilder().setTakeOver(planned));
   }
 
+  /**
+   * Gives back the time up to this entry's stamp.
+   *
+   * @param from no earlier than any entry has claimed to have heard
+   * @param since when the trouble began, which decides whether the gap is a long one
+   * @param unlimited whether it extends even a lot that has had its three short gaps
+   */
+  public static ByteString gap(long from, long since, boolean unlimited) {
+    var gap = OwnerCommand.Gap.newBuilder().setFrom(from).setSince(since).setUnlimited(unlimited);
+    return command(OwnerCommand.newBuilder().setGap(gap));
+  }
+
   /** Applies later entries by the rules of {@link #FORMAT}. Every replica must know them. */
   public static ByteString upgrade() {
     return command(OwnerCommand.newBuilder().setUpgrade(FORMAT));
   }
 
   /**
-   * Closes up to {@code max} lots whose time was up at the previous entry's stamp. Propose it once
-   * an entry stamped at or after {@link #nextDeadline} has committed.
+   * Closes up to {@code max} lots whose ends were final at the previous entry. Propose it once
+   * {@link #heard} has reached {@link #nextDeadline}.
    */
   public static ByteString closeDue(int max) {
     return command(OwnerCommand.newBuilder().setCloseDue(max));
@@ -127,16 +140,25 @@ public final class AuctionMachine implements StateMachine {
     return command(OwnerCommand.newBuilder().setBooked(settlement));
   }
 
-  /** An entry with no commands is a tick. */
+  /** Applies an entry for which nothing was delayed. */
   @Override
   public List<ByteString> apply(long token, long stamp, List<ByteString> entry) {
+    return apply(Batch.newBuilder().setStamp(stamp).addAllCommands(entry).build());
+  }
+
+  /** An entry with no commands is a tick. */
+  public List<ByteString> apply(Batch batch) {
+    long stamp = batch.getStamp();
+    List<ByteString> entry = batch.getCommandsList();
     long outages = shard.state.getOutages();
     long closes = shard.state.getSettlements();
-    shard.beginEntry(stamp);
+    // Time in which no lot ends need not be waited for.
+    shard.beginEntry(stamp, Math.max(stamp - batch.getUnheardMs(), nextDeadline() - 1));
     List<ByteString> results = new ArrayList<>(entry.size());
     long answerBytes = 0;
     for (ByteString command : entry) {
-      results.add(apply(command, answerBytes >= ANSWER_BYTES_AN_ENTRY));
+      long waited = batch.getWaitedMsCount() == 0 ? 0 : batch.getWaitedMs(results.size());
+      results.add(apply(command, stamp - waited, answerBytes >= ANSWER_BYTES_AN_ENTRY));
       answerBytes += results.getLast().size();
     }
     commands.endEntry();
@@ -163,6 +185,15 @@ public final class AuctionMachine implements StateMachine {
     }
     books.trim();
     return result.toByteString();
+  }
+
+  /**
+   * Whether this answers a bid that came after an end which may yet move. Nothing was recorded: log
+   * the bid again once {@link #heard} has passed that end, or after a gap.
+   */
+  @SuppressWarnings("ReferenceEquality") // There is only one such answer.
+  public static boolean isUndecided(ByteString result) {
+    return result == OnlineBids.UNDECIDED;
   }
 
   /** Whether a query may read many records. */
@@ -217,12 +248,27 @@ public final class AuctionMachine implements StateMachine {
     return shard.state.getUnsettled();
   }
 
+  /** Ends up to this time are final. */
+  public long heard() {
+    return shard.heard();
+  }
+
+  /** How many gaps there have been. */
+  public long gaps() {
+    return shard.state.getOutages();
+  }
+
+  /** The end of the last gap that moved every lot that was due in it, or 0. */
+  public long movedThrough() {
+    return shard.state.getMovedThrough();
+  }
+
   /** The last entry's stamp, or 0. */
   public long lastStamp() {
     return shard.now();
   }
 
-  private ByteString apply(ByteString bytes, boolean entryFull) {
+  private ByteString apply(ByteString bytes, long readAt, boolean entryFull) {
     Command command;
     try {
       command = Command.parseFrom(bytes);
@@ -236,7 +282,7 @@ public final class AuctionMachine implements StateMachine {
           .toByteString();
     }
     if (!command.hasOwner()) {
-      return commands.apply(command);
+      return commands.apply(command, readAt);
     }
     if (command.hasActor()) {
       return Code.FORBIDDEN.result("only the shard's owner may send this").toByteString();
@@ -263,6 +309,7 @@ public final class AuctionMachine implements StateMachine {
       case BOOKED -> {
         return reconciliation.booked(command.getBooked());
       }
+      case GAP -> shard.recordGap(command.getGap());
       case UPGRADE -> shard.upgrade(command.getUpgrade());
       case BODY_NOT_SET -> {}
     }

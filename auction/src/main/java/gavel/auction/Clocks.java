@@ -88,7 +88,8 @@ final class Clocks {
     } else if (length < Shard.LONG_GAP_MS) {
       long until = to + Shard.LONG_GAP_MS;
       if (earliestEnd(sale) < until) {
-        sale.addClockChange(ClockChange.Kind.HOLD, from, until);
+        var kind = outage.getUnlimited() ? ClockChange.Kind.UNLIMITED_HOLD : ClockChange.Kind.HOLD;
+        sale.addClockChange(kind, from, until);
       }
     } else {
       long grace = Math.min(length, MAX_GRACE_MS);
@@ -160,6 +161,13 @@ final class Clocks {
             running && state.getEndsAt() < change.getAmount() && state.getHolds() < MAX_HOLDS;
         if (held) {
           state.setEndsAt(change.getAmount()).setHolds(state.getHolds() + 1);
+        }
+        yield held;
+      }
+      case UNLIMITED_HOLD -> {
+        boolean held = running && state.getEndsAt() < change.getAmount();
+        if (held) {
+          state.setEndsAt(change.getAmount());
         }
         yield held;
       }

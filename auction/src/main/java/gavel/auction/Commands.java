@@ -45,7 +45,7 @@ final class Commands {
     corrections = new Corrections(books, bidding, catalogue, settlements, views);
   }
 
-  ByteString apply(Command command) {
+  ByteString apply(Command command, long readAt) {
     Result refusal = check(command);
     if (refusal != null) {
       return refusal.toByteString();
@@ -64,7 +64,7 @@ final class Commands {
       return once(sale, command);
     }
     installer.prepareForBid(sale, command.getBid().getLot(), command.getActor().getSubject());
-    return onlineBids.bid(sale, command);
+    return onlineBids.bid(sale, command, readAt);
   }
 
   /** Call after an entry's last command. */

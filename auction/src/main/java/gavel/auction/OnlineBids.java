@@ -12,6 +12,9 @@ import gavel.protocol.auction.Result;
 
 /** A bidder's keyed bid: the hot path. It costs one write, and at most one look-up. */
 final class OnlineBids {
+  static final ByteString UNDECIDED =
+      Code.OUTCOME_UNKNOWN.result("the lot's end may yet move").toByteString();
+
   private final Books books;
   private final Bidding bidding;
   private final Registry registry;
@@ -22,7 +25,7 @@ final class OnlineBids {
     this.registry = registry;
   }
 
-  ByteString bid(Sale sale, Command command) {
+  ByteString bid(Sale sale, Command command, long readAt) {
     Bid bid = command.getBid();
     String subject = command.getActor().getSubject();
     byte[] key = Keys.bidKey(sale.id, subject, command.getKey()).bytes();
@@ -45,20 +48,36 @@ final class OnlineBids {
     if (lot == null) {
       return Code.noSuchLot(bid.getLot()).toByteString();
     }
+    long end = lot.state.getEndsAt();
+    if (lot.isClosed() || end <= books.shard.heard() || !lot.isOver(sale, books.shard.now())) {
+      return record(sale, lot, bidder, command, key, readAt);
+    }
+    // The end has passed, but gateways still hold bids from before it.
+    return readAt < end
+        ? books.shard.asOf(end - 1, () -> record(sale, lot, bidder, command, key, readAt))
+        : UNDECIDED;
+  }
+
+  private ByteString record(
+      Sale sale, Lot lot, Bidder bidder, Command command, byte[] key, long readAt) {
     Result capped = registry.spendKey(sale, bidder);
     if (capped != null) {
       return capped.toByteString();
     }
     registry.admitIfOpen(sale, bidder);
-    byte[] answer = decide(sale, lot, bidder, command.getKey(), bid).toByteArray();
+    byte[] answer =
+        decide(sale, lot, bidder, command.getKey(), command.getBid(), readAt).toByteArray();
     books.putAnswer(bidder, command.getKey(), key, answer);
     return UnsafeByteOperations.unsafeWrap(answer);
   }
 
-  private Result decide(Sale sale, Lot lot, Bidder bidder, String key, Bid bid) {
+  private Result decide(Sale sale, Lot lot, Bidder bidder, String key, Bid bid, long readAt) {
     var event = Event.newBuilder().setKey(key).setAmount(bid.getAmount()).setKind(bid.getKind());
     Refusal.Builder refusal = bidding.place(sale, lot, bidder, event);
     if (refusal != null) {
+      if (!books.shard.hasFirstRules() && lot.isOver(sale, event.getAt())) {
+        refusal.setReceivedAt(readAt);
+      }
       return Code.result(
           refusal
               .setSale(sale.id)

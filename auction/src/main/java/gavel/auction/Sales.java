@@ -61,7 +61,7 @@ final class Sales {
 
   Result pause(Sale sale, Command command) {
     if (!sale.isPaused()) {
-      books.clocks.pause(sale, books.shard.now());
+      books.clocks.pause(sale, books.shard.heard());
       books.history.add(sale, History.byStaff(Event.Type.PAUSED, command));
     }
     return result(sale);

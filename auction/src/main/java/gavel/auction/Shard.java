@@ -1,7 +1,9 @@
 package gavel.auction;
 
+import gavel.protocol.auction.OwnerCommand;
 import gavel.protocol.auction.store.Outage;
 import gavel.protocol.auction.store.ShardRecord;
+import java.util.function.Supplier;
 
 /** What all of a shard's sales share: its time, its outages and its epoch. */
 final class Shard {
@@ -22,7 +24,11 @@ final class Shard {
   final ShardRecord.Builder state;
   private final Records records;
   private long previousStamp;
+  private long previousHeard;
   private boolean gapInEntry;
+
+  /** How far {@link #now} is put back for the command being applied. */
+  private long backdated;
 
   Shard(Records records) {
     this.records = records;
@@ -52,11 +58,25 @@ final class Shard {
 
   /** The stamp of the entry being applied, or between entries, of the last one. */
   long now() {
-    return state.getStamp();
+    return state.getStamp() - backdated;
   }
 
+  /** Ends up to this time are final: no bid from before them is still on its way. */
+  long heard() {
+    return state.getStamp() - state.getUnheardMs();
+  }
+
+  /** {@link #heard} as of the entry before, which is committed. */
   long previousStamp() {
-    return previousStamp;
+    return previousHeard;
+  }
+
+  /** Applies a rule as if the entry had an earlier stamp. */
+  <T> T asOf(long time, Supplier<T> rule) {
+    backdated = state.getStamp() - time;
+    T result = rule.get();
+    backdated = 0;
+    return result;
   }
 
   /** The public form of a count that must outrank every count from before a restore. */
@@ -75,12 +95,13 @@ final class Shard {
     }
   }
 
-  void beginEntry(long stamp) {
+  void beginEntry(long stamp, long heard) {
     if (stamp < now()) {
       throw new IllegalStateException("time went back from " + now() + " to " + stamp);
     }
     previousStamp = now();
-    state.setStamp(stamp);
+    previousHeard = heard();
+    state.setStamp(stamp).setUnheardMs(stamp - Math.clamp(heard, previousHeard, stamp));
     gapInEntry = false;
     // An owner ticks every second, so it was frozen or its time has jumped.
     if (stamp - previousStamp >= LONG_GAP_MS) {
@@ -104,9 +125,29 @@ final class Shard {
         state.hasLastGap()
             && last.getTo() - last.getSince() < LONG_GAP_MS
             && previousStamp - last.getTo() < FLEETING_OWNER_MS;
-    long since = runsOn ? last.getSince() : previousStamp;
-    state.setLastGap(Outage.newBuilder().setFrom(previousStamp).setTo(now()).setSince(since));
-    record(state.getLastGap());
+    long since = runsOn ? Math.min(last.getSince(), previousHeard) : previousHeard;
+    state.setLastGap(Outage.newBuilder().setFrom(previousHeard).setTo(now()).setSince(since));
+    recordGap(state.getLastGap());
+  }
+
+  /** Records a gap that the owner saw for itself. */
+  void recordGap(OwnerCommand.Gap gap) {
+    if (state.getOpenTimedLots() > 0) {
+      recordGap(
+          Outage.newBuilder()
+              .setFrom(Math.clamp(gap.getFrom(), state.getMovedThrough(), now()))
+              .setTo(now())
+              .setSince(Math.clamp(gap.getSince(), 0, now()))
+              .setUnlimited(gap.getUnlimited())
+              .build());
+    }
+  }
+
+  private void recordGap(Outage gap) {
+    record(gap);
+    if (!hasFirstRules() && (gap.getUnlimited() || gap.getTo() - gap.getSince() >= LONG_GAP_MS)) {
+      state.setMovedThrough(now()).clearUnheardMs();
+    }
   }
 
   void recordRestore(long epoch) {

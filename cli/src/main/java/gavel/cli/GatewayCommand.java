@@ -61,6 +61,13 @@ final class GatewayCommand implements Callable<Integer> {
       description = "HTTP requests a second on each lane, from one bidder or one address.")
   int requestRate = Limits.DEFAULT.requestsPerSecond();
 
+  @Option(
+      names = "--max-bid-rate",
+      paramLabel = "N",
+      defaultValue = "${env:GAVEL_MAX_BID_RATE:-" + Limits.BIDS_PER_SECOND + "}",
+      description = "Bids a second from one bidder. GAVEL_MAX_BID_RATE also sets it.")
+  int bidRate;
+
   @ArgGroup(exclusive = false)
   @Nullable Tls tls;
 
@@ -106,6 +113,9 @@ final class GatewayCommand implements Callable<Integer> {
     if (requestRate < 1 || requestRate > 1_000_000) {
       throw new Failure("--max-request-rate must be from 1 to 1000000");
     }
+    if (bidRate < 1 || bidRate > 1_000_000) {
+      throw new Failure("--max-bid-rate must be from 1 to 1000000");
+    }
     Secrets secrets = node.secrets();
     var config =
         new GatewayConfig(
@@ -120,7 +130,7 @@ final class GatewayCommand implements Callable<Integer> {
             !http.exposes(listen),
             demo,
             peers,
-            Limits.DEFAULT.withCapacity(connections, requestRate),
+            Limits.DEFAULT.withCapacity(connections, requestRate, bidRate),
             !noWarmUp);
     Ports.requireFree(listen);
     return NodeOptions.serve(name, Gateway.start(config));

@@ -3,6 +3,7 @@ package gavel.gateway;
 import gavel.gateway.api.Api;
 import gavel.gateway.auth.MetricsToken;
 import gavel.gateway.auth.Tokens;
+import gavel.gateway.stream.BidRates;
 import gavel.gateway.stream.Streams;
 import gavel.ports.Link;
 import gavel.ports.Loop;
@@ -70,7 +71,8 @@ public final class Gateway implements AutoCloseable {
             connections::get,
             config.openMetrics() ? null : new MetricsToken(config.clusterSecrets()));
     var bodyBudget = new Semaphore(limits.bufferedBodyBytes());
-    api = new Api(config, tokens);
+    var bidRates = new BidRates(limits.bidsPerSecond());
+    api = new Api(config, tokens, bidRates);
     loops = timing.lanes(config.lanes());
     for (EventExecutor executor : loops) {
       var loop = new NettyLoop((EventLoop) executor);
@@ -84,6 +86,7 @@ public final class Gateway implements AutoCloseable {
                         timing.forStreams(loop),
                         router,
                         tokens,
+                        bidRates,
                         limits,
                         config.lanes(),
                         metrics.stream);
@@ -153,6 +156,7 @@ public final class Gateway implements AutoCloseable {
     while (connections.get() > 0 && System.nanoTime() - deadline < 0) {
       LockSupport.parkNanos(5_000_000);
     }
+    lanes.forEach((executor, lane) -> executor.execute(lane.api().router()::stopping));
     release();
   }
 

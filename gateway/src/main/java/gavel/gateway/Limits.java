@@ -11,6 +11,7 @@ import java.time.Duration;
  * @param watches topics that one stream watches at once
  * @param bidsInFlight one stream's unanswered bids; at this many, it is not read until some return
  * @param requestsPerSecond HTTP requests of one bidder, or one address without a token, on a lane
+ * @param bidsPerSecond bids of one bidder in the whole gateway
  * @param requestTimeout for an HTTP connection that makes no progress
  * @param idleTimeout for a stream that takes no output, or that watches nothing and is silent
  */
@@ -21,8 +22,11 @@ public record Limits(
     int watches,
     int bidsInFlight,
     int requestsPerSecond,
+    int bidsPerSecond,
     Duration requestTimeout,
     Duration idleTimeout) {
+  public static final int BIDS_PER_SECOND = 200;
+
   public static final Limits DEFAULT =
       new Limits(
           19_000,
@@ -31,10 +35,15 @@ public record Limits(
           2_000,
           2_048,
           5_000,
+          BIDS_PER_SECOND,
           Duration.ofSeconds(75),
           Duration.ofMinutes(5));
 
-  public Limits withCapacity(int connections, int requestsPerSecond) {
+  public Limits withBidRate(int bidsPerSecond) {
+    return withCapacity(connections, requestsPerSecond, bidsPerSecond);
+  }
+
+  public Limits withCapacity(int connections, int requestsPerSecond, int bidsPerSecond) {
     return new Limits(
         connections,
         bufferedBodyBytes,
@@ -42,6 +51,7 @@ public record Limits(
         watches,
         bidsInFlight,
         requestsPerSecond,
+        bidsPerSecond,
         requestTimeout,
         idleTimeout);
   }

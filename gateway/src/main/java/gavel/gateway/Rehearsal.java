@@ -91,7 +91,8 @@ final class Rehearsal {
               .setReserveMet(true)
               .setEndsAt(System.currentTimeMillis())
               .build());
-      var config = config(owner.listen(secret), secret, 1, Limits.DEFAULT, tls);
+      var config =
+          config(owner.listen(secret), secret, 1, Limits.DEFAULT.withBidRate(1_000_000), tls);
       try (var gateway = Gateway.start(config)) {
         var sockets = tls == null ? SocketFactory.getDefault() : secureSockets();
         return new Rehearsal(gateway.address(), sockets, new Tokens(List.of(secret)))

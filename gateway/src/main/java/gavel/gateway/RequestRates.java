@@ -53,7 +53,7 @@ final class RequestRates {
 
   /** Pays for a request if it can be. A refused one is free, so a flood still gets its rate. */
   static boolean admit(Allowance allowance, long now) {
-    if (allowance.spend(0, now) > 0) {
+    if (allowance.isOverdrawnBy(0, now)) {
       return false;
     }
     allowance.spend(1, now);

@@ -101,7 +101,7 @@ class StandInOwner implements Link.Listener, AutoCloseable {
   void beat(Link link) {
     long now = loop.wallMillis();
     var owned = Beat.Owned.newBuilder().setShard(1).setToken(1).setTime(now).addReplicas(node);
-    var beat = Beat.newBuilder().setNode(NAME).setTime(now).addOwned(owned);
+    var beat = Beat.newBuilder().setNode(NAME).setTime(now).setClock(loop.millis()).addOwned(owned);
     link.send(Message.newBuilder().setBeat(beat).build());
   }
 

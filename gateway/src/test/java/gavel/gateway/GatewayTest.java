@@ -62,7 +62,10 @@ class GatewayTest extends GatewayFixture {
 
   @Test
   void largeBodiesShareABudgetThatIsGivenBack() throws IOException {
-    restart(1, new Limits(9, 30_000, 1024, 9, 9, 99, Duration.ofMinutes(1), Duration.ofMinutes(5)));
+    restart(
+        1,
+        new Limits(
+            9, 30_000, 1024, 9, 9, 99, 25_000, Duration.ofMinutes(1), Duration.ofMinutes(5)));
     String post = "POST /v1/sales/s/lots HTTP/1.1\r\nConnection: close\r\nContent-Length: ";
     assertThat(statuses(exchange(post + "60000\r\n\r\n" + " ".repeat(60_000))))
         .containsExactly("503");
@@ -79,7 +82,8 @@ class GatewayTest extends GatewayFixture {
 
   @Test
   void aConnectionThatNeverFinishesItsRequestIsClosed() throws IOException {
-    restart(1, new Limits(9, 0, 1024, 9, 9, 99, Duration.ofMillis(200), Duration.ofMinutes(5)));
+    restart(
+        1, new Limits(9, 0, 1024, 9, 9, 99, 25_000, Duration.ofMillis(200), Duration.ofMinutes(5)));
     Socket unfinished = socket();
     unfinished.getOutputStream().write("GET /healthz HTT".getBytes(UTF_8));
     // The lane takes connections in order, so the first is being timed once this is answered.
@@ -90,7 +94,7 @@ class GatewayTest extends GatewayFixture {
 
   @Test
   void aFullGatewaySaysSo() throws IOException {
-    restart(1, Limits.DEFAULT.withCapacity(1, 99));
+    restart(1, Limits.DEFAULT.withCapacity(1, 99, 99));
     BlockingStream first = stream();
     assertThat(exchange(LAST)).contains(" 503 ").containsIgnoringCase("retry-after");
     expectNothing(first);
@@ -98,7 +102,7 @@ class GatewayTest extends GatewayFixture {
 
   @Test
   void aFloodOfRequestsIsRefusedWhileBiddersAndHealthChecksAreServed() throws IOException {
-    restart(1, Limits.DEFAULT.withCapacity(9, 1));
+    restart(1, Limits.DEFAULT.withCapacity(9, 1, 99));
     String token = TOKENS.issue("h", "a", Role.BIDDER, Duration.ofHours(1));
     String answers =
         exchange(

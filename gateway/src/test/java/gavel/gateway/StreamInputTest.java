@@ -86,7 +86,9 @@ class StreamInputTest extends GatewayFixture {
 
   @Test
   void aStreamWithTooManyBidsInFlightIsNotReadWhileOthersAre() throws Exception {
-    restart(1, new Limits(100, 0, 1024, 10, 50, 99, Duration.ofMinutes(1), Duration.ofMinutes(5)));
+    restart(
+        1,
+        new Limits(100, 0, 1024, 10, 50, 99, 25_000, Duration.ofMinutes(1), Duration.ofMinutes(5)));
     BlockingStream flood = watching(bidder("a"), "2");
     owner.hold();
     sendInBackground(flood, Collections.nCopies(5_000, bid("1", 1)));
@@ -102,7 +104,9 @@ class StreamInputTest extends GatewayFixture {
 
   @Test
   void aFloodThatNeverReadsIsHeldBackAndThenDropped() throws Exception {
-    restart(1, new Limits(100, 0, 1024, 10, 50, 99, Duration.ofMinutes(1), Duration.ofSeconds(2)));
+    restart(
+        1,
+        new Limits(100, 0, 1024, 10, 50, 99, 25_000, Duration.ofMinutes(1), Duration.ofSeconds(2)));
     BlockingStream honest = watching(bidder("a"), "2");
     // It watches, so that it cannot be dropped for its silence instead.
     BlockingStream flood = watching(stream(), "2");
@@ -127,7 +131,9 @@ class StreamInputTest extends GatewayFixture {
 
   @Test
   void aSilentStreamIsClosedUnlessItWatches() throws IOException {
-    restart(1, new Limits(100, 0, 1024, 10, 50, 99, Duration.ofMinutes(1), Duration.ofSeconds(2)));
+    restart(
+        1,
+        new Limits(100, 0, 1024, 10, 50, 99, 25_000, Duration.ofMinutes(1), Duration.ofSeconds(2)));
     BlockingStream watcher = watching(stream(), "1");
     BlockingStream silent = stream();
     time.passForStreams(Duration.ofMillis(2_500));

@@ -32,8 +32,13 @@ final class Backlog {
 
   private static final int HICCUP_COMMANDS = 16_384;
 
-  /** A command in the queue. The owner's own are never refused. */
-  record Waiting(ByteString command, Answer answer, long since, boolean own) {}
+  /**
+   * A command in the queue. The owner's own are never refused.
+   *
+   * @param since when it joined the queue
+   * @param readAt when a gateway read it, if that is known and was earlier
+   */
+  record Waiting(ByteString command, Answer answer, long since, long readAt, boolean own) {}
 
   private final Loop loop;
   private final Deque<Waiting> queue = new ArrayDeque<>();
@@ -46,7 +51,7 @@ final class Backlog {
   }
 
   /** Queues a client's command, or refuses it. */
-  void offer(ByteString command, Answer answer) {
+  void offer(ByteString command, long readAt, Answer answer) {
     long now = loop.millis();
     boolean overloaded = now < overloadedUntil || queue.size() >= HICCUP_COMMANDS;
     if (queue.size() >= MAX_COMMANDS
@@ -54,17 +59,23 @@ final class Backlog {
         || (overloaded && oldestWaited(FULL_MILLIS, now))) {
       refuse(answer, now);
     } else {
-      add(new Waiting(command, answer, now, false));
+      add(new Waiting(command, answer, now, Math.min(readAt, now), false));
     }
   }
 
   void addOwn(ByteString command, Answer answer) {
-    add(new Waiting(command, answer, loop.millis(), true));
+    long now = loop.millis();
+    add(new Waiting(command, answer, now, now, true));
   }
 
   /** Notes that nothing may be logged just now, as in a hand-over, which is no sign of overload. */
   void hold() {
     heldUntil = loop.millis();
+  }
+
+  /** Whether it has lately refused a command. */
+  boolean isRefusing() {
+    return loop.millis() < overloadedUntil;
   }
 
   boolean isEmpty() {

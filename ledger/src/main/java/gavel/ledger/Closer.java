@@ -4,7 +4,7 @@ import gavel.auction.AuctionMachine;
 import gavel.ports.Loop;
 
 /**
- * An owner's timer. It proposes a close only after an entry stamped at or after the lot's end has
+ * An owner's timer. It proposes a close only after an entry that makes the lot's end final has
  * committed, so an owner that is cut off can never log a close ahead of the outage's record.
  */
 final class Closer {
@@ -17,13 +17,15 @@ final class Closer {
   private static final long TICK_ENTRY_MILLIS = 1000;
 
   private final AuctionMachine auction;
+  private final Hearing hearing;
   private final Replica replica;
   private final Loop loop;
   private int closing;
   private boolean backlog;
   private boolean alarmSet;
 
-  Closer(AuctionMachine auction, Replica replica, Loop loop) {
+  Closer(AuctionMachine auction, Hearing hearing, Replica replica, Loop loop) {
+    this.hearing = hearing;
     this.auction = auction;
     this.replica = replica;
     this.loop = loop;
@@ -33,31 +35,40 @@ final class Closer {
    * Proposes the closes that are due, and returns whether the log needs an entry stamped now.
    *
    * @param lastStamp the stamp of the last entry proposed
+   * @param lastHeard how far that entry makes ends final
    */
-  boolean drive(Owner owner, long lastStamp) {
+  boolean drive(Owner owner, long lastStamp, long lastHeard) {
     long deadline = auction.nextDeadline();
     long now = replica.clock().now();
-    if (deadline <= replica.state().stamp()) {
+    if (deadline <= auction.heard()) {
       if (closing < (backlog ? BATCHES_IN_FLIGHT : 1)) {
         closing++;
         owner.enqueue(AuctionMachine.closeDue(CLOSES_PER_ENTRY), (_, _) -> closed());
       }
-    } else if (deadline <= now) {
-      return lastStamp < deadline;
-    } else if (deadline - now <= Replicas.TICK_MILLIS && !alarmSet) {
+    } else if (deadline <= Math.min(now, hearing.through())) {
+      return lastHeard < deadline;
+    } else {
+      // The watermarks are asked for first, and the close follows on time.
+      long ask = deadline - Hearing.SLACK_MILLIS;
+      wakeIn((ask > now ? ask : deadline) - now);
+    }
+    return auction.needsTicks() && now - lastStamp >= TICK_ENTRY_MILLIS;
+  }
+
+  private void wakeIn(long millis) {
+    if (millis > 0 && millis <= Replicas.TICK_MILLIS && !alarmSet) {
       alarmSet = true;
       loop.schedule(
-          (deadline - now) * 1_000_000,
+          millis * 1_000_000,
           () -> {
             alarmSet = false;
             replica.wake();
           });
     }
-    return auction.needsTicks() && now - lastStamp >= TICK_ENTRY_MILLIS;
   }
 
   private void closed() {
     closing--;
-    backlog = auction.nextDeadline() <= replica.state().stamp();
+    backlog = auction.nextDeadline() <= auction.heard();
   }
 }

@@ -8,13 +8,16 @@ import gavel.protocol.wire.Reply;
 import gavel.protocol.wire.Reply.Status;
 import gavel.protocol.wire.Request;
 import gavel.protocol.wire.Unwatch;
+import gavel.protocol.wire.Watermark;
 
 /** Passes gateways' requests to the owners on this node, and sends back the answers. */
 final class GatewayRequests {
   private final Replicas replicas;
   private final Peers peers;
+  private final Roll roll;
 
-  GatewayRequests(Replicas replicas, Peers peers) {
+  GatewayRequests(Replicas replicas, Peers peers, Roll roll) {
+    this.roll = roll;
     this.replicas = replicas;
     this.peers = peers;
   }
@@ -37,7 +40,11 @@ final class GatewayRequests {
           }
         };
     switch (request.getBodyCase()) {
-      case COMMAND -> owner.submit(request.getCommand(), answer);
+      case COMMAND ->
+          owner.submit(
+              request.getCommand(),
+              request.hasReadAt() ? request.getReadAt() : Long.MAX_VALUE,
+              answer);
       case QUERY, BODY_NOT_SET -> {
         ByteString query = request.getQuery();
         owner.read(
@@ -60,6 +67,16 @@ final class GatewayRequests {
     Replica replica = replicas.get(unwatch.getShard());
     if (replica != null) {
       replica.watches().remove(unwatch.getTopic(), gateway);
+    }
+  }
+
+  void handle(Publisher.Gateway gateway, Watermark watermark) {
+    roll.reported(gateway.lane, watermark);
+    for (Replica replica : replicas.all()) {
+      Owner owner = replica.owner();
+      if (owner != null && owner.awaitsWatermarks()) {
+        replica.wake();
+      }
     }
   }
 

@@ -96,7 +96,7 @@ public final class LedgerNode implements Link.Listener {
             this::expectEntry,
             accounts);
     replicas = new Replicas(services, recovered);
-    requests = new GatewayRequests(replicas, peers);
+    requests = new GatewayRequests(replicas, peers, publisher.roll());
     largeEntries = new LargeEntries(name, replicas, peers);
     exports = new Exports(replicas, settings.snapshotChunkBytes());
     var host = new DirectoryHost(replicas, peers);
@@ -108,6 +108,7 @@ public final class LedgerNode implements Link.Listener {
     loop.every(Pace.PERIOD_MILLIS, publisher::reviewPace);
     loop.every(HOUSEKEEPING_MILLIS, spaces::makeDurableIfWorthwhile);
     loop.every(HOUSEKEEPING_MILLIS, peers::closeIdle);
+    loop.every(HOUSEKEEPING_MILLIS, publisher.roll()::tidy);
   }
 
   /** This node's part in the control plane. */
@@ -176,12 +177,17 @@ public final class LedgerNode implements Link.Listener {
   @Override
   public void received(Link link, Message message) {
     Publisher.Gateway gateway = publisher.gateway(link);
+    if (gateway != null) {
+      publisher.roll().heard(gateway.lane);
+    }
     if (gateway != null && message.hasRequest()) {
       expectEntry(message.getRequest().getCommand().size());
       publisher.requested(gateway);
       requests.handle(gateway, message.getRequest());
     } else if (gateway != null && message.hasUnwatch()) {
       requests.handle(gateway, message.getUnwatch());
+    } else if (gateway != null && message.hasWatermark()) {
+      requests.handle(gateway, message.getWatermark());
     } else if (message.hasLocate()) {
       agent.locate(link, message.getLocate());
     } else if (link.peerRole() == Link.Role.TOOL && message.getControl().getAsk().hasExport()) {

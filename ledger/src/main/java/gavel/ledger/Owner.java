@@ -9,7 +9,6 @@ import gavel.protocol.raft.Entry;
 import gavel.protocol.raft.Membership;
 import gavel.protocol.wire.Reply.Status;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Supplier;
@@ -29,7 +28,7 @@ final class Owner {
   /** The most by which a command's stamp follows its arrival, outages apart. */
   private static final long STAMP_SLACK_MILLIS = 20;
 
-  private record Proposal(long index, List<Answer> answers, boolean endsBatch) {}
+  private record Proposal(long index, List<Backlog.Waiting> commands, boolean endsBatch) {}
 
   private final Replica replica;
   private final Raft raft;
@@ -40,7 +39,10 @@ final class Owner {
   private final Deque<Proposal> inFlight = new ArrayDeque<>();
   private final @Nullable Closer closer;
   private final @Nullable Settler settler;
+  private final @Nullable Hearing hearing;
+  private final @Nullable Undecided undecided;
   private long lastStamp;
+  private long lastHeard;
   private int batchesInFlight;
 
   /** Whether the entry that records this take-over has been applied. */
@@ -57,7 +59,9 @@ final class Owner {
     reads = new Reads(services.loop());
     waiting = new Backlog(services.loop());
     if (state.machine() instanceof AuctionMachine auction) {
-      closer = new Closer(auction, replica, services.loop());
+      hearing = new Hearing(auction, replica, services);
+      undecided = new Undecided(auction);
+      closer = new Closer(auction, hearing, replica, services.loop());
       settler = new Settler(auction, replica, services);
       replica.watches().serve(auction, token, settler::created);
       enqueue(
@@ -66,6 +70,8 @@ final class Owner {
       upgraded = auction.format() == AuctionMachine.FORMAT;
       upgrade();
     } else {
+      hearing = null;
+      undecided = null;
       closer = null;
       settler = null;
       established = true;
@@ -76,12 +82,33 @@ final class Owner {
     return token;
   }
 
-  /** Logs a client's command, unless too many are waiting. */
+  int shard() {
+    return replica.shard();
+  }
+
+  boolean awaitsWatermarks() {
+    return hearing != null && hearing.isUrgent();
+  }
+
+  /** Whether it is refusing commands for want of room. */
+  boolean isFull() {
+    return waiting.isRefusing() || services.spaces().isBehind();
+  }
+
   void submit(ByteString command, Answer answer) {
+    submit(command, Long.MAX_VALUE, answer);
+  }
+
+  /**
+   * Logs a client's command, unless too many are waiting.
+   *
+   * @param readAt when a gateway read it, on the loop's clock
+   */
+  void submit(ByteString command, long readAt, Answer answer) {
     if (deposed || services.spaces().isBehind()) {
       answer.fail(deposed ? Status.NOT_OWNER : Status.OVERLOADED);
     } else {
-      waiting.offer(command, answer);
+      waiting.offer(command, readAt, answer);
       replica.wake();
     }
   }
@@ -118,8 +145,9 @@ final class Owner {
     boolean tickWanted = false;
     upgrade();
     if (established) {
-      if (closer != null && settler != null) {
-        tickWanted = closer.drive(this, lastStamp);
+      if (hearing != null && closer != null && settler != null) {
+        hearing.drive(this);
+        tickWanted = closer.drive(this, lastStamp, lastHeard);
         settler.drive(this);
       }
       reads.ask(raft);
@@ -171,15 +199,19 @@ final class Owner {
     do {
       long arrived = outage || batch.isEmpty() ? now : batch.get(next).since() + toShardTime;
       lastStamp = Math.clamp(arrived + STAMP_SLACK_MILLIS, lastStamp, now);
-      Batch.Builder entry = Batch.newBuilder().setStamp(lastStamp);
-      List<Answer> answers = new ArrayList<>();
+      lastHeard = hearing == null ? lastStamp : Math.min(lastStamp, hearing.through());
+      Batch.Builder entry =
+          Batch.newBuilder().setStamp(lastStamp).setUnheardMs(lastStamp - lastHeard);
+      int first = next;
       while (next < batch.size()
           && Math.min(batch.get(next).since() + toShardTime, now) <= lastStamp) {
-        entry.addCommands(batch.get(next).command());
-        answers.add(batch.get(next++).answer());
+        Backlog.Waiting command = batch.get(next++);
+        entry.addCommands(command.command());
+        entry.addWaitedMs(
+            Math.clamp(lastStamp - toShardTime - command.readAt(), 0, Integer.MAX_VALUE));
       }
       long index = raft.propose(entry.build().toByteString());
-      inFlight.add(new Proposal(index, answers, next == batch.size()));
+      inFlight.add(new Proposal(index, batch.subList(first, next), next == batch.size()));
     } while (next < batch.size());
   }
 
@@ -193,9 +225,17 @@ final class Owner {
     if (oldest.endsBatch()) {
       batchesInFlight--;
     }
-    services.allowance().giveBack(oldest.answers().size());
+    services.allowance().giveBack(oldest.commands().size());
+    if (undecided != null) {
+      undecided.release(waiting);
+    }
     for (int i = 0; i < results.size(); i++) {
-      oldest.answers().get(i).give(Status.OK, results.get(i));
+      Backlog.Waiting command = oldest.commands().get(i);
+      if (undecided != null && AuctionMachine.isUndecided(results.get(i))) {
+        undecided.add(command);
+      } else {
+        command.answer().give(Status.OK, results.get(i));
+      }
     }
     replica.wake();
   }
@@ -210,9 +250,12 @@ final class Owner {
   /** Tells everyone still waiting whether their command may yet commit. */
   void depose() {
     deposed = true;
-    inFlight.forEach(entry -> entry.answers().forEach(answer -> answer.fail(Status.UNKNOWN)));
+    inFlight.forEach(entry -> entry.commands().forEach(each -> each.answer().fail(Status.UNKNOWN)));
+    if (undecided != null) {
+      undecided.abandon();
+    }
     waiting.abandon();
     reads.abandon();
-    inFlight.forEach(entry -> services.allowance().giveBack(entry.answers().size()));
+    inFlight.forEach(entry -> services.allowance().giveBack(entry.commands().size()));
   }
 }

@@ -27,11 +27,13 @@ final class Publisher {
 
   private static final int BURST_WRITES = 32;
   private static final int UPDATES_PER_WRITE = 128;
+  private static final long ASK_MILLIS = 20;
 
   /** A link to a gateway, and what it is owed. */
   static final class Gateway {
     private static final int MAX_WATCHES = 1_000_000;
 
+    final Roll.Lane lane;
     private final Link link;
     private final Set<Watch> watches = new LinkedHashSet<>();
     private final SequencedSet<Watch> owed = new LinkedHashSet<>();
@@ -40,6 +42,7 @@ final class Publisher {
 
     private Gateway(Link link) {
       this.link = link;
+      lane = new Roll.Lane(link);
     }
 
     boolean mayWatchMore() {
@@ -73,6 +76,7 @@ final class Publisher {
 
   private final Loop loop;
   private final Supplier<Beat.Builder> beat;
+  private final Roll roll;
   private final Pace pace = new Pace();
   private final Map<Link, Gateway> gateways = new LinkedHashMap<>();
   private final Deque<Gateway> turns = new ArrayDeque<>();
@@ -81,10 +85,12 @@ final class Publisher {
   private long budgetSpentUntil;
 
   private boolean running;
+  private @Nullable Message question;
 
   Publisher(Loop loop, Supplier<Beat.Builder> beat) {
     this.loop = loop;
     this.beat = beat;
+    roll = new Roll(loop);
     budgetSpentUntil = loop.nanos();
   }
 
@@ -96,6 +102,7 @@ final class Publisher {
   void closed(Link link) {
     Gateway gateway = gateways.remove(link);
     if (gateway != null) {
+      roll.closed(gateway.lane);
       List.copyOf(gateway.watches).forEach(watch -> watch.remove(gateway));
     }
   }
@@ -128,6 +135,24 @@ final class Publisher {
     }
   }
 
+  Roll roll() {
+    return roll;
+  }
+
+  /** Asks a lane for its watermark ahead of the next beat, if it has answered the last request. */
+  void ask(Roll.Lane lane) {
+    long now = loop.millis();
+    if (lane.watermark != null
+        && lane.watermark.getBeat() >= lane.askedAt
+        && now >= lane.askedAt + ASK_MILLIS) {
+      lane.askedAt = now;
+      if (question == null || question.getBeat().getClock() != now) {
+        question = beat();
+      }
+      lane.link.send(question);
+    }
+  }
+
   /** Counts a gateway's request toward the pace. */
   void requested(Gateway gateway) {
     pace.count(gateway.link);
@@ -143,7 +168,8 @@ final class Publisher {
   }
 
   private Message beat() {
-    return Message.newBuilder().setBeat(beat.get().setWriteGapMicros(pace.gapMicros())).build();
+    Beat.Builder next = beat.get().setWriteGapMicros(pace.gapMicros()).setClock(loop.millis());
+    return Message.newBuilder().setBeat(next).build();
   }
 
   /** Notes that a gateway lacks a topic's newest state. */

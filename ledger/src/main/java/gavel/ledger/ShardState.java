@@ -52,7 +52,10 @@ final class ShardState {
         throw new IllegalStateException("time goes back at entry " + entry.getIndex());
       }
       stamp = batch.getStamp();
-      results = machine.apply(entry.getTerm(), stamp, batch.getCommandsList());
+      results =
+          machine instanceof AuctionMachine auction
+              ? auction.apply(batch)
+              : machine.apply(entry.getTerm(), stamp, batch.getCommandsList());
     }
     index = entry.getIndex();
     space.put(APPLIED, Applied.newBuilder().setIndex(index).setStamp(stamp).build().toByteArray());

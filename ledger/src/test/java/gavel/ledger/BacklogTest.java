@@ -81,6 +81,7 @@ class BacklogTest {
     for (int i = 0; i < count; i++) {
       backlog.offer(
           BID,
+          at,
           (status, _) -> {
             assertThat(status).isEqualTo(Status.OVERLOADED);
             refusedAfter.add(loop.millis - at);

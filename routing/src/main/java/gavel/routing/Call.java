@@ -28,6 +28,9 @@ final class Call {
   /** The house for which to place the sale if it has no shard, or null not to. */
   @Nullable String house;
 
+  /** Whether it is a command that must not lose by being delayed. */
+  boolean isBid;
+
   long serial;
   long madeAt;
   boolean finished;

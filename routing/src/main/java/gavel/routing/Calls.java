@@ -51,6 +51,7 @@ final class Calls implements Locator.Listener {
   private final Ledgers ledgers;
   private final Shards shards;
   private final Locator locator;
+  private final Watermarks watermarks;
 
   /** In the order made, so that a tick looks only at the old ones and no call needs a timer. */
   private final Map<Long, Call> bySerial = new LinkedHashMap<>();
@@ -61,7 +62,8 @@ final class Calls implements Locator.Listener {
   private long tickedAt;
   private long lastTurn;
 
-  Calls(Loop loop, Ledgers ledgers, Shards shards) {
+  Calls(Loop loop, Ledgers ledgers, Shards shards, Watermarks watermarks) {
+    this.watermarks = watermarks;
     this.loop = loop;
     this.ledgers = ledgers;
     this.shards = shards;
@@ -79,6 +81,7 @@ final class Calls implements Locator.Listener {
     long now = loop.millis();
     if (!hasRoomFor(call, shard, now)) {
       Failure why = shard != null && shard.owner == null ? Failure.NO_QUORUM : Failure.OVERLOADED;
+      turnedAway(call, shard);
       loop.execute(() -> call.end(new Outcome.Failed<>(why)));
       return;
     }
@@ -88,6 +91,9 @@ final class Calls implements Locator.Listener {
     counts[slot(call)]++;
     bytes += call.size();
     if (shard == null) {
+      if (call.isBid) {
+        watermarks.locating.add(call);
+      }
       locator.locate(call);
     } else {
       route(call, shard, now);
@@ -199,11 +205,14 @@ final class Calls implements Locator.Listener {
   private void route(Call call, Shard shard, long now) {
     call.shard = shard;
     shard.window.entered(call);
+    if (call.isBid) {
+      shard.bids.add(call);
+    }
     shards.use(shard, call.sale, now);
     forward(call, shard);
   }
 
-  private static void forward(Call call, Shard shard) {
+  private void forward(Call call, Shard shard) {
     Link owner = shard.owner;
     if (owner == null || (owner.equals(call.link) && call.token == shard.token)) {
       return;
@@ -213,6 +222,9 @@ final class Calls implements Locator.Listener {
     call.token = shard.token;
     call.forwardings++;
     Request.Builder request = call.request().setId(requestId(call)).setShard(shard.id);
+    if (call.isBid) {
+      watermarks.date(request, call, owner);
+    }
     owner.send(Message.newBuilder().setRequest(request).build());
   }
 
@@ -222,7 +234,14 @@ final class Calls implements Locator.Listener {
 
   private void fail(Call call, Failure ifUnrecorded) {
     remove(call);
+    turnedAway(call, call.shard);
     call.end(new Outcome.Failed<>(call.inDoubt() ? Failure.OUTCOME_UNKNOWN : ifUnrecorded));
+  }
+
+  private void turnedAway(Call call, @Nullable Shard shard) {
+    if (call.isBid && shard != null) {
+      shard.turnedAwayAt = loop.millis();
+    }
   }
 
   private void remove(Call call) {

@@ -6,9 +6,11 @@ import gavel.ports.Network;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Node;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,7 @@ final class Ledgers {
   private final BiConsumer<Link, Message> onMessage;
   private final Consumer<Link> onClosed;
   private final Map<String, Ledger> byAddress = new LinkedHashMap<>();
+  private final Set<Link> spare = new HashSet<>();
   private int turn;
 
   Ledgers(
@@ -102,12 +105,19 @@ final class Ledgers {
     }
   }
 
+  /** Whether {@link #prune} may soon close this link. */
+  boolean isSpare(Link link) {
+    return spare.contains(link);
+  }
+
   /** Lets go of nodes that nobody wants, unless they are among the last that answer. */
   void prune() {
+    spare.clear();
     for (Ledger ledger : List.copyOf(byAddress.values())) {
-      boolean unwanted =
-          loop.millis() - ledger.wantedAt > LINGER_MILLIS && !seeds.contains(ledger.address);
-      if (unwanted
+      if (ledger.link != null && ledger.isUnwantedFor(LINGER_MILLIS / 2)) {
+        spare.add(ledger.link);
+      }
+      if (ledger.isUnwantedFor(LINGER_MILLIS)
           && responsive().stream().filter(link -> !link.equals(ledger.link)).count() >= ENOUGH) {
         ledger.drop();
       }
@@ -142,6 +152,10 @@ final class Ledgers {
 
     Ledger(String address) {
       this.address = address;
+    }
+
+    boolean isUnwantedFor(long millis) {
+      return loop.millis() - wantedAt > millis && !seeds.contains(address);
     }
 
     boolean worked() {

@@ -23,6 +23,7 @@ public final class Router {
 
   private final Ledgers ledgers;
   private final Shards shards;
+  private final Watermarks watermarks;
   private final Calls calls;
   private final Subscriptions subscriptions;
   private final Questions questions;
@@ -35,7 +36,8 @@ public final class Router {
   public Router(Loop loop, Network network, List<String> seeds) {
     ledgers = new Ledgers(loop, network, seeds, this::received, this::closed);
     shards = new Shards(loop, ledgers, new Ownership());
-    calls = new Calls(loop, ledgers, shards);
+    watermarks = new Watermarks(loop, shards::get);
+    calls = new Calls(loop, ledgers, shards, watermarks);
     subscriptions = new Subscriptions(loop, shards, calls);
     questions = new Questions(loop, ledgers);
     clock = new ServerClock(loop);
@@ -50,6 +52,20 @@ public final class Router {
   /** Commits a Command and yields the Result. It may be applied twice, across a failover. */
   public void command(String sale, ByteString command, Consumer<Outcome<ByteString>> done) {
     calls.start(new Call(Call.Kind.COMMAND, sale, command, to(done)));
+  }
+
+  /**
+   * Like {@link #command}, for a bid that has just been read. No lot closes while it is delayed.
+   */
+  public void bid(String sale, ByteString command, Consumer<Outcome<ByteString>> done) {
+    Call call = new Call(Call.Kind.COMMAND, sale, command, to(done));
+    call.isBid = true;
+    calls.start(call);
+  }
+
+  /** Tells owners that this lane is about to stop, so that they do not take that for a fault. */
+  public void stopping() {
+    watermarks.stopping();
   }
 
   /** Like {@link #command}, but first gives the sale a shard and a place in the house's list. */
@@ -133,6 +149,7 @@ public final class Router {
       case BEAT -> {
         clock.heard(link.peer(), message.getBeat().getTime());
         link.pace(message.getBeat().getWriteGapMicros());
+        watermarks.answer(link, message.getBeat(), ledgers.isSpare(link));
         shards.beat(link, message.getBeat());
       }
       default -> {
@@ -143,6 +160,7 @@ public final class Router {
 
   private void closed(Link link) {
     shards.closed(link);
+    watermarks.closed(link);
   }
 
   private void tick() {

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class Shard {
   final int id;
   final Window window = new Window();
+  final OpenBids bids = new OpenBids();
   final Set<Subscription> subscriptions = new LinkedHashSet<>();
 
   /** The highest fencing token seen. Whatever bears a lower one is refused. */
@@ -31,6 +32,9 @@ final class Shard {
   @Nullable String sale;
 
   long usedAt;
+
+  /** When a bid last failed, so that its bidder had to try again. */
+  long turnedAwayAt = Long.MIN_VALUE;
 
   Shard(int id) {
     this.id = id;

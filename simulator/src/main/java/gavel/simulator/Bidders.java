@@ -9,13 +9,17 @@ import gavel.protocol.auction.Result;
 import gavel.routing.Failure;
 import gavel.routing.Outcome;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** People who bid, retry, give up and misuse keys, and remember what they were told. */
 final class Bidders {
   static final int COUNT = 6;
   private static final int STEP = Staff.INCREMENT;
+  private static final int RETRY_AFTER_MILLIS = 1000;
 
   /** One key. */
   static final class Bid {
@@ -28,6 +32,12 @@ final class Bidders {
 
     /** Attempts that were not, or not yet, answered with "not recorded". */
     int possiblyRecorded;
+
+    /** The gateways that its attempts went to, until it was answered. */
+    final Set<Gateway> gateways = new HashSet<>();
+
+    /** Whether its bidder retries until there is an answer, as the promise of time assumes. */
+    boolean insistent;
 
     Bid(Lot lot, Command command, long madeAt) {
       this.lot = lot;
@@ -56,7 +66,22 @@ final class Bidders {
     return bids;
   }
 
-  void bid(Lot lot) {
+  /** Bids in the lot's last moments, if the end that was last seen is still ahead. */
+  void snipe(Lot lot, BooleanSupplier stillWanted) {
+    LotView view = evidence.newestView(lot);
+    long wait = view == null ? 0 : view.getEndsAt() - world.spread(100, 600) - world.time();
+    if (wait > 0) {
+      world.after(
+          wait,
+          () -> {
+            if (stillWanted.getAsBoolean()) {
+              bid(lot).insistent = true;
+            }
+          });
+    }
+  }
+
+  Bid bid(Lot lot) {
     LotView view = evidence.newestView(lot);
     long ask = view == null ? STEP : view.getAsk();
     Command.Builder command =
@@ -75,6 +100,7 @@ final class Bidders {
     if (world.chance(0.1)) {
       attempt(bid);
     }
+    return bid;
   }
 
   /** Sends an earlier bid again, or its key with another amount. */
@@ -108,15 +134,17 @@ final class Bidders {
 
   private void attempt(Bid bid) {
     bid.possiblyRecorded++;
-    clients.attempt(
-        bid.command,
-        outcome -> {
-          switch (outcome) {
-            case Outcome.Done<ByteString>(ByteString bytes) ->
-                answered(bid, Messages.parse(Result.parser(), bytes));
-            case Outcome.Failed<ByteString>(Failure why) -> failed(bid, why);
-          }
-        });
+    Gateway gateway =
+        clients.attempt(
+            bid.command,
+            outcome -> {
+              switch (outcome) {
+                case Outcome.Done<ByteString>(ByteString bytes) ->
+                    answered(bid, Messages.parse(Result.parser(), bytes));
+                case Outcome.Failed<ByteString>(Failure why) -> failed(bid, why);
+              }
+            });
+    bid.gateways.add(gateway);
   }
 
   private void failed(Bid bid, Failure why) {
@@ -126,7 +154,9 @@ final class Bidders {
     if (why != Failure.OUTCOME_UNKNOWN) {
       bid.possiblyRecorded--;
     }
-    if (world.chance(0.5)) {
+    if (bid.insistent && bid.answer == null) {
+      world.after(world.spread(1, RETRY_AFTER_MILLIS), () -> attempt(bid));
+    } else if (world.chance(0.5)) {
       attempt(bid);
     }
   }
@@ -140,6 +170,9 @@ final class Bidders {
         first == null || first.equals(result), () -> "one key got " + first + " then " + result);
     bid.answer = result;
     if (first == null) {
+      if (bid.insistent && bid.gateways.stream().allMatch(g -> g.hasWorkedSince(bid.madeAt))) {
+        evidence.answeredInTurn(result, bid.madeAt);
+      }
       Runnable once = afterNextAnswer;
       afterNextAnswer = () -> {};
       once.run();

@@ -18,6 +18,8 @@ enum Check {
   TRUE_TIME,
   /** No lot runs out of time during a long outage. */
   TIME_GIVEN_BACK,
+  /** Promise 7: a bid that a working gateway read in time is not refused as late. */
+  IN_TIME,
   /** Promise 4: one booking for each closed lot, with the amounts of its close. */
   ONE_SETTLEMENT,
   /** Promise 5: an answer comes within 3 s, and "not recorded" is true. */

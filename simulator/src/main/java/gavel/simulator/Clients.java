@@ -35,8 +35,11 @@ final class Clients {
     return unanswered == 0;
   }
 
-  void attempt(Command command, Consumer<Outcome<ByteString>> done) {
-    world.pick(gateways).request(send(command), done);
+  /** Sends a command once, and returns the gateway that it went to. */
+  Gateway attempt(Command command, Consumer<Outcome<ByteString>> done) {
+    Gateway gateway = world.pick(gateways);
+    gateway.request(send(command), done);
+    return gateway;
   }
 
   /** Sends a command for staff, under one key, until it is answered. */
@@ -132,6 +135,9 @@ final class Clients {
 
   private static BiConsumer<Router, Consumer<Outcome<ByteString>>> send(Command command) {
     ByteString bytes = command.toByteString();
+    if (command.hasBid()) {
+      return (router, done) -> router.bid(command.getSale(), bytes, done);
+    }
     return command.hasPutSale()
         ? (router, done) -> router.create(command.getSale(), Messages.HOUSE, bytes, done)
         : (router, done) -> router.command(command.getSale(), bytes, done);

@@ -2,6 +2,8 @@ package gavel.simulator;
 
 import gavel.protocol.auction.LotView;
 import gavel.protocol.auction.Receipt;
+import gavel.protocol.auction.Refusal;
+import gavel.protocol.auction.Result;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -16,6 +18,9 @@ final class Evidence {
   static final int SKEW_MILLIS = 20;
 
   private static final int MAX_LAG_MILLIS = 1000;
+
+  /** A bid that is read this long before the end is in time. */
+  private static final int PROMISED_MILLIS = 100;
 
   /** The rules give back all of a gap over 2 s, but only some of the shorter ones. */
   private static final int LONG_OUTAGE_MILLIS = 2500;
@@ -107,6 +112,16 @@ final class Evidence {
     Lot lot = new Lot(receipt.getSale(), receipt.getLot());
     of(lot).latestAccepted = Math.max(of(lot).latestAccepted, receipt.getAt());
     sighted(lot, receipt.getVersion(), receipt.getEndsAt());
+  }
+
+  /** Takes the answer to a bid that working gateways read, and that was retried promptly. */
+  void answeredInTurn(Result answer, long readAt) {
+    Refusal refusal = answer.getRefusal();
+    Check.IN_TIME.require(
+        !clocksAgree
+            || !refusal.getCode().equals("closed")
+            || readAt + SKEW_MILLIS > refusal.getEndsAt() - PROMISED_MILLIS,
+        () -> "a gateway read the bid at " + readAt + ", but " + refusal);
   }
 
   /** Takes the stamp of a lot's close. */

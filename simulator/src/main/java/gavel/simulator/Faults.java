@@ -37,7 +37,9 @@ final class Faults {
     RECEIVER_TROUBLE,
     GATEWAY_DEATH,
     GATEWAY_PAUSE,
-    SILENT_DROP
+    SILENT_DROP,
+    HICCUP,
+    UNREACHABLE
   }
 
   /** The kinds that affect one ledger node only. */
@@ -150,6 +152,8 @@ final class Faults {
         repairLater(() -> cluster.receiver.health = Receiver.Health.UP);
       }
       case SILENT_DROP -> dropGatewayLinks(target());
+      case HICCUP -> hiccup();
+      case UNREACHABLE -> cut(List.of(target().name), gatewayNames());
       case GATEWAY_DEATH -> killGateway();
       case GATEWAY_PAUSE -> pause(List.of(world.pick(cluster.gateways).process));
     }
@@ -197,6 +201,27 @@ final class Faults {
   private void pause(List<SimProcess> processes) {
     processes.forEach(SimProcess::pause);
     repairLater(() -> processes.forEach(SimProcess::resume));
+  }
+
+  /**
+   * Freezes a node, or all the others, again and again, and each time too briefly for an election.
+   */
+  private void hiccup() {
+    Machine one = target();
+    List<Machine> frozen =
+        world.chance(0.5)
+            ? List.of(one)
+            : cluster.machines.stream().filter(m -> !m.equals(one)).toList();
+    for (int start = 0; start < 2000; start += 500) {
+      repairAfter(
+          start,
+          () -> {
+            List<SimProcess> running =
+                processes(frozen).stream().filter(SimProcess::isRunning).toList();
+            running.forEach(SimProcess::pause);
+            repairAfter(world.between(100, 250), () -> running.forEach(SimProcess::resume));
+          });
+    }
   }
 
   /** Pauses a node, which then wakes where only one gateway, as ignorant as itself, can hear it. */
@@ -327,8 +352,10 @@ final class Faults {
   }
 
   private List<String> everyone() {
-    return Stream.concat(
-            scenario.ledgers().stream(), cluster.gateways.stream().map(g -> g.process.name))
-        .toList();
+    return Stream.concat(scenario.ledgers().stream(), gatewayNames().stream()).toList();
+  }
+
+  private List<String> gatewayNames() {
+    return cluster.gateways.stream().map(gateway -> gateway.process.name).toList();
   }
 }

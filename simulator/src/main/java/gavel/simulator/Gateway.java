@@ -16,13 +16,16 @@ import java.util.function.Consumer;
 /** One run of a gateway: the production router, and a screen for each lot that it watches. */
 final class Gateway {
   private static final long PROMISED_MILLIS = 3000;
+  private static final long SETTLING_MILLIS = 1500;
 
   final SimProcess process;
 
   private final World world;
+  private final SimNetwork network;
   private final Evidence evidence;
   private final Router router;
   private final Map<Lot, Screen> screens = new LinkedHashMap<>();
+  private long troubledAt;
 
   Gateway(SimNetwork network, Evidence evidence, String name, List<String> seeds) {
     this.world = network.world;
@@ -30,6 +33,9 @@ final class Gateway {
     long clockError = world.between(-7_200_000, 7_200_000);
     process = new SimProcess(world, network, name, Link.Role.GATEWAY, () -> clockError);
     router = new Router(process, process, seeds);
+    this.network = network;
+    troubledAt = world.time();
+    process.onRunning = _ -> troubledAt = world.time();
   }
 
   /** Makes one request. A client whose gateway has died or frozen cannot know what became of it. */
@@ -62,6 +68,15 @@ final class Gateway {
             done.accept(new Outcome.Failed<>(Failure.OUTCOME_UNKNOWN));
           }
         });
+  }
+
+  /**
+   * Whether it has run, and reached the ledgers as well as any other gateway, since that time and
+   * for long enough before it to have its links.
+   */
+  boolean hasWorkedSince(long time) {
+    return process.isRunning()
+        && Math.max(troubledAt, network.singledOutAt(process.name)) < time - SETTLING_MILLIS;
   }
 
   void watch(Lot lot) {

@@ -2,9 +2,11 @@ package gavel.simulator;
 
 import gavel.ports.Link;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Connects processes, and holds the conditions that every link obeys. */
 final class SimNetwork {
@@ -27,6 +29,7 @@ final class SimNetwork {
 
   private final Map<String, SimProcess> processes = new LinkedHashMap<>();
   private final List<Cut> cuts = new ArrayList<>();
+  private final Map<String, Long> singledOutUntil = new HashMap<>();
 
   SimNetwork(World world, Weather weather) {
     this.world = world;
@@ -42,8 +45,28 @@ final class SimNetwork {
   }
 
   void mend(Cut cut) {
+    processes.keySet().stream()
+        .filter(name -> singlesOut(cut, name))
+        .forEach(name -> singledOutUntil.put(name, world.time()));
     cuts.remove(cut);
     processes.values().forEach(process -> process.links.forEach(SimLink::retransmit));
+  }
+
+  /** When a gateway was last cut off from a node that some other gateway could reach. */
+  long singledOutAt(String gateway) {
+    return cuts.stream().anyMatch(cut -> singlesOut(cut, gateway))
+        ? world.time()
+        : singledOutUntil.getOrDefault(gateway, 0L);
+  }
+
+  private boolean singlesOut(Cut cut, String gateway) {
+    List<String> gateways =
+        processes.values().stream()
+            .filter(p -> p.role == Link.Role.GATEWAY)
+            .map(p -> p.name)
+            .toList();
+    return Stream.of(cut.from(), cut.to())
+        .anyMatch(side -> side.contains(gateway) && !side.containsAll(gateways));
   }
 
   boolean passes(String from, String to) {

@@ -122,7 +122,9 @@ final class Simulation {
     Lot anyLot = world.chance(0.7) ? lot : staff.firstLots().getLast();
     Gateway gateway = world.pick(cluster.gateways);
     int roll = world.between(0, 199);
-    if (roll < 110) {
+    if (roll < 20) {
+      bidders.snipe(lot, () -> storming);
+    } else if (roll < 110) {
       for (int burst = (int) world.spread(1, 4); burst > 0; burst--) {
         bidders.bid(lot);
       }

@@ -123,7 +123,7 @@ final class RehearsalSale implements Watcher {
     ByteString command = sent % 12 == 0 ? earlier.get(random.nextInt(earlier.size())) : lastBid;
     routers
         .get(random.nextInt(routers.size()))
-        .command(
+        .bid(
             sale,
             command,
             _ -> {

@@ -4,6 +4,7 @@ import gavel.gateway.GatewayConfig;
 import gavel.gateway.auth.Tokens;
 import gavel.gateway.json.Answer;
 import gavel.gateway.json.Problem;
+import gavel.gateway.stream.BidRates;
 import gavel.ports.Loop;
 import gavel.routing.Router;
 import io.netty.handler.codec.http.FullHttpRequest;
@@ -23,6 +24,7 @@ public final class Api implements AutoCloseable {
 
   private final GatewayConfig config;
   private final Tokens tokens;
+  private final BidRates bidRates;
 
   /** Runs whatever would hold up a lane: large bodies, long pages and exports. */
   private final ExecutorService workers =
@@ -34,7 +36,8 @@ public final class Api implements AutoCloseable {
           new ArrayBlockingQueue<>(WAITING_JOBS),
           Thread.ofPlatform().name("api-worker-", 1).daemon().factory());
 
-  public Api(GatewayConfig config, Tokens tokens) {
+  public Api(GatewayConfig config, Tokens tokens, BidRates bidRates) {
+    this.bidRates = bidRates;
     this.config = config;
     this.tokens = tokens;
   }
@@ -44,7 +47,7 @@ public final class Api implements AutoCloseable {
   }
 
   public Lane lane(Router router, Loop loop) {
-    return new Lane(config, tokens, workers, router, loop);
+    return new Lane(config, tokens, bidRates, workers, router, loop);
   }
 
   @Override
@@ -54,7 +57,12 @@ public final class Api implements AutoCloseable {
 
   /** The interface as one lane sees it. Used only on that lane's loop. */
   public record Lane(
-      GatewayConfig config, Tokens tokens, Executor workers, Router router, Loop loop) {
+      GatewayConfig config,
+      Tokens tokens,
+      BidRates bidRates,
+      Executor workers,
+      Router router,
+      Loop loop) {
     /**
      * Refuses a body that has reached this size. Only staff may send a large one, and that is
      * checked before it is read, so strangers cannot fill the room that imports need.

@@ -79,6 +79,12 @@ final class Call {
     send(command.toByteString(), rendering(render));
   }
 
+  /** Likewise for a bid, if its bidder is within their rate. */
+  void bid(Command bid, Function<Result, FullHttpResponse> render) {
+    lane.bidRates().admit(request.caller(), lane.loop().nanos());
+    lane.router().bid(request.sale(), bid.toByteString(), rendering(render));
+  }
+
   /** Likewise for a command that may be the sale's first. */
   void create(Command command, Function<Result, FullHttpResponse> render) {
     String house = command.getActor().getHouse();

@@ -30,7 +30,7 @@ final class LotRoutes {
       throw Problem.invalid("a bid needs an Idempotency-Key header");
     }
     Fields fields = request.fields().only("amount", "kind");
-    call.command(
+    call.bid(
         Bids.command(request.caller(), request.sale(), request.lot(), key, fields),
         result -> Responses.of(Answer.of(result.getReceipt())));
   }

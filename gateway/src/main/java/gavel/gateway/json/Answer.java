@@ -94,6 +94,7 @@ public final class Answer {
           .word("kind", refusal.getKind());
     }
     out.timeIfAny("at", refusal.getAt())
+        .timeIfAny("received_at", refusal.getReceivedAt())
         .numberIfAny("version", refusal.getVersion())
         .numberIfAny("ask", refusal.getAsk())
         .timeIfAny("ends_at", refusal.getEndsAt())

@@ -9,13 +9,20 @@ public final class Allowance {
 
   private static final long SECOND = 1_000_000_000;
 
+  private static final long USUAL_BURST_SECONDS = 2;
+
   /** How far ahead of its rate a client may get. */
-  private static final long BURST = 2 * SECOND;
+  private final long burst;
 
   private final long nanosPerUnit;
   private long paidUntil;
 
   public Allowance(int unitsPerSecond, long now) {
+    this(unitsPerSecond, USUAL_BURST_SECONDS, now);
+  }
+
+  Allowance(int unitsPerSecond, long burstSeconds, long now) {
+    burst = burstSeconds * SECOND;
     nanosPerUnit = SECOND / unitsPerSecond;
     paidUntil = now;
   }
@@ -26,6 +33,11 @@ public final class Allowance {
       paidUntil = now;
     }
     paidUntil += units * nanosPerUnit;
-    return Math.max(0, paidUntil - now - BURST);
+    return Math.max(0, paidUntil - now - burst);
+  }
+
+  /** Whether more than this many units are owed. */
+  public boolean isOverdrawnBy(int units, long now) {
+    return spend(0, now) > units * nanosPerUnit;
   }
 }

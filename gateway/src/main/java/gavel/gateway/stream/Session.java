@@ -136,8 +136,9 @@ final class Session {
         Bids.command(caller, lot.getSale(), lot.getLot(), key, message).toByteString();
     Bidders.Bidder by = bidder;
     long start = lane.loop.nanos();
+    socket.throttle(lane.bidRates.admitFromStream(caller, start));
     bidsInFlight++;
-    lane.router.command(
+    lane.router.bid(
         lot.getSale(),
         command,
         outcome -> {

@@ -56,6 +56,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> {
   private State state = State.OPEN;
   private @Nullable ByteArrayOutputStream fragments;
   private boolean throttled;
+  private long throttledUntil;
   private boolean reading = true;
   private int bytesThisTurn;
   private int silentChecks;
@@ -137,11 +138,22 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> {
   }
 
   void charge(int units) {
-    long wait = session.allowance().spend(units, lane.loop.nanos());
-    if (wait > 0 && !throttled) {
+    throttle(session.allowance().spend(units, lane.loop.nanos()));
+  }
+
+  /** Stops reading for at least this long, from the end of the present read. */
+  void throttle(long nanos) {
+    if (nanos <= 0) {
+      return;
+    }
+    long until = lane.loop.nanos() + nanos;
+    if (!throttled) {
       throttled = true;
+      throttledUntil = until;
       lane.metrics.throttled.inc();
-      lane.loop.schedule(wait, this::throttleEnded);
+      lane.loop.schedule(nanos, this::throttleEnded);
+    } else if (until - throttledUntil > 0) {
+      throttledUntil = until;
     }
   }
 
@@ -241,6 +253,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> {
 
   private void throttleEnded() {
     throttled = false;
+    throttle(throttledUntil - lane.loop.nanos());
     charge(0);
     pace();
   }

@@ -36,6 +36,7 @@ public final class Streams {
   final Loop loop;
   final Router router;
   final Tokens tokens;
+  final BidRates bidRates;
   final Limits limits;
   final StreamMetrics metrics;
   final Sweeper sweeper;
@@ -52,10 +53,17 @@ public final class Streams {
   private Topic lastLot = Topic.getDefaultInstance();
 
   public Streams(
-      Loop loop, Router router, Tokens tokens, Limits limits, int lanes, StreamMetrics metrics) {
+      Loop loop,
+      Router router,
+      Tokens tokens,
+      BidRates bidRates,
+      Limits limits,
+      int lanes,
+      StreamMetrics metrics) {
     this.loop = loop;
     this.router = router;
     this.tokens = tokens;
+    this.bidRates = bidRates;
     this.limits = limits;
     this.metrics = metrics;
     sweeper = new Sweeper(loop, lanes, metrics);

@@ -7,6 +7,7 @@ import gavel.gateway.GatewayConfig;
 import gavel.gateway.Limits;
 import gavel.gateway.auth.Role;
 import gavel.gateway.auth.Tokens;
+import gavel.gateway.stream.BidRates;
 import gavel.routing.Router;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
@@ -80,7 +81,13 @@ class ApiFixture {
             List.of("https://other.example"),
             Limits.DEFAULT,
             false);
-    return new Api.Lane(config, tokens, ledger::execute, new Router(ledger, ledger, seeds), ledger);
+    return new Api.Lane(
+        config,
+        tokens,
+        new BidRates(config.limits().bidsPerSecond()),
+        ledger::execute,
+        new Router(ledger, ledger, seeds),
+        ledger);
   }
 
   final String token(String house, String name, Role role) {

@@ -1,0 +1,55 @@
+package gavel.gateway.stream;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import gavel.gateway.auth.Caller;
+import gavel.gateway.json.Problem;
+
+/**
+ * How fast each bidder may bid through one gateway, over all its lanes, streams and HTTP. Without
+ * it a leader could fill the owner's queue, and so decide when lots close. Any thread may call it.
+ */
+public final class BidRates {
+  /** A dealer's program may leave this many seconds' worth of maximums at once. */
+  private static final long BURST_SECONDS = 5;
+
+  /** More than one read of a socket holds, so one stream is slowed but never refused. */
+  private static final int STREAM_OVERDRAFT = 512;
+
+  /** A flood is always among the most used, and to forget anyone else only renews their burst. */
+  private static final int REMEMBERED_BIDDERS = 65_536;
+
+  private final int perSecond;
+  private final Cache<Bidders.Id, Allowance> allowances =
+      Caffeine.newBuilder().maximumSize(REMEMBERED_BIDDERS).executor(Runnable::run).build();
+
+  public BidRates(int perSecond) {
+    this.perSecond = perSecond;
+  }
+
+  /** Pays for a bid over HTTP, or throws a {@link Problem}. */
+  public void admit(Caller bidder, long now) {
+    spend(bidder, 0, now);
+  }
+
+  /** Likewise for a bid on a stream. Returns the nanoseconds for which not to read that stream. */
+  long admitFromStream(Caller bidder, long now) {
+    return spend(bidder, STREAM_OVERDRAFT, now);
+  }
+
+  private long spend(Caller bidder, int overdraft, long now) {
+    Allowance allowance =
+        allowances.get(
+            new Bidders.Id(bidder.house(), bidder.name()),
+            _ -> new Allowance(perSecond, BURST_SECONDS, now));
+    synchronized (allowance) {
+      if (allowance.isOverdrawnBy(overdraft, now)) {
+        throw new Problem(
+            429,
+            "rate_limited",
+            "over the limit of " + perSecond + " bids a second; this attempt was not recorded");
+      }
+      return allowance.spend(1, now);
+    }
+  }
+}

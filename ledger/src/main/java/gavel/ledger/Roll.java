@@ -1,0 +1,104 @@
+package gavel.ledger;
+
+import gavel.ports.Link;
+import gavel.ports.Loop;
+import gavel.protocol.wire.Watermark;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The gateway lanes that may be holding bids for this node, and what each last said. Times are the
+ * loop's.
+ */
+final class Roll {
+  /** Covers the longest that an owner waits for a lane. */
+  private static final long FORGET_MILLIS = 10_000;
+
+  /** How long a node that has started waits for its first gateway, which may never need it. */
+  static final long FIRST_GATEWAY_MILLIS = 300_000;
+
+  /** One link from a gateway. It joins the roll with its first watermark. */
+  static final class Lane {
+    final Link link;
+    @Nullable Watermark watermark;
+    long heardAt;
+    long askedAt = Long.MIN_VALUE;
+    private boolean closed;
+
+    Lane(Link link) {
+      this.link = link;
+    }
+  }
+
+  private final Loop loop;
+  private final long startedAt;
+  private final List<Lane> lanes = new ArrayList<>();
+  private long heardAt = Long.MIN_VALUE;
+  private long changes;
+
+  /** Whether the last gateway went without ceasing to need this node. */
+  private boolean missed;
+
+  Roll(Loop loop) {
+    this.loop = loop;
+    startedAt = loop.millis();
+  }
+
+  /** Call for each message from a lane. */
+  void heard(Lane lane) {
+    heardAt = loop.millis();
+    lane.heardAt = heardAt;
+  }
+
+  void reported(Lane lane, Watermark watermark) {
+    if (lane.watermark == null) {
+      lanes.add(lane);
+      missed = false;
+    } else if (watermark.getBeat() < lane.watermark.getBeat()) {
+      return;
+    }
+    lane.watermark = watermark;
+    changes++;
+  }
+
+  /** A lane that gave notice leaves at once. Any other may have been holding bids. */
+  void closed(Lane lane) {
+    lane.closed = true;
+    Watermark last = lane.watermark;
+    if (last != null && last.getShardsCount() == 0 && (last.getSpare() || last.getStopping())) {
+      lanes.remove(lane);
+      missed |= !last.getSpare();
+      changes++;
+    }
+  }
+
+  /** Drops lanes that are long gone, once others have been heard since. */
+  void tidy() {
+    lanes.removeIf(lane -> lane.closed && lane.heardAt + FORGET_MILLIS < heardAt);
+  }
+
+  List<Lane> lanes() {
+    return lanes;
+  }
+
+  /** Rises whenever a watermark comes or goes. */
+  long changes() {
+    return changes;
+  }
+
+  boolean hasHeardWithin(long millis) {
+    return heardAt > loop.millis() - millis;
+  }
+
+  /** Whether silence from all gateways would mean that bidders cannot reach this node. */
+  boolean expectsGateways() {
+    return missed
+        || lanes.stream().anyMatch(lane -> lane.watermark != null && !lane.watermark.getSpare());
+  }
+
+  /** Whether this node has lately started, and no gateway has spoken to it yet. */
+  boolean awaitsFirstGateway() {
+    return heardAt == Long.MIN_VALUE && loop.millis() - startedAt < FIRST_GATEWAY_MILLIS;
+  }
+}

@@ -1,0 +1,25 @@
+package gavel.routing;
+
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Bids that have no outcome yet. One that has finished is dropped when it becomes the oldest. */
+final class OpenBids {
+  private final PriorityQueue<Call> calls =
+      new PriorityQueue<>(Comparator.comparingLong(call -> call.serial));
+
+  void add(Call bid) {
+    oldest(_ -> false);
+    calls.add(bid);
+  }
+
+  /** The oldest, after dropping those that no longer count. */
+  @Nullable Call oldest(Predicate<Call> drop) {
+    while (!calls.isEmpty() && (calls.element().finished || drop.test(calls.element()))) {
+      calls.remove();
+    }
+    return calls.peek();
+  }
+}
