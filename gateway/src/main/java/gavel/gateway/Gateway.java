@@ -71,7 +71,7 @@ public final class Gateway implements AutoCloseable {
             connections::get,
             config.openMetrics() ? null : new MetricsToken(config.clusterSecrets()));
     var bodyBudget = new Semaphore(limits.bufferedBodyBytes());
-    var bidRates = new BidRates(limits.bidsPerSecond());
+    var bidRates = new BidRates(limits.bidsPerSecond(), timing::nanosForBidRates);
     api = new Api(config, tokens, bidRates);
     loops = timing.lanes(config.lanes());
     for (EventExecutor executor : loops) {

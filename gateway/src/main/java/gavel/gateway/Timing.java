@@ -26,6 +26,10 @@ interface Timing {
     return lane;
   }
 
+  default long nanosForBidRates() {
+    return System.nanoTime();
+  }
+
   default InstantSource forTokens() {
     return InstantSource.system();
   }

@@ -875,6 +875,7 @@ components:
         version: {type: integer, format: int64}
         ask: {type: integer, format: int64}
         ends_at: {$ref: "#/components/schemas/Time"}
+        received_at: {$ref: "#/components/schemas/Time"}
         rung_below: {type: integer, format: int64}
         rung_above: {type: integer, format: int64}
         problems: {type: array, items: {$ref: "#/components/schemas/ItemProblem"}}

@@ -32,7 +32,7 @@ abstract class GatewayFixture {
     ownerAddress = owner.listen(SECRET);
     owner.set(ScriptedOwner.lot("1", 1));
     owner.set(ScriptedOwner.lot("2", 1));
-    launch(Rehearsal.config(ownerAddress, SECRET, 1, Limits.DEFAULT, null));
+    launch(Rehearsal.config(ownerAddress, SECRET, 1, Limits.DEFAULT.withBidRate(25_000), null));
   }
 
   @AfterEach

@@ -103,20 +103,34 @@ class GatewayTest extends GatewayFixture {
   @Test
   void aFloodOfRequestsIsRefusedWhileBiddersAndHealthChecksAreServed() throws IOException {
     restart(1, Limits.DEFAULT.withCapacity(9, 1, 99));
-    String token = TOKENS.issue("h", "a", Role.BIDDER, Duration.ofHours(1));
     String answers =
-        exchange(
-            "GET /v1/sales/s/lots/1 HTTP/1.1\r\n\r\n".repeat(200)
-                + "POST /v1/sales/s/lots/1/bids HTTP/1.1\r\nIdempotency-Key: k\r\n"
-                + ("Authorization: Bearer " + token + "\r\n")
-                + "Content-Length: 13\r\n\r\n{\"amount\":20}"
-                + LAST);
+        exchange("GET /v1/sales/s/lots/1 HTTP/1.1\r\n\r\n".repeat(200) + httpBid("a") + LAST);
     assertThat(statuses(answers))
         .hasSize(202)
         .startsWith("200", "200", "200")
         .contains("429")
         .endsWith("201", "200");
     assertThat(answers).contains("\"rate_limited\"").containsIgnoringCase("retry-after: 1");
+  }
+
+  @Test
+  void aBiddersRateCoversTheirStreamsAndHttpOnEveryLane() throws IOException {
+    restart(2, Limits.DEFAULT.withBidRate(1));
+    for (BlockingStream stream : List.of(bidder("a"), bidder("a"))) {
+      for (int i = 0; i < 3; i++) {
+        stream.send(bid("1", 1));
+        expect(stream, "too_low 1 v1");
+      }
+    }
+    assertThat(statuses(exchange(httpBid("a") + httpBid("b") + LAST)))
+        .containsExactly("429", "201", "200");
+  }
+
+  private static String httpBid(String bidder) {
+    String token = TOKENS.issue("h", bidder, Role.BIDDER, Duration.ofHours(1));
+    return "POST /v1/sales/s/lots/1/bids HTTP/1.1\r\nIdempotency-Key: k\r\n"
+        + ("Authorization: Bearer " + token + "\r\n")
+        + "Content-Length: 13\r\n\r\n{\"amount\":20}";
   }
 
   @Test

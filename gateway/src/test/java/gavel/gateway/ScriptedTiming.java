@@ -116,6 +116,11 @@ final class ScriptedTiming implements Timing {
   }
 
   @Override
+  public long nanosForBidRates() {
+    return streams.nanoTime();
+  }
+
+  @Override
   public InstantSource forTokens() {
     return this::now;
   }

@@ -85,6 +85,18 @@ class StreamInputTest extends GatewayFixture {
   }
 
   @Test
+  void aStreamThatIsOverItsBiddersRateIsNotRead() throws Exception {
+    restart(1, Limits.DEFAULT.withBidRate(1));
+    BlockingStream flood = bidder("a");
+    owner.hold();
+    sendInBackground(flood, Collections.nCopies(2_000, bid("1", 1)));
+    owner.heldRequests.acquire(6);
+    expectNothing(stream());
+    assertThat(owner.heldRequests.tryAcquire(300, 500, TimeUnit.MILLISECONDS)).isFalse();
+    owner.resume();
+  }
+
+  @Test
   void aStreamWithTooManyBidsInFlightIsNotReadWhileOthersAre() throws Exception {
     restart(
         1,

@@ -179,6 +179,8 @@ final class Bidders {
     }
     if (result.hasReceipt()) {
       evidence.accepted(result.getReceipt(), bid.madeAt);
+    } else {
+      evidence.refused(result.getRefusal());
     }
   }
 }

@@ -30,6 +30,7 @@ final class Evidence {
     long newestVersion;
     long latestEnd;
     long latestAccepted;
+    long finalEnd = Long.MAX_VALUE;
     long closedAt = Long.MAX_VALUE;
     long firstSeenClosed = Long.MAX_VALUE;
   }
@@ -124,6 +125,15 @@ final class Evidence {
         () -> "a gateway read the bid at " + readAt + ", but " + refusal);
   }
 
+  /** Takes a bid's refusal. One that says that the lot has ended makes that end final. */
+  void refused(Refusal refusal) {
+    if (refusal.getCode().equals("closed")) {
+      Lot lot = new Lot(refusal.getSale(), refusal.getLot());
+      of(lot).finalEnd = Math.min(of(lot).finalEnd, refusal.getEndsAt());
+      sighted(lot, 0, refusal.getEndsAt());
+    }
+  }
+
   /** Takes the stamp of a lot's close. */
   void closed(Lot lot, long stamp) {
     Sightings seen = of(lot);
@@ -142,6 +152,9 @@ final class Evidence {
     Check.ONE_CLOSE.require(
         Math.max(seen.latestAccepted, seen.latestEnd) <= seen.closedAt,
         () -> lot + " closed at " + seen.closedAt + ", before its end or its last accepted bid");
+    Check.IN_TIME.require(
+        seen.latestEnd <= seen.finalEnd,
+        () -> lot + " ends at " + seen.latestEnd + " but refused a bid as past " + seen.finalEnd);
     Check.TRUE_TIME.require(
         seen.latestEnd - SKEW_MILLIS <= seen.firstSeenClosed,
         () -> lot + " ends at " + seen.latestEnd + " but was closed by " + seen.firstSeenClosed);

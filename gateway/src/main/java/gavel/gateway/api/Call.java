@@ -81,7 +81,7 @@ final class Call {
 
   /** Likewise for a bid, if its bidder is within their rate. */
   void bid(Command bid, Function<Result, FullHttpResponse> render) {
-    lane.bidRates().admit(request.caller(), lane.loop().nanos());
+    lane.bidRates().admit(request.caller());
     lane.router().bid(request.sale(), bid.toByteString(), rendering(render));
   }
 

@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import gavel.gateway.auth.Caller;
 import gavel.gateway.json.Problem;
+import java.util.function.LongSupplier;
 
 /**
  * How fast each bidder may bid through one gateway, over all its lanes, streams and HTTP. Without
@@ -20,24 +21,27 @@ public final class BidRates {
   private static final int REMEMBERED_BIDDERS = 65_536;
 
   private final int perSecond;
+  private final LongSupplier nanos;
   private final Cache<Bidders.Id, Allowance> allowances =
       Caffeine.newBuilder().maximumSize(REMEMBERED_BIDDERS).executor(Runnable::run).build();
 
-  public BidRates(int perSecond) {
+  public BidRates(int perSecond, LongSupplier nanos) {
+    this.nanos = nanos;
     this.perSecond = perSecond;
   }
 
   /** Pays for a bid over HTTP, or throws a {@link Problem}. */
-  public void admit(Caller bidder, long now) {
-    spend(bidder, 0, now);
+  public void admit(Caller bidder) {
+    spend(bidder, 0);
   }
 
   /** Likewise for a bid on a stream. Returns the nanoseconds for which not to read that stream. */
-  long admitFromStream(Caller bidder, long now) {
-    return spend(bidder, STREAM_OVERDRAFT, now);
+  long admitFromStream(Caller bidder) {
+    return spend(bidder, STREAM_OVERDRAFT);
   }
 
-  private long spend(Caller bidder, int overdraft, long now) {
+  private long spend(Caller bidder, int overdraft) {
+    long now = nanos.getAsLong();
     Allowance allowance =
         allowances.get(
             new Bidders.Id(bidder.house(), bidder.name()),

@@ -136,7 +136,7 @@ final class Session {
         Bids.command(caller, lot.getSale(), lot.getLot(), key, message).toByteString();
     Bidders.Bidder by = bidder;
     long start = lane.loop.nanos();
-    socket.throttle(lane.bidRates.admitFromStream(caller, start));
+    socket.throttle(lane.bidRates.admitFromStream(caller));
     bidsInFlight++;
     lane.router.bid(
         lot.getSale(),

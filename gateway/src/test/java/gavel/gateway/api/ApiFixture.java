@@ -84,7 +84,7 @@ class ApiFixture {
     return new Api.Lane(
         config,
         tokens,
-        new BidRates(config.limits().bidsPerSecond()),
+        new BidRates(config.limits().bidsPerSecond(), ledger::nanos),
         ledger::execute,
         new Router(ledger, ledger, seeds),
         ledger);
