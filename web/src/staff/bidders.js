@@ -98,16 +98,15 @@ function edit(desk, bidder) {
  * @param {Registration} bidder
  */
 async function showLink({ http, sale }, { bidder, name }) {
-  const { token } = await http.write("POST", "/v1/tokens", {
+  const issued = await http.write("POST", path`/v1/sales/${sale.sale}/links`, {
     bidder,
-    sale: sale.sale,
     expires_in_s: LINK_DAYS * 86_400,
   });
   const link = h("input", {
     readonly: true,
-    value: `${location.origin}${path`/sales/${sale.sale}`}#token=${token}`,
+    value: `${location.origin}${path`/sales/${sale.sale}`}#link=${issued.link}`,
   });
-  const hint = `For ${LINK_DAYS} days, whoever has this link can bid in this sale as ${name ?? bidder}.`;
+  const hint = `It works once. The first device to open it can bid in this sale as ${name ?? bidder}, until ${LINK_DAYS} days from now.`;
   ask("Sign-in link", [field("Link", link, hint)], "Copy", () =>
     navigator.clipboard.writeText(link.value),
   );

@@ -180,11 +180,9 @@ public final class AuctionMachine implements StateMachine {
   /** A topic's LotView, with its leader, or null if there is no such lot. */
   public @Nullable ByteString view(String saleId, String lotId) {
     Sale sale = books.findSale(saleId);
-    Lot lot = sale == null ? null : views.topic(sale, lotId);
+    var view = sale == null ? null : views.watched(sale, lotId);
     books.trim();
-    return sale == null || lot == null
-        ? null
-        : views.lotWithLeader(sale, lot).setTurn(views.turn(sale, lotId)).build().toByteString();
+    return view == null ? null : view.toByteString();
   }
 
   /**

@@ -215,6 +215,9 @@ final class Books {
     if (currentChanged) {
       news.add(() -> listener.lotChanged(sale.id, ""));
     }
+    if (Editions.isNews(sale)) {
+      news.add(() -> listener.lotChanged(sale.id, Editions.TOPIC));
+    }
     if (sale.state.getClockChanges() != sale.saved.getClockChanges()) {
       news.add(() -> listener.saleChanged(sale.id));
     }

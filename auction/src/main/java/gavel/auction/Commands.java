@@ -91,7 +91,7 @@ final class Commands {
 
   private static Role role(Command command) {
     return switch (command.getBodyCase()) {
-      case BID, REGISTER -> Role.BIDDER;
+      case BID, REGISTER, USE_LINK -> Role.BIDDER;
       case PUT_BIDDER, PUT_BIDDERS, ROSTRUM, PAUSE, RESUME -> Role.CLERK;
       case WITHDRAW, REOFFER, LOWER_RESERVE -> Role.CLERK;
       case IMPORT_STEP -> command.getImportStep().hasLots() ? Role.ADMIN : Role.CLERK;
@@ -138,6 +138,7 @@ final class Commands {
     return switch (command.getBodyCase()) {
       case REGISTER ->
           registry.register(sale, command.getActor().getSubject(), command.getRegister());
+      case USE_LINK -> Result.getDefaultInstance();
       case PUT_SALE -> sales.update(sale, command);
       case PAUSE -> sales.pause(sale, command);
       case RESUME -> sales.resume(sale, command);
@@ -189,7 +190,7 @@ final class Commands {
   private static Keys key(Command command) {
     return Keys.commandKey(
         command.getSale(),
-        !command.hasRegister(),
+        role(command) != Role.BIDDER,
         command.getActor().getSubject(),
         command.getKey());
   }

@@ -40,11 +40,13 @@ final class History {
             .setStatus(state.getStatus())
             .build());
     sale.changed(lot);
+    Editions.note(shard, sale, lot.id(), event.getType());
   }
 
   void add(Sale sale, Event.Builder event) {
     sale.state.setEvents(sale.state.getEvents() + 1);
     sale.newEvents.add(event.setSequence(sale.state.getEvents()).setAt(shard.now()).build());
+    Editions.note(shard, sale, "", event.getType());
   }
 
   /** Writes the events and empties the list. */

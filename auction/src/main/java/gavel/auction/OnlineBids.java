@@ -29,7 +29,8 @@ final class OnlineBids {
     Bidder bidder = books.bidder(sale, subject);
     byte[] known = bidder.mayHaveUsed(command.getKey()) ? books.records.store().get(key) : null;
     if (known != null) {
-      return bidOf(Records.parse(known, Result.parser())).equals(bid)
+      return bidOf(Records.parse(known, Result.parser()))
+              .equals(bid.toBuilder().clearAbandon().build())
           ? UnsafeByteOperations.unsafeWrap(known)
           : Code.KEY_REUSED
               .result("the key was used for another amount, kind or lot")
@@ -57,7 +58,10 @@ final class OnlineBids {
 
   private Result decide(Sale sale, Lot lot, Bidder bidder, String key, Bid bid) {
     var event = Event.newBuilder().setKey(key).setAmount(bid.getAmount()).setKind(bid.getKind());
-    Refusal.Builder refusal = bidding.place(sale, lot, bidder, event);
+    Refusal.Builder refusal =
+        bid.getAbandon()
+            ? abandon(sale, lot, bidder, event)
+            : bidding.place(sale, lot, bidder, event);
     if (refusal != null) {
       return Code.result(
           refusal
@@ -86,6 +90,13 @@ final class OnlineBids {
                 .setEndsAt(event.getEndsAt())
                 .setAt(event.getAt()))
         .build();
+  }
+
+  private Refusal.Builder abandon(Sale sale, Lot lot, Bidder bidder, Event.Builder event) {
+    var refusal = Code.ABANDONED.refusal("the bidder gave this bid up before it arrived");
+    event.setType(Event.Type.BID_REFUSED).setCode(refusal.getCode()).setBidder(bidder.id);
+    books.history.add(sale, lot, event);
+    return refusal;
   }
 
   /** A stored answer repeats its bid, so the key needs no other record. */

@@ -139,6 +139,7 @@ final class Settlements {
             .setAt(correction.getClosedAt())
             .setBy(event.getBy())
             .setReason(event.getReason()));
+    lot.changedVisibly = true;
     event.setType(Event.Type.ADJUSTED).setBidder(correction.getBuyer());
     books.history.add(sale, lot, event.setAmount(correction.getHammer()));
   }

@@ -629,6 +629,36 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}/links:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+    post:
+      operationId: issueLink
+      tags: [Tokens]
+      summary: Issue a sign-in link that works once, as /sales/SALE#link=LINK
+      security: [bearer: [admin]]
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/LinkRequest"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Link"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}/sign-ins:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+    post:
+      operationId: useLink
+      tags: [Tokens]
+      summary: Exchange a sign-in link for a token; 409 link_used for any device but the first
+      security: []
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/SignIn"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/demo/tokens:
     post:
       operationId: signInAsGuest
@@ -840,6 +870,7 @@ components:
       properties:
         amount: {$ref: "#/components/schemas/Money"}
         kind: {$ref: "#/components/schemas/BidKind"}
+        abandon: {type: boolean, description: "Places nothing. The key gets its answer if it has one, and else the final refusal abandoned."}
     Receipt:
       type: object
       description: The owner's stamp, and the lot just after this bid. History, never the lot's state.
@@ -935,6 +966,7 @@ components:
         tax_code: {type: string}
         reserve: {$ref: "#/components/schemas/Money"}
         consignor: {type: string}
+        adjusted_hammer: {type: integer, format: int64, description: "What the lot sold for, if an adjustment has replaced its price."}
         leader: {$ref: "#/components/schemas/Id"}
         settlement: {$ref: "#/components/schemas/Settlement"}
     LotSpec:
@@ -1062,6 +1094,7 @@ components:
         sale: {$ref: "#/components/schemas/Id"}
         house: {type: string}
         minor_digits: {type: integer, format: int64}
+        edition: {type: integer, format: int64, description: "Rises with each change to the terms or to a lot's entry."}
         paused: {type: boolean}
         current_lot: {type: [string, "null"]}
         lots: {type: integer, format: int64}
@@ -1299,6 +1332,26 @@ components:
       additionalProperties: false
       properties:
         token: {type: string}
+    LinkRequest:
+      type: object
+      required: [bidder]
+      additionalProperties: false
+      properties:
+        bidder: {$ref: "#/components/schemas/Id"}
+        expires_in_s: {type: integer, format: int64}
+    Link:
+      type: object
+      required: [link]
+      additionalProperties: false
+      properties:
+        link: {type: string}
+    SignIn:
+      type: object
+      required: [link, device]
+      additionalProperties: false
+      properties:
+        link: {type: string}
+        device: {type: string, description: "Random, secret, and the same in each retry."}
     Me:
       type: object
       required: [house, name, role, sale, expires_at]

@@ -29,7 +29,7 @@ final class LotRoutes {
     if (key == null) {
       throw Problem.invalid("a bid needs an Idempotency-Key header");
     }
-    Fields fields = request.fields().only("amount", "kind");
+    Fields fields = request.fields().only("amount", "kind", "abandon");
     call.command(
         Bids.command(request.caller(), request.sale(), request.lot(), key, fields),
         result -> Responses.of(Answer.of(result.getReceipt())));

@@ -69,6 +69,8 @@ final class Routes {
           Route.of(GET, BIDDERS + "/{bidder}", VIEWER, BidderRoutes::registration),
           Route.of(GET, BIDDERS + "/{bidder}/bids", VIEWER, BidderRoutes::bids).paged(),
           Route.of(POST, "/v1/tokens", ADMIN, TokenRoutes::issue),
+          Route.of(POST, SALE + "/links", ADMIN, TokenRoutes::link),
+          Route.of(POST, SALE + "/sign-ins", ANYONE, TokenRoutes::useLink),
           Route.of(POST, "/v1/demo/tokens", ANYONE, TokenRoutes::demo),
           Route.of(GET, "/v1/me", ANYONE, TokenRoutes::me),
           Route.of(GET, "/v1/sales", VIEWER, SaleList::start).paged(),

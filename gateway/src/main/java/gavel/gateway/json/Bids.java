@@ -30,7 +30,8 @@ public final class Bids {
             Bid.newBuilder()
                 .setLot(lot)
                 .setAmount(fields.money("amount"))
-                .setKind(fields.optionalChoice("kind", KINDS)))
+                .setKind(fields.optionalChoice("kind", KINDS))
+                .setAbandon(fields.flag("abandon")))
         .build();
   }
 

@@ -113,7 +113,8 @@ public final class SaleJson {
     return name.isEmpty() ? null : ZoneId.of(name);
   }
 
-  public static void sale(Json out, SaleView sale) {
+  /** All that changes only with the sale's edition. */
+  public static Json terms(Json out, SaleView sale) {
     SaleTerms terms = sale.getTerms();
     out.text("sale", sale.getSale())
         .text("house", sale.getHouse())
@@ -147,9 +148,14 @@ public final class SaleJson {
     if (terms.hasDefaultLimit()) {
       out.number("default_limit", terms.getDefaultLimit());
     }
-    out.number("max_keys_per_bidder", terms.getMaxKeysPerBidder())
+    return out.number("max_keys_per_bidder", terms.getMaxKeysPerBidder())
         .number("fair_warning_ms", terms.getFairWarningMs())
         .textIfAny("time_zone", terms.getTimeZone())
+        .number("edition", sale.getEdition());
+  }
+
+  public static void sale(Json out, SaleView sale) {
+    terms(out, sale)
         .flag("paused", sale.getPaused())
         .textOrNull("current_lot", sale.getCurrentLot())
         .number("lots", sale.getLots())

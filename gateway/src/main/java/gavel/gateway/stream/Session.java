@@ -80,18 +80,26 @@ final class Session {
 
   private void act(Fields message) {
     switch (message.text("type", 32)) {
-      case "bid" -> bid(message.only("type", "sale", "lot", "key", "amount", "kind"));
+      case "bid" -> bid(message.only("type", "sale", "lot", "key", "amount", "kind", "abandon"));
       case "watch" -> {
         socket.charge(WATCH_UNITS);
         message.only("type", "sale", "lot", "since");
         screen.watch(topic(message), message.optionalNumber("since", 0, Fields.MAX_MONEY, 0));
       }
       case "unwatch" -> screen.unwatch(topic(message.only("type", "sale", "lot")));
+      case "watch_sale" -> {
+        socket.charge(WATCH_UNITS);
+        screen.watch(Messages.editions(message.only("type", "sale").id("sale")), 0);
+      }
+      case "unwatch_sale" ->
+          screen.unwatch(Messages.editions(message.only("type", "sale").id("sale")));
       case "auth" -> authenticate(message.only("type", "token"));
       case "ping" ->
           socket.send(
               Messages.pong(message.only("type", "id").raw("id"), lane.router.serverTime()));
-      default -> throw Problem.invalid("type must be one of auth, watch, unwatch, bid and ping");
+      default ->
+          throw Problem.invalid(
+              "type must be one of auth, watch, unwatch, watch_sale, unwatch_sale, bid and ping");
     }
   }
 
