@@ -6,7 +6,6 @@ import gavel.protocol.auction.Event;
 import gavel.protocol.auction.EventPage;
 import gavel.protocol.auction.LotEntry;
 import gavel.protocol.auction.LotPage;
-import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.MyBid;
 import gavel.protocol.auction.MyBidPage;
 import gavel.protocol.auction.Query;
@@ -108,7 +107,7 @@ final class Queries {
     if (lot == null) {
       return Code.noSuchLot(id);
     }
-    LotEntry.Builder entry = views.entry(sale, lot, staff);
+    LotEntry.Builder entry = Views.adjusted(views.entry(sale, lot, staff), lot);
     entry.getViewBuilder().setTurn(views.turn(sale, id));
     return Result.newBuilder().setLot(entry).build();
   }
@@ -126,7 +125,7 @@ final class Queries {
               return page.skip(lot.id());
             }
             books.clocks.fold(sale, lot);
-            return page.add(lot.id(), entry.apply(lot).build());
+            return page.add(lot.id(), Views.adjusted(entry.apply(lot), lot).build());
           });
     }
     return Result.newBuilder()
@@ -214,6 +213,7 @@ final class Queries {
       OwnBid last = bidder.state.getLastBid();
       bids.put(Keys.ownBids(sale.id, bidder.id).lot(last.getLot()).bytes(), last);
     }
+    addPurchases(sale, bidder, query.getAfter(), page.limit, bids);
     for (OwnBid bid : bids.tailMap(after.end()).values()) {
       if (!page.add(bid.getLot(), myBid(sale, bidder, bid))) {
         break;
@@ -224,11 +224,30 @@ final class Queries {
         .build();
   }
 
+  /** An adjustment can give a lot to someone who never bid on it. */
+  private void addPurchases(
+      Sale sale, Bidder bidder, String after, int limit, NavigableMap<byte[], OwnBid> bids) {
+    int[] read = {0};
+    records.scanAfter(
+        Keys.purchases(sale.id).text(bidder.id),
+        Keys.purchases(sale.id).text(bidder.id).lot(after),
+        (_, value) -> {
+          String id = Records.id(value);
+          bids.computeIfAbsent(
+              Keys.ownBids(sale.id, bidder.id).lot(id).bytes(),
+              _ -> {
+                long hammer = settlements.view(books.lot(sale, id)).getAmounts().getHammer();
+                return OwnBid.newBuilder().setLot(id).setAmount(hammer).build();
+              });
+          return ++read[0] <= limit;
+        });
+  }
+
   private MyBid myBid(Sale sale, Bidder bidder, OwnBid bid) {
     Lot lot = books.lot(sale, bid.getLot());
     MyBid.Standing standing;
     if (lot.isClosed()) {
-      boolean won = lot.is(LotStatus.SOLD) && settlements.view(lot).getBuyer().equals(bidder.id);
+      boolean won = settlements.view(lot).getBuyer().equals(bidder.id);
       standing = won ? MyBid.Standing.WON : MyBid.Standing.LOST;
     } else {
       boolean leads = lot.state.getLeader().equals(bidder.id);

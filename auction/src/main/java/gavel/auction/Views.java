@@ -1,5 +1,6 @@
 package gavel.auction;
 
+import gavel.protocol.auction.Adjustment;
 import gavel.protocol.auction.LotEntry;
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.LotView;
@@ -50,8 +51,35 @@ final class Views {
         .setReofferOf(state.getReofferOf());
   }
 
-  LotView.Builder lotWithLeader(Sale sale, Lot lot) {
+  private LotView.Builder lotWithLeader(Sale sale, Lot lot) {
     return lot(sale, lot).setLeader(lot.state.getLeader());
+  }
+
+  /** What gateways are told of a topic, or null if there is no such lot. */
+  @Nullable LotView watched(Sale sale, String id) {
+    if (id.equals(Editions.TOPIC)) {
+      return Editions.view(books.shard, sale);
+    }
+    Lot lot = topic(sale, id);
+    if (lot == null) {
+      return null;
+    }
+    var view = lotWithLeader(sale, lot).setTurn(turn(sale, id));
+    if (lot.state.getAdjustmentsCount() > 0) {
+      Adjustment last = lot.state.getAdjustmentsList().getLast();
+      view.setAdjustments(lot.state.getAdjustmentsCount())
+          .setLeader(last.getBuyer())
+          .setAdjustedHammer(last.getAmounts().getHammer());
+    }
+    return view.build();
+  }
+
+  /** Adds the hammer price that an adjustment has set, since a lot's own price never changes. */
+  static LotEntry.Builder adjusted(LotEntry.Builder entry, Lot lot) {
+    return lot.state.getAdjustmentsCount() == 0
+        ? entry
+        : entry.setAdjustedHammer(
+            lot.state.getAdjustmentsList().getLast().getAmounts().getHammer());
   }
 
   /** The whole catalogue entry, with the reserve that is now in force. */
@@ -100,6 +128,7 @@ final class Views {
         .setLots(state.getLots())
         .setOpenLots(state.getLots() - sale.closedLots())
         .setCreatedAt(sale.record().getCreatedAt())
+        .setEdition(state.getEdition())
         .build();
   }
 

@@ -3,9 +3,14 @@ package gavel.gateway;
 import static gavel.gateway.ScriptedOwner.lot;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.auction.Editions;
 import gavel.gateway.auth.Role;
 import gavel.gateway.auth.Tokens;
+import gavel.protocol.auction.Edition;
 import gavel.protocol.auction.LotStatus;
+import gavel.protocol.auction.LotView;
+import gavel.protocol.auction.SaleTerms;
+import gavel.protocol.auction.SaleView;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -63,6 +68,45 @@ class StreamNoticeTest extends GatewayFixture {
     BlockingStream a = bidder("a");
     a.send(watch("1"));
     expect(a, "lot 1 v4", "won 1 v4");
+  }
+
+  @Test
+  void anAdjustedLotIsWonByItsNewBuyerAtItsNewPrice() throws IOException {
+    var sold = lot("1", 4).setLeader("a").setStatus(LotStatus.SOLD).setPrice(50);
+    owner.set(sold);
+    BlockingStream b = watching(bidder("b"), "1");
+    owner.change(sold.setLeader("b").setAdjustments(1).setAdjustedHammer(40));
+    assertThat(read(b).get("price").asLong()).isEqualTo(50);
+    assertThat(b.receive()).contains(json("'type':'won'"), json("'price':40"));
+    expectNothing(watching(bidder("a"), "1"));
+  }
+
+  @Test
+  void aSalesEditionsGoOnlyToThoseWhoAskAndSpreadTheirReads() throws IOException {
+    owner.set(edition(1, 0));
+    BlockingStream lotOnly = watching(stream(), "1");
+    List<BlockingStream> pages = List.of(stream(), stream(), stream());
+    for (BlockingStream page : pages) {
+      page.send(json("{'type':'watch_sale','sale':'s'}"));
+      expect(page, "sale");
+    }
+    pages.getLast().send(json("{'type':'unwatch_sale','sale':'s'}"));
+    expectNothing(pages.getLast());
+    owner.change(edition(2, 2000));
+    assertThat(pages.getFirst().receive())
+        .contains(json("'tax_bps':2000"), json("'edition':2,'revised':['7'],'read_within_ms':10"));
+    expectNothing(pages.getLast());
+    expectNothing(lotOnly);
+  }
+
+  private static LotView.Builder edition(long number, int taxBps) {
+    var sale =
+        SaleView.newBuilder()
+            .setSale("s")
+            .setEdition(number)
+            .setTerms(SaleTerms.newBuilder().setTaxBps(taxBps));
+    return lot(Editions.TOPIC, number)
+        .setEdition(Edition.newBuilder().setSale(sale).addRevised("7"));
   }
 
   @Test

@@ -2,14 +2,20 @@ package gavel.gateway.api;
 
 import gavel.gateway.auth.Caller;
 import gavel.gateway.auth.Role;
+import gavel.gateway.auth.SignInLink;
+import gavel.gateway.json.Bids;
 import gavel.gateway.json.Fields;
 import gavel.gateway.json.Problem;
+import gavel.protocol.auction.Actor;
+import gavel.protocol.auction.Command;
+import gavel.protocol.auction.Result;
+import gavel.protocol.auction.SaleView;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
-/** Issuing tokens. */
+/** Issuing tokens and sign-in links. */
 final class TokenRoutes {
   private static final String DEMO_HOUSE = "demo";
   private static final List<String> DEMO_SALES = List.of("demo", "demo-live");
@@ -25,10 +31,7 @@ final class TokenRoutes {
       throw Problem.invalid("give either bidder, or staff and role");
     }
     String sale = fields.has("sale") ? fields.id("sale") : null;
-    Duration life =
-        Duration.ofSeconds(
-            fields.optionalNumber(
-                "expires_in_s", 1, LONGEST_LIFE.toSeconds(), DEFAULT_LIFE.toSeconds()));
+    Duration life = life(fields);
     if (fields.has("bidder")) {
       reply(call, issuer.house(), fields.id("bidder"), Role.BIDDER, sale, life);
       return;
@@ -43,6 +46,63 @@ final class TokenRoutes {
         role,
         sale,
         life.compareTo(left) < 0 ? life : left);
+  }
+
+  private static Duration life(Fields fields) {
+    return Duration.ofSeconds(
+        fields.optionalNumber(
+            "expires_in_s", 1, LONGEST_LIFE.toSeconds(), DEFAULT_LIFE.toSeconds()));
+  }
+
+  static void link(Call call) {
+    call.withSale(sale -> link(call, sale));
+  }
+
+  private static void link(Call call, SaleView sale) {
+    Fields fields = call.request().fields().only("bidder", "expires_in_s");
+    var link =
+        new SignInLink(
+            UUID.randomUUID().toString(),
+            sale.getHouse(),
+            sale.getSale(),
+            fields.id("bidder"),
+            call.lane().loop().wallMillis() + life(fields).toMillis());
+    String signed = link.sign(call.lane().config().tokenSecrets());
+    call.reply(Responses.ok(out -> out.text("link", signed)));
+  }
+
+  /** The sale's log gives a link to the first device that asks, which may then ask again. */
+  static void useLink(Call call) {
+    Fields fields = call.request().fields().only("link", "device");
+    long now = call.lane().loop().wallMillis();
+    SignInLink link =
+        SignInLink.verify(
+            fields.text("link", Fields.MAX_PROSE_CHARS),
+            call.request().sale(),
+            call.lane().config().tokenSecrets(),
+            now);
+    var command =
+        Command.newBuilder()
+            .setActor(
+                Actor.newBuilder()
+                    .setHouse(link.house())
+                    .setSubject(link.bidder())
+                    .setRole(Actor.Role.BIDDER))
+            .setSale(link.sale())
+            .setKey("link " + link.id())
+            .setUseLink(fields.id("device"));
+    call.send(
+        command.build().toByteString(),
+        call.then(
+            answer -> {
+              Result result = Bids.result(answer);
+              if (result.getRefusal().getCode().equals("key_reused")) {
+                throw new Problem(409, "link_used", "this sign-in link has already been used");
+              }
+              Call.unrefused(result);
+              Duration left = Duration.ofMillis(link.expiresAt() - now);
+              reply(call, link.house(), link.bidder(), Role.BIDDER, link.sale(), left);
+            }));
   }
 
   /** Signs anyone in to a demo sale, as a new guest whose name they cannot choose. */

@@ -56,6 +56,9 @@ public final class LotJson {
         .numberIfAny("low_estimate", spec.getLowEstimate())
         .numberIfAny("high_estimate", spec.getHighEstimate())
         .textIfAny("tax_code", spec.getTaxCode());
+    if (entry.hasAdjustedHammer()) {
+      out.number("adjusted_hammer", entry.getAdjustedHammer());
+    }
     if (spec.getImagesCount() > 0) {
       out.texts("images", spec.getImagesList());
     }

@@ -1,6 +1,7 @@
 package gavel.gateway.stream;
 
 import com.google.protobuf.ByteString;
+import gavel.auction.Editions;
 import gavel.gateway.json.LotJson;
 import gavel.gateway.json.Problem;
 import gavel.gateway.stream.Sweeper.Turn;
@@ -24,6 +25,11 @@ final class Feed implements Watcher {
 
   /** A newcomer's first state goes ahead of the sweep, unless so many must be paced. */
   private static final int CROWD_OF_NEWCOMERS = 1_024;
+
+  /** A lane's watchers read what an edition changed at 200 a second, or all within a minute. */
+  private static final long READ_MILLIS_A_WATCH = 5;
+
+  private static final long MAX_READ_MILLIS = 60_000;
 
   final Topic topic;
   private final Streams lane;
@@ -59,6 +65,10 @@ final class Feed implements Watcher {
     return topic.getLot().isEmpty();
   }
 
+  boolean followsEditions() {
+    return topic.getLot().equals(Editions.TOPIC);
+  }
+
   @Nullable LotView view() {
     return view;
   }
@@ -76,7 +86,11 @@ final class Feed implements Watcher {
   /** The current state's message, encoded when first needed: most states are never sent. */
   byte[] frame(LotView current) {
     if (frame == null) {
-      frame = Messages.lot(current);
+      frame =
+          current.hasEdition()
+              ? Messages.sale(
+                  current.getEdition(), Math.min(MAX_READ_MILLIS, READ_MILLIS_A_WATCH * watches))
+              : Messages.lot(current);
     }
     return frame;
   }
@@ -94,7 +108,7 @@ final class Feed implements Watcher {
     if (view != null || !watch.visible || missing < watch.confirmation) {
       return null;
     }
-    return followsSale()
+    return followsSale() || followsEditions()
         ? new Problem(404, "no_such_sale", "there is no sale " + topic.getSale())
         : new Problem(
             404,
@@ -179,9 +193,12 @@ final class Feed implements Watcher {
   }
 
   private static boolean isNewer(LotView next, LotView held) {
-    return next.getTurn() != held.getTurn()
-        ? next.getTurn() > held.getTurn()
-        : next.getVersion() > held.getVersion();
+    if (next.getTurn() != held.getTurn()) {
+      return next.getTurn() > held.getTurn();
+    }
+    return next.getVersion() != held.getVersion()
+        ? next.getVersion() > held.getVersion()
+        : next.getAdjustments() > held.getAdjustments();
   }
 
   /** The new leader may have bid over HTTP, or on another device. */

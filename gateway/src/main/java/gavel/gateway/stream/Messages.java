@@ -1,12 +1,15 @@
 package gavel.gateway.stream;
 
+import gavel.auction.Editions;
 import gavel.gateway.json.Answer;
 import gavel.gateway.json.Bids;
 import gavel.gateway.json.Fields;
 import gavel.gateway.json.Json;
 import gavel.gateway.json.LotJson;
 import gavel.gateway.json.Problem;
+import gavel.gateway.json.SaleJson;
 import gavel.gateway.json.Times;
+import gavel.protocol.auction.Edition;
 import gavel.protocol.auction.LotView;
 import gavel.protocol.wire.Topic;
 import java.nio.charset.StandardCharsets;
@@ -19,11 +22,25 @@ final class Messages {
     return Topic.newBuilder().setSale(sale).setLot(lot).build();
   }
 
+  static Topic editions(String sale) {
+    return topic(sale, Editions.TOPIC);
+  }
+
+  static byte[] sale(Edition edition, long readWithinMillis) {
+    return Frames.text(
+        Json.object(
+            out ->
+                SaleJson.terms(out.text("type", "sale"), edition.getSale())
+                    .texts("revised", edition.getRevisedList())
+                    .number("read_within_ms", readWithinMillis)));
+  }
+
   static byte[] lot(LotView view) {
     return Frames.text(LotJson.message(view));
   }
 
   static byte[] notice(String type, LotView view) {
+    long price = view.getAdjustments() > 0 ? view.getAdjustedHammer() : view.getPrice();
     return Frames.text(
         Json.object(
             out ->
@@ -31,7 +48,7 @@ final class Messages {
                     .text("sale", view.getSale())
                     .text("lot", view.getLot())
                     .number("version", view.getVersion())
-                    .numberOrNull("price", view.getPrice())));
+                    .numberOrNull("price", price)));
   }
 
   static byte[] stale(Topic topic) {
@@ -62,7 +79,8 @@ final class Messages {
   }
 
   static byte[] error(Problem problem, Topic topic) {
-    return Frames.text(Answer.of(problem).message(topic.getSale(), topic.getLot(), ""));
+    String lot = topic.getLot().equals(Editions.TOPIC) ? "" : topic.getLot();
+    return Frames.text(Answer.of(problem).message(topic.getSale(), lot, ""));
   }
 
   /** Names as much of the refused message as can be read, so that the client can match it. */

@@ -219,7 +219,7 @@ final class Screen {
         notice(watch, view, leads);
       }
     }
-    if (stale && watch.visible && !watch.toldStale) {
+    if (stale && watch.visible && !watch.toldStale && !feed.followsEditions()) {
       lane.batch.add(Messages.stale(feed.topic));
       watch.toldStale = true;
     }

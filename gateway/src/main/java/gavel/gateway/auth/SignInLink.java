@@ -1,0 +1,68 @@
+package gavel.gateway.auth;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.JWSObject;
+import com.nimbusds.jose.Payload;
+import com.nimbusds.jose.crypto.MACSigner;
+import com.nimbusds.jose.crypto.MACVerifier;
+import gavel.gateway.json.Problem;
+import java.text.ParseException;
+import java.util.List;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * What a bidder's sign-in link carries. Browsers keep the addresses that they visit, so it is not a
+ * token: it is exchanged for one, once.
+ *
+ * @param expiresAt Unix milliseconds, for the link and the token alike
+ */
+public record SignInLink(String id, String house, String sale, String bidder, long expiresAt) {
+  /** Signs with the first of the token secrets. */
+  public String sign(List<String> secrets) {
+    var payload = new Payload(JsonMapper.shared().writeValueAsString(this));
+    var signed = new JWSObject(new JWSHeader(JWSAlgorithm.HS256), payload);
+    try {
+      signed.sign(new MACSigner(key(secrets.getFirst())));
+    } catch (JOSEException e) {
+      throw new IllegalStateException("HMAC is unavailable", e);
+    }
+    return signed.serialize();
+  }
+
+  /**
+   * Reads what any of the secrets signed.
+   *
+   * @throws Problem 401 if it is malformed, forged, expired or for another sale
+   */
+  public static SignInLink verify(String text, String sale, List<String> secrets, long now) {
+    var link = JsonMapper.shared().readValue(payload(text, secrets), SignInLink.class);
+    if (!link.sale.equals(sale)) {
+      throw Problem.unauthorized("this sign-in link is for another sale");
+    }
+    if (now >= link.expiresAt) {
+      throw new Problem(401, "token_expired", "this sign-in link has expired");
+    }
+    return link;
+  }
+
+  private static String payload(String text, List<String> secrets) {
+    try {
+      JWSObject signed = JWSObject.parse(text);
+      for (String secret : secrets) {
+        if (signed.verify(new MACVerifier(key(secret)))) {
+          return signed.getPayload().toString();
+        }
+      }
+    } catch (ParseException | JOSEException | RuntimeException _) {
+      // Nimbus does not report all malformed input as a ParseException.
+    }
+    throw Problem.unauthorized("this sign-in link is damaged, or is not this cluster's");
+  }
+
+  /** Differs from the tokens' key, so that neither can pass for the other. */
+  private static String key(String secret) {
+    return "link " + secret;
+  }
+}
