@@ -83,3 +83,15 @@ test("the current lot follows turns, not arrival", () => {
   board.takeState(state(9, 100, { lot: "1", turn: 4 }));
   assert.equal(board.current, "2");
 });
+
+test("the bidder's own list says who bought a lot, whatever a late notice says", () => {
+  const board = new Board();
+  const lot = state(5, 100, { status: "sold" });
+  board.takeMyBids([{ standing: "lost", amount: 200, kind: "max", lot }]);
+  board.takeNotice({ type: "won", sale: "s", lot: "1", version: 5, price: 100 });
+  assert.equal(board.standing("1"), "lost");
+  board.takeMyBids([{ standing: "won", amount: 200, kind: "max", lot }]);
+  assert.equal(board.standing("1"), "won");
+  board.takeMyBids([]);
+  assert.equal(board.standing("1"), "lost");
+});

@@ -14,12 +14,17 @@ const BID = /** @type {const} */ ({ sale: "s", lot: "27/A", amount: 100, kind: "
 function device(t, answers) {
   /** @type {Map<string, string>} */
   const saved = new Map();
-  /** @type {{url: string, key: string, saved: number}[]} */
+  /** @type {{url: string, key: string, saved: number, abandon?: boolean}[]} */
   const sent = [];
-  t.mock.timers.enable({ apis: ["setTimeout"] });
+  t.mock.timers.enable({ apis: ["setTimeout", "Date"] });
   t.mock.method(Math, "random", () => 0);
   t.mock.method(globalThis, "fetch", async (/** @type {string} */ url, /** @type {any} */ init) => {
-    sent.push({ url, key: init.headers["idempotency-key"], saved: saved.size });
+    sent.push({
+      url,
+      key: init.headers["idempotency-key"],
+      saved: saved.size,
+      abandon: JSON.parse(init.body ?? "{}").abandon,
+    });
     return answers.shift() ?? Promise.reject(new TypeError("offline"));
   });
   /** @type {ConstructorParameters<typeof Outbox>[1]} */
@@ -86,14 +91,66 @@ test("a refusal is final", async (t) => {
   assert.deepEqual([heard, sent.length, saved.size], [["too_low"], 1, 0]);
 });
 
-test("a bid cut short by an expired token waits for the same bidder's next visit", async (t) => {
+test("a bid cut short by an expired token is only looked for at the same bidder's next visit", async (t) => {
   const { sent, heard, visit } = device(t, [problem(401, "token_expired"), receipt()]);
   await visit("a").place(BID);
   await visit("someone else").resume();
   assert.equal(sent.length, 1);
-  await visit("a").resume();
+  const next = visit("a");
+  assert.deepEqual(
+    next.pending.map(({ amount, abandoned }) => [amount, abandoned]),
+    [[100, true]],
+  );
+  await next.resume();
   assert.deepEqual(heard, ["token_expired", "r1"]);
   assert.equal(sent[1].key, sent[0].key);
+  assert.deepEqual([sent[0].abandon, sent[1].abandon], [undefined, true]);
+});
+
+test("a bid is offered for a minute by the wall clock, even if the device sleeps", async (t) => {
+  const { sent, heard, saved, visit } = device(t, [
+    silence(),
+    silence(),
+    problem(409, "abandoned"),
+  ]);
+  const placed = visit("a").place(BID);
+  const sleep = (/** @type {number} */ millis) => t.mock.timers.setTime(Date.now() + millis);
+  t.mock.timers.tick(700);
+  sleep(3_600_000);
+  t.mock.timers.tick(0);
+  await placed;
+  assert.deepEqual(
+    sent.map(({ abandon }) => abandon),
+    [undefined, undefined, true],
+  );
+  assert.deepEqual([heard, saved.size], [["abandoned"], 0]);
+});
+
+test("a bid is abandoned at 60 s and no sooner, or when its bidder says", async (t) => {
+  const outbox = device(t, [receipt(), receipt()]).visit("a");
+  const abandoned = () => outbox.pending.map((bid) => bid.abandoned);
+  const placed = [outbox.place(BID), outbox.place(BID)];
+  outbox.abandon(outbox.pending[1].key);
+  t.mock.timers.setTime(59_999);
+  assert.deepEqual(abandoned(), [false, true]);
+  t.mock.timers.setTime(60_000);
+  assert.deepEqual(abandoned(), [true, true]);
+  await Promise.all(placed);
+});
+
+test("'not recorded' is said of no read, and of no write that an earlier attempt left in doubt", async (t) => {
+  const noQuorum = () => problem(503, "no_quorum");
+  device(t, [null, ...Array.from({ length: 7 }, noQuorum)]);
+  const http = new Http(["http://one"]);
+  /** @param {Promise<any>} request */
+  const failure = async (request) =>
+    (await Promise.all([request.catch((error) => error), letRetriesRun(t)]))[0];
+  assert.equal(
+    (await failure(http.write("POST", "/", {}, { attempts: 2 }))).code,
+    "outcome_unknown",
+  );
+  assert.equal((await failure(http.write("POST", "/", {}, { attempts: 2 }))).code, "no_quorum");
+  assert.equal((await failure(http.get("/"))).message, "The saleroom is not answering");
 });
 
 test("a bid that cannot be saved is not sent", (t) => {

@@ -144,3 +144,31 @@ test("a stream that keeps hearing of lots is not pinged for signs of life", (t) 
   }
   assert.equal(sockets[0].sent.filter(({ type }) => type === "ping").length, 1);
 });
+
+test("a hidden tab, whose timers run once a minute, stays connected", (t) => {
+  const { stream, sockets, pass } = connected(t);
+  let slowedBy = 0;
+  t.mock.method(performance, "now", () => Date.now() + slowedBy);
+  for (let minute = 0; minute < 5; minute++) {
+    slowedBy += 59_900;
+    pass(100);
+    assert.equal(stream.stale, false);
+    const { type, id } = sockets[0].sent.at(-1);
+    assert.deepEqual([type, id], ["ping", performance.now()]);
+    sockets[0].say({ type: "pong", id, server_time: "2030-01-01T00:00:00.000Z" });
+  }
+  assert.equal(sockets.length, 1);
+});
+
+test("a sale's editions are asked for again on each new connection", (t) => {
+  const { stream, sockets } = connected(t);
+  /** @type {number[]} */
+  const heard = [];
+  stream.watchSale(({ edition }) => heard.push(edition));
+  sockets[0].onclose();
+  t.mock.timers.tick(1000);
+  sockets[1].accept();
+  for (const { sent } of sockets) assert.deepEqual(sent.at(-1), { type: "watch_sale", sale: "s" });
+  sockets[1].say({ type: "sale", edition: 3 });
+  assert.deepEqual(heard, [3]);
+});

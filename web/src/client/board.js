@@ -14,6 +14,8 @@ export class Board {
   #lots = new Map();
   /** @type {Map<string, {leading: boolean, version: number, amount: number}>} */
   #mine = new Map();
+  /** Who bought a closed lot can change with no new version. @type {Map<string, Standing>} */
+  #outcomes = new Map();
   #turn = 0;
 
   /** The sale's current lot. @type {string | null} */
@@ -51,8 +53,8 @@ export class Board {
     // A leader is overtaken exactly when the price passes their bid, so no notice is needed to know.
     const overtaken = state.version > mine.version && (state.price ?? 0) > mine.amount;
     const leading = mine.leading && !overtaken;
-    if (isClosed(state.status)) return leading && state.status === "sold" ? "won" : "lost";
-    return leading ? "leading" : "outbid";
+    if (!isClosed(state.status)) return leading ? "leading" : "outbid";
+    return this.#outcomes.get(lot) ?? (leading && state.status === "sold" ? "won" : "lost");
   }
 
   /** @param {LotState} state */
@@ -80,8 +82,18 @@ export class Board {
 
   /** @param {MyBid} bid */
   takeMyBid({ standing, amount, lot }) {
+    if (isClosed(lot.status)) this.#outcomes.set(lot.lot, standing);
     this.takeState(lot);
     this.#stand(lot.lot, standing === "leading" || standing === "won", lot.version, amount);
+  }
+
+  /**
+   * Takes the whole list. A lot that has left it was given to the bidder by mistake.
+   * @param {MyBid[]} bids
+   */
+  takeMyBids(bids) {
+    for (const lot of this.#outcomes.keys()) this.#outcomes.set(lot, "lost");
+    for (const bid of bids) this.takeMyBid(bid);
   }
 
   /**

@@ -30,6 +30,32 @@ export class Problem extends Error {
 }
 
 /**
+ * Whether this is a problem that asking again may cure.
+ * @param {unknown} error
+ */
+export function isPassing(error) {
+  return error instanceof Problem && error.passing;
+}
+
+/**
+ * A 503 speaks only of its own attempt, and says "not recorded" even of a read.
+ * @param {Problem} last
+ * @param {string} method
+ * @param {boolean} inDoubt whether any attempt may have been recorded
+ */
+function afterAllAttempts(last, method, inDoubt) {
+  if (!["no_quorum", "overloaded"].includes(last.code)) return last;
+  const detail = "The saleroom is not answering";
+  if (method === "GET") return new Problem({ ...last.body, detail });
+  if (!inDoubt) return last;
+  return new Problem({
+    status: 503,
+    code: "outcome_unknown",
+    detail: `${detail}, and this may or may not have been done`,
+  });
+}
+
+/**
  * A tag for templates that escapes each id in a path.
  * @param {TemplateStringsArray} parts
  * @param {string[]} ids
@@ -73,13 +99,14 @@ export class Http {
    * Every attempt carries the same key, so the command takes effect at most once.
    * @param {"PUT" | "POST"} method
    * @param {string} target
-   * @param {unknown} body
+   * @param {unknown} body or a function that gives it afresh for each attempt
    * @param {{key?: string} & Retrying} options
    * @returns {Promise<any>}
    */
   write(method, target, body = {}, { key = newKey(), ...retrying } = {}) {
     const headers = { "content-type": "application/json", "idempotency-key": key };
-    return this.#send(method, target, { headers, body: JSON.stringify(body) }, retrying);
+    const json = () => JSON.stringify(typeof body === "function" ? body() : body);
+    return this.#send(method, target, { headers, body: json }, retrying);
   }
 
   /**
@@ -115,10 +142,11 @@ export class Http {
   /**
    * @param {string} method
    * @param {string} target
-   * @param {{headers?: Record<string, string>, body?: string}} request
+   * @param {{headers?: Record<string, string>, body?: () => string}} request
    * @param {Retrying} retrying
    */
   async #send(method, target, request, { attempts = ATTEMPTS, copies = 0, beforeRetry } = {}) {
+    let inDoubt = false;
     for (let failures = 1; ; failures++) {
       const { turn, answer } = await this.#race(copies, (gateway, signal) =>
         this.#attempt(method, gateway + target, request, signal),
@@ -127,7 +155,8 @@ export class Http {
       // Requests that fail together move on one gateway, not one each.
       this.#turn = Math.max(this.#turn, passing ? turn + 1 : turn);
       if (!(answer instanceof Problem)) return answer;
-      if (!passing || failures >= attempts) throw answer;
+      if (!passing || failures >= attempts) throw afterAllAttempts(answer, method, inDoubt);
+      inDoubt ||= answer.status === 0 || answer.code === "outcome_unknown";
       await new Promise((resolve) => setTimeout(resolve, backoff(failures)));
       await beforeRetry?.();
     }
@@ -162,7 +191,7 @@ export class Http {
   /**
    * @param {string} method
    * @param {string} url
-   * @param {{headers?: Record<string, string>, body?: string}} request
+   * @param {{headers?: Record<string, string>, body?: () => string}} request
    * @param {AbortSignal} signal
    * @returns {Promise<any>} the body, or a `Problem`
    */
@@ -171,7 +200,7 @@ export class Http {
     try {
       response = await fetch(url, {
         method,
-        body,
+        body: body?.(),
         headers: { ...headers, ...(this.token ? { authorization: `Bearer ${this.token}` } : {}) },
         signal,
       });

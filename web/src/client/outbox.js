@@ -3,14 +3,35 @@ import { newKey, path, Problem } from "./http.js";
 /** @import { Http } from "./http.js" */
 /** @import { Bid, KeyedBid, Receipt } from "./types.js" */
 
+/** After this long, a bidder no longer expects a bid to be placed. */
+const PATIENCE_MS = 60_000;
+
+/**
+ * @typedef {KeyedBid & {waited: number, abandoned: boolean}} Waiting
+ * @typedef {{bid: KeyedBid, since: number, abandoned: boolean}} Attempt
+ */
+
+/**
+ * Goes by the wall clock, which unlike the page's stopwatch runs while a device sleeps.
+ * @param {Attempt} attempt
+ */
+function isAbandoned(attempt) {
+  return (attempt.abandoned ||= Math.abs(Date.now() - attempt.since) >= PATIENCE_MS);
+}
+
 /**
  * Sends one bidder's bids. Each is saved with its key before it is sent, and sent again until it is
- * answered, so a reload or a lost reply neither loses nor repeats it. Failed bids are retried one
+ * answered, so a reload or a lost reply neither hides nor repeats it. Failed bids are retried one
  * at a time, so that retries do not grow with the length of an outage.
+ *
+ * A bid is offered only in the visit that made it, and for a minute. Then it is abandoned: it gets
+ * its answer if an earlier copy arrived, and is otherwise refused for good.
  */
 export class Outbox {
-  /** @type {Map<string, KeyedBid>} */
+  /** @type {Map<string, Attempt>} */
   #sending = new Map();
+  /** What earlier visits left, until it is resumed. @type {Attempt[]} */
+  #left;
   /** Resolves when every bid that has failed so far is answered. @type {Promise<unknown>} */
   #retried = Promise.resolve();
   #http;
@@ -31,20 +52,36 @@ export class Outbox {
     this.#http = http;
     this.#storage = storage;
     this.#prefix = `gavel.bid.${JSON.stringify(owner)}.`;
+    const names = Array.from({ length: storage.length }, (_, i) => storage.key(i) ?? "");
+    this.#left = names
+      .filter((name) => name.startsWith(this.#prefix))
+      .map((name) => ({ bid: JSON.parse(storage.getItem(name) ?? ""), since: 0, abandoned: true }));
   }
 
-  /** The bids that have no answer yet. */
+  /**
+   * The bids that have no answer yet.
+   * @returns {Waiting[]}
+   */
   get pending() {
-    return [...this.#sending.values()];
+    return [...this.#left, ...this.#sending.values()].map((attempt) => ({
+      ...attempt.bid,
+      waited: Date.now() - attempt.since,
+      abandoned: isAbandoned(attempt),
+    }));
   }
 
-  /** Sends whatever an earlier visit left unanswered. */
+  /** Finds out what became of the bids that earlier visits left unanswered. It places none. */
   resume() {
-    const names = Array.from({ length: this.#storage.length }, (_, i) => this.#storage.key(i));
-    const saved = names.flatMap((name) =>
-      name?.startsWith(this.#prefix) ? [JSON.parse(this.#storage.getItem(name) ?? "")] : [],
-    );
-    return Promise.all(saved.map((bid) => this.#deliver(bid)));
+    return Promise.all(this.#left.splice(0).map((attempt) => this.#deliver(attempt)));
+  }
+
+  /**
+   * Stops offering a bid. A copy that is already on its way may still be placed.
+   * @param {string} key
+   */
+  abandon(key) {
+    const attempt = this.#sending.get(key);
+    if (attempt) attempt.abandoned = true;
   }
 
   /**
@@ -55,13 +92,15 @@ export class Outbox {
     const keyed = { ...bid, key: newKey() };
     // One item for each bid, so that two tabs never overwrite each other's.
     this.#storage.setItem(this.#prefix + keyed.key, JSON.stringify(keyed));
-    return this.#deliver(keyed);
+    return this.#deliver({ bid: keyed, since: Date.now(), abandoned: false });
   }
 
-  /** @param {KeyedBid} bid */
-  async #deliver(bid) {
+  /** @param {Attempt} attempt */
+  async #deliver(attempt) {
+    const { bid } = attempt;
     const { sale, lot, key, amount, kind } = bid;
-    this.#sending.set(key, bid);
+    this.#sending.set(key, attempt);
+    const body = () => ({ amount, kind, abandon: isAbandoned(attempt) || undefined });
     const target = path`/v1/sales/${sale}/lots/${lot}/bids`;
     /** @type {Promise<unknown> | undefined} */
     let turn;
@@ -71,7 +110,7 @@ export class Outbox {
     };
     /** @type {Promise<any>} */
     const answered = this.#http
-      .write("POST", target, { amount, kind }, { key, attempts: Infinity, copies: 2, beforeRetry })
+      .write("POST", target, body, { key, attempts: Infinity, copies: 2, beforeRetry })
       .catch((/** @type {Problem} */ problem) => problem);
     const answer = await answered;
     this.#sending.delete(key);

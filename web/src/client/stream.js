@@ -2,7 +2,7 @@ import { backoff } from "./backoff.js";
 import { Board } from "./board.js";
 import { Clock } from "./clock.js";
 
-/** @import { Notice } from "./types.js" */
+/** @import { Edition, Notice } from "./types.js" */
 
 const CHECK_MS = 100;
 /** A stream is pinged when it has been quiet, and otherwise only for the clock's sake. */
@@ -41,6 +41,8 @@ export class Stream {
   #stale = new Set();
   /** Lots to ask for again at the next ping. @type {Set<string>} */
   #absent = new Set();
+  /** @type {((edition: Edition) => void) | null} */
+  #onedition = null;
   #turn = 0;
   #failures = 0;
   #heardAt = 0;
@@ -86,6 +88,15 @@ export class Stream {
       this.#send({ type: "unwatch", sale: this.#sale, lot: lot || undefined });
     }
     for (const lot of this.#watched) if (!before.has(lot)) this.#subscribe(lot);
+  }
+
+  /**
+   * Hears the sale's terms, and then of each change to them or to its catalogue.
+   * @param {(edition: Edition) => void} onedition
+   */
+  watchSale(onedition) {
+    this.#onedition = onedition;
+    this.#send({ type: "watch_sale", sale: this.#sale });
   }
 
   close() {
@@ -180,6 +191,7 @@ export class Stream {
   #resume() {
     this.#ping();
     for (const lot of this.#watched) this.#subscribe(lot);
+    if (this.#onedition) this.watchSale(this.#onedition);
   }
 
   /** @param {string} lot */
@@ -211,6 +223,8 @@ export class Stream {
       this.#stale.delete(message.turn ? CURRENT : message.lot);
 
       this.board.takeState(message);
+    } else if (message.type === "sale") {
+      this.#onedition?.(message);
     } else if (message.type === "pong") {
       this.clock.sample(message.id, Date.parse(message.server_time), this.#heardAt);
       this.#answered();

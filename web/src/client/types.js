@@ -27,6 +27,7 @@
  * @property {number} [high_estimate]
  * @property {string[]} [images]
  * @property {string} [tax_code]
+ * @property {number} [adjusted_hammer] What it sold for, if staff have corrected that.
  * @property {number} [reserve] This and the rest are for staff only.
  * @property {string} [leader]
  * @property {Settlement} [settlement]
@@ -51,12 +52,16 @@
  * @property {number} max_keys_per_bidder
  * @property {number} fair_warning_ms
  * @property {string} [time_zone]
+ * @property {number} edition
  * @property {boolean} paused
  * @property {string | null} current_lot
  * @property {number} lots
  * @property {number} open_lots
  *
- * @typedef {{sale: string, lot: string, amount: number, kind: "exact" | "max"}} Bid
+ * @typedef {Omit<Sale, "paused" | "current_lot" | "lots" | "open_lots"> &
+ *   {revised: string[], read_within_ms: number}} Edition
+ *
+ * @typedef {{sale: string, lot: string, amount: number, kind: "exact" | "max", label?: string}} Bid
  * @typedef {Bid & {key: string}} KeyedBid
  * @typedef {KeyedBid & {receipt: string, standing: "leading" | "outbid", price: number,
  *   version: number, at: string}} Receipt
