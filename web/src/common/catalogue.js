@@ -9,6 +9,9 @@ import { coalesced } from "./page.js";
 const FIRST_PAGE = 200;
 const PAGE = 1000;
 
+/** Close to the ledger's order of lots. */
+export const LOT_ORDER = new Intl.Collator("en", { numeric: true });
+
 /**
  * As much of a list of lots as has been read.
  * @typedef {object} Listing
@@ -26,9 +29,21 @@ export class Catalogue {
   /** The first lot that any list gave. @type {string | undefined} */
   first;
 
+  /** While this is set, `entry` gives an outdated entry without reading it again. */
+  resting = false;
+
   #listing = unread("");
   /** @type {Map<string, LotEntry>} */
   #entries = new Map();
+  /** Counts the calls of `outdate`. The next four hold its value at some moment. */
+  #revision = 0;
+  #allRevisedAt = 0;
+  /** @type {Map<string, number>} */
+  #revisedAt = new Map();
+  /** @type {Map<string, number>} */
+  #askedAt = new Map();
+  /** @type {Map<string, number>} */
+  #readAt = new Map();
   /** @type {Map<string, () => Promise<void>>} */
   #fetches = new Map();
   #http;
@@ -47,29 +62,53 @@ export class Catalogue {
   }
 
   /**
-   * A lot's entry. If it is not here yet it is fetched, and the board then reports a change.
+   * A lot's entry. If it is missing or outdated it is fetched, and the board then reports a change.
    * @param {string} lot
    */
   entry(lot) {
-    if (!this.#entries.has(lot) && !this.#fetches.has(lot)) this.refresh(lot);
-    return this.#entries.get(lot);
+    const entry = this.#entries.get(lot);
+    const wanted = !entry || (!this.resting && !this.isCurrent(lot));
+    if (wanted && !this.#isSinceRevision(this.#askedAt, lot)) this.refresh(lot);
+    return entry;
+  }
+
+  /** @param {string} lot */
+  isCurrent(lot) {
+    return this.#isSinceRevision(this.#readAt, lot);
+  }
+
+  /**
+   * Notes that entries have changed, even any that are on their way here.
+   * @param {string[] | null} lots null for all
+   */
+  outdate(lots) {
+    this.#revision++;
+    if (!lots) this.#allRevisedAt = this.#revision;
+    for (const lot of lots ?? []) this.#revisedAt.set(lot, this.#revision);
+  }
+
+  /**
+   * Whether any of these may be a new lot in the part of the list that has been read.
+   * @param {string[] | null} lots null for any
+   */
+  mayLack(lots) {
+    const { order, next } = this.#listing;
+    const last = next ? order.at(-1) : undefined;
+    const belongs = (/** @type {string} */ lot) => !last || LOT_ORDER.compare(lot, last) <= 0;
+    return !lots || lots.some((lot) => belongs(lot) && !order.includes(lot));
   }
 
   /** @param {string} lot */
   refresh(lot) {
-    const fetch = this.#fetches.get(lot) ?? coalesced(() => this.#read(lot));
+    const fetch = this.#fetches.get(lot) ?? coalesced(() => this.read(lot));
     this.#fetches.set(lot, fetch);
+    this.#askedAt.set(lot, this.#revision);
     return fetch();
   }
 
   /** Tries again for entries that could not be fetched. */
   retry() {
     for (const lot of this.#fetches.keys()) if (!this.#entries.has(lot)) this.refresh(lot);
-  }
-
-  /** The ids that the latest `find` has listed. */
-  get order() {
-    return this.#listing.order;
   }
 
   /** Has the next `find` read its list afresh. */
@@ -101,34 +140,50 @@ export class Catalogue {
   }
 
   /**
-   * Makes sure that these lots' entries are here.
+   * Makes sure that these lots' entries are here, and current.
    * @param {string[]} lots
    */
   async load(lots) {
-    await Promise.all(lots.filter((lot) => !this.#entries.has(lot)).map((lot) => this.#read(lot)));
+    await Promise.all(lots.filter((lot) => !this.isCurrent(lot)).map((lot) => this.read(lot)));
+  }
+
+  /**
+   * @param {Map<string, number>} moments
+   * @param {string} lot
+   */
+  #isSinceRevision(moments, lot) {
+    return (moments.get(lot) ?? -1) >= Math.max(this.#allRevisedAt, this.#revisedAt.get(lot) ?? 0);
   }
 
   /** @param {string} lot */
-  async #read(lot) {
-    this.#take(await this.#http.get(path`/v1/sales/${this.#sale}/lots/${lot}/entry`));
+  async read(lot) {
+    const asked = this.#revision;
+    this.#take(await this.#http.get(path`/v1/sales/${this.#sale}/lots/${lot}/entry`), asked);
   }
 
   /** @param {Listing} listing */
   async #readPage(listing) {
     const target = path`/v1/sales/${this.#sale}/lots`;
     const limit = listing.order.length ? PAGE : FIRST_PAGE;
+    const asked = this.#revision;
     const page = await this.#http.page(target, listing.next, limit, listing.filter);
     for (const entry of page.lots) {
       this.first ??= entry.lot;
       listing.order.push(entry.lot);
-      this.#take(entry);
+      this.#take(entry, asked);
     }
     listing.next = page.next;
   }
 
-  /** @param {LotEntry} entry */
-  #take(entry) {
-    this.#entries.set(entry.lot, entry);
+  /**
+   * @param {LotEntry} entry
+   * @param {number} asked
+   */
+  #take(entry, asked) {
+    if (asked >= (this.#readAt.get(entry.lot) ?? 0)) {
+      this.#entries.set(entry.lot, entry);
+      this.#readAt.set(entry.lot, asked);
+    }
     this.#board.takeState(entry);
   }
 }

@@ -143,19 +143,29 @@ export function form(action, ...children) {
  * @param {string} title
  * @param {(Child | Child[])[]} body
  * @param {string} verb the confirming button's label
- * @param {() => unknown} action
+ * @param {(dialog: HTMLDialogElement) => unknown} action
  */
 export function ask(title, body, verb, action) {
   const dialog = h("dialog", { "aria-label": title });
-  dialog.onclose = () => dialog.remove();
-  const confirm = async () => {
-    await action();
+  const dismiss = () => {
+    if (!dialog.isConnected) return;
     dialog.close();
+    dialog.remove();
+    // Chromium gives a box back the focus but not the caret, so what is typed would go nowhere.
+    const focused = document.activeElement;
+    if (!(focused instanceof HTMLInputElement)) return;
+    focused.blur();
+    focused.focus({ preventScroll: true });
+  };
+  dialog.oncancel = dialog.onclose = dismiss;
+  const confirm = async () => {
+    await action(dialog);
+    dismiss();
   };
   const buttons = h(
     "div",
     { class: "buttons" },
-    h("button", { type: "button", onclick: () => dialog.close() }, "Cancel"),
+    h("button", { type: "button", onclick: dismiss }, "Cancel"),
     h("button", { class: "primary" }, verb),
   );
   dialog.append(form(confirm, h("h2", {}, title), ...body, buttons));

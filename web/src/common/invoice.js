@@ -1,9 +1,17 @@
 import { h, table } from "./dom.js";
 
-/** @import { Amounts, Invoice, Sale } from "../client/types.js" */
+/** @import { Amounts, Invoice, LotEntry, Sale } from "../client/types.js" */
 /** @import { Money } from "./money.js" */
 
 export const AMOUNT_HEADINGS = [">Hammer", ">Premium", ">Tax", ">Total"];
+
+/**
+ * Who owes what for a closed lot, after any adjustments. Only staff are told.
+ * @param {LotEntry} entry
+ */
+export function debt({ settlement }) {
+  return settlement?.adjustments.at(-1) ?? settlement;
+}
 
 /**
  * @param {Amounts} amounts

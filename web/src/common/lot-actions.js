@@ -1,5 +1,6 @@
-import { path } from "../client/http.js";
+import { path, Problem } from "../client/http.js";
 import { ask, field, h } from "./dom.js";
+import { headline } from "./words.js";
 
 /** @import { Http } from "../client/http.js" */
 /** @import { LotEntry, LotState } from "../client/types.js" */
@@ -25,7 +26,7 @@ export class LotActions {
   /** @param {LotState} lot */
   withdraw(lot) {
     const note = h("p", {}, "The lot closes unsold. This cannot be undone.");
-    this.#ask(lot, "withdraw", "Withdraw", [note], () => ({ version: lot.version }));
+    this.#ask(lot, "withdraw", "Withdraw", [note], (version) => ({ version }));
   }
 
   /** @param {LotEntry} lot */
@@ -36,10 +37,16 @@ export class LotActions {
       "Every bid on the lot is cancelled, and it is offered again as a new lot.",
     );
     const opening = this.#amount(lot.opening);
-    this.#ask(lot, "reoffer", "Void and re-offer", [note, field("Opening price", opening)], () => ({
-      version: lot.version,
-      opening: this.#money.parse(opening.value),
-    }));
+    this.#ask(
+      lot,
+      "reoffer",
+      "Void and re-offer",
+      [note, field("Opening price", opening)],
+      (version) => ({
+        version,
+        opening: this.#money.parse(opening.value),
+      }),
+    );
   }
 
   /** @param {LotEntry} lot */
@@ -76,17 +83,30 @@ export class LotActions {
   }
 
   /**
+   * A lot that has changed since it was shown is shown again. The next try then names no version,
+   * or on a busy lot each would be refused in its turn.
    * @param {LotState} lot
    * @param {string} route
    * @param {string} verb
    * @param {HTMLElement[]} fields
-   * @param {() => object} read
+   * @param {(version: number | undefined) => object} read
    */
-  #ask({ sale, lot }, route, verb, fields, read) {
+  #ask({ sale, lot, version }, route, verb, fields, read) {
     const reason = h("input", { required: true });
+    const target = path`/v1/sales/${sale}/lots/${lot}`;
+    /** @type {number | undefined} */
+    let seen = version;
     ask(`${verb}: lot ${lot}`, [...fields, field("Reason", reason)], verb, async () => {
-      const target = path`/v1/sales/${sale}/lots/${lot}/${route}`;
-      await this.#done(await this.#http.write("POST", target, { ...read(), reason: reason.value }));
+      const body = { ...read(seen), reason: reason.value };
+      try {
+        await this.#done(await this.#http.write("POST", `${target}/${route}`, body));
+      } catch (error) {
+        if (!(error instanceof Problem && error.code === "stale_version")) throw error;
+        const { label, figure } = headline(await this.#http.get(target), this.#money);
+        seen = undefined;
+        const again = `To go ahead whatever else is bid, press ${verb} again`;
+        throw new Error(`The lot has changed. ${label} ${figure}. ${again}`, { cause: error });
+      }
     });
   }
 }

@@ -1,4 +1,5 @@
-import { Http, path, Problem } from "../client/http.js";
+import { backoff } from "../client/backoff.js";
+import { Http, isPassing, path, Problem } from "../client/http.js";
 import { explain, field, fill, form, h, setText } from "./dom.js";
 
 /** @import { Stream } from "../client/stream.js" */
@@ -8,6 +9,7 @@ import { explain, field, fill, form, h, setText } from "./dom.js";
 const STAFF_TOKEN = "gavel.staff";
 const TICK_MS = 200;
 const FIRST_CONTACT_MS = 2000;
+const REFRESH_AGAIN_MS = 5000;
 
 /**
  * Starts a page, and says why if it cannot.
@@ -33,31 +35,65 @@ function alone(...children) {
 }
 
 /**
- * The sale that the page's address names.
+ * Waits out an outage for something that a page cannot start without.
+ * @template T
+ * @param {() => Promise<T>} request
+ * @param {Child} [meanwhile]
+ */
+export async function patiently(request, meanwhile) {
+  const why = h("p", { role: "status" }, "It is not answering. This page will keep trying.");
+  const show = () => alone(h("h1", {}, "Waiting for the saleroom"), why, meanwhile);
+  const timer = setTimeout(show, FIRST_CONTACT_MS);
+  try {
+    for (let failures = 1; ; failures++) {
+      try {
+        return await request();
+      } catch (error) {
+        if (!isPassing(error)) throw error;
+      }
+      await new Promise((resolve) => setTimeout(resolve, backoff(failures)));
+    }
+  } finally {
+    clearTimeout(timer);
+  }
+}
+
+/** The id of the sale that the page's address names. */
+export function saleId() {
+  return decodeURIComponent(location.pathname.split("/")[2]);
+}
+
+/**
  * @param {Http} http
+ * @param {Child} [meanwhile] to show during an outage
  * @returns {Promise<Sale>}
  */
-export async function saleOfPage(http) {
-  const id = decodeURIComponent(location.pathname.split("/")[2]);
-  const sale = await http.get(path`/v1/sales/${id}`);
+export async function saleOfPage(http, meanwhile) {
+  const sale = await patiently(() => http.get(path`/v1/sales/${saleId()}`), meanwhile);
   document.title = `${sale.title} · ${document.title}`;
   return sale;
 }
 
 /**
- * Signs in with the token of a `#token=` link, or else a saved one. A fragment reaches no server's
- * log, and is taken out of the address at once.
+ * Takes a secret out of the address. A fragment reaches no server's log.
+ * @param {"token" | "link"} name
+ */
+export function takeFragment(name) {
+  const secret = new URLSearchParams(location.hash.slice(1)).get(name);
+  if (secret) history.replaceState(null, "", location.pathname);
+  return secret;
+}
+
+/**
+ * Signs in with the token of a `#token=` link, or else a saved one.
  * @param {Http} http
  * @param {Storage} storage
  * @param {string} name under which the token is saved
  * @returns {Promise<Me | null>}
  */
 export async function signIn(http, storage, name) {
-  const linked = new URLSearchParams(location.hash.slice(1)).get("token");
-  if (linked) {
-    storage.setItem(name, linked);
-    history.replaceState(null, "", location.pathname);
-  }
+  const linked = takeFragment("token");
+  if (linked) storage.setItem(name, linked);
   http.token = storage.getItem(name);
   if (!http.token) return null;
   try {
@@ -76,6 +112,8 @@ export async function signIn(http, storage, name) {
  * @returns {Promise<Me>}
  */
 export async function signInStaff(http) {
+  // The back button can bring a page back, token and all, after another has signed out.
+  addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
   const known = await signIn(http, sessionStorage, STAFF_TOKEN);
   if (known && known.role !== "bidder") return known;
   return new Promise((resolve) => {
@@ -94,9 +132,13 @@ export async function signInStaff(http) {
   });
 }
 
-export function signOutStaff() {
-  sessionStorage.removeItem(STAFF_TOKEN);
-  location.reload();
+/** @param {Me} me */
+export function staffSignOut({ name, role }) {
+  const onclick = () => {
+    sessionStorage.removeItem(STAFF_TOKEN);
+    location.reload();
+  };
+  return h("button", { class: "small", title: `${name}, ${role}`, onclick }, "Sign out");
 }
 
 /**
@@ -143,20 +185,27 @@ export function keepDrawn(stream, draw) {
 
 /**
  * Wraps a refresh so that only one runs at a time, and one more follows if it was asked for
- * meanwhile. A failure is left to the next time: the page's banner already tells of the connection.
+ * meanwhile. After an outage it is tried again, in silence: the page's banner tells of that.
  * @param {() => Promise<unknown>} refresh
  */
 export function coalesced(refresh) {
   let running = false;
   let wanted = false;
-  return async () => {
+  /** @type {ReturnType<typeof setTimeout> | undefined} */
+  let again;
+  const run = async () => {
     wanted = true;
     if (running) return;
     running = true;
     while (wanted) {
       wanted = false;
-      await refresh().catch((error) => console.warn(error));
+      clearTimeout(again);
+      await refresh().catch((error) => {
+        console.warn(error);
+        if (isPassing(error)) again = setTimeout(run, REFRESH_AGAIN_MS * (1 + Math.random()));
+      });
     }
     running = false;
   };
+  return run;
 }

@@ -52,13 +52,14 @@ export function progress(state, clock) {
  * The figure to show large, and what to call it.
  * @param {LotState} state
  * @param {Money} money
+ * @param {Details} [entry]
  */
-export function headline(state, money) {
+export function headline(state, money, entry) {
   if (state.price === null) return { label: "Opening bid", figure: money.short(state.ask) };
   const closed = state.status === "sold" ? "Sold for" : "Last bid";
   return {
     label: isClosed(state.status) ? closed : "Current bid",
-    figure: money.short(state.price),
+    figure: money.short(entry?.adjusted_hammer ?? state.price),
   };
 }
 
