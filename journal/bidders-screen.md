@@ -20,8 +20,8 @@ reads their bids again whenever a lead ends, a notice comes, or it reconnects.
 
 **Bids go over HTTP** although a stream is open. A request has its own time-out and its own choice of gateway, so a bid
 does not wait the six seconds that it takes to call a silent socket dead. Each bid is one item in the device's storage,
-written before it is sent. An unanswered bid is sent again at the next visit however late that is, because dropping it
-would not make it unplaced.
+written before it is sent. At first an unanswered bid was sent again at the next visit however late that was, because dropping it
+would not make it unplaced. That was a false choice: see [waiting bids](waiting-bids.md).
 
 **One tap, and a moving price.** A button that bids the ask can change under a finger. Disabling it after each change
 would make it useless on a hot lot, and bidding the older amount would earn a refusal. A tap within 400 ms of a change
@@ -37,6 +37,30 @@ else. The first version allowed a run of only one, and the browser test's third 
   been a thousand times too small. The form now reads amounts with the places that the ledger answers with.
 - "Next lot" skipped the first lot, because a live sale has a current lot before any is opened.
 - On a phone, tables that scrolled sideways hid the Approve button and an invoice's totals. Rows now wrap as labelled values.
+
+**The Amount box that dropped digits.** N, W, a reason, Enter, N, `500`, B recorded a bid of 100. My guess was that the focus had been lost
+with the dialog. It had not: Chromium gave the box its focus back, but left the caret in a text node outside it, so typing went nowhere and
+`focus()` did nothing. Every dialog now blurs and refocuses the box. An empty box means "the ask", so any lost figure is a wrong bid and
+not an error, and there were three more ways to lose or gain one:
+
+| Way | Now |
+|---|---|
+| The focus is on a button or the page, after a click | A figure moves it to Amount |
+| Figures are typed between Enter and the dialog's answer, so 1500 becomes 500 | They go to Amount. After a Tab or Backspace there, the next command is refused |
+| A command that fails on the page leaves its figures for the next to be added to | Every command empties the boxes |
+
+Replaying commands that were typed ahead of a dialog was rejected: a hammer would name a version that the clerk had never seen.
+
+**Void and Withdraw** named the version from when their dialog opened, so one bid refused them for good. Naming the newest version at each try
+still fails on a lot that takes bids faster than a person presses. The first refusal shows the new price, and the second try names no version.
+
+**"On show" is not "seen".** A notice was left out if its lot was in the panel and the panel's foot was below the top of the screen. That missed a
+line below the fold, and the winner of a live lot, whose panel moves on in the frame that brings the close. News is now kept until it is dismissed or has
+been in sight for 4 s, where sight is `elementFromPoint` at both edges of its line, which also covers dialogs and a panel that scrolls. The 4 s is a guess.
+
+**A hidden tab.** In 0.1.0 the timer that pinged also judged silence, so a tab whose timers ran once a minute always found a minute of it. Since 0.2.0
+silence counts only after an unanswered ping, and a test with such timers holds that. In Chromium, a tab hidden for 330 s, with its timers
+60 s apart for the last four minutes, kept its first connection and was never seen to warn.
 
 **No framework and no build step**, so that a JDK and Maven are all that Gavel needs. Elements are built by one function
 that makes only text nodes from strings, the linter forbids `innerHTML`, and the policy allows no inline script. The cost is

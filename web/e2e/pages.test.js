@@ -1,7 +1,16 @@
 import assert from "node:assert/strict";
 import { after, afterEach, test } from "node:test";
 import { bidUpTo, fits, press, sees, startBrowser, tap } from "./browser.js";
+import {
+  followAnAdjustment,
+  followTheCatalogue,
+  followThePremium,
+  keepOutbidInSight,
+  listMyBids,
+  tellTheWinner,
+} from "./changes.js";
 import { startCluster } from "./cluster.js";
+import { keepEveryFigure, offerNewLotsInTurn, withdrawDespiteBids } from "./console.js";
 import { runEvening } from "./evening.js";
 import { importInDoubt, importThroughFaults, importWorkbook } from "./imports.js";
 import { listLotsClosedOutOfSight, searchLargeSale } from "./searches.js";
@@ -14,6 +23,7 @@ import {
   stopStopwatch,
   until,
 } from "./timing.js";
+import { placeNothingAfterAReload, placeNothingAtSignIn, signOutForGood } from "./visits.js";
 
 /** @import { Page } from "playwright-core" */
 /** @typedef {{cluster: typeof cluster, browser: typeof browser}} World */
@@ -113,6 +123,40 @@ test("later failures do not hide that an import may have been saved", () =>
 
 test("a long import is all or none when its gateway or owner dies, and shows its progress", () =>
   importThroughFaults({ cluster, browser }));
+
+test("the console keeps every figure, whatever became of the focus", () =>
+  keepEveryFigure({ cluster, browser }));
+
+test("the console offers added and re-offered lots in their turn", () =>
+  offerNewLotsInTurn({ cluster, browser }));
+
+test("the console can withdraw a lot on which bids keep arriving", () =>
+  withdrawDespiteBids({ cluster, browser }));
+
+test("an open page takes a new premium, and confirms no bid at the old total", () =>
+  followThePremium({ cluster, browser }));
+
+test("an open page takes corrections and new lots", () => followTheCatalogue({ cluster, browser }));
+
+test("an open page shows an adjusted lot's buyer and price, whichever page it is", () =>
+  followAnAdjustment({ cluster, browser }));
+
+test("a bidder is told of a win although the clerk has moved on", () =>
+  tellTheWinner({ cluster, browser }));
+
+test("a bidder is told of being outbid although the panel's line is off the screen", () =>
+  keepOutbidInSight({ cluster, browser }));
+
+test("a bidder is told of no bids only if there are none", () => listMyBids({ cluster, browser }));
+
+test("a waiting bid is shown, and is not placed after a reload or a Stop", () =>
+  placeNothingAfterAReload({ cluster, browser }));
+
+test("a waiting bid whose token expired is not placed at the next sign-in", () =>
+  placeNothingAtSignIn({ cluster, browser }));
+
+test("a sign-in link works once, and a sign-out reaches every tab", () =>
+  signOutForGood({ cluster, browser }));
 
 test("a bid needs only the keyboard, and what comes of it is announced", async () => {
   const lot = await timedSale("keyboard");

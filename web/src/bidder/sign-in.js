@@ -1,0 +1,79 @@
+import { newKey, path, Problem } from "../client/http.js";
+import { explain } from "../common/dom.js";
+import { patiently, signIn, takeFragment } from "../common/page.js";
+
+/** @import { Http } from "../client/http.js" */
+
+/**
+ * @typedef {object} Visitor
+ * @property {import("../client/types.js").Me | null} me
+ * @property {Storage} storage where their unanswered bids are kept
+ * @property {string} fault why the link that they came by did not work, or ""
+ * @property {() => void} signOut
+ */
+
+/**
+ * Exchanges a `#link=` for a token, and returns why it could not, or "". The link is spent by the
+ * first request to arrive, so the tab keeps what it sent until it has the answer.
+ * @param {Http} http
+ * @param {string} sale
+ * @param {string} name under which the token is saved
+ */
+async function useLink(http, sale, name) {
+  const unanswered = `gavel.link.${sale}`;
+  const link = takeFragment("link");
+  const earlier = JSON.parse(sessionStorage.getItem(unanswered) ?? "null");
+  const body = link ? { link, device: earlier?.device ?? newKey() } : earlier;
+  if (!body) return "";
+  sessionStorage.setItem(unanswered, JSON.stringify(body));
+  try {
+    const target = path`/v1/sales/${sale}/sign-ins`;
+    localStorage.setItem(name, (await patiently(() => http.write("POST", target, body))).token);
+    return "";
+  } catch (error) {
+    if (!(error instanceof Problem)) throw error;
+    return explain(error);
+  } finally {
+    sessionStorage.removeItem(unanswered);
+  }
+}
+
+/**
+ * In the demo each tab is a guest of its own, so that one person can bid against themselves.
+ * @param {Http} http
+ * @param {string} sale
+ * @param {string} name under which the token is saved
+ */
+async function signInGuest(http, sale, name) {
+  const guest = await signIn(http, sessionStorage, name);
+  if (guest) return guest;
+  sessionStorage.setItem(name, (await http.write("POST", "/v1/demo/tokens", { sale })).token);
+  return signIn(http, sessionStorage, name);
+}
+
+/**
+ * Finds who is bidding. A sign-out or another sign-in then reaches every tab of the device.
+ * @param {Http} http
+ * @param {string} sale
+ * @param {boolean} demo
+ * @returns {Promise<Visitor>}
+ */
+export async function signInBidder(http, sale, demo) {
+  let [storage, name] = [localStorage, `gavel.bidder.${sale}`];
+  const fault = await useLink(http, sale, name);
+  let me = await signIn(http, storage, name);
+  if (me?.role !== "bidder") me = http.token = null;
+  if (!me && demo && ["demo", "demo-live"].includes(sale)) {
+    [storage, name] = [sessionStorage, `gavel.guest.${sale}`];
+    me = await signInGuest(http, sale, name);
+  }
+  const token = storage.getItem(name);
+  const follow = () => storage.getItem(name) !== token && location.reload();
+  addEventListener("storage", follow);
+  addEventListener("pageshow", follow);
+  const signOut = () => {
+    storage.removeItem(name);
+    location.reload();
+  };
+  return { me, storage, fault, signOut };
+}
