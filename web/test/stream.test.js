@@ -150,8 +150,9 @@ test("a hidden tab, whose timers run once a minute, stays connected", (t) => {
   let slowedBy = 0;
   t.mock.method(performance, "now", () => Date.now() + slowedBy);
   for (let minute = 0; minute < 5; minute++) {
-    slowedBy += 59_900;
-    pass(100);
+    slowedBy += 60_000;
+    const before = sockets[0].sent.length;
+    while (sockets[0].sent.length === before && !stream.stale) pass(10);
     assert.equal(stream.stale, false);
     const { type, id } = sockets[0].sent.at(-1);
     assert.deepEqual([type, id], ["ping", performance.now()]);

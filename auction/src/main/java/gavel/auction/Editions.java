@@ -3,6 +3,7 @@ package gavel.auction;
 import gavel.protocol.auction.Edition;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.LotView;
+import gavel.protocol.auction.store.Import;
 import java.util.List;
 
 /**
@@ -36,8 +37,9 @@ public final class Editions {
 
   /** Whether the entry being applied has news. A long import is news once, when it is in place. */
   static boolean isNews(Sale sale) {
+    boolean wasInstalling = sale.saved.getImport().getPhase() == Import.Phase.INSTALLING;
     return !sale.isInstalling()
-        && (sale.state.getEdition() != sale.saved.getEdition() || sale.saved.hasImport());
+        && (sale.state.getEdition() != sale.saved.getEdition() || wasInstalling);
   }
 
   static LotView view(Shard shard, Sale sale) {
