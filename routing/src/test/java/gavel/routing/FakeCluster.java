@@ -106,6 +106,9 @@ final class FakeCluster implements Loop, Network {
     long clockError;
     boolean silent;
 
+    /** How far its monotonic clock is ahead of the router's, if it asks for watermarks. */
+    @Nullable Long uptime;
+
     /** Its answer to every Locate, or null to leave them in the inbox. */
     Located.@Nullable Status locates = Located.Status.FOUND;
 
@@ -121,6 +124,9 @@ final class FakeCluster implements Loop, Network {
 
     void beat() {
       Beat.Builder beat = Beat.newBuilder().setNode(name).setTime(EPOCH + millis() + clockError);
+      if (uptime != null) {
+        beat.setClock(uptime + millis());
+      }
       if (token > 0) {
         beat.addOwnedBuilder().setShard(SHARD).setToken(token).addAllReplicas(replicaNodes());
       }

@@ -1,0 +1,93 @@
+package gavel.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import gavel.protocol.wire.Message;
+import gavel.protocol.wire.Reply;
+import gavel.protocol.wire.Request;
+import gavel.protocol.wire.Watermark;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What a lane tells an owner about its bids. The owner's clock is 5 s ahead of the lane's. */
+class WatermarksTest extends RouterFixture {
+  private static final ByteString BID = ByteString.copyFromUtf8("bid");
+
+  @BeforeEach
+  void askForWatermarks() {
+    a.uptime = 5000L;
+    cluster.pass(1000);
+  }
+
+  @Test
+  void theWatermarkStaysAtTheOldestBidUntilThatIsAnswered() {
+    Request first = bid();
+    cluster.pass(30);
+    Request second = bid();
+    assertThat(first.getReadAt()).isEqualTo(6000);
+    assertThat(watermark().getShards(0).getOldest()).isEqualTo(6000);
+
+    a.answer(first, "receipt");
+    assertThat(watermark().getShards(0).getOldest()).isEqualTo(6030);
+    a.answer(second, "receipt");
+    assertThat(watermark().getShardsList()).isEmpty();
+    assertThat(watermark().getThrough()).isEqualTo(6030);
+  }
+
+  @Test
+  void aBidThatIsSentToTheNextOwnerKeepsItsTime() {
+    bid();
+    cluster.pass(400);
+    b.uptime = 70_000L;
+    b.own(2);
+    assertThat(theRequestAt(b).getReadAt()).isEqualTo(71_000);
+  }
+
+  @Test
+  void aLateBeatDoesNotMakeBidsLookEarlier() {
+    a.uptime = 4000L;
+    cluster.pass(1000);
+    assertThat(bid().getReadAt()).isEqualTo(7000);
+  }
+
+  @Test
+  void aBidThatIsRefusedOrTimesOutIsReportedAsTurnedAway() {
+    a.reply(bid(), Reply.newBuilder().setStatus(Reply.Status.OVERLOADED));
+    assertThat(watermark().getShards(0).getTurnedAwayAt()).isEqualTo(6000);
+
+    cluster.pass(100);
+    bid();
+    cluster.pass(3000);
+    assertThat(watermark().getShards(0).getTurnedAwayAt()).isEqualTo(6100 + Calls.PATIENCE_MILLIS);
+    assertThat(watermark().getShards(0).hasOldest()).isFalse();
+  }
+
+  @Test
+  void aBidWhoseSaleIsStillBeingLocatedHoldsEveryShardForASecond() {
+    List.of(a, b, c).forEach(node -> node.locates = null);
+    router.bid("sale", BID, this::hear);
+    cluster.pass(900);
+    assertThat(watermark().getThrough()).isEqualTo(6000);
+    cluster.pass(200);
+    assertThat(watermark().getThrough()).isEqualTo(7100);
+  }
+
+  @Test
+  void otherCommandsHoldNothing() {
+    router.command("sale", BID, this::hear);
+    assertThat(theRequestAt(a).hasReadAt()).isFalse();
+    assertThat(watermark().getShardsList()).isEmpty();
+  }
+
+  private Request bid() {
+    router.bid("sale", BID, this::hear);
+    return theRequestAt(a);
+  }
+
+  private Watermark watermark() {
+    a.beat();
+    return a.inbox.stream().filter(Message::hasWatermark).toList().getLast().getWatermark();
+  }
+}
