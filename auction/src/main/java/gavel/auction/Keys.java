@@ -83,6 +83,11 @@ final class Keys {
     return new Keys('B').text(sale).text(bidder);
   }
 
+  /** The BidderSpec that files have last given. */
+  static Keys listed(String sale, String bidder) {
+    return new Keys('f').text(sale).text(bidder);
+  }
+
   /** By paddle: the bidder's id. */
   static Keys paddles(String sale) {
     return new Keys('N').text(sale);
@@ -144,6 +149,11 @@ final class Keys {
    * letters lose their case. The id itself follows, to tell 7 from 007.
    */
   Keys lot(String id) {
+    return lotsLike(id).text(id);
+  }
+
+  /** Adds what a lot's id shares with those that differ only in case and leading zeros. */
+  Keys lotsLike(String id) {
     byte[] utf8 = id.getBytes(UTF_8);
     makeRoom(3 * utf8.length + 1);
     int at = 0;
@@ -156,7 +166,7 @@ final class Keys {
       }
     }
     bytes[length++] = 0;
-    return text(id);
+    return this;
   }
 
   byte[] bytes() {

@@ -128,6 +128,9 @@ final class Registry {
   void check(Sale sale, BidderSpec spec, boolean first, boolean firstPaddle, Problems problems) {
     problems.require(Limits.isId(spec.getBidder()), "bidder", Limits.ID_RULE);
     problems.require(first, "bidder", "is listed twice");
+    if (spec.getCreate() && find(sale, spec.getBidder(), 0) != null) {
+      problems.conflict(Code.BIDDER_EXISTS, "bidder", "is already registered for this sale");
+    }
     problems.line("name", spec.getName());
     problems.line("email", spec.getEmail());
     problems.require(spec.getStatus() != RegistrationStatus.UNRECOGNIZED, "status", "is unknown");
