@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Creates and updates lots, all or none. A lot is compared with what staff last gave, not with its
@@ -73,10 +74,7 @@ final class Catalogue {
   /** Checks one lot of a list, which is the {@code first} to have its id or not. */
   Effect check(Sale sale, LotSpec spec, boolean first, Problems problems) {
     problems.require(first, "lot", "is listed twice");
-    LotSpec before =
-        sale.state.getLots() > 0 && Limits.isId(spec.getLot())
-            ? books.records.find(Keys.spec(sale.id, spec.getLot()), LotSpec.parser())
-            : null;
+    LotSpec before = lastGiven(books, sale, spec.getLot());
     if (before == null) {
       checkNew(sale, spec, problems);
       return Effect.CREATE;
@@ -87,6 +85,13 @@ final class Catalogue {
     checkFields(sale, spec, problems);
     checkUpdate(sale, before, spec, problems);
     return Effect.UPDATE;
+  }
+
+  /** What staff last gave for a lot, if the sale has it. */
+  static @Nullable LotSpec lastGiven(Books books, Sale sale, String id) {
+    return sale.state.getLots() > 0 && Limits.isId(id)
+        ? books.records.find(Keys.spec(sale.id, id), LotSpec.parser())
+        : null;
   }
 
   static void count(Effect effect, Imported.Builder counts) {

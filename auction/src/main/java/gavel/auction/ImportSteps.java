@@ -4,8 +4,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.ImportStep;
-import gavel.protocol.auction.PutBidders;
-import gavel.protocol.auction.PutLots;
 import gavel.protocol.auction.Result;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +25,10 @@ public final class ImportSteps {
 
   private ImportSteps() {}
 
-  /** The steps of a command that puts lots or bidders. A short list is its own only step. */
+  /**
+   * The steps of a command that puts lots or bidders. A short list is its own only step, unless it
+   * is from a file or must name its changes.
+   */
   public static List<ByteString> of(Command whole) {
     return of(whole, Limits.MAX_PART);
   }
@@ -35,22 +36,27 @@ public final class ImportSteps {
   /** Likewise, with fewer rows in a step than the most that are allowed. */
   public static List<ByteString> of(Command whole, int partRows) {
     if (whole.hasPutLots()) {
-      var blank = PutLots.newBuilder().setDryRun(whole.getPutLots().getDryRun()).build();
+      var blank = whole.getPutLots().toBuilder().clearLots().build();
       return of(
           whole,
           cut(whole.getPutLots().getLotsList(), partRows),
           (step, lots) -> step.setLots(blank.toBuilder().addAllLots(lots)));
     }
-    var blank = PutBidders.newBuilder().setDryRun(whole.getPutBidders().getDryRun()).build();
+    var blank = whole.getPutBidders().toBuilder().clearBidders().build();
     return of(
         whole,
         cut(whole.getPutBidders().getBiddersList(), partRows),
         (step, bidders) -> step.setBidders(blank.toBuilder().addAllBidders(bidders)));
   }
 
+  private static boolean namesChanges(Command whole) {
+    return whole.getPutLots().getNameChanges() || whole.getPutBidders().getNameChanges();
+  }
+
   private static <T> List<ByteString> of(
       Command whole, List<List<T>> parts, BiConsumer<ImportStep.Builder, List<T>> fill) {
-    if (parts.size() == 1) {
+    boolean fromFile = whole.getPutLots().hasFile() || whole.getPutBidders().getFromFile();
+    if (parts.getFirst().isEmpty() || (parts.size() == 1 && !fromFile && !namesChanges(whole))) {
       return List.of(whole.toByteString());
     }
     var step =

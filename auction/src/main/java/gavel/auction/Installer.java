@@ -1,5 +1,6 @@
 package gavel.auction;
 
+import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.store.Import;
 import gavel.protocol.auction.store.ImportPart;
@@ -20,12 +21,14 @@ final class Installer {
   private final Records records;
   private final Catalogue catalogue;
   private final Registry registry;
+  private final BidderFiles bidderFiles;
 
   Installer(Books books, Catalogue catalogue, Registry registry) {
     this.books = books;
     this.records = books.records;
     this.catalogue = catalogue;
     this.registry = registry;
+    bidderFiles = new BidderFiles(books);
   }
 
   /** Takes the import's next step, if one is due, and returns whether it did. */
@@ -85,8 +88,13 @@ final class Installer {
       if (row.hasLot()) {
         catalogue.install(sale, row, origin);
       } else {
-        registry.save(sale, row.getBidder(), origin);
+        // Staff may have declined the bidder since a file's row was checked.
+        BidderSpec spec = row.getBidder();
+        registry.save(sale, row.hasListed() ? bidderFiles.news(sale, spec) : spec, origin);
       }
+    }
+    if (sale.isInstalling() && row.hasListed()) {
+      bidderFiles.remember(sale, row.getListed());
     }
     records.delete(Keys.importRow(sale.id, id));
     if (row.getBidder().getPaddle() != 0) {

@@ -26,12 +26,18 @@ final class Staging {
   private final Records records;
   private final Catalogue catalogue;
   private final Registry registry;
+  private final Respellings respellings;
+  private final CatalogueFiles catalogueFiles;
+  private final BidderFiles bidderFiles;
 
   Staging(Books books, Catalogue catalogue, Registry registry) {
     this.books = books;
     this.records = books.records;
     this.catalogue = catalogue;
     this.registry = registry;
+    respellings = new Respellings(books);
+    catalogueFiles = new CatalogueFiles(books);
+    bidderFiles = new BidderFiles(books);
   }
 
   static boolean isDryRun(ImportStep step) {
@@ -64,7 +70,7 @@ final class Staging {
     }
     Import.Builder open = sale.state.getImportBuilder().setExpiresAt(books.shard.now() + IDLE_MS);
     if (step.getNumber() != open.getParts() + 1) {
-      return progress(sale);
+      return progress(sale, step);
     }
     return open.getStaged() < open.getRows() ? stage(sale, step) : finish(sale, step);
   }
@@ -121,28 +127,66 @@ final class Staging {
     }
     var problems = new Problems(open.getFaults());
     var part = ImportPart.newBuilder();
+    var changes = new Changes(books, sale, namesChanges(step));
     for (int i = 0; i < rows; i++) {
       var row = ImportRow.newBuilder().setIndex(open.getStaged() + i);
-      String id =
-          step.hasLots()
-              ? step.getLots().getLots(i).getLot()
-              : step.getBidders().getBidders(i).getBidder();
+      String id = identify(sale, step, i, row.getIndex(), problems);
       boolean first = books.findRow(sale, id) == null;
-      problems.at(row.getIndex(), id);
       if (step.hasLots()) {
-        checkLot(sale, step.getLots().getLots(i), first, row, problems);
+        LotSpec spec = step.getLots().getLots(i);
+        if (step.getLots().hasFile()) {
+          spec = catalogueFiles.merge(sale, step.getLots().getFile(), id, spec, row, problems);
+        }
+        checkLot(sale, spec, first, row, problems);
       } else {
-        checkBidder(sale, step.getBidders().getBidders(i), first, row, problems);
+        BidderSpec spec = step.getBidders().getBidders(i);
+        if (step.getBidders().getFromFile() && Limits.isId(id)) {
+          spec = bidderFiles.merge(sale, id, spec, row);
+        }
+        checkBidder(sale, spec, first, row, problems);
       }
       if (first && Limits.isId(id)) {
         setAside(sale, id, row.build());
         part.addIds(id);
+        changes.note(row);
       }
     }
+    part.addAllChanges(changes.noted());
     open.setParts(open.getParts() + 1).setStaged(open.getStaged() + rows);
     records.put(Keys.importPart(sale.id, open.getParts()), part.build());
     keep(sale, problems);
-    return progress(sale);
+    return progress(sale, step);
+  }
+
+  /** The id by which the sale knows a row's lot or bidder, if it has that one. */
+  private String identify(Sale sale, ImportStep step, int i, int index, Problems problems) {
+    if (step.hasLots()) {
+      LotSpec spec = step.getLots().getLots(i);
+      problems.at(index, spec.getLot());
+      return step.getLots().hasFile() ? respellings.lot(sale, spec, problems) : spec.getLot();
+    }
+    BidderSpec spec = step.getBidders().getBidders(i);
+    problems.at(index, spec.getBidder());
+    return step.getBidders().getFromFile()
+        ? respellings.bidder(sale, spec, problems)
+        : spec.getBidder();
+  }
+
+  /** A step that is sent again names its changes again, for the first answer may be lost. */
+  private Result progress(Sale sale, ImportStep step) {
+    ImportPart part =
+        namesChanges(step)
+            ? records.find(Keys.importPart(sale.id, step.getNumber()), ImportPart.parser())
+            : null;
+    Result.Builder result = progress(sale).toBuilder();
+    if (part != null) {
+      result.getProgressBuilder().addAllChanges(part.getChangesList());
+    }
+    return result.build();
+  }
+
+  private static boolean namesChanges(ImportStep step) {
+    return step.getLots().getNameChanges() || step.getBidders().getNameChanges();
   }
 
   private void checkLot(
@@ -192,7 +236,8 @@ final class Staging {
     ImportRow row = books.findRow(sale, lot.id());
     if (row != null && row.getEffect() != Effect.NONE) {
       problems.at(row.getIndex(), lot.id());
-      if (catalogue.check(sale, row.getLot(), true, problems) != row.getEffect()) {
+      if (catalogue.check(sale, row.getLot(), true, problems) != row.getEffect()
+          || catalogueFiles.isStale(sale, row)) {
         problems.conflict(Code.LOT_CONFLICT, "lot", "was saved by another request meanwhile");
       }
     }
@@ -224,7 +269,7 @@ final class Staging {
       return problems.refusal();
     }
     Imported counts = open.getCounts().toBuilder().setDryRun(isDryRun(step)).build();
-    if (!counts.getDryRun() && counts.getUnchanged() < open.getRows()) {
+    if (!counts.getDryRun() && (counts.getUnchanged() < open.getRows() || open.getRelists())) {
       open.setPhase(Import.Phase.INSTALLING)
           .setClockChanges(sale.state.getClockChanges())
           .setShift(sale.state.getShift());

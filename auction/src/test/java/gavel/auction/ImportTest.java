@@ -14,12 +14,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.BidderSpec;
+import gavel.protocol.auction.CatalogueFile;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.PutBidders;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Refusal;
 import gavel.protocol.auction.Registration;
+import gavel.protocol.auction.RegistrationStatus;
 import gavel.protocol.auction.Result;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -128,6 +130,28 @@ class ImportTest {
     stage(steps);
     accepted(room.send(room.staff().setPutLot(lot("4").setTitle("Another"))));
     assertThat(send(steps.getLast()).getRefusal().getProblems(0).getIndex()).isEqualTo(3);
+  }
+
+  @Test
+  void aFileDoesNotPutBackAValueThatChangedWhileItWasChecked() {
+    var file = CatalogueFile.newBuilder().addAbsent(LotSpec.RESERVE_FIELD_NUMBER);
+    var list =
+        steps(room.staff().setPutLots(Saleroom.list(lot("1").setTitle("Urn")).setFile(file)));
+    stage(list);
+    accepted(room.send(room.staff().setPutLot(lot("1").setReserve(pounds(9_000)))));
+    assertThat(code(send(list.getLast()))).isEqualTo("lot_conflict");
+  }
+
+  @Test
+  void aFileDoesNotApproveABidderWhoWasDeclinedWhileItWasChecked() {
+    accepted(room.put(bidder("A", 0).setStatus(RegistrationStatus.PENDING)));
+    var approved = bidder("A", 0).setStatus(RegistrationStatus.APPROVED);
+    var file = PutBidders.newBuilder().addBidders(approved).setFromFile(true);
+    List<ByteString> list = steps(room.staff().setPutBidders(file));
+    stage(list);
+    accepted(room.put(bidder("A", 0).setStatus(RegistrationStatus.DECLINED)));
+    accepted(send(list.getLast()));
+    assertThat(code(room.max("A", "1", 200))).isEqualTo("not_approved");
   }
 
   @Test

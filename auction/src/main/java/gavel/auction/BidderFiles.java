@@ -1,0 +1,84 @@
+package gavel.auction;
+
+import gavel.protocol.auction.BidderSpec;
+import gavel.protocol.auction.Imported;
+import gavel.protocol.auction.RegistrationStatus;
+import gavel.protocol.auction.store.Import;
+import gavel.protocol.auction.store.ImportRow;
+
+/**
+ * Keeps a file of bidders from undoing what staff have decided since the last one. A cell counts
+ * only if it differs from what files last said, and a file lifts no decline but a file's own.
+ */
+final class BidderFiles {
+  private final Books books;
+
+  BidderFiles(Books books) {
+    this.books = books;
+  }
+
+  /** What the import's next row changes in the bidder with this id. */
+  BidderSpec merge(Sale sale, String id, BidderSpec given, ImportRow.Builder row) {
+    Import.Builder open = sale.state.getImportBuilder();
+    BidderSpec written = given.toBuilder().setBidder(id).build();
+    BidderSpec last = last(sale, id);
+    BidderSpec listed = update(last, written);
+    if (!listed.equals(last)) {
+      row.setListed(listed);
+      open.setRelists(true);
+    }
+    BidderSpec news = news(sale, written, last);
+    if (isDeclined(sale, id) && liftsDecline(written) && !liftsDecline(news)) {
+      Imported.Builder counts = open.getCountsBuilder();
+      counts.setStillDeclined(counts.getStillDeclined() + 1);
+    }
+    return news;
+  }
+
+  /** The part of a file's row that is not an echo of earlier files. */
+  BidderSpec news(Sale sale, BidderSpec row) {
+    return news(sale, row, last(sale, row.getBidder()));
+  }
+
+  void remember(Sale sale, BidderSpec listed) {
+    books.records.put(Keys.listed(sale.id, listed.getBidder()), listed);
+  }
+
+  private BidderSpec news(Sale sale, BidderSpec row, BidderSpec last) {
+    BidderSpec.Builder news = row.toBuilder();
+    last.getAllFields()
+        .forEach(
+            (field, value) -> {
+              if (value.equals(row.getField(field))) {
+                news.clearField(field);
+              }
+            });
+    if (isDeclined(sale, row.getBidder()) && last.getStatus() != RegistrationStatus.DECLINED) {
+      news.clearStatus();
+    }
+    return news.setBidder(row.getBidder()).build();
+  }
+
+  private BidderSpec last(Sale sale, String id) {
+    BidderSpec last = books.records.find(Keys.listed(sale.id, id), BidderSpec.parser());
+    return last != null ? last : BidderSpec.newBuilder().setBidder(id).build();
+  }
+
+  /** An empty cell or a missing column leaves the last word on that field. */
+  private static BidderSpec update(BidderSpec last, BidderSpec row) {
+    BidderSpec.Builder listed = last.toBuilder();
+    if (row.hasLimit() || row.getClearLimit()) {
+      listed.clearLimit().clearClearLimit();
+    }
+    return listed.mergeFrom(row).build();
+  }
+
+  private boolean isDeclined(Sale sale, String id) {
+    return books.bidder(sale, id).state.getStatus() == RegistrationStatus.DECLINED;
+  }
+
+  private static boolean liftsDecline(BidderSpec spec) {
+    return spec.getStatus() == RegistrationStatus.APPROVED
+        || spec.getStatus() == RegistrationStatus.PENDING;
+  }
+}
