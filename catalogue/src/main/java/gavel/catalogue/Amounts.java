@@ -105,6 +105,12 @@ final class Amounts {
           ? new Unreadable("may have lost digits; format the column as a number and save again")
           : notAnAmount();
     }
+    if (cell.unit().equals("%")) {
+      throw new Unreadable("is formatted as a percentage, not an amount");
+    }
+    if (!cell.unit().isEmpty() && !currency.isOurs(cell.unit())) {
+      throw new Unreadable(foreign() + "; correct the amount or the cell's format");
+    }
     requireOurs(parts.group(1));
     requireOurs(parts.group(3));
     String figures = parts.group(2);

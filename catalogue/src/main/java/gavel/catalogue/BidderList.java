@@ -5,6 +5,8 @@ import static gavel.catalogue.Field.Use.OPTIONAL;
 import static gavel.catalogue.Field.Use.REQUIRED;
 
 import gavel.protocol.auction.BidderSpec;
+import gavel.protocol.auction.Command;
+import gavel.protocol.auction.PutBidders;
 import gavel.protocol.auction.RegistrationStatus;
 import gavel.protocol.auction.SaleView;
 import java.util.HashMap;
@@ -47,14 +49,16 @@ public final class BidderList {
   private BidderList(Table table, SaleView sale, Hints hints) {
     this.table = table;
     amounts = new Amounts(table, List.of(LIMIT), sale, hints);
-    ids = new Ids(table, BIDDER, /* anyCase= */ false);
+    ids = new Ids(table, BIDDER, /* lots= */ false);
   }
 
   /** The file's bidders, in its order. */
   public static Listing<BidderSpec> read(byte[] file, SaleView sale, Hints hints) throws BadFile {
     Table table = Table.read(file, hints, HEADINGS);
     var list = new BidderList(table, sale, hints);
-    return new Listing<>(table, table.rows().stream().map(list::bidder).toList());
+    List<BidderSpec> bidders = table.rows().stream().map(list::bidder).toList();
+    var put = PutBidders.newBuilder().addAllBidders(bidders).setFromFile(true);
+    return new Listing<>(table, table.rows(), bidders, Command.newBuilder().setPutBidders(put));
   }
 
   private BidderSpec bidder(Row row) {

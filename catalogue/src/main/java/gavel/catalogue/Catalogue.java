@@ -6,13 +6,20 @@ import static gavel.catalogue.Field.Use.REPEATED;
 import static gavel.catalogue.Field.Use.REQUIRED;
 
 import gavel.auction.LotOrder;
+import gavel.auction.Respellings;
+import gavel.protocol.auction.CatalogueFile;
+import gavel.protocol.auction.Command;
 import gavel.protocol.auction.LotSpec;
+import gavel.protocol.auction.PutLots;
 import gavel.protocol.auction.SaleTerms;
 import gavel.protocol.auction.SaleView;
+import java.time.Duration;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +82,8 @@ public final class Catalogue {
           TAX_CODE,
           IMAGES);
 
+  private record Entry(Row row, LotSpec.Builder lot, LotOrder order) {}
+
   private final Table table;
   private final Amounts amounts;
   private final ClosingTimes times;
@@ -84,18 +93,51 @@ public final class Catalogue {
     this.table = table;
     amounts = new Amounts(table, List.of(OPENING, RESERVE, LOW, HIGH, ESTIMATE), sale, hints);
     times = new ClosingTimes(table.cells(List.of(ENDS, END_DATE)), zone(sale, hints), hints);
-    ids = new Ids(table, LOT, /* anyCase= */ true);
+    ids = new Ids(table, LOT, /* lots= */ true);
   }
 
-  /** The file's lots, in its order. */
+  /** The file's lots: in its order, or for a timed sale in theirs. */
   public static Listing<LotSpec> read(byte[] file, SaleView sale, Hints hints) throws BadFile {
     Table table = Table.read(file, hints, HEADINGS);
     var catalogue = new Catalogue(table, sale, hints);
-    List<LotSpec.Builder> lots = table.rows().stream().map(catalogue::lot).toList();
-    if (sale.getTerms().getKind() == SaleTerms.Kind.TIMED) {
-      catalogue.schedule(lots, hints);
+    var entries = new ArrayList<Entry>();
+    for (Row row : table.rows()) {
+      LotSpec.Builder lot = catalogue.lot(row);
+      entries.add(new Entry(row, lot, new LotOrder(lot.getLot())));
     }
-    return new Listing<>(table, lots.stream().map(LotSpec.Builder::build).toList());
+    markDistinct(entries);
+    CatalogueFile.Builder about = catalogue.columns();
+    if (sale.getTerms().getKind() == SaleTerms.Kind.TIMED) {
+      catalogue.schedule(entries, sale, hints, about);
+    }
+    List<LotSpec> lots = entries.stream().map(entry -> entry.lot().build()).toList();
+    var put = PutLots.newBuilder().addAllLots(lots).setFile(about);
+    List<Row> rows = entries.stream().map(Entry::row).toList();
+    return new Listing<>(table, rows, lots, Command.newBuilder().setPutLots(put));
+  }
+
+  /** A file that has both 1.1 and 1.10 means two lots. */
+  private static void markDistinct(List<Entry> entries) {
+    Map<String, LotSpec.Builder> byNumber = new HashMap<>();
+    for (Entry entry : entries) {
+      LotSpec.Builder other = byNumber.put(Respellings.trimmed(entry.lot().getLot()), entry.lot());
+      if (other != null) {
+        other.setDistinct(true);
+        entry.lot().setDistinct(true);
+      }
+    }
+  }
+
+  /** Says which fields the file has no column for, so that the sale's lots keep them. */
+  private CatalogueFile.Builder columns() {
+    var about = CatalogueFile.newBuilder().setImageColumns(table.count(IMAGES));
+    boolean range = table.has(ESTIMATE) && !table.has(LOW) && !table.has(HIGH);
+    for (Field field : List.of(RESERVE, LOW, HIGH, DESCRIPTION, CONDITION, CONSIGNOR, TAX_CODE)) {
+      if (!table.has(field) && !(range && List.of(LOW, HIGH).contains(field))) {
+        about.addAbsent(LotSpec.getDescriptor().findFieldByName(field.name()).getNumber());
+      }
+    }
+    return about;
   }
 
   private static @Nullable ZoneId zone(SaleView sale, Hints hints) {
@@ -148,28 +190,24 @@ public final class Catalogue {
         .setHighEstimate(Objects.requireNonNullElse(amounts.optional(ends.getLast()), 0L));
   }
 
-  /** A lot without a time of its own takes its turn, in the order of lot numbers. */
-  private void schedule(List<LotSpec.Builder> lots, Hints hints) {
+  /** Reads the lots' own times. The sale gives the others theirs, in the order of lot numbers. */
+  private void schedule(
+      List<Entry> entries, SaleView sale, Hints hints, CatalogueFile.Builder about) {
     Long first = firstClose(hints);
-    if (first == null && !table.has(ENDS) && !table.has(END_DATE)) {
+    Duration gap = hints.gap();
+    if (first != null) {
+      about.setFirstClose(first);
+    } else if (sale.getLots() == 0 && !table.has(ENDS) && !table.has(END_DATE)) {
       table.add(Fault.ofRow(0, "a timed sale needs a first close, or a column headed Ends At"));
-      return;
     }
-    record Turn(int index, LotOrder order) {}
-    var turns = new ArrayList<Turn>();
-    for (int i = 0; i < lots.size(); i++) {
-      turns.add(new Turn(i, new LotOrder(lots.get(i).getLot())));
+    if (gap != null) {
+      about.setGapMs(gap.toMillis());
     }
-    turns.sort(Comparator.comparing(Turn::order));
-    for (int turn = 0; turn < turns.size(); turn++) {
-      int index = turns.get(turn).index();
-      Row row = table.rows().get(index);
+    entries.sort(Comparator.comparing(Entry::order));
+    for (Entry entry : entries) {
+      Row row = entry.row();
       if (!table.cell(row, ENDS).isEmpty() || !table.cell(row, END_DATE).isEmpty()) {
-        lots.get(index).setEndsAt(ownTime(row));
-      } else if (first != null) {
-        lots.get(index).setEndsAt(first + turn * hints.gap().toMillis());
-      } else {
-        table.refuse(row, table.has(ENDS) ? ENDS : END_DATE, "needs a time, or give a first close");
+        entry.lot().setEndsAt(ownTime(row));
       }
     }
   }

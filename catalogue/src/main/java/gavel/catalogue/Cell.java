@@ -4,8 +4,12 @@ import java.text.Normalizer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** One cell, whatever kind of file it came from. */
-record Cell(Kind kind, String text) {
+/**
+ * One cell, whatever kind of file it came from.
+ *
+ * @param unit the currency or the percent sign that a workbook's format shows beside it, or ""
+ */
+record Cell(Kind kind, String text, String unit) {
   static final Cell EMPTY = new Cell(Kind.TEXT, "");
 
   /** How Excel is told to keep the zeros of 007 in a text file. */
@@ -25,7 +29,13 @@ record Cell(Kind kind, String text) {
     /** A workbook's date or time, in ISO 8601. */
     DATE,
     /** A formula that failed or was never calculated. */
-    ERROR
+    ERROR,
+    /** Covered by a merged cell that starts in another column. */
+    COVERED
+  }
+
+  Cell(Kind kind, String text) {
+    this(kind, text, "");
   }
 
   static Cell of(String written) {
@@ -77,6 +87,11 @@ record Cell(Kind kind, String text) {
       }
     }
     return true;
+  }
+
+  /** The cell as its sheet shows it, for a message. */
+  String shown() {
+    return (unit.equals("%") ? text : unit + text).replace('\n', ' ');
   }
 
   /** The text, without any grouping or empty decimals that a number format gave a whole number. */

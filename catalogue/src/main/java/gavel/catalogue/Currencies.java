@@ -1,35 +1,49 @@
 package gavel.catalogue;
 
+import static com.ibm.icu.util.Currency.NARROW_SYMBOL_NAME;
+
+import java.text.Normalizer;
 import java.util.Currency;
 import java.util.HashSet;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The signs and codes that may stand beside a sale's amounts, or in their headings. */
-final class Currencies {
+/** The signs, codes and names that may stand beside a sale's amounts, or in their headings. */
+public final class Currencies {
+  /** Those that have no minor unit, such as XXX and gold, are not money that a sale can be in. */
   private static final Set<String> CODES =
-      Currency.availableCurrencies().map(Currency::getCurrencyCode).collect(Collectors.toSet());
+      Currency.availableCurrencies()
+          .filter(currency -> currency.getDefaultFractionDigits() >= 0)
+          .map(Currency::getCurrencyCode)
+          .collect(Collectors.toSet());
 
-  /** In a heading: a sign anywhere, or a code at the end. */
+  private static final Map<String, String> SIGNS_BY_NAME =
+      Map.of("POUNDS", "£", "DOLLARS", "$", "EURO", "€", "EUROS", "€", "YEN", "¥", "PENCE", "p");
+
+  /** In a heading: a sign anywhere, or a code or a name at the end. */
   private static final Pattern IN_HEADING =
-      Pattern.compile("\\p{Sc}|(?<=[\\s_(\\[])\\p{Alpha}{3}(?=[)\\]]?$)");
+      Pattern.compile("\\p{Sc}|(?<=[\\s_(\\[])\\p{Alpha}{3,7}(?=[)\\]]?$)");
 
   private final String code;
   private final Set<String> marks = new HashSet<>();
 
+  /** Any three letters will do, since a sale that is stored may have a code that is none. */
   Currencies(String code) {
     this.code = code;
-    Currency currency = Currency.getInstance(code);
+    var currency = com.ibm.icu.util.Currency.getInstance(code);
     marks.add(normal(code));
     marks.add(normal(currency.getSymbol(Locale.ROOT)));
-    marks.add(
-        normal(
-            com.ibm.icu.util.Currency.getInstance(code)
-                .getName(Locale.ENGLISH, com.ibm.icu.util.Currency.NARROW_SYMBOL_NAME, null)));
+    marks.add(normal(currency.getName(Locale.ENGLISH, NARROW_SYMBOL_NAME, null)));
+  }
+
+  /** Whether ISO 4217 has this currency. */
+  public static boolean isCode(String code) {
+    return CODES.contains(code);
   }
 
   static String without(String heading) {
@@ -40,7 +54,7 @@ final class Currencies {
   static @Nullable String in(String heading) {
     Matcher mark = IN_HEADING.matcher(heading);
     while (mark.find()) {
-      if (mark.group().length() < 3 || CODES.contains(normal(mark.group()))) {
+      if (isMark(mark.group())) {
         return mark.group();
       }
     }
@@ -48,7 +62,9 @@ final class Currencies {
   }
 
   static boolean isMark(String text) {
-    return CODES.contains(normal(text)) || text.matches("\\p{Alpha}{0,3}\\p{Sc}");
+    return CODES.contains(normal(text))
+        || SIGNS_BY_NAME.containsKey(text.toUpperCase(Locale.ROOT))
+        || text.matches("\\p{Alpha}{0,3}\\p{Sc}");
   }
 
   boolean isOurs(String mark) {
@@ -60,6 +76,8 @@ final class Currencies {
   }
 
   private static String normal(String mark) {
-    return mark.replace(".", "").toUpperCase(Locale.ROOT);
+    String plain = Normalizer.normalize(mark, Normalizer.Form.NFKC);
+    String capitals = plain.replace(".", "").toUpperCase(Locale.ROOT);
+    return SIGNS_BY_NAME.getOrDefault(capitals, capitals);
   }
 }

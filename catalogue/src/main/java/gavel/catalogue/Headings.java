@@ -99,7 +99,9 @@ final class Headings {
     return new BadFile(
         0,
         "no header was found; the file must be CSV, TSV or xlsx, with a row that names "
-            + missing(new Row(0, List.of())).stream().map(Field::label).collect(joining(", ")));
+            + missing(new Row(0, List.of(), false)).stream()
+                .map(Field::label)
+                .collect(joining(", ")));
   }
 
   private static String key(String heading) {

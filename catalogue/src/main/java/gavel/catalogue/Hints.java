@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param decimalComma whether 1,50 is one and a half
  * @param dayFirst whether 01/07/2030 is in July
+ * @param withHidden whether a workbook's hidden rows count
  * @param firstClose as written, for it is read like a cell
  */
 public record Hints(
@@ -23,15 +24,15 @@ public record Hints(
     @Nullable String sheet,
     @Nullable Boolean decimalComma,
     @Nullable Boolean dayFirst,
+    @Nullable Boolean withHidden,
     @Nullable ZoneId zone,
     @Nullable String firstClose,
-    Duration gap) {
+    @Nullable Duration gap) {
 
   /** The names that {@link #parse} asks for. */
   public static final List<String> NAMES =
-      List.of("encoding", "sheet", "decimal", "dates", "zone", "first_close", "gap");
+      List.of("encoding", "sheet", "decimal", "dates", "hidden", "zone", "first_close", "gap");
 
-  private static final Duration DEFAULT_GAP = Duration.ofSeconds(30);
   private static final Pattern GAP = Pattern.compile("(\\d{1,6}) ?(ms|s|m|h)");
 
   /**
@@ -48,9 +49,10 @@ public record Hints(
         sheet.isEmpty() ? null : sheet,
         choice("decimal", values.apply("decimal"), "comma", "point"),
         choice("dates", values.apply("dates"), "dmy", "mdy"),
+        choice("hidden", values.apply("hidden"), "import", "skip"),
         zone(values.apply("zone")),
         firstClose.isEmpty() ? null : firstClose,
-        gap.isEmpty() ? DEFAULT_GAP : gap(gap));
+        gap.isEmpty() ? null : gap(gap));
   }
 
   private static @Nullable Boolean choice(String name, String value, String yes, String no) {

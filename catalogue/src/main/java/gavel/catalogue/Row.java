@@ -5,9 +5,9 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** One row of a file, numbered from 1 as a spreadsheet shows it. */
-record Row(int number, List<Cell> cells) {
+record Row(int number, List<Cell> cells, boolean hidden) {
   private static final int MAX_ROWS = 200_000;
-  private static final int MAX_CELLS = 8_000_000;
+  static final int MAX_CELLS = 8_000_000;
 
   /** Reads a sheet's rows, leaving out the empty ones. */
   static List<Row> collect(Stream<Row> source) throws BadFile {

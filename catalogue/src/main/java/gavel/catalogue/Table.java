@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.dhatim.fastexcel.reader.CellAddress;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 final class Table {
   private static final int MAX_FAULTS = 10_000;
   private static final int QUOTED_CHARS = 40;
+  private static final Pattern THOUSANDS =
+      Pattern.compile("\\D*[1-9]\\d{0,2},\\d{3}(\\.\\d+)?\\D*");
 
   /** Turns a cell that is not empty into a value. */
   interface Reader<T> {
@@ -32,11 +35,8 @@ final class Table {
   }
 
   static Table read(byte[] file, Hints hints, Headings headings) throws BadFile {
-    boolean workbook = Workbook.isOne(file);
-    List<Row> all =
-        workbook
-            ? Workbook.read(file, hints.sheet(), headings)
-            : TextFile.read(file, hints.encoding(), headings);
+    TextFile text = Workbook.isOne(file) ? null : TextFile.read(file, hints.encoding(), headings);
+    List<Row> all = text == null ? Workbook.read(file, hints.sheet(), headings) : text.rows();
     Row header = headings.find(all);
     if (header == null) {
       throw headings.notFound();
@@ -48,13 +48,17 @@ final class Table {
             all.stream()
                 .filter(row -> row.number() > header.number())
                 .filter(row -> !row.cells().equals(header.cells()))
+                .filter(row -> !(row.hidden() && Boolean.FALSE.equals(hints.withHidden())))
                 .toList());
     table.findColumns(headings);
     if (table.rows.isEmpty()) {
       throw new BadFile(header.number(), "there is nothing under the header");
     }
-    if (!workbook) {
-      table.refuseOverflow();
+    if (text != null) {
+      table.refuseOverflow(text.separator());
+    }
+    if (hints.withHidden() == null) {
+      table.rows.stream().filter(Row::hidden).forEach(table::refuseHidden);
     }
     return table;
   }
@@ -90,19 +94,59 @@ final class Table {
   }
 
   /** An unquoted 1,200 would otherwise be read as 1, and push 200 into the next column. */
-  private void refuseOverflow() {
-    int width = header.cells().size();
-    while (header.cell(width - 1).isEmpty()) {
-      width--;
+  private void refuseOverflow(char separator) {
+    int named = header.cells().size();
+    while (header.cell(named - 1).isEmpty()) {
+      named--;
     }
+    int usual = usualWidth(separator);
     for (Row row : rows) {
-      for (int column = width; column < row.cells().size(); column++) {
-        if (!row.cell(column).isEmpty()) {
-          refuse(row, column, "is beyond the last heading; a cell with a separator needs quotes");
-          break;
-        }
+      int column = named;
+      while (column < row.cells().size() && row.cell(column).isEmpty()) {
+        column++;
+      }
+      if (column < row.cells().size()) {
+        refuse(row, column, "is beyond the last heading; a cell with a separator needs quotes");
+      } else if (row.cells().size() > usual) {
+        add(
+            Fault.ofRow(
+                row.number(),
+                "the row has %d cells and the header %d; quote any cell with a separator, such as \"1,200\", or delete the separators at the end"
+                    .formatted(row.cells().size(), header.cells().size())));
       }
     }
+  }
+
+  /**
+   * Some programs end every row but the header with a separator. It takes two rows to show that,
+   * and one of them must have no cells that could be the halves of an amount.
+   */
+  private int usualWidth(char separator) {
+    int least = rows.stream().mapToInt(row -> row.cells().size()).min().orElseThrow();
+    boolean habit =
+        least > header.cells().size()
+            && rows.size() > 1
+            && (separator != ',' || !rows.stream().allMatch(Table::maySplitAnAmount));
+    return habit ? least : header.cells().size();
+  }
+
+  private static boolean maySplitAnAmount(Row row) {
+    for (int column = 1; column < row.cells().size(); column++) {
+      if (THOUSANDS
+          .matcher(row.cell(column - 1).text() + "," + row.cell(column).text())
+          .matches()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A filter hides rows that are still meant, and a person hides those that are not. */
+  private void refuseHidden(Row row) {
+    add(
+        Fault.ofRow(
+            row.number(),
+            "the row is hidden; show or delete it, or say whether to skip or import hidden rows"));
   }
 
   List<Row> rows() {
@@ -115,6 +159,11 @@ final class Table {
 
   boolean has(Field field) {
     return columns.containsKey(field.name());
+  }
+
+  /** How many columns a repeated field has. */
+  int count(Field field) {
+    return columns.getOrDefault(field.name(), List.of()).size();
   }
 
   Row header() {
@@ -167,6 +216,9 @@ final class Table {
       if (cell.kind() == Cell.Kind.ERROR) {
         throw new Unreadable("is a formula without a result");
       }
+      if (cell.kind() == Cell.Kind.COVERED) {
+        throw new Unreadable("is merged with another column; unmerge it");
+      }
       if (cell.text().indexOf('\uFFFD') >= 0) {
         throw new Unreadable(
             "has a character that cannot be read; retype it, or give the encoding");
@@ -187,7 +239,7 @@ final class Table {
   }
 
   private void refuse(Row row, int column, String message) {
-    String text = row.cell(column).text().replace('\n', ' ');
+    String text = row.cell(column).shown();
     String shown = text.length() > QUOTED_CHARS ? text.substring(0, QUOTED_CHARS) + "..." : text;
     add(fault(row, column, (text.isEmpty() ? "this cell " : "\"" + shown + "\" ") + message));
   }

@@ -1,6 +1,6 @@
 package gavel.catalogue;
 
-import com.ibm.icu.text.CharsetDetector;
+import com.glaforge.i18n.io.CharsetToolkit;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.Charset;
@@ -14,17 +14,12 @@ import org.apache.commons.csv.CSVRecord;
 import org.jspecify.annotations.Nullable;
 
 /** Reads CSV and its relatives. The separator is the one that reveals the header. */
-final class TextFile {
+record TextFile(List<Row> rows, char separator) {
   private static final List<Character> SEPARATORS = List.of(',', '\t', ';', '|');
+  private static final Charset WINDOWS = Charset.forName("windows-1252");
 
-  private TextFile() {}
-
-  static List<Row> read(byte[] file, @Nullable Charset encoding, Headings headings) throws BadFile {
-    String text = encoding == null ? decoder().getString(file, null) : new String(file, encoding);
-    if (text == null) {
-      throw new BadFile(
-          0, "the file is not text in UTF-8, UTF-16 or Windows-1252; give its encoding");
-    }
+  static TextFile read(byte[] file, @Nullable Charset encoding, Headings headings) throws BadFile {
+    String text = new String(file, encoding == null ? encoding(file) : encoding);
     String content = text.startsWith("\uFEFF") ? text.substring(1) : text;
     char best = ',';
     int bestScore = 0;
@@ -40,7 +35,7 @@ final class TextFile {
     }
     CSVParser parser = parser(content, best);
     try {
-      return Row.collect(rows(parser));
+      return new TextFile(Row.collect(rows(parser)), best);
     } catch (UncheckedIOException e) {
       throw new BadFile(
           (int) parser.getRecordNumber() + 1,
@@ -48,14 +43,9 @@ final class TextFile {
     }
   }
 
-  /** Left to choose among all that it knows, ICU takes some short Western files for others. */
-  @SuppressWarnings("deprecation")
-  private static CharsetDetector decoder() {
-    var detector = new CharsetDetector();
-    for (String name : CharsetDetector.getAllDetectableCharsets()) {
-      detector.setDetectableCharset(name, name.startsWith("UTF-") || name.equals("ISO-8859-1"));
-    }
-    return detector;
+  /** The library does not look at the last six bytes that it is given. */
+  private static Charset encoding(byte[] file) {
+    return new CharsetToolkit(Arrays.copyOf(file, file.length + 6), WINDOWS).guessEncoding();
   }
 
   /** The first rows, as far as they can be read with this separator. */
@@ -88,6 +78,8 @@ final class TextFile {
 
   private static Row row(CSVRecord record) {
     return new Row(
-        (int) record.getRecordNumber(), Arrays.stream(record.values()).map(Cell::of).toList());
+        (int) record.getRecordNumber(),
+        Arrays.stream(record.values()).map(Cell::of).toList(),
+        false);
   }
 }

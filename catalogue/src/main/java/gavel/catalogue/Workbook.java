@@ -1,5 +1,7 @@
 package gavel.catalogue;
 
+import static java.lang.Integer.parseInt;
+
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -12,12 +14,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
+import javax.xml.stream.XMLStreamException;
 import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
 import org.apache.commons.compress.archivers.zip.ZipFile;
 import org.apache.commons.io.IOUtils;
@@ -36,12 +40,15 @@ final class Workbook {
   /** Excel shows 15 digits. Any beyond them are the noise of binary fractions. */
   private static final MathContext SHOWN_DIGITS = new MathContext(15);
 
-  private static final Pattern LITERALS = Pattern.compile("\"[^\"]*\"|\\[[^]]*]|[\\\\_*].|General");
-  private static final Pattern DATE_PARTS = Pattern.compile("(?i)[ymdhs]");
+  /** How a workbook writes a character that XML cannot hold, or would not keep. */
+  private static final Pattern ESCAPE = Pattern.compile("_x(\\p{XDigit}{4})_");
 
-  private final Map<String, Boolean> isDateFormat = new HashMap<>();
+  private final ZipFile zip;
+  private final Map<String, NumberFormat> formats = new HashMap<>();
 
-  private Workbook() {}
+  private Workbook(ZipFile zip) {
+    this.zip = zip;
+  }
 
   static boolean isOne(byte[] file) {
     return file.length >= 8
@@ -53,14 +60,14 @@ final class Workbook {
       throw new BadFile(
           0, "this is an old .xls workbook, or has a password; save it as plain xlsx");
     }
-    try {
-      requireSound(file);
+    try (ZipFile zip = ZipFile.builder().setByteArray(file).get()) {
+      requireSound(zip);
       var options =
           new ReadingOptions(/* withCellFormat= */ true, /* cellInErrorIfParseError= */ true);
       try (var book = new ReadableWorkbook(new ByteArrayInputStream(file), options)) {
-        return new Workbook().read(book.getSheets().toList(), sheet, headings);
+        return new Workbook(zip).read(book.getSheets().toList(), sheet, headings);
       }
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | XMLStreamException | RuntimeException e) {
       // The library reports damage with exceptions of many kinds.
       throw new BadFile(0, "the file is damaged, or is not an xlsx workbook; save it again");
     }
@@ -70,32 +77,30 @@ final class Workbook {
    * A small zip file can unpack to more than a gateway's memory, and may lie about its size. The
    * library checks no checksum, so one flipped bit could change a price.
    */
-  private static void requireSound(byte[] file) throws IOException, BadFile {
+  private static void requireSound(ZipFile zip) throws IOException, BadFile {
     long room = MAX_UNPACKED_BYTES;
-    try (ZipFile zip = ZipFile.builder().setByteArray(file).get()) {
-      for (var entries = zip.getEntries(); entries.hasMoreElements(); ) {
-        ZipArchiveEntry entry = entries.nextElement();
-        // For other methods the library looks for codecs that are not here, and throws an Error.
-        if (entry.getMethod() != ZipEntry.DEFLATED && entry.getMethod() != ZipEntry.STORED) {
-          throw new ZipException(entry.getName() + " is not compressed as a workbook is");
-        }
-        var checked = new CheckedInputStream(zip.getInputStream(entry), new CRC32());
-        var part = BoundedInputStream.builder().setInputStream(checked);
-        try (var bounded = part.setMaxCount(room + 1).get()) {
-          room -= IOUtils.consume(bounded);
-        }
-        if (room < 0) {
-          throw new BadFile(0, "the workbook unpacks to over 256 MB; split it, or save it as CSV");
-        }
-        if (checked.getChecksum().getValue() != entry.getCrc()) {
-          throw new ZipException(entry.getName() + " does not match its checksum");
-        }
+    for (var entries = zip.getEntries(); entries.hasMoreElements(); ) {
+      ZipArchiveEntry entry = entries.nextElement();
+      // For other methods the library looks for codecs that are not here, and throws an Error.
+      if (entry.getMethod() != ZipEntry.DEFLATED && entry.getMethod() != ZipEntry.STORED) {
+        throw new ZipException(entry.getName() + " is not compressed as a workbook is");
+      }
+      var checked = new CheckedInputStream(zip.getInputStream(entry), new CRC32());
+      var part = BoundedInputStream.builder().setInputStream(checked);
+      try (var bounded = part.setMaxCount(room + 1).get()) {
+        room -= IOUtils.consume(bounded);
+      }
+      if (room < 0) {
+        throw new BadFile(0, "the workbook unpacks to over 256 MB; split it, or save it as CSV");
+      }
+      if (checked.getChecksum().getValue() != entry.getCrc()) {
+        throw new ZipException(entry.getName() + " does not match its checksum");
       }
     }
   }
 
   private List<Row> read(List<Sheet> sheets, @Nullable String named, Headings headings)
-      throws IOException, BadFile {
+      throws IOException, XMLStreamException, BadFile {
     var complete = new ArrayList<Sheet>();
     Sheet nearest = null;
     for (Sheet sheet : sheets) {
@@ -122,7 +127,7 @@ final class Workbook {
       throw new BadFile(0, "there is no such sheet; choose one of " + names(sheets));
     }
     try (Stream<Row> rows = rows(chosen)) {
-      return Row.collect(rows);
+      return MergedCells.spread(Row.collect(rows), zip, chosen);
     }
   }
 
@@ -133,7 +138,8 @@ final class Workbook {
   private Stream<Row> rows(Sheet sheet) throws IOException {
     return sheet
         .openStream()
-        .map(row -> new Row(row.getRowNum(), row.stream().map(this::cell).toList()));
+        .map(
+            row -> new Row(row.getRowNum(), row.stream().map(this::cell).toList(), row.isHidden()));
   }
 
   private Cell cell(org.dhatim.fastexcel.reader.@Nullable Cell cell) {
@@ -148,27 +154,29 @@ final class Workbook {
     }
     return cell.getType() == CellType.ERROR
         ? new Cell(Cell.Kind.ERROR, Objects.requireNonNullElse(cell.getRawValue(), "#ERROR"))
-        : Cell.of(cell.getText());
+        : Cell.of(unescape(cell.getText()));
+  }
+
+  private static String unescape(String text) {
+    return text.contains("_x")
+        ? ESCAPE
+            .matcher(text)
+            .replaceAll(
+                code -> Matcher.quoteReplacement(Character.toString(parseInt(code.group(1), 16))))
+        : text;
   }
 
   private Cell number(org.dhatim.fastexcel.reader.Cell cell, BigDecimal number) {
     if (Math.abs(number.scale()) > 400) {
       return new Cell(Cell.Kind.ERROR, number.toString());
     }
-    String format = Objects.requireNonNullElse(cell.getDataFormatString(), "");
-    if (isDateFormat.computeIfAbsent(format, Workbook::showsDate)) {
-      return date(cell.asDate(), number, format);
+    String code = Objects.requireNonNullElse(cell.getDataFormatString(), "");
+    NumberFormat format = formats.computeIfAbsent(code, NumberFormat::of);
+    if (format.date()) {
+      return date(cell.asDate(), number, code);
     }
-    String text = number.round(SHOWN_DIGITS).stripTrailingZeros().toPlainString();
-    // Lot 007 is often the number 7, shown with zeros.
-    if (format.startsWith("00") && format.matches("0+") && text.matches("\\d+")) {
-      text = "0".repeat(Math.max(0, format.length() - text.length())) + text;
-    }
-    return new Cell(Cell.Kind.NUMBER, text);
-  }
-
-  private static boolean showsDate(String format) {
-    return DATE_PARTS.matcher(LITERALS.matcher(format).replaceAll("")).find();
+    BigDecimal shown = number.round(SHOWN_DIGITS).stripTrailingZeros();
+    return new Cell(Cell.Kind.NUMBER, format.pad(shown), format.unit());
   }
 
   private static Cell date(LocalDateTime stored, BigDecimal days, String format) {

@@ -58,6 +58,12 @@ class BidderListTest {
   }
 
   @Test
+  void oneNumberWithAndWithoutZerosIsListedTwice() {
+    assertThat(faults(() -> read("Bidder\n007\n7\nb07\nb7")))
+        .containsExactly("A3: \"7\" is already in row 2");
+  }
+
+  @Test
   void aRowOfTotalsIsNoBidder() {
     assertThat(faults(() -> read("Bidder,Limit\nann,5\nTotal,5")))
         .containsExactly("A3: \"Total\" is not an id; delete any row of totals or notes");

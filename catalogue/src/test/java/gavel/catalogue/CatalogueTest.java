@@ -63,12 +63,16 @@ class CatalogueTest {
         argumentSet("a title above", "Spring Sale; lots,,\nTitle\n\n" + CLEAN),
         argumentSet("empty rows", CLEAN.replace("\n", "\n\n,,,,\n")),
         argumentSet("trailing separators", CLEAN.replace("\n", ",,\n")),
+        argumentSet(
+            "separators after all but the header",
+            CLEAN.replace("\n", ",\n").replace(header + ",", header).replace(",100,", ",100.0,")),
         argumentSet("a Mac's accents", Normalizer.normalize(CLEAN, Normalizer.Form.NFD)),
         argumentSet("no-break spaces", CLEAN.replace(' ', '\u00A0')),
         argumentSet("wide digits", CLEAN.replace('7', '７')),
         argumentSet("short rows", CLEAN.replace(",,,\n", "\n")),
         argumentSet("a repeated header", CLEAN.replace("007", header + "\n007")),
         argumentSet("zeros guarded from Excel", CLEAN.replace("007", "=\"007\"")),
+        argumentSet("zeros after an apostrophe", CLEAN.replace("007", "'007")),
         argumentSet("no reserve in words", CLEAN.replace("50.50,", "50.50,No reserve")),
         argumentSet(
             "other headings",
@@ -92,6 +96,60 @@ class CatalogueTest {
   void encodings(String encoding) throws BadFile {
     byte[] file = CLEAN.getBytes(Charset.forName(encoding));
     assertThat(Catalogue.read(file, LIVE, hints()).items()).isEqualTo(LOTS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"windows-1252", "UTF-8"})
+  void oneOddCharacterIsReadRightWhereverItIs(String encoding) throws BadFile {
+    for (String title : List.of("Sèvres", "Artist’s proof", "500 €", "Fabergé")) {
+      for (int before : List.of(0, 20, 2_000)) {
+        var file = new StringBuilder("Lot,Opening,Title\n");
+        for (int lot = 1; lot <= before; lot++) {
+          file.append(lot).append(",5,The case is of oak and there are some marks on the top\n");
+        }
+        byte[] bytes =
+            file.append("0,5,").append(title).toString().getBytes(Charset.forName(encoding));
+        assertThat(Catalogue.read(bytes, LIVE, hints()).items().getLast().getTitle())
+            .isEqualTo(title);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1,Vase,1,200,",
+        "1,Vase,12,50,",
+        "1,Vase,1,200,\n2,Rug,£2,500,",
+        "1,Chair, 1900,50,\n2,Rug,50,"
+      })
+  void aSeparatorInACellIsRefusedThoughOnlyAnEmptyCellIsPushedOut(String rows) {
+    assertThat(faults(() -> lots("Lot,Title,Opening,Reserve\n" + rows, LIVE)))
+        .first()
+        .asString()
+        .startsWith("2: the row has 5 cells and the header 4");
+  }
+
+  @Test
+  void oneLotWithAndWithoutZerosIsListedTwice() throws BadFile {
+    assertThat(faults(() -> lots("Lot,Title,Opening\n007a,a,5\n7A,a,5", LIVE)))
+        .containsExactly("A3: \"7A\" is already in row 2");
+    assertThat(lots("Lot,Title,Opening\n1.01,a,5\n1.1,a,5\n1.10,a,5", LIVE)).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"2-Jan", "Jan-45", "01/02/2027", "01. Okt", "3:00 AM"})
+  void aLotThatBecameADateOrATimeIsRefused(String lot) {
+    assertThat(faults(() -> lots("Lot,Title,Opening\n" + lot + ",a,5", LIVE)))
+        .singleElement()
+        .asString()
+        .contains("was changed by the spreadsheet");
+  }
+
+  @Test
+  void aSaleStoredWithACurrencyThatIsNoneStillImports() throws BadFile {
+    var yen = LIVE.toBuilder().setTerms(LIVE.getTerms().toBuilder().setCurrency("YEN")).build();
+    assertThat(lots("Lot,Title,Opening\n1,a,YEN 5", yen).getFirst().getOpening()).isEqualTo(500);
   }
 
   @Test
@@ -142,6 +200,9 @@ class CatalogueTest {
             fault -> assertThat(fault).startsWith("1: a column must be headed one of [Opening"));
     assertThat(faults(() -> lots("Lot,Title,Opening (USD)\n1,a,5", LIVE)))
         .containsExactly("C1: \"Opening (USD)\" is not in the sale's currency, GBP");
+    assertThat(faults(() -> lots("Lot,Title,Opening (euros),Reserve (pence)\n1,a,5", LIVE)))
+        .hasSize(2)
+        .allMatch(fault -> fault.endsWith("is not in the sale's currency, GBP"));
   }
 
   @Test

@@ -3,6 +3,7 @@ package gavel.catalogue;
 import static gavel.catalogue.Samples.LONDON;
 import static gavel.catalogue.Samples.faults;
 import static gavel.catalogue.Samples.lots;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.protocol.auction.LotSpec;
@@ -94,15 +95,12 @@ class ClosingTimesTest {
   }
 
   @Test
-  void lotsCloseAGapApartInNaturalOrderUnlessTheyHaveTheirOwnTime() throws BadFile {
-    String file = HEADER + "27A|a|5\n10|a|5\n2|a|5\n27|a|5\n30|a|5|2030-01-02 09:00";
-    assertThat(ends(lots(file, LONDON, "first_close=2030-01-01 19:00", "gap=2m")))
-        .containsExactly(
-            "2030-01-01T19:06:00Z",
-            "2030-01-01T19:02:00Z",
-            "2030-01-01T19:00:00Z",
-            "2030-01-01T19:04:00Z",
-            "2030-01-02T09:00:00Z");
+  void aTimedSalesLotsAreListedInNaturalOrderAndStillLeadBackToTheirRows() throws BadFile {
+    String file = HEADER + "27A|a|5\n10|a|5\n2|a|5";
+    var listing =
+        Catalogue.read(file.getBytes(UTF_8), LONDON, Samples.hints("first_close=2030-01-01 19:00"));
+    assertThat(listing.items()).map(LotSpec::getLot).containsExactly("2", "10", "27A");
+    assertThat(listing.row(0)).isEqualTo(4);
   }
 
   @Test

@@ -18,6 +18,8 @@ import java.util.zip.ZipOutputStream;
 import org.dhatim.fastexcel.Workbook;
 import org.dhatim.fastexcel.Worksheet;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WorkbookTest {
   private static byte[] workbook(Consumer<Workbook> content) throws IOException {
@@ -64,6 +66,106 @@ class WorkbookTest {
                 .setOpening(330)
                 .setEndsAt(Instant.parse("2030-07-01T18:10:00Z").toEpochMilli())
                 .build());
+  }
+
+  /** The sample's sheet with more lots, numbered 5 and 6 like their rows, and then altered. */
+  private static byte[] threeLots(Consumer<Worksheet> alter) throws IOException {
+    return workbook(
+        book -> {
+          book.newWorksheet("Cover");
+          Worksheet sheet = catalogue(book, "Vase");
+          for (int row = 4; row <= 5; row++) {
+            sheet.value(row, 1, row + 1);
+            sheet.value(row, 2, "Rug");
+            sheet.value(row, 3, 50);
+          }
+          alter.accept(sheet);
+        });
+  }
+
+  private static List<LotSpec> lots(byte[] file, String... hints) throws BadFile {
+    return Catalogue.read(file, LIVE, hints(hints)).items();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\"$\"#,##0",
+        "\\$0.00",
+        "[$$-409]#,##0.00",
+        "#,##0.00\\ [$€-407]",
+        "_-* #,##0\\ \"€\"_-;\\-* #,##0\\ \"€\"_-",
+        "[$CHF] 0",
+        "0 \"USD\"",
+        "0 [$kr-414]"
+      })
+  void anAmountFormattedInAnotherCurrencyIsRefused(String format) throws IOException {
+    byte[] file = threeLots(sheet -> sheet.style(4, 3).format(format).set());
+    assertThat(faults(() -> lots(file)))
+        .singleElement()
+        .asString()
+        .startsWith("D5")
+        .contains("is not in the sale's currency, GBP");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"[$£-809]#,##0", "[$-809]0.00", "[$GBP] 0", "#,##0_€", "0 \"each\""})
+  void otherFormatsLeaveAnAmountAsItIs(String format) throws Exception {
+    byte[] file = threeLots(sheet -> sheet.style(4, 3).format(format).set());
+    assertThat(lots(file).get(1).getOpening()).isEqualTo(5_000);
+  }
+
+  @Test
+  void aPercentageIsNoAmount() throws IOException {
+    byte[] file = threeLots(sheet -> sheet.style(4, 3).format("0%").set());
+    assertThat(faults(() -> lots(file))).singleElement().asString().contains("a percentage");
+  }
+
+  @Test
+  void aLotKeepsTheDecimalsThatItsFormatShows() throws Exception {
+    byte[] file =
+        threeLots(
+            sheet -> {
+              sheet.value(4, 1, 1.1);
+              sheet.range(4, 1, 5, 1).style().format("0.00").set();
+            });
+    assertThat(lots(file)).map(LotSpec::getLot).containsExactly("007", "1.10", "6");
+  }
+
+  @Test
+  void aMergedCellReachesEveryRowThatItSpans() throws Exception {
+    byte[] file =
+        threeLots(
+            sheet -> {
+              sheet.range(0, 0, 0, 5).merge();
+              sheet.value(3, 4, 900);
+              sheet.range(3, 4, 4, 4).merge();
+            });
+    assertThat(lots(file)).map(LotSpec::getReserve).containsExactly(90_000L, 90_000L, 0L);
+  }
+
+  @Test
+  void aCellMergedAcrossTwoFieldsIsRefused() throws IOException {
+    byte[] file = threeLots(sheet -> sheet.range(4, 3, 4, 4).merge());
+    assertThat(faults(() -> lots(file)))
+        .containsExactly("E5: this cell is merged with another column; unmerge it");
+  }
+
+  @Test
+  void escapedCharactersAreDecoded() throws Exception {
+    byte[] file = threeLots(sheet -> sheet.value(4, 2, "Oak_x000D_\ncoffer _x005F_x0041_"));
+    assertThat(lots(file).get(1).getTitle()).isEqualTo("Oak coffer _x0041_");
+  }
+
+  @Test
+  void hiddenRowsNeedAChoice() throws Exception {
+    byte[] file = threeLots(sheet -> sheet.hideRow(4));
+    assertThat(faults(() -> lots(file)))
+        .singleElement()
+        .asString()
+        .startsWith("5: the row is hidden");
+    assertThat(lots(file, "hidden=skip")).map(LotSpec::getLot).containsExactly("007", "6");
+    assertThat(lots(file, "hidden=import")).hasSize(3);
   }
 
   @Test
