@@ -6,8 +6,6 @@ import gavel.auction.ImportSteps;
 import gavel.catalogue.BadFile;
 import gavel.catalogue.Catalogue;
 import gavel.catalogue.Hints;
-import gavel.protocol.auction.Command;
-import gavel.protocol.auction.PutLots;
 import gavel.protocol.auction.SaleTerms;
 import gavel.protocol.auction.SaleView;
 
@@ -26,9 +24,8 @@ final class CatalogueRehearsal {
     var sale = SaleView.newBuilder().setTerms(SaleTerms.newBuilder().setCurrency("GBP")).build();
     Hints hints = Hints.parse(name -> name.equals("first_close") ? "2099-01-01T12:00Z" : "");
     try {
-      var lots = Catalogue.read(file.toString().getBytes(ISO_8859_1), sale, hints).items();
-      var whole = Command.newBuilder().setPutLots(PutLots.newBuilder().addAllLots(lots));
-      return ImportSteps.of(whole.build()).size();
+      var listing = Catalogue.read(file.toString().getBytes(ISO_8859_1), sale, hints);
+      return ImportSteps.of(listing.command()).size();
     } catch (BadFile e) {
       throw new IllegalStateException("the made-up catalogue was refused: " + e.faults(), e);
     }

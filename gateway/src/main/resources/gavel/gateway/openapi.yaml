@@ -125,6 +125,7 @@ paths:
         - $ref: "#/components/parameters/sheet"
         - $ref: "#/components/parameters/decimal"
         - $ref: "#/components/parameters/dates"
+        - $ref: "#/components/parameters/hidden"
         - $ref: "#/components/parameters/zone"
         - $ref: "#/components/parameters/first_close"
         - $ref: "#/components/parameters/gap"
@@ -558,6 +559,7 @@ paths:
         - $ref: "#/components/parameters/sheet"
         - $ref: "#/components/parameters/decimal"
         - $ref: "#/components/parameters/dates"
+        - $ref: "#/components/parameters/hidden"
         - $ref: "#/components/parameters/zone"
         - $ref: "#/components/parameters/first_close"
         - $ref: "#/components/parameters/gap"
@@ -807,6 +809,11 @@ components:
       in: query
       description: The order of day and month, where the file leaves it in doubt.
       schema: {enum: [dmy, mdy]}
+    hidden:
+      name: hidden
+      in: query
+      description: What to do with a workbook's hidden rows, which are otherwise refused.
+      schema: {enum: [skip, import]}
     zone:
       name: zone
       in: query
@@ -820,8 +827,8 @@ components:
     gap:
       name: gap
       in: query
-      description: The time between closes.
-      schema: {type: string, default: 30s}
+      description: The time between closes. Without it lots keep their spacing, which in a new sale is 30s.
+      schema: {type: string}
 
   schemas:
     Id: {type: string, minLength: 1, maxLength: 128}
@@ -967,7 +974,23 @@ components:
         dry_run: {type: boolean}
         rows: {type: integer, format: int64}
         approved: {type: integer, format: int64}
+        still_declined: {type: integer, format: int64}
         ignored_columns: {type: array, items: {type: string}}
+        changes:
+          type: array
+          description: In a dry run, each change to the money, status or time of a lot or bidder that the sale has.
+          items: {$ref: "#/components/schemas/Change"}
+    Change:
+      type: object
+      required: [id, field, from, to]
+      additionalProperties: false
+      properties:
+        row: {type: integer, format: int64}
+        id: {$ref: "#/components/schemas/Id"}
+        field:
+          enum: [opening, reserve, low_estimate, high_estimate, tax_code, consignor, ends_at, status, limit, paddle]
+        from: {type: [integer, string, "null"], description: An integer is an amount in minor units.}
+        to: {type: [integer, string, "null"]}
     Event:
       type: object
       required: [type, sequence, at]
@@ -1217,6 +1240,7 @@ components:
       allOf: [{$ref: "#/components/schemas/BidderFields"}]
       unevaluatedProperties: false
       properties:
+        create: {type: boolean, description: Refuse an id that is registered already with 409 bidder_exists.}
         reason: {type: string}
     BidderSpec:
       type: object

@@ -8,6 +8,7 @@ import gavel.gateway.json.Fields;
 import gavel.gateway.json.LotJson;
 import gavel.gateway.json.Problem;
 import gavel.gateway.json.SaleJson;
+import gavel.protocol.auction.Change;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Imported;
 import gavel.protocol.auction.PutLots;
@@ -16,6 +17,7 @@ import gavel.protocol.auction.Result;
 import gavel.protocol.auction.SaleView;
 import gavel.protocol.wire.Topic;
 import io.netty.handler.codec.http.FullHttpResponse;
+import java.util.List;
 import java.util.function.Supplier;
 
 /** Cataloguing lots, reading them and bidding on them. */
@@ -99,23 +101,27 @@ final class LotRoutes {
   /** Sends the list of lots or bidders that a worker reads from the request. */
   static void putList(Call call, Supplier<Command> list) {
     call.offLane(
-        () -> new Import(call, list.get(), result -> Call.respond(result, LotRoutes::imported)),
+        () ->
+            new Import(
+                call,
+                list.get(),
+                (result, changes) -> Call.respond(result, saved -> imported(saved, changes))),
         Import::start);
   }
 
   private static Command putLots(Request request, SaleView sale) {
     var zone = SaleJson.zone(sale);
-    var lots = PutLots.newBuilder().setDryRun(request.flag("dry_run"));
+    var lots = PutLots.newBuilder();
     for (Fields lot : Fields.parseArray(request.body(), Limits.MAX_LIST)) {
       lots.addLots(LotJson.spec(lot.id("lot"), lot, zone));
     }
     return request.command().setPutLots(lots).build();
   }
 
-  private static FullHttpResponse imported(Result result) {
+  private static FullHttpResponse imported(Result result, List<Change> changes) {
     Imported imported = result.getImported();
     return Responses.saved(
         imported.getCreated() > 0 && !imported.getDryRun(),
-        out -> SaleJson.imported(out, imported));
+        out -> SaleJson.imported(out, imported, changes, _ -> 0));
   }
 }
