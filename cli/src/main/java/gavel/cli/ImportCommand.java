@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import gavel.cli.Api.Answer;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,7 +47,9 @@ final class ImportCommand implements Callable<Integer> {
   @Option(names = "--first-close", paramLabel = "TIME", description = "When the first lot closes.")
   @Nullable String firstClose;
 
-  @Option(names = "--gap", description = "The time between closes; 30s unless given.")
+  @Option(
+      names = "--gap",
+      description = "The time between closes, if not as it is; 30s in a new sale.")
   @Nullable String gap;
 
   @Option(names = "--zone", description = "Of local times, if not the sale's: Europe/London.")
@@ -63,6 +66,9 @@ final class ImportCommand implements Callable<Integer> {
 
   @Option(names = "--sheet", description = "The workbook's sheet, if several could be meant.")
   @Nullable String sheet;
+
+  @Option(names = "--hidden", paramLabel = "skip|import", description = "A workbook's hidden rows.")
+  @Nullable String hidden;
 
   @Mixin ClusterFolder folder;
 
@@ -98,6 +104,7 @@ final class ImportCommand implements Callable<Integer> {
       answer.body().path("errors").forEach(this::printFault);
       throw new Failure(answer.detail());
     }
+    printChanges(answer.body().path("changes"), api, salePath);
     printSummary(answer.body());
     return 0;
   }
@@ -150,6 +157,7 @@ final class ImportCommand implements Callable<Integer> {
     add(query, "decimal", decimal);
     add(query, "encoding", encoding);
     add(query, "sheet", sheet);
+    add(query, "hidden", hidden);
     return query.toString();
   }
 
@@ -198,6 +206,34 @@ final class ImportCommand implements Callable<Integer> {
     System.err.println(line.append(": ").append(fault.get("message").asString()));
   }
 
+  private void printChanges(JsonNode changes, Api api, String salePath) {
+    if (changes.isEmpty()) {
+      return;
+    }
+    Answer terms = api.get(salePath);
+    if (!terms.ok()) {
+      throw new Failure(terms.detail());
+    }
+    for (JsonNode change : changes) {
+      System.out.printf(
+          "Row %d, %s %s: %s from %s to %s%n",
+          change.path("row").asInt(),
+          bidders ? "bidder" : "lot",
+          change.path("id").asString(),
+          change.path("field").asString().replace('_', ' '),
+          shown(change.path("from"), terms.body()),
+          shown(change.path("to"), terms.body()));
+    }
+  }
+
+  private static String shown(JsonNode value, JsonNode sale) {
+    if (!value.isNumber()) {
+      return value.isNull() ? "none" : value.asString();
+    }
+    BigDecimal major = BigDecimal.valueOf(value.asLong(), sale.path("minor_digits").asInt());
+    return major.toPlainString() + " " + sale.path("currency").asString();
+  }
+
   private void printSummary(JsonNode result) {
     System.out.printf(
         "%s %,d %s into %s: %,d new, %,d changed, %,d unchanged.%n",
@@ -210,6 +246,11 @@ final class ImportCommand implements Callable<Integer> {
         result.path("unchanged").asLong());
     if (bidders) {
       System.out.printf("%,d of them can bid.%n", result.path("approved").asLong(0));
+    }
+    if (result.has("still_declined")) {
+      System.out.printf(
+          "%,d stay declined, whatever the file says. Approve them one by one.%n",
+          result.path("still_declined").asLong());
     }
     List<String> ignored =
         result.path("ignored_columns").valueStream().map(JsonNode::asString).toList();

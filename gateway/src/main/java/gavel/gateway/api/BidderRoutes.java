@@ -29,7 +29,7 @@ final class BidderRoutes {
     Fields fields =
         request
             .fields()
-            .only("name", "email", "status", "paddle", "limit", "clear_limit", "reason");
+            .only("name", "email", "status", "paddle", "limit", "clear_limit", "create", "reason");
     call.command(
         request.command(fields).setPutBidder(BidderJson.spec(request.id("bidder"), fields)).build(),
         BidderRoutes::saved);
@@ -40,7 +40,7 @@ final class BidderRoutes {
   }
 
   private static Command putBidders(Request request) {
-    var bidders = PutBidders.newBuilder().setDryRun(request.flag("dry_run"));
+    var bidders = PutBidders.newBuilder();
     for (Fields bidder : Fields.parseArray(request.body(), Limits.MAX_LIST)) {
       bidder.only("bidder", "name", "email", "status", "paddle", "limit", "clear_limit");
       bidders.addBidders(BidderJson.spec(bidder.id("bidder"), bidder));

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import gavel.auction.ImportSteps;
 import gavel.gateway.json.Bids;
 import gavel.gateway.json.Problem;
+import gavel.protocol.auction.Change;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Result;
@@ -11,7 +12,9 @@ import gavel.routing.Failure;
 import gavel.routing.Outcome;
 import io.netty.handler.codec.http.FullHttpResponse;
 import java.util.List;
-import java.util.function.Function;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,9 +28,19 @@ final class Import {
   private static final int MAX_RETRIES = 20;
   private static final long RETRY_NANOS = 500_000_000;
 
+  /** Makes the reply. It is given refusals too, and changes only in a dry run. */
+  interface Render {
+    FullHttpResponse reply(Result result, List<Change> changes);
+  }
+
   private final Call call;
   private final List<ByteString> steps;
-  private final Function<Result, FullHttpResponse> render;
+  private final Render render;
+
+  /** In a dry run, by step: what its rows would change. */
+  private final SortedMap<Integer, List<Change>> changes = new TreeMap<>();
+
+  private final boolean namesChanges;
   private boolean begun;
   private boolean lastSent;
   private int retries;
@@ -37,11 +50,22 @@ final class Import {
   /** Taken once every step in flight is answered, so that none outlives the reply. */
   private @Nullable Runnable detour;
 
-  /** Encodes every step, so it belongs on a worker. {@code render} is given refusals too. */
-  Import(Call call, Command whole, Function<Result, FullHttpResponse> render) {
+  /** Encodes every step, so it belongs on a worker. */
+  Import(Call call, Command list, Render render) {
     this.call = call;
-    this.steps = ImportSteps.of(whole);
     this.render = render;
+    namesChanges = call.request().flag("dry_run");
+    steps = ImportSteps.of(namesChanges ? asDryRun(list) : list);
+  }
+
+  private static Command asDryRun(Command list) {
+    Command.Builder dry = list.toBuilder();
+    if (list.hasPutLots()) {
+      dry.getPutLotsBuilder().setDryRun(true).setNameChanges(true);
+    } else {
+      dry.getPutBiddersBuilder().setDryRun(true).setNameChanges(true);
+    }
+    return dry.build();
   }
 
   void start() {
@@ -49,13 +73,22 @@ final class Import {
   }
 
   /** Sends a step, and as many of those after it as may be in flight. The last goes alone. */
-  private void resume(int step) {
+  private void resume(int wanted) {
+    int step = namesChanges ? firstUnheard(wanted) : wanted;
     unsent = step;
     lastSent |= begun && step == steps.size() - 1;
     sendNext();
     if (step > 0) {
       sendAhead();
     }
+  }
+
+  /** A step whose answer was lost is sent again, or its changes would go unnamed. */
+  private int firstUnheard(int wanted) {
+    return IntStream.range(0, wanted)
+        .filter(n -> !changes.containsKey(n))
+        .findFirst()
+        .orElse(wanted);
   }
 
   private void sendAhead() {
@@ -72,6 +105,9 @@ final class Import {
 
   private void answered(int step, Outcome<ByteString> outcome) {
     inFlight--;
+    if (namesChanges && outcome instanceof Outcome.Done<ByteString>(ByteString bytes)) {
+      hear(step, Bids.result(bytes));
+    }
     if (detour == null) {
       detour = detourAfter(step, outcome);
     }
@@ -83,6 +119,14 @@ final class Import {
       Runnable next = detour;
       detour = null;
       next.run();
+    }
+  }
+
+  private void hear(int step, Result result) {
+    if (result.getProgress().getNext() > step) {
+      changes.put(step, result.getProgress().getChangesList());
+    } else if (result.hasProgress() && result.getProgress().getNext() == 0) {
+      changes.clear();
     }
   }
 
@@ -119,8 +163,12 @@ final class Import {
 
   /** The list is saved already. Waiting for the sale only spares the caller's next request. */
   private void finish(Result result) {
-    Runnable reply = () -> call.step(() -> call.reply(render.apply(result)));
-    if (steps.size() == 1 || result.hasRefusal()) {
+    Runnable reply = () -> call.step(() -> call.reply(render.reply(result, List.of())));
+    if (namesChanges) {
+      call.offLane(
+          () -> render.reply(result, changes.values().stream().flatMap(List::stream).toList()),
+          call::reply);
+    } else if (steps.size() == 1 || result.hasRefusal()) {
       reply.run();
     } else {
       call.fetch(call.request().query(Query.Kind.SALE).build(), _ -> reply.run());

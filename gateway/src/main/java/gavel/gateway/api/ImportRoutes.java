@@ -10,15 +10,15 @@ import gavel.gateway.json.Answer;
 import gavel.gateway.json.Json;
 import gavel.gateway.json.Problem;
 import gavel.gateway.json.SaleJson;
+import gavel.protocol.auction.Change;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Imported;
-import gavel.protocol.auction.PutBidders;
-import gavel.protocol.auction.PutLots;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Refusal;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.SaleView;
 import io.netty.handler.codec.http.FullHttpResponse;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -33,26 +33,12 @@ final class ImportRoutes {
 
   private ImportRoutes() {}
 
-  /** Puts a file's rows into the start of a command. */
-  private interface Body<T> {
-    Command.Builder fill(Command.Builder command, List<T> items, boolean dryRun);
-  }
-
   static void catalogue(Call call) {
-    start(
-        call,
-        Catalogue::read,
-        (command, lots, dryRun) ->
-            command.setPutLots(PutLots.newBuilder().addAllLots(lots).setDryRun(dryRun)));
+    start(call, Catalogue::read);
   }
 
   static void bidders(Call call) {
-    start(
-        call,
-        BidderList::read,
-        (command, bidders, dryRun) ->
-            command.setPutBidders(
-                PutBidders.newBuilder().addAllBidders(bidders).setDryRun(dryRun)));
+    start(call, BidderList::read);
   }
 
   static void progress(Call call) {
@@ -66,9 +52,8 @@ final class ImportRoutes {
                         .number("saved", result.getProgress().getSaved())));
   }
 
-  private static <T> void start(Call call, Reader<T> reader, Body<T> body) {
+  private static <T> void start(Call call, Reader<T> reader) {
     Hints hints = hints(call.request());
-    boolean dryRun = call.request().flag("dry_run");
     Command.Builder command = call.request().command();
     call.withSale(
         sale ->
@@ -76,8 +61,10 @@ final class ImportRoutes {
                 () -> {
                   try {
                     Listing<T> listing = reader.read(call.request().body(), sale, hints);
-                    Command whole = body.fill(command, listing.items(), dryRun).build();
-                    return new Import(call, whole, result -> answer(listing, result))::start;
+                    Command whole = command.mergeFrom(listing.command()).build();
+                    return new Import(
+                            call, whole, (result, changes) -> answer(listing, result, changes))
+                        ::start;
                   } catch (BadFile bad) {
                     FullHttpResponse refusal = refusal(bad.faults(), 0);
                     return () -> call.reply(refusal);
@@ -86,17 +73,23 @@ final class ImportRoutes {
                 Runnable::run));
   }
 
-  private static FullHttpResponse answer(Listing<?> listing, Result result) {
+  private static FullHttpResponse answer(Listing<?> listing, Result result, List<Change> changes) {
     Refusal refusal = result.getRefusal();
     if (refusal.getProblemsCount() > 0) {
-      List<Fault> faults = refusal.getProblemsList().stream().map(listing::locate).toList();
+      List<Fault> faults =
+          refusal.getProblemsList().stream()
+              .map(listing::locate)
+              .sorted(Comparator.comparingInt(Fault::row))
+              .toList();
       return refusal(faults, refusal.getUnlistedProblems());
     }
     Imported imported = Call.unrefused(result).getImported();
     return Responses.ok(
         out ->
-            SaleJson.imported(out.number("rows", listing.items().size()), imported)
+            SaleJson.imported(
+                    out.number("rows", listing.items().size()), imported, changes, listing::row)
                 .numberIfAny("approved", imported.getApproved())
+                .numberIfAny("still_declined", imported.getStillDeclined())
                 .texts("ignored_columns", listing.ignoredColumns()));
   }
 

@@ -1,8 +1,15 @@
 package gavel.gateway.api;
 
+import com.google.protobuf.ByteString;
+import gavel.catalogue.Currencies;
+import gavel.gateway.json.Bids;
+import gavel.gateway.json.Problem;
 import gavel.gateway.json.SaleJson;
+import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Result;
+import gavel.routing.Failure;
+import gavel.routing.Outcome;
 import gavel.routing.Owner;
 import io.netty.handler.codec.http.FullHttpResponse;
 
@@ -12,8 +19,37 @@ final class SaleRoutes {
 
   static void put(Call call) {
     Request request = call.request();
-    call.create(
-        request.command().setPutSale(SaleJson.terms(request.fields())).build(), SaleRoutes::sale);
+    Command command = request.command().setPutSale(SaleJson.terms(request.fields())).build();
+    String currency = command.getPutSale().getCurrency();
+    if (Currencies.isCode(currency)) {
+      call.create(command, SaleRoutes::sale);
+      return;
+    }
+    // A sale that was stored with a code that is none cannot change it, and keeps it.
+    call.fetch(
+        request.query(Query.Kind.SALE).build(),
+        outcome ->
+            call.step(
+                () -> {
+                  if (!currency.equals(storedCurrency(outcome))) {
+                    throw Problem.invalid(
+                        "currency must be an ISO 4217 code, such as GBP, EUR, USD or JPY");
+                  }
+                  call.create(command, SaleRoutes::sale);
+                }));
+  }
+
+  private static String storedCurrency(Outcome<ByteString> sale) {
+    return switch (sale) {
+      case Outcome.Done<ByteString>(ByteString bytes) ->
+          Bids.result(bytes).getSale().getTerms().getCurrency();
+      case Outcome.Failed<ByteString>(Failure why) -> {
+        if (why != Failure.NO_SUCH_SALE) {
+          throw Problem.of(why);
+        }
+        yield "";
+      }
+    };
   }
 
   static void get(Call call) {

@@ -35,7 +35,8 @@ public final class BidderJson {
             .setName(fields.optionalText("name", Fields.MAX_LINE_CHARS))
             .setEmail(fields.optionalText("email", Fields.MAX_LINE_CHARS))
             .setPaddle(paddle(fields))
-            .setClearLimit(fields.flag("clear_limit"));
+            .setClearLimit(fields.flag("clear_limit"))
+            .setCreate(fields.flag("create"));
     if (fields.has("status")) {
       spec.setStatus(fields.choice("status", STATUSES));
     }

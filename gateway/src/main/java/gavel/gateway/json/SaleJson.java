@@ -1,11 +1,13 @@
 package gavel.gateway.json;
 
+import gavel.protocol.auction.Change;
 import gavel.protocol.auction.Imported;
 import gavel.protocol.auction.SaleSummary;
 import gavel.protocol.auction.SaleTerms;
 import gavel.protocol.auction.SaleView;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Sales in JSON. Only shapes are checked here: the ledger applies the rules. */
@@ -172,10 +174,31 @@ public final class SaleJson {
     }
   }
 
-  public static Json imported(Json out, Imported imported) {
-    return out.number("created", imported.getCreated())
+  /** {@code rows} gives the row in the file for a place in the list, or 0 if there is no file. */
+  public static Json imported(
+      Json out, Imported imported, List<Change> changes, IntUnaryOperator rows) {
+    out.number("created", imported.getCreated())
         .number("updated", imported.getUpdated())
         .number("unchanged", imported.getUnchanged())
         .flag("dry_run", imported.getDryRun());
+    return imported.getDryRun()
+        ? out.objects("changes", changes, (item, change) -> change(item, change, rows))
+        : out;
+  }
+
+  private static void change(Json out, Change change, IntUnaryOperator rows) {
+    out.numberIfAny("row", rows.applyAsInt(change.getIndex()))
+        .text("id", change.getId())
+        .text("field", change.getField());
+    value(out, "from", change.getFrom());
+    value(out, "to", change.getTo());
+  }
+
+  private static void value(Json out, String name, Change.Value value) {
+    switch (value.getKindCase()) {
+      case AMOUNT -> out.number(name, value.getAmount());
+      case TIME -> out.time(name, value.getTime());
+      case TEXT, KIND_NOT_SET -> out.textOrNull(name, value.getText());
+    }
   }
 }

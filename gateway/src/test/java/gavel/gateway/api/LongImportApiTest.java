@@ -1,7 +1,9 @@
 package gavel.gateway.api;
 
 import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -52,7 +54,25 @@ class LongImportApiTest extends ApiFixture {
     get(SALE, admin).is(200, "lots=0");
   }
 
+  @Test
+  void aDryRunNamesEachChangeOnceThoughAnswersAreLost() {
+    String file = FILE.substring(0, FILE.indexOf("\n2001,"));
+    upload(file).is(200);
+    for (int seconds : List.of(3, 30)) {
+      ledger.pass(1_000);
+      fallSilent(4, seconds);
+      Reply dry = post(SALE + "/catalogue?dry_run=true", admin, file.replace(",100", ",200"));
+      assertThat(dry.is(200).json().get("changes").findValuesAsString("id"))
+          .isEqualTo(IntStream.rangeClosed(1, 2_000).mapToObj(String::valueOf).toList());
+    }
+  }
+
   private Reply importThroughOutage(int afterStep, int seconds) {
+    fallSilent(afterStep, seconds);
+    return upload(FILE);
+  }
+
+  private void fallSilent(int afterStep, int seconds) {
     var commands = new AtomicInteger();
     ledger.afterCommand =
         () -> {
@@ -61,7 +81,6 @@ class LongImportApiTest extends ApiFixture {
             ledger.schedule(TimeUnit.SECONDS.toNanos(seconds), () -> ledger.mute = false);
           }
         };
-    return upload(FILE);
   }
 
   private Reply upload(String file) {

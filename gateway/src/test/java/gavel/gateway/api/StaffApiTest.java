@@ -3,6 +3,9 @@ package gavel.gateway.api;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.protocol.auction.Actor;
+import gavel.protocol.auction.Command;
+import gavel.protocol.auction.SaleTerms;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -127,6 +130,33 @@ class StaffApiTest extends ApiFixture {
     post(SALE + "/bidders/import", admin, "Bidder\nc\n").is(200, "approved=1");
     get(SALE + "/bidders/b", admin).is(200, "paddle=77");
     get(SALE + "/bidders", admin).is(200, "bidders/0/name=Alice");
+  }
+
+  @Test
+  void addingABidderNeverReplacesOne() {
+    put(SALE, admin, LIVE).is(201);
+    put(SALE + "/bidders/a", admin, "{'create':true,'name':'Alice','status':'declined'}").is(201);
+    put(SALE + "/bidders/a", admin, "{'create':true,'name':'Adam','status':'approved'}")
+        .refuses(409, "bidder_exists", "is already registered");
+    get(SALE + "/bidders/a", admin).is(200, "name=Alice", "status=declined");
+  }
+
+  @Test
+  void aCurrencyMustBeOneUnlessTheSaleAlreadyHasIt() {
+    for (String code : List.of("YEN", "GPB", "XXX", "gbp")) {
+      put(SALE, admin, LIVE.replace("GBP", code)).refuses(400, "invalid", "ISO 4217");
+    }
+    put(SALE, admin, LIVE).is(201);
+    put(SALE, admin, LIVE.replace("GBP", "YEN")).refuses(400, "invalid", "ISO 4217");
+
+    var terms =
+        SaleTerms.newBuilder().setTitle("T").setCurrency("YEN").setKind(SaleTerms.Kind.LIVE);
+    var actor = Actor.newBuilder().setHouse("h").setSubject("ann").setRole(Actor.Role.ADMIN);
+    var earlier = Command.newBuilder().setActor(actor).setSale("s").setKey("k").setPutSale(terms);
+    gateway.router().command("s", earlier.build().toByteString(), _ -> {});
+    ledger.pass(1_000);
+    post(SALE + "/catalogue", admin, "Lot,Title,Opening\n1,Vase,5").is(200);
+    put(SALE, admin, LIVE.replace("GBP", "YEN").replace("'T'", "'U'")).is(200, "title=U");
   }
 
   @Test
