@@ -104,6 +104,61 @@ export async function importWorkbook(world) {
   );
 }
 
+/** @param {World} world */
+export async function editOnlyWhatWasAsked(world) {
+  const { staff } = world.cluster;
+  const api = await createSale(world, "edited", "timed");
+  const page = await importPage(world, await world.browser.device(), "edited");
+  /** @param {string} text */
+  const check = async (text) => {
+    const file = { name: "a.csv", mimeType: "text/csv", buffer: Buffer.from(text) };
+    await page.getByLabel("Catalogue file").setInputFiles(file);
+    await press(page, "Check catalogue");
+  };
+  const ends = async () => (await staff.all(`${api}/lots`, "lots")).map((lot) => lot.ends_at);
+  await page.getByLabel("First lot closes").fill("2099-07-01T19:00");
+  await page.getByLabel("Gap between lots").fill("10s");
+  await check("Lot,Title,Opening,Reserve\n1,Vase,100,9000\n2,Rug,50,\n");
+  await press(page, "Import 2 lots");
+  await sees(page, ".note", "Imported 2 lots");
+  const before = await ends();
+  await page.reload();
+  await page.getByLabel("First lot closes").fill("2099-07-01T19:00");
+  await check("Lot,Title,Opening,Reserve\n1,Vase,100,100\n2,Persian rug,50,\n");
+  await sees(page, "[role=status]", "1 change to money, status or time");
+  await sees(page, "tbody tr", /Reserve.*£9,000.*£100/);
+  await fits(page, "staff-import-changes");
+  await press(page, "Import 2 lots");
+  await sees(page, ".note", "Imported 2 lots");
+  assert.deepEqual(await ends(), before);
+
+  await staff.write("PUT", `${api}/bidders/ann`, { name: "Ann Lee" });
+  await page.getByRole("link", { name: "Bidders", exact: true }).click();
+  await press(page, "Add a bidder");
+  const dialog = page.getByRole("dialog");
+  await dialog.getByLabel(/^Id/).fill("ann");
+  await dialog.getByLabel("Name").fill("Ann Other");
+  await press(page, "Save");
+  await sees(page, ".fault", "is already registered");
+  await press(page, "Cancel");
+  await press(page, "Edit");
+  await staff.write("PUT", `${api}/bidders/ann`, { status: "declined", paddle: 9 });
+  await dialog.getByLabel("Email").fill("ann@example.com");
+  await press(page, "Save");
+  await sees(page, "tbody tr", "ann@example.com");
+  const { name, status, paddle } = await staff.get(`${api}/bidders/ann`);
+  assert.deepEqual([name, status, paddle], ["Ann Lee", "declined", 9]);
+
+  await page.getByRole("link", { name: "Terms" }).click();
+  await page.getByLabel("Title").fill("Renamed");
+  const theirs = { premium: [{ from: 0, bps: 2500 }], description: "Theirs", soft_close_ms: 0 };
+  await staff.write("PUT", api, { title: "edited", currency: "GBP", ...theirs });
+  await press(page, "Save terms");
+  await sees(page, ".note", "Saved.");
+  const sale = await staff.get(api);
+  assert.deepEqual(sale, { ...sale, ...theirs, title: "Renamed" });
+}
+
 /**
  * Starts a long import, and freezes its gateway with some rows checked and none saved. The gateway
  * and the ledgers take turns to run, so the import moves only a few steps between two looks.

@@ -79,16 +79,22 @@ function edit(desk, bidder) {
     field("Paddle", paddle),
     field("Spending limit", limit, "Empty for the sale's own."),
   ];
-  // A limit shown may be the sale's, which must not become the bidder's own unasked.
+  const shown = new Map([name, email, status, paddle, limit].map((each) => [each, each.value]));
+  /**
+   * Only what was edited is sent. The rest may be out of date, and a limit shown may be the sale's.
+   * @param {typeof name | typeof status} control
+   */
+  const edited = (control) => control.value !== shown.get(control);
   const newLimit = () =>
     limit.value ? { limit: money.parse(limit.value) } : { clear_limit: true };
   ask(bidder ? `Bidder ${bidder.bidder}` : "New bidder", fields, "Save", () =>
     save(desk, id.value, {
-      name: name.value,
-      email: email.value,
-      status: status.value,
-      paddle: paddle.value ? paddle.valueAsNumber : undefined,
-      ...(limit.value === before ? {} : newLimit()),
+      ...(!bidder && { create: true }),
+      ...(edited(name) && { name: name.value }),
+      ...(edited(email) && { email: email.value }),
+      ...((edited(status) || !bidder) && { status: status.value }),
+      ...(edited(paddle) && paddle.value && { paddle: paddle.valueAsNumber }),
+      ...(edited(limit) && newLimit()),
     }),
   );
 }
