@@ -3,7 +3,12 @@ import { after, afterEach, test } from "node:test";
 import { bidUpTo, fits, press, sees, startBrowser, tap } from "./browser.js";
 import { startCluster } from "./cluster.js";
 import { runEvening } from "./evening.js";
-import { importInDoubt, importThroughFaults, importWorkbook } from "./imports.js";
+import {
+  editOnlyWhatWasAsked,
+  importInDoubt,
+  importThroughFaults,
+  importWorkbook,
+} from "./imports.js";
 import { listLotsClosedOutOfSight, searchLargeSale } from "./searches.js";
 import {
   advance,
@@ -107,6 +112,9 @@ test("a house runs an evening, from catalogue to invoices", () => runEvening({ c
 
 test("a workbook gives the same lots in the browser and by command", () =>
   importWorkbook({ cluster, browser }));
+
+test("imports and edits change only what was asked", () =>
+  editOnlyWhatWasAsked({ cluster, browser }));
 
 test("later failures do not hide that an import may have been saved", () =>
   importInDoubt({ cluster, browser }));

@@ -170,6 +170,8 @@ class LocalClusterIT {
 
     assertThat(importing("Bidder\nbob\ncy\n", "--bidders").succeeded())
         .contains("2 of them can bid");
+    assertThat(importing("Bidder,Limit\nbob,250\n", "--bidders", "--dry-run").succeeded())
+        .contains("Row 2, bidder bob: limit from none to 250.00 GBP");
   }
 
   @Test
