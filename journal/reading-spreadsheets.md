@@ -9,19 +9,28 @@ is: read every spelling that has one meaning, and refuse by cell whatever has tw
 ## Encodings
 
 Houses' files are usually Windows-1252, and otherwise UTF-8 or UTF-16. Strict UTF-8 with an `--encoding` option is never
-wrong, but refuses the commonest file. So I compared detectors on 2,000 generated catalogues of 2 to 201 lots
-(`experiments/encoding-detectors`), counting files that came out as the wrong text:
+wrong, but refuses the commonest file. `experiments/encoding-detectors` counts the generated catalogues, of 2,000 in each
+column, that come out as the wrong text:
 
-| Detector | Windows-1252 | UTF-8 | UTF-16 |
-|---|---|---|---|
-| juniversalchardet 2.5.2 | 443 | 0 | 0 |
-| ICU 79.1 | 13 | 0 | 0 |
-| ICU, choosing only among Unicode and Windows-1252 | 0 | 0 | 0 |
+| Library | Many accents: 1252 | UTF-8 | One accent: 1252 | UTF-8 | UTF-16, either |
+|---|---|---|---|---|---|
+| juniversalchardet 2.5.2 | 460 | 0 | 0 | 0 | 0 |
+| ICU 79.1 | 11 | 0 | 181 | 1,983 | 0 |
+| ICU, choosing only among Unicode and Latin-1 | 0 | 0 | 181 | 1,983 | 0 |
+| Tika 4.2.0, with its Mojibuster detector | 1,372 | 0 | 375 | 782 | 0 |
+| JGit 7.8.1, `RawParseUtils.decode` | 0 | 0 | 0 | 0 | 2,000 |
+| guessencoding 1.4 | 0 | 0 | 0 | 28 | 0 |
+| **guessencoding, given six spare bytes** | 0 | 0 | 0 | 0 | 0 |
 
-I had expected the small, purpose-built detector to be enough. A catalogue is nearly all ASCII, and a few scattered `£`
-and `è` are too little for statistics over dozens of encodings. Narrowed ICU is in the product. It costs a 15 MB jar and
-a method that ICU marks as internal, and a Cyrillic or Japanese legacy file is read as Western unless its encoding is
-named.
+Narrowed ICU shipped first, on the strength of the first two columns, and was wrong. Those files had short titles and many
+accents. A real catalogue is English prose with one `Sèvres`: ICU scores the prose as Latin-1 above one valid UTF-8
+sequence, and tells Latin-1 from Windows-1252 by the first 8,000 bytes alone. The generator had tested the case that I
+feared, not the usual one.
+
+The job needs no statistics: a byte-order mark decides, then valid UTF-8 is UTF-8, and the rest is Windows-1252. JGit is
+the best-kept library that reasons so, but it lacks UTF-16, which is Excel's "Unicode Text". guessencoding does all three in
+one call and 7 KB. It is old and has no newer release that I know of, and it ignores the last six bytes, so it is handed a
+padded copy. The price is that a UTF-8 file with one stray byte, or a Cyrillic legacy file, is read as Western.
 
 ## Separators and the header
 
@@ -39,6 +48,22 @@ server's locale would be a silent guess. Other cells usually settle it: one `2,5
 `13/07` proves that days come first. If they prove nothing, or both, the cell is refused. Two conventions are taken on
 trust: `1,200` is twelve hundred in a currency with two decimals, and a date with dots has its day first.
 
+## What a workbook shows, and its cells do not hold
+
+| Seen on the screen | What was read | Now |
+|---|---|---|
+| `$100` | 100, in the sale's currency | The format's currency is checked as a typed one is. The browser test's own workbook turned out to be in dollars, and had been importing as pounds |
+| One reserve merged over three lots | The first lot's | Each row's. The library reads no merges, so the sheet's XML gets a second pass |
+| No row at all | A lot | Refused. A filter hides rows that are still meant and a person hides those that are not, so neither default is safe |
+| Lot `1.10`, a number with two decimals | `1.1` | As shown |
+
+## A separator too many
+
+`1,Vase,1,200,` under four headings pushes only an empty cell past the header, and the check had looked for a full one. Refusing
+every row wider than its header would also refuse programs that end each row with a separator. So a spare cell is allowed only if
+there are two rows or more, all have it, and one has no neighbours like `1` and `200`. Without the last comma that row has four
+cells, and nothing can tell it from an opening of 1 and a reserve of 200.
+
 ## What generated variants found
 
 A separately written generator saved four small samples again in 254 ways. Nothing crashed. These were silent misreads,
@@ -55,6 +80,9 @@ shown, so digits may be gone.
 A later run, through a real gateway, wrote 132 variants of a catalogue and a list of bidders, and found no misread
 amount, time or id. It did show that a bidder's name kept a line break from its cell, which a title did not. It is now
 one line too.
+
+After the changes above, 193 variants of a catalogue, a workbook and a list of bidders gave no misread amount, time or id. One
+wrote 1003 as `1.003`, which became another [respelling](importing-again.md) to look for.
 
 How a long file is saved all or none is in [its own entry](staged-imports.md).
 

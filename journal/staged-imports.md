@@ -32,7 +32,8 @@ While rows move, a lot is read with its row folded in, as lost time already was,
 lot or bidder. Everything else about the sale answers `importing`, which the gateway turns into a delay. That left two
 paths to get right, not every list and total.
 
-Lists of up to 200 rows remain one ordinary command.
+A JSON list of up to 200 rows remains one ordinary command. Files and dry runs always go in steps, so that
+[merging and naming changes](importing-again.md) have one path.
 
 ## What it costs
 
