@@ -34,6 +34,12 @@ final class Bidder {
     return state.getStatus() == RegistrationStatus.APPROVED;
   }
 
+  /** A bidder sells under their id, unless staff have given them a consignor's code. */
+  boolean isConsignor(String consignor) {
+    String code = state.getConsignor();
+    return code.isEmpty() ? id.equals(consignor.strip()) : code.equalsIgnoreCase(consignor.strip());
+  }
+
   long limit(Sale sale) {
     if (state.hasLimit()) {
       return state.getLimit();

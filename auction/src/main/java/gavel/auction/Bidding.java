@@ -17,9 +17,11 @@ final class Bidding {
       new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
 
   private final Books books;
+  private final Eligibility eligibility;
 
   Bidding(Books books) {
     this.books = books;
+    eligibility = new Eligibility(books);
   }
 
   /**
@@ -34,14 +36,19 @@ final class Bidding {
     long amount = event.getAmount();
     BidKind kind = event.getKind();
     boolean leading = leads(bidder, lot);
+    eligibility.upgrade(sale, lot);
     var refusal = checkLot(sale, lot, kind);
     if (refusal == null && bidder != null) {
-      refusal = checkBidder(sale, bidder, amount - (leading ? lot.state.getMaximum() : 0));
+      refusal =
+          eligibility.check(sale, lot, bidder, amount - (leading ? lot.state.getMaximum() : 0));
     }
     if (refusal == null) {
       refusal = leading ? checkRaise(sale, lot, amount, kind) : checkAmount(sale, lot, amount);
     }
     if (refusal == null) {
+      if (!leading) {
+        eligibility.cutMaximum(sale, lot);
+      }
       event.setType(Event.Type.BID_ACCEPTED).setLeading(accept(sale, lot, bidder, amount, kind));
     } else {
       event.setType(Event.Type.BID_REFUSED).setCode(refusal.getCode());
@@ -63,25 +70,12 @@ final class Bidding {
     return Code.CLOSED.refusal("this arrived at " + time(now) + "; the lot ended at " + time(end));
   }
 
-  /** Refuses a bidder who may not commit this much more. */
-  static Refusal.@Nullable Builder checkBidder(Sale sale, Bidder bidder, long more) {
-    if (!bidder.isApproved()) {
-      return Code.NOT_APPROVED.refusal(
-          switch (bidder.state.getStatus()) {
-            case PENDING -> "the registration for this sale is waiting for approval";
-            case DECLINED -> "the registration for this sale was declined";
-            default -> "this sale needs an approved registration";
-          });
+  /** Runs the last step of a bid again, for a reserve that has been lowered. */
+  void meetReserve(Sale sale, Lot lot) {
+    if (lot.maximumCoversUnmetReserve()) {
+      eligibility.cutMaximum(sale, lot);
+      lot.meetReserve();
     }
-    long total = bidder.state.getCommitted() + more;
-    if (total > bidder.limit(sale)) {
-      return Code.OVER_LIMIT.refusal(
-          "lots won and led would come to "
-              + sale.money(total)
-              + "; the limit is "
-              + sale.money(bidder.limit(sale)));
-    }
-    return null;
   }
 
   private Refusal.@Nullable Builder checkLot(Sale sale, Lot lot, BidKind kind) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class Clerk {
   private final Books books;
   private final Bidding bidding;
+  private final Eligibility eligibility;
   private final Registry registry;
   private final Settlements settlements;
   private final Views views;
@@ -21,6 +22,7 @@ final class Clerk {
   Clerk(Books books, Bidding bidding, Registry registry, Settlements settlements, Views views) {
     this.books = books;
     this.bidding = bidding;
+    eligibility = new Eligibility(books);
     this.registry = registry;
     this.settlements = settlements;
     this.views = views;
@@ -161,7 +163,7 @@ final class Clerk {
         return Code.BUYER_NEEDED.refusal("the leading bid is the room's; name its paddle");
       }
       long price = lot.state.getPrice();
-      var refusal = Bidding.checkBidder(sale, buyer, price);
+      var refusal = eligibility.check(sale, lot, buyer, price);
       if (refusal != null) {
         return refusal;
       }
@@ -169,12 +171,14 @@ final class Clerk {
       bidding.remember(sale, lot, buyer, price, BidKind.EXACT);
     } else if (buyer != null && !buyer.id.equals(leader)) {
       return Code.BUYER_NEEDED.refusal("the leading bid is that of " + Limits.quote(leader));
+    } else if (eligibility.isLedBySeller(sale, lot)) {
+      return Code.OWN_LOT.refusal("the leading bid is the seller's; pass the lot, or void it");
     }
     return move(sale, lot, LotStatus.HAMMERED, Event.Type.HAMMERED, command);
   }
 
   private Refusal.@Nullable Builder pass(Sale sale, Lot lot, Command command) {
-    return lot.wouldSell()
+    return lot.wouldSell() && !eligibility.isLedBySeller(sale, lot)
         ? Code.RESERVE_MET.refusal("the lot has a bid that buys it; hammer, void or withdraw it")
         : close(sale, lot, LotStatus.PASSED, command);
   }

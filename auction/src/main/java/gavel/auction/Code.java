@@ -19,6 +19,7 @@ enum Code {
   ALREADY_LEADING(409),
   NOT_APPROVED(409),
   OVER_LIMIT(409),
+  OWN_LOT(409),
   PAUSED(409),
   NOT_ON_BLOCK(409),
   HAMMERED(409),
@@ -54,6 +55,10 @@ enum Code {
 
   Refusal.Builder refusal(String detail) {
     return Refusal.newBuilder().setStatus(status).setCode(code).setDetail(detail);
+  }
+
+  String word() {
+    return code;
   }
 
   Result result(String detail) {

@@ -64,12 +64,23 @@ final class Commands {
       return once(sale, command);
     }
     installer.prepareForBid(sale, command.getBid().getLot(), command.getActor().getSubject());
+    if (sale.isInstalling() && !books.shard.hasFirstRules()) {
+      prepareLeader(sale, command.getBid().getLot());
+    }
     return onlineBids.bid(sale, command);
   }
 
   /** Call after an entry's last command. */
   void endEntry() {
     books.salesInEntry().forEach(staging::recheck);
+  }
+
+  /** A committed list may have declined the bidder whose maximum is about to answer. */
+  private void prepareLeader(Sale sale, String id) {
+    Lot lot = books.findLot(sale, id);
+    if (lot != null) {
+      installer.prepareForBid(sale, id, lot.state.getLeader());
+    }
   }
 
   private static @Nullable Result check(Command command) {

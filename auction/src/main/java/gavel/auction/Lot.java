@@ -43,6 +43,9 @@ final class Lot {
   void revise(Sale sale, LotSpec before, LotSpec spec) {
     List<Object> seen = catalogued(sale);
     state.setTitle(spec.getTitle()).setOpening(spec.getOpening()).setTaxCode(spec.getTaxCode());
+    if (state.hasConsignor()) {
+      state.setConsignor(spec.getConsignor());
+    }
     if (spec.getReserve() != before.getReserve()) {
       state.setReserve(spec.getReserve());
     }
@@ -96,9 +99,13 @@ final class Lot {
     return hasBids() ? sale.increments().next(state.getPrice()) : state.getOpening();
   }
 
+  boolean maximumCoversUnmetReserve() {
+    return !reserveMet() && state.getReserve() <= state.getMaximum();
+  }
+
   /** Raises the price to a reserve that the leader's maximum covers. */
   void meetReserve() {
-    if (!reserveMet() && state.getReserve() <= state.getMaximum()) {
+    if (maximumCoversUnmetReserve()) {
       state.setPrice(state.getReserve());
     }
   }

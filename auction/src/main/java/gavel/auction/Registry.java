@@ -130,6 +130,7 @@ final class Registry {
     problems.require(first, "bidder", "is listed twice");
     problems.line("name", spec.getName());
     problems.line("email", spec.getEmail());
+    problems.line("consignor", spec.getConsignor());
     problems.require(spec.getStatus() != RegistrationStatus.UNRECOGNIZED, "status", "is unknown");
     problems.amountOrZero("limit", spec.getLimit());
     problems.require(
@@ -191,6 +192,9 @@ final class Registry {
     if (spec.getPaddle() != 0) {
       wanted.setPaddle(spec.getPaddle());
     }
+    if (spec.hasConsignor()) {
+      wanted.setConsignor(spec.getConsignor().strip());
+    }
     if (spec.hasLimit()) {
       wanted.setLimit(spec.getLimit());
     } else if (spec.getClearLimit()) {
@@ -214,6 +218,7 @@ final class Registry {
       enrol(sale, bidder, wanted.getStatus(), wanted.getPaddle());
     }
     state.setName(wanted.getName()).setEmail(wanted.getEmail()).clearLimit();
+    state.setConsignor(wanted.getConsignor());
     if (wanted.hasLimit()) {
       state.setLimit(wanted.getLimit());
     }

@@ -21,19 +21,26 @@ final class Settlements {
   private final Timers timers;
   private final Registry registry;
   private final Outbox outbox;
+  private final Eligibility eligibility;
 
   Settlements(Books books, Timers timers, Registry registry, Outbox outbox) {
     this.books = books;
     this.timers = timers;
     this.registry = registry;
     this.outbox = outbox;
+    eligibility = new Eligibility(books);
   }
 
   void closeOnTime(Sale sale, Lot lot) {
     close(sale, lot, lot.wouldSell() ? LotStatus.SOLD : LotStatus.PASSED, Event.newBuilder());
   }
 
+  /** A lot that would be sold to its own seller is passed instead. */
   void close(Sale sale, Lot lot, LotStatus outcome, Event.Builder event) {
+    if (outcome == LotStatus.SOLD && eligibility.isLedBySeller(sale, lot)) {
+      outcome = LotStatus.PASSED;
+      event.setCode(Code.OWN_LOT.word());
+    }
     var settlement =
         Settlement.newBuilder()
             .setId(id(sale, lot))
@@ -109,6 +116,9 @@ final class Settlements {
             : books.bidder(sale, before.getBuyer());
     if (buyer == null) {
       return Code.noSuchBidder();
+    }
+    if (!buyer.id.equals(before.getBuyer()) && eligibility.sells(sale, lot, buyer)) {
+      return Code.OWN_LOT.result("a seller may not buy their own lot");
     }
     long hammer = adjust.getHammer() == 0 ? before.getAmounts().getHammer() : adjust.getHammer();
     // The purchase is a fact, so the buyer's own limit does not stand in its way.
