@@ -124,6 +124,9 @@ final class Catalogue {
 
   private void file(Sale sale, Lot lot, LotSpec spec, Command command) {
     books.records.put(Keys.spec(sale.id, lot.id()), spec);
+    if (!books.shard.hasFirstRules()) {
+      lot.state.setConsignor(spec.getConsignor());
+    }
     sale.state.setLots(sale.state.getLots() + 1);
     sale.closedThrough = "";
     if (sale.isTimed()) {

@@ -76,7 +76,7 @@ final class Corrections {
     if (reserve < lot.state.getReserve()) {
       boolean met = lot.reserveMet();
       lot.state.setReserve(reserve);
-      lot.meetReserve();
+      bidding.meetReserve(sale, lot);
       if (lot.state.getClerkAsk() <= lot.state.getPrice()) {
         lot.state.clearClerkAsk();
       }

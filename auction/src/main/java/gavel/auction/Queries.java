@@ -7,6 +7,7 @@ import gavel.protocol.auction.EventPage;
 import gavel.protocol.auction.LotEntry;
 import gavel.protocol.auction.LotPage;
 import gavel.protocol.auction.LotStatus;
+import gavel.protocol.auction.MaximumCut;
 import gavel.protocol.auction.MyBid;
 import gavel.protocol.auction.MyBidPage;
 import gavel.protocol.auction.Query;
@@ -33,6 +34,7 @@ final class Queries {
   private final Settlements settlements;
   private final Views views;
   private final Invoices invoices;
+  private final Eligibility eligibility;
 
   Queries(Books books, Settlements settlements, Views views) {
     this.books = books;
@@ -40,6 +42,7 @@ final class Queries {
     this.settlements = settlements;
     this.views = views;
     invoices = new Invoices(books, settlements);
+    eligibility = new Eligibility(books);
   }
 
   Result answer(Query query) {
@@ -234,8 +237,12 @@ final class Queries {
       boolean leads = lot.state.getLeader().equals(bidder.id);
       standing = leads ? MyBid.Standing.LEADING : MyBid.Standing.OUTBID;
     }
-    return MyBid.newBuilder()
-        .setView(views.lot(sale, lot))
+    MaximumCut due = standing == MyBid.Standing.LEADING ? eligibility.dueCut(sale, lot) : null;
+    var mine = MyBid.newBuilder();
+    if (due != null || bid.hasCut()) {
+      mine.setCut(due == null ? bid.getCut() : due);
+    }
+    return mine.setView(views.lot(sale, lot))
         .setStanding(standing)
         .setAmount(bid.getAmount())
         .setKind(bid.getKind())

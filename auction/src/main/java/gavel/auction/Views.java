@@ -129,6 +129,7 @@ final class Views {
             .setEmail(state.getEmail())
             .setStatus(state.getStatus())
             .setPaddle(state.getPaddle())
+            .setConsignor(state.getConsignor())
             .setCommitted(state.getCommitted())
             .setRegisteredAt(state.getRegisteredAt());
     long limit = bidder.limit(sale);

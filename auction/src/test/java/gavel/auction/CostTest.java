@@ -16,6 +16,7 @@ import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.LowerReserve;
+import gavel.protocol.auction.RegistrationStatus;
 import gavel.protocol.auction.SaleTerms;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,6 +73,19 @@ class CostTest {
     // Besides the keys: ten bidders, eight chunks of history, the lot, the sale and the shard.
     assertThat(store.writes).isEqualTo(1_000 + 21);
     assertThat(room.entry(bids)).isEqualTo(receipts);
+  }
+
+  @Test
+  void decliningABidderCostsTheSameHoweverManyLotsTheyLead() {
+    room.open(
+        terms(),
+        IntStream.range(0, 1_000).mapToObj(n -> lot("" + n)).toArray(LotSpec.Builder[]::new));
+    IntStream.range(0, 1_000).forEach(n -> accepted(room.max("A", "" + n, 500)));
+    store.reset();
+
+    room.put(BidderSpec.newBuilder().setBidder("A").setStatus(RegistrationStatus.DECLINED));
+    assertThat(room.max("B", "500", 200).getReceipt().getLeading()).isTrue();
+    assertThat(store.reads + store.writes).isLessThan(25);
   }
 
   private static final class CountingStore implements Store {

@@ -34,9 +34,15 @@ public final class BidderList {
       Field.of("status", GUARDED, "Status, Approved, Approval, Approval Status, Registration");
   private static final Field LIMIT =
       Field.of("limit", GUARDED, "Limit, Spending Limit, Credit Limit, Bid Limit, Bidding Limit");
+  private static final Field CONSIGNOR =
+      Field.of(
+          "consignor",
+          OPTIONAL,
+          "Consignor, Consigner, Consignor Code, Consignor No, Consignor ID, Seller Code, Seller No,"
+              + " Seller ID, Vendor Code, Vendor No, Vendor ID");
 
   private static final Headings HEADINGS =
-      new Headings(BIDDER, NAME, FIRST_NAME, LAST_NAME, EMAIL, PADDLE, STATUS, LIMIT);
+      new Headings(BIDDER, NAME, FIRST_NAME, LAST_NAME, EMAIL, PADDLE, STATUS, LIMIT, CONSIGNOR);
   private static final Set<String> NO_LIMIT = Set.of("none", "no limit", "unlimited");
 
   private final Table table;
@@ -68,6 +74,7 @@ public final class BidderList {
             .setName(name)
             .setEmail(table.text(row, EMAIL));
     table.value(row, PADDLE, cell -> bidder.setPaddle(paddle(cell, row)));
+    table.value(row, CONSIGNOR, cell -> bidder.setConsignor(cell.text()));
     table.value(row, STATUS, cell -> bidder.setStatus(status(cell)));
     table.value(
         row,

@@ -973,7 +973,7 @@ components:
       required: [type, sequence, at]
       additionalProperties: false
       properties:
-        type: {enum: [bid_accepted, bid_refused, closed, lot_created, lot_changed, opened, ask_set, fair_warning, hammered, reopened, reserve_lowered, adjusted, sale_created, sale_changed, paused, resumed, bidder_changed]}
+        type: {enum: [bid_accepted, bid_refused, closed, lot_created, lot_changed, opened, ask_set, fair_warning, hammered, reopened, reserve_lowered, maximum_cut, adjusted, sale_created, sale_changed, paused, resumed, bidder_changed]}
         sequence: {type: integer, format: int64}
         at: {$ref: "#/components/schemas/Time"}
         bidder: {$ref: "#/components/schemas/Id"}
@@ -1200,6 +1200,7 @@ components:
         status: {enum: [pending, approved, declined]}
         paddle: {type: [integer, "null"], format: int64}
         limit: {type: integer, format: int64}
+        consignor: {type: string}
         committed: {type: integer, format: int64}
         registered_at: {type: [string, "null"], format: date-time}
     BidderFields:
@@ -1212,6 +1213,7 @@ components:
         paddle: {type: integer, format: int64}
         limit: {type: integer, format: int64}
         clear_limit: {type: boolean}
+        consignor: {type: string, description: "The consignor of the lots that this bidder is selling, if it is not their id. Empty text removes it."}
     BidderChange:
       type: object
       allOf: [{$ref: "#/components/schemas/BidderFields"}]
@@ -1234,6 +1236,8 @@ components:
         standing: {enum: [leading, outbid, won, lost]}
         amount: {$ref: "#/components/schemas/Money"}
         kind: {$ref: "#/components/schemas/BidKind"}
+        cut_to: {type: integer, format: int64, description: "What is left of the maximum, if it has been cut or would be at the next bid."}
+        cut_code: {enum: [not_approved, over_limit, own_lot]}
         lot: {$ref: "#/components/schemas/LotState"}
     LotPage:
       type: object

@@ -29,7 +29,8 @@ final class BidderRoutes {
     Fields fields =
         request
             .fields()
-            .only("name", "email", "status", "paddle", "limit", "clear_limit", "reason");
+            .only(
+                "name", "email", "status", "paddle", "limit", "clear_limit", "consignor", "reason");
     call.command(
         request.command(fields).setPutBidder(BidderJson.spec(request.id("bidder"), fields)).build(),
         BidderRoutes::saved);
@@ -42,7 +43,8 @@ final class BidderRoutes {
   private static Command putBidders(Request request) {
     var bidders = PutBidders.newBuilder().setDryRun(request.flag("dry_run"));
     for (Fields bidder : Fields.parseArray(request.body(), Limits.MAX_LIST)) {
-      bidder.only("bidder", "name", "email", "status", "paddle", "limit", "clear_limit");
+      bidder.only(
+          "bidder", "name", "email", "status", "paddle", "limit", "clear_limit", "consignor");
       bidders.addBidders(BidderJson.spec(bidder.id("bidder"), bidder));
     }
     return request.command().setPutBidders(bidders).build();

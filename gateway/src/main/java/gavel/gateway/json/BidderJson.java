@@ -18,6 +18,7 @@ public final class BidderJson {
         .text("bidder", registration.getBidder())
         .textOrNull("name", registration.getName())
         .textOrNull("email", registration.getEmail())
+        .textIfAny("consignor", registration.getConsignor())
         .word("status", registration.getStatus())
         .numberOrNull("paddle", registration.getPaddle())
         .number("committed", registration.getCommitted())
@@ -38,6 +39,9 @@ public final class BidderJson {
             .setClearLimit(fields.flag("clear_limit"));
     if (fields.has("status")) {
       spec.setStatus(fields.choice("status", STATUSES));
+    }
+    if (fields.has("consignor")) {
+      spec.setConsignor(fields.optionalText("consignor", Fields.MAX_LINE_CHARS));
     }
     if (fields.isNull("limit")) {
       // It could mean either "no limit" or "no change".
@@ -63,5 +67,8 @@ public final class BidderJson {
         .number("amount", bid.getAmount())
         .word("kind", bid.getKind())
         .nested("lot", lot -> LotJson.state(lot, bid.getView()));
+    if (bid.hasCut()) {
+      out.number("cut_to", bid.getCut().getMaximum()).text("cut_code", bid.getCut().getCode());
+    }
   }
 }
