@@ -27,28 +27,71 @@ final class Twin {
     long version = 1;
     int holds;
     String leader = "";
+    String consignor = "";
     LotStatus status = LotStatus.OPEN;
+  }
+
+  /** What staff have decided about a bidder. */
+  static final class Person {
+    boolean approved = true;
+    @Nullable Long limit;
+    String consignor = "";
   }
 
   final Map<String, Item> lots = new TreeMap<>();
   long pausedAt;
+  long defaultLimit;
+  private final Map<String, Person> people = new TreeMap<>();
   private final long step;
   private final long softClose;
-  private final long limit;
 
   /** A step of 0 is the ladder. */
   Twin(long step, long softClose, long limit) {
     this.step = step;
     this.softClose = softClose;
-    this.limit = limit;
+    defaultLimit = limit;
   }
 
-  void add(String id, long opening, long reserve, long end) {
+  void add(String id, long opening, long reserve, long end, String consignor) {
     var lot = new Item();
     lot.opening = opening;
     lot.reserve = reserve;
     lot.end = end;
+    lot.consignor = consignor;
     lots.put(id, lot);
+  }
+
+  Person person(String bidder) {
+    return people.computeIfAbsent(bidder, _ -> new Person());
+  }
+
+  /** Why a bidder may not hold this amount on a lot, or "". */
+  String objection(Item lot, String bidder, long amount) {
+    Person person = person(bidder);
+    if (sells(bidder, lot)) {
+      return "own_lot";
+    }
+    if (!person.approved) {
+      return "not_approved";
+    }
+    long limit = Objects.requireNonNullElse(person.limit, defaultLimit);
+    return committed(bidder, lot) + amount > limit ? "over_limit" : "";
+  }
+
+  /**
+   * The highest valid amount that the leader could bid now, between the price and their maximum.
+   */
+  long allowed(Item lot) {
+    long amount = lot.maximum;
+    while (amount > lot.price && !objection(lot, lot.leader, amount).isEmpty()) {
+      amount = step > 0 ? amount - 1 : Objects.requireNonNull(LADDER.lower(amount));
+    }
+    return Math.max(amount, lot.price);
+  }
+
+  private boolean sells(String bidder, Item lot) {
+    String code = person(bidder).consignor;
+    return lot.consignor.equals(code.isEmpty() ? bidder : code);
   }
 
   long ask(Item lot) {
@@ -71,8 +114,9 @@ final class Twin {
     if (pausedAt != 0) {
       return "paused";
     }
-    if (committed(bidder, lot) + amount > limit) {
-      return "over_limit";
+    String objection = objection(lot, bidder, amount);
+    if (!objection.isEmpty()) {
+      return objection;
     }
     boolean valid = step > 0 || amount == lot.opening || LADDER.contains(amount);
     long price = lot.price;
@@ -92,12 +136,13 @@ final class Twin {
       return "too_low";
     } else if (!valid) {
       return "off_increment";
-    } else if (leader.isEmpty() || amount > lot.maximum) {
-      long least = leader.isEmpty() ? lot.opening : Math.min(amount, next(lot.maximum));
+    } else if (leader.isEmpty() || amount > allowed(lot)) {
+      long least = leader.isEmpty() ? lot.opening : Math.min(amount, next(allowed(lot)));
       lot.price = exact ? amount : least;
       lot.maximum = amount;
       lot.leader = bidder;
     } else {
+      lot.maximum = allowed(lot);
       lot.price = Math.min(lot.maximum, next(amount));
     }
     stepEight(lot);
@@ -128,6 +173,9 @@ final class Twin {
       long price = lot.price;
       boolean met = price >= lot.reserve;
       lot.reserve = reserve;
+      if (price < reserve && reserve <= lot.maximum) {
+        lot.maximum = allowed(lot);
+      }
       stepEight(lot);
       if (price != lot.price || met != (lot.price >= reserve)) {
         lot.version++;
@@ -147,7 +195,7 @@ final class Twin {
   }
 
   void close(Item lot) {
-    boolean sold = !lot.leader.isEmpty() && lot.price >= lot.reserve;
+    boolean sold = !lot.leader.isEmpty() && lot.price >= lot.reserve && !sells(lot.leader, lot);
     lot.status = sold ? LotStatus.SOLD : LotStatus.PASSED;
     lot.version++;
   }

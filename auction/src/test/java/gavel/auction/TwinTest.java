@@ -11,12 +11,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import gavel.protocol.auction.BidKind;
+import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.Command;
+import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.LotView;
 import gavel.protocol.auction.LowerReserve;
+import gavel.protocol.auction.MyBid;
 import gavel.protocol.auction.Pause;
+import gavel.protocol.auction.PutBidders;
 import gavel.protocol.auction.Query;
+import gavel.protocol.auction.RegistrationStatus;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.Resume;
 import gavel.protocol.auction.SaleTerms;
@@ -52,6 +57,8 @@ class TwinTest {
     private final Replicas replicas;
     private final Saleroom room;
     private final Map<String, Twin> sales = new TreeMap<>();
+    private final Map<String, SaleTerms.Builder> termsOf = new TreeMap<>();
+    private final Map<String, LotSpec> specs = new TreeMap<>();
     private final List<Answered> answered = new ArrayList<>();
     private final List<ByteString> entry = new ArrayList<>();
     private final Map<Integer, String> expected = new TreeMap<>();
@@ -75,11 +82,12 @@ class TwinTest {
         }
         accepted(replicas.send(room.staff().setSale(sale).setPutSale(terms)));
         sales.put(sale, new Twin(step, softClose, limit));
+        termsOf.put(sale, terms);
       }
     }
 
     void run() {
-      for (int step = 0; step < 250; step++) {
+      for (int step = 0; step < 300; step++) {
         switch (random.nextInt(16)) {
           case 0 -> failOver(pick(0, 300, 700, 1_999, 2_000, 9_000, 400_000));
           case 1 -> closeSome();
@@ -103,15 +111,17 @@ class TwinTest {
     }
 
     private void command(Twin twin, Command.Builder command) {
-      int choice = random.nextInt(30);
+      int choice = random.nextInt(36);
       String id = "" + (twin.lots.size() - random.nextInt(5));
       Twin.Item lot = twin.lots.get(id);
       if (lot == null || choice < 4) {
         id = "" + (twin.lots.size() + 1);
         long end = room.now + pick(1, 1_000, 2_000, 4_000, 10_000, 30_000, 200_000);
         var spec = lot(id).setOpening(pick(10L, 33L)).setReserve(pick(0L, 0L, 72L, 150L));
-        twin.add(id, spec.getOpening(), spec.getReserve(), end);
-        command.setPutLot(spec.setEndsAt(end));
+        spec.setEndsAt(end).setConsignor(pick("", "", "", "", "A", "V1"));
+        twin.add(id, spec.getOpening(), spec.getReserve(), end, spec.getConsignor());
+        specs.put(command.getSale() + "/" + id, spec.build());
+        command.setPutLot(spec);
       } else if (choice == 4) {
         twin.pause(room.now);
         command.setPause(Pause.getDefaultInstance());
@@ -125,6 +135,20 @@ class TwinTest {
         long reserve = random.nextInt(160);
         twin.lowerReserve(lot, reserve, room.now);
         command.setLowerReserve(LowerReserve.newBuilder().setLot(id).setReserve(reserve));
+      } else if (choice == 11) {
+        twin.defaultLimit = pick(90L, 400L, 100_000L);
+        var terms = Objects.requireNonNull(termsOf.get(command.getSale()));
+        command.setPutSale(terms.setDefaultLimit(twin.defaultLimit));
+      } else if (choice == 12) {
+        var spec = Objects.requireNonNull(specs.get(command.getSale() + "/" + id)).toBuilder();
+        command.setPutLot(spec.setConsignor(pick("", "A", "B", "V1")));
+        lot.consignor = twin.isOver(lot, room.now) ? lot.consignor : spec.getConsignor();
+      } else if (choice < 15) {
+        command.setPutBidder(decide(twin, pick("A", "B", "C")));
+      } else if (choice == 15) {
+        var list = PutBidders.newBuilder();
+        BIDDERS.forEach(bidder -> list.addBidders(decide(twin, bidder)));
+        command.setPutBidders(list);
       } else {
         String bidder = BIDDERS.get(random.nextInt(BIDDERS.size()));
         long amount =
@@ -134,6 +158,26 @@ class TwinTest {
         command.mergeFrom(room.bid(bidder, id, amount, kind).clearSale().build());
       }
       entry.add(command.build().toByteString());
+    }
+
+    /** Something that staff decide about a bidder. Most of it lets them bid. */
+    private BidderSpec.Builder decide(Twin twin, String bidder) {
+      Twin.Person person = twin.person(bidder);
+      var spec = BidderSpec.newBuilder().setBidder(bidder);
+      switch (random.nextInt(10)) {
+        case 0, 1 -> {
+          spec.setStatus(pick(RegistrationStatus.PENDING, RegistrationStatus.DECLINED));
+          person.approved = false;
+        }
+        case 2, 3 -> person.limit = spec.setLimit(random.nextInt(400)).getLimit();
+        case 4 -> person.consignor = spec.setConsignor(pick("", "V1")).getConsignor();
+        default -> {
+          spec.setStatus(RegistrationStatus.APPROVED).setClearLimit(true);
+          person.approved = true;
+          person.limit = null;
+        }
+      }
+      return spec;
     }
 
     private void failOver(long gap) {
@@ -235,6 +279,19 @@ class TwinTest {
         var query = query(Query.Kind.REGISTRATION).setSale(sale).setBidder(bidder);
         assertThat(room.ask(query).getRegistration().getCommitted())
             .isEqualTo(twin.committed(bidder, null));
+        room.ask(query.setKind(Query.Kind.MY_BIDS))
+            .getMyBids()
+            .getBidsList()
+            .forEach(mine -> compare(twin, mine));
+      }
+    }
+
+    /** A leader is shown how far their maximum will really go. */
+    private static void compare(Twin twin, MyBid mine) {
+      if (mine.getStanding() == MyBid.Standing.LEADING) {
+        assertThat(mine.hasCut() ? mine.getCut().getMaximum() : mine.getAmount())
+            .isEqualTo(
+                twin.allowed(Objects.requireNonNull(twin.lots.get(mine.getView().getLot()))));
       }
     }
 
