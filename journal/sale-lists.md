@@ -19,3 +19,21 @@ also ends a shard's having a sole house, which had let the first house see count
 
 My first version failed its own directory test: a second shortcut, for questions passed between nodes, answered from the
 copy before the claim reached the owner.
+
+## What that left
+
+On a real 0.2.0 cluster with three houses, both halves held: the creator listed the sale, and the first house saw no
+counts. But the claim had itself become a way to reach another house, and the cursor leaked.
+
+| Seen | Cause | Now |
+|---|---|---|
+| A rival's `PUT`, refused with 409, turned the list `x p q r` into `x q r p`, and hid the counts of `p`'s shard from its house | Every `PUT` made a claim, and a claim is a new revision | The gateway first reads the sale, and makes no claim if it is another house's. That is one more round trip for each `PUT` of a sale |
+| One house's cursors went 34, 44, 56, with five of a rival's sales between two of its own | The cursor was the directory's revision, which every new sale moves by two | The gateway seals it with AES Key Wrap, under a key made from the token secret |
+| By reading, and then in a test: a sale whose import took over 30 s to install vanished from its own list | Any refusal was taken for "not this house's" | It is listed as `unavailable` |
+
+Keeping a sale's first revision in the directory would also have kept the order, but changes what an old log stores. The
+last sale's id would have made a simpler cursor, but a claim can still move an id that no house has created yet, and a page
+after it would then skip sales.
+
+Sales that 0.1.0 placed for the wrong house stay so until their own house repeats the `PUT`, because only the shard knows whose
+they are.

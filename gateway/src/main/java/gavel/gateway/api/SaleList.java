@@ -1,9 +1,9 @@
 package gavel.gateway.api;
 
 import com.google.protobuf.ByteString;
+import gavel.auction.ImportSteps;
 import gavel.gateway.json.Bids;
 import gavel.gateway.json.Json;
-import gavel.gateway.json.Problem;
 import gavel.gateway.json.SaleJson;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Result;
@@ -35,13 +35,10 @@ final class SaleList {
   static void start(Call call) {
     Request request = call.request();
     String after = request.parameter("after");
-    if (!after.matches("[0-9]{0,18}")) {
-      throw Problem.invalid("after must be the next of an earlier page");
-    }
     var ask =
         ListSales.newBuilder()
             .setHouse(request.caller().house())
-            .setAfter(after.isEmpty() ? 0 : Long.parseLong(after))
+            .setAfter(after.isEmpty() ? 0 : SaleCursor.open(after, secrets(call)))
             .setLimit(request.limit());
     call.ask(
         Ask.newBuilder().setListSales(ask).build(),
@@ -71,11 +68,12 @@ final class SaleList {
     }
   }
 
-  /** A sale whose shard is down is still listed; one that was placed but never created is not. */
+  /** A sale that cannot be read just now is listed; one that this house never created is not. */
   private FullHttpResponse page() {
     List<Consumer<Json>> sales = new ArrayList<>();
     for (SaleRecord sale : listed.getSalesList()) {
-      if (answers.get(sale.getSale()) instanceof Outcome.Done<ByteString>(ByteString bytes)) {
+      if (answers.get(sale.getSale()) instanceof Outcome.Done<ByteString>(ByteString bytes)
+          && !bytes.equals(ImportSteps.WAIT)) {
         Result result = Bids.result(bytes);
         if (result.hasSummary()) {
           sales.add(out -> SaleJson.sale(out, result.getSummary().getSale()));
@@ -88,6 +86,10 @@ final class SaleList {
         "sales",
         sales,
         (out, sale) -> sale.accept(out),
-        listed.getNext() == 0 ? "" : Long.toString(listed.getNext()));
+        listed.getNext() == 0 ? "" : SaleCursor.seal(listed.getNext(), secrets(call)));
+  }
+
+  private static List<String> secrets(Call call) {
+    return call.lane().config().tokenSecrets();
   }
 }

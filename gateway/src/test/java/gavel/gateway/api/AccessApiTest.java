@@ -8,13 +8,18 @@ import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class AccessApiTest extends ApiFixture {
   private static final List<Route> GUARDED =
       Routes.ALL.stream().filter(route -> route.role() != null).toList();
+
+  private static final String TERMS = "{'title':'T','currency':'GBP'}";
+  private static final String[] CSV = {"Content-Type", "text/csv"};
 
   @BeforeEach
   void openSale() {
@@ -64,6 +69,79 @@ class AccessApiTest extends ApiFixture {
     put("/v1/sales/late", rival, "{'title':'T','currency':'GBP'}").is(201);
     get("/v1/sales", rival).is(200, "sales/0/sale=late");
     assertThat(get("/v1/sales", admin).json().get("sales")).hasSize(1);
+  }
+
+  @Test
+  void aPutOnAnotherHousesSaleLeavesTheDirectoryAlone() {
+    put(SALE, token("rival", "bob", Role.ADMIN), TERMS).is(409, "code=sale_id_taken");
+    assertThat(ledger.housesOfSale.get("s")).containsExactly("h");
+  }
+
+  @Test
+  void repeatingAPutListsASaleThatTheDirectoryHasUnderAnotherHouse() {
+    ledger.housesOfSale.put("s", new HashSet<>(List.of("rival")));
+    get("/v1/sales", admin).is(200, "sales=[]");
+    put(SALE, admin, TERMS).is(200);
+    get("/v1/sales", admin).is(200, "sales/0/sale=s");
+  }
+
+  @Test
+  void aCursorDoesNotCountOtherHousesSales() {
+    put("/v1/sales/theirs", token("rival", "bob", Role.ADMIN), TERMS).is(201);
+    put("/v1/sales/t", admin, TERMS).is(201);
+    String next =
+        get("/v1/sales?limit=1", admin).is(200, "sales/0/sale=s").json().get("next").asString();
+
+    assertThat(next).hasSize(48).doesNotContain("0000");
+    gateway = gateway(false);
+    get("/v1/sales?after=" + next, admin).is(200, "sales/0/sale=t", "sales/1=", "next=null");
+    for (String guess : List.of("2", "0".repeat(48))) {
+      get("/v1/sales?after=" + guess, admin).refuses(400, "invalid", "after");
+    }
+  }
+
+  @Test
+  void aCursorOutlivesAChangeOfSecret() {
+    String cursor = SaleCursor.seal(7, List.of("old"));
+    assertThat(SaleCursor.open(cursor, List.of("new", "old"))).isEqualTo(7);
+  }
+
+  @Test
+  void aSaleThatIsBusyWithAnImportStaysInItsHousesList() {
+    ledger.stalled = true;
+    List<String> bidders = IntStream.range(0, 201).mapToObj("{'bidder':'b%d'}"::formatted).toList();
+    post(SALE + "/bidders", admin, bidders.toString()).is(201);
+    get("/v1/sales", admin).is(200, "sales/0/sale=s", "sales/0/unavailable=true");
+  }
+
+  @Test
+  void aDeclinedBiddersMaximumStopsAndTheyAreToldWhy() {
+    put(SALE + "/bidders/alice", admin, "{'status':'declined'}").is(200);
+    bid("bob", "k", "{'amount':20000,'kind':'max'}").is(201, "standing=leading", "price=11000");
+    get(SALE + "/my/bids", bidder("alice"))
+        .is(200, "bids/0/amount=75000", "bids/0/cut_to=10000", "bids/0/cut_code=not_approved");
+    get(LOT + "/history", admin).is(200, "events/2/type=maximum_cut", "events/2/bidder=alice");
+  }
+
+  @Test
+  void staffNameASellerByIdOrByCodeInARequestOrAFile() {
+    String lot = "{'title':'Vase','opening':10000,'ends_at':'%s','consignor':'%s'}";
+    String bid = "{'amount':100000}";
+    put(LOT, admin, lot.formatted(IN_A_MINUTE, "bob")).is(200);
+    bid("bob", "k", bid).is(409, "code=own_lot");
+
+    put(LOT, admin, lot.formatted(IN_A_MINUTE, "V17")).is(200);
+    put(SALE + "/bidders/cy", admin, "{'consignor':'V17'}").is(201, "consignor=V17");
+    post(SALE + "/bidders", admin, "[{'bidder':'di','consignor':'V17'}]").is(201);
+    send("POST", SALE + "/bidders/import", admin, "Bidder,Vendor No\ned,v17\ncy,\n", CSV)
+        .is(200, "created=1", "unchanged=1");
+    for (String seller : List.of("cy", "di", "ed")) {
+      bid(seller, "k", bid).is(409, "code=own_lot");
+    }
+
+    put(SALE + "/my/registration", bidder("cy"), "{'consignor':''}").is(400);
+    put(SALE + "/bidders/cy", admin, "{'consignor':''}").is(200, "consignor=");
+    bid("cy", "k2", bid).is(201);
   }
 
   @Test

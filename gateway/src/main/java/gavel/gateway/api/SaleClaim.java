@@ -1,0 +1,37 @@
+package gavel.gateway.api;
+
+import com.google.protobuf.ByteString;
+import gavel.gateway.json.Bids;
+import gavel.protocol.auction.Query;
+import gavel.protocol.auction.Result;
+import gavel.routing.Failure;
+import gavel.routing.Outcome;
+import java.util.function.Consumer;
+
+/**
+ * Whether a house may have the directory list an id for it. Listing another house's sale would move
+ * it in that house's list, and hide its shard's counts from them.
+ */
+final class SaleClaim {
+  private SaleClaim() {}
+
+  static void check(Call call, Runnable ifFreeOrOwn, Runnable ifTaken) {
+    Consumer<Outcome<ByteString>> placed =
+        call.then(bytes -> (isTaken(call, Bids.result(bytes)) ? ifTaken : ifFreeOrOwn).run());
+    call.fetch(
+        call.request().query(Query.Kind.SALE).build(),
+        outcome -> {
+          if (outcome instanceof Outcome.Failed<ByteString>(Failure why)
+              && why == Failure.NO_SUCH_SALE) {
+            call.step(ifFreeOrOwn);
+          } else {
+            placed.accept(outcome);
+          }
+        });
+  }
+
+  private static boolean isTaken(Call call, Result sale) {
+    return sale.getRefusal().getStatus() != 404
+        && !Call.unrefused(sale).getSale().getHouse().equals(call.request().caller().house());
+  }
+}
