@@ -81,6 +81,10 @@ final class Call {
 
   /** Likewise for a command that may be the sale's first. */
   void create(Command command, Function<Result, FullHttpResponse> render) {
+    SaleClaim.check(this, () -> placeAndSend(command, render), () -> command(command, render));
+  }
+
+  private void placeAndSend(Command command, Function<Result, FullHttpResponse> render) {
     String house = command.getActor().getHouse();
     ImportWait.outlast(
         lane.loop(),

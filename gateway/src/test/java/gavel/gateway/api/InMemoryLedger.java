@@ -8,6 +8,7 @@ import gavel.ports.MemoryStore;
 import gavel.ports.Network;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Control;
+import gavel.protocol.directory.ListSales;
 import gavel.protocol.directory.SaleRecord;
 import gavel.protocol.wire.Beat;
 import gavel.protocol.wire.Locate;
@@ -17,7 +18,6 @@ import gavel.protocol.wire.Node;
 import gavel.protocol.wire.Reply;
 import gavel.protocol.wire.Request;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -39,6 +39,12 @@ final class InMemoryLedger implements Loop, Network {
   /** Whether it has vanished. */
   boolean gone;
 
+  /** Whether its timers are held up, so that nothing closes and no import is installed. */
+  boolean stalled;
+
+  /** The houses for which the directory lists each sale. */
+  final Map<String, Set<String>> housesOfSale = new LinkedHashMap<>();
+
   /** Runs after each command is applied, and before it is answered. */
   Runnable afterCommand = () -> {};
 
@@ -48,7 +54,6 @@ final class InMemoryLedger implements Loop, Network {
       new AuctionMachine(new MemoryStore(), AuctionMachine.Listener.NONE);
   private final PriorityQueue<Task> tasks =
       new PriorityQueue<>(Comparator.comparingLong(Task::due).thenComparingLong(Task::order));
-  private final Map<String, Set<String>> housesOfSale = new LinkedHashMap<>();
   private long now;
   private long order;
 
@@ -58,6 +63,9 @@ final class InMemoryLedger implements Loop, Network {
   }
 
   private void closeDue() {
+    if (stalled) {
+      return;
+    }
     do {
       machine.apply(1, wallMillis(), List.of(AuctionMachine.closeDue(1_000)));
     } while (machine.nextDeadline() <= wallMillis());
@@ -154,14 +162,7 @@ final class InMemoryLedger implements Loop, Network {
   private Control.Builder control(Control control) {
     Answer.Builder answer = Answer.newBuilder();
     if (control.getAsk().hasListSales()) {
-      List<SaleRecord> sales = new ArrayList<>();
-      housesOfSale.forEach(
-          (sale, houses) -> {
-            if (houses.contains(control.getAsk().getListSales().getHouse())) {
-              sales.add(SaleRecord.newBuilder().setSale(sale).build());
-            }
-          });
-      answer.getSalesBuilder().addAllSales(sales);
+      answer.setSales(sales(control.getAsk().getListSales()));
     } else {
       answer.getClusterBuilder().addNodesBuilder().getNodeBuilder().setName(NODE.getName());
       answer
@@ -173,6 +174,21 @@ final class InMemoryLedger implements Loop, Network {
           .setSoleHouse("h");
     }
     return Control.newBuilder().setId(control.getId()).setAnswer(answer);
+  }
+
+  /** As in the directory, a cursor counts the sales of all houses. */
+  private Answer.Sales.Builder sales(ListSales list) {
+    var page = Answer.Sales.newBuilder();
+    long place = 0;
+    for (var sale : housesOfSale.entrySet()) {
+      if (++place > list.getAfter() && sale.getValue().contains(list.getHouse())) {
+        if (list.getLimit() > 0 && page.getSalesCount() == list.getLimit()) {
+          return page.setNext(place - 1);
+        }
+        page.addSales(SaleRecord.newBuilder().setSale(sale.getKey()));
+      }
+    }
+    return page;
   }
 
   private final class MemoryLink implements Link {
