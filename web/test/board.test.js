@@ -83,3 +83,22 @@ test("the current lot follows turns, not arrival", () => {
   board.takeState(state(9, 100, { lot: "1", turn: 4 }));
   assert.equal(board.current, "2");
 });
+
+test("a cut maximum is known until the bidder bids again, or it goes further", () => {
+  const board = new Board();
+  const cut = () =>
+    board.takeMyBid({
+      standing: "leading",
+      amount: 500,
+      kind: "max",
+      cut_to: 100,
+      lot: state(2, 100),
+    });
+  cut();
+  assert.equal(board.cutTo("1"), 100);
+  board.takeReceipt(receipt(2, 240));
+  assert.equal(board.cutTo("1"), undefined);
+  cut();
+  board.takeState(state(3, 160));
+  assert.deepEqual([board.cutTo("1"), board.standing("1")], [undefined, "leading"]);
+});

@@ -15,6 +15,8 @@ export class Board {
   /** @type {Map<string, {leading: boolean, version: number, amount: number}>} */
   #mine = new Map();
   #turn = 0;
+  /** @type {Map<string, number | undefined>} */
+  #cuts = new Map();
 
   /** The sale's current lot. @type {string | null} */
   current = null;
@@ -38,6 +40,16 @@ export class Board {
    */
   highest(lot) {
     return this.#mine.get(lot)?.amount;
+  }
+
+  /**
+   * What is left of this bidder's maximum, if they may no longer bid all of it.
+   * @param {string} lot
+   */
+  cutTo(lot) {
+    const cut = this.#cuts.get(lot);
+    // A maximum that has gone further since was allowed again.
+    return cut !== undefined && cut >= (this.#lots.get(lot)?.price ?? 0) ? cut : undefined;
   }
 
   /**
@@ -70,6 +82,7 @@ export class Board {
    * @param {Receipt} receipt
    */
   takeReceipt({ lot, standing, version, amount }) {
+    this.#cuts.delete(lot);
     this.#stand(lot, standing === "leading", version, amount);
   }
 
@@ -79,7 +92,8 @@ export class Board {
   }
 
   /** @param {MyBid} bid */
-  takeMyBid({ standing, amount, lot }) {
+  takeMyBid({ standing, amount, lot, cut_to }) {
+    this.#cuts.set(lot.lot, cut_to);
     this.takeState(lot);
     this.#stand(lot.lot, standing === "leading" || standing === "won", lot.version, amount);
   }

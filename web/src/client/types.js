@@ -61,7 +61,8 @@
  * @typedef {KeyedBid & {receipt: string, standing: "leading" | "outbid", price: number,
  *   version: number, at: string}} Receipt
  * @typedef {"leading" | "outbid" | "won" | "lost"} Standing
- * @typedef {{standing: Standing, amount: number, kind: Bid["kind"], lot: LotState}} MyBid
+ * @typedef {{standing: Standing, amount: number, kind: Bid["kind"], lot: LotState,
+ *   cut_to?: number}} MyBid
  * @typedef {{type: string, sale: string, lot: string, version: number, price: number}} Notice
  *
  * @typedef {{hammer: number, premium: number, tax: number, total: number}} Amounts
@@ -69,7 +70,7 @@
  * @typedef {Debt & {id: string, status: "pending" | "settled", adjustments: Debt[]}} Settlement
  * @typedef {{bidder: string, name: string | null, email: string | null, paddle: number | null,
  *   status: "unregistered" | "pending" | "approved" | "declined", limit?: number,
- *   committed: number}} Registration
+ *   committed: number, consignor?: string}} Registration
  * @typedef {{buyer: Registration, totals: Amounts,
  *   lines: (Amounts & {lot: string, title: string, adjusted: boolean,
  *   closed_at: string})[]}} Invoice

@@ -71,6 +71,7 @@ function edit(desk, bidder) {
   const paddle = h("input", { type: "number", min: 1, value: bidder?.paddle });
   const before = bidder?.limit === undefined ? "" : money.plain(bidder.limit);
   const limit = h("input", { inputmode: "decimal", value: before });
+  const consignor = h("input", { value: bidder?.consignor });
   const fields = [
     !bidder && field("Id", id, "As in the house's own records."),
     field("Name", name),
@@ -78,6 +79,7 @@ function edit(desk, bidder) {
     field("Status", status),
     field("Paddle", paddle),
     field("Spending limit", limit, "Empty for the sale's own."),
+    field("Consignor", consignor, "As in the catalogue, if they are selling under another id."),
   ];
   // A limit shown may be the sale's, which must not become the bidder's own unasked.
   const newLimit = () =>
@@ -88,6 +90,7 @@ function edit(desk, bidder) {
       email: email.value,
       status: status.value,
       paddle: paddle.value ? paddle.valueAsNumber : undefined,
+      consignor: consignor.value,
       ...(limit.value === before ? {} : newLimit()),
     }),
   );
