@@ -17,6 +17,8 @@ export class Board {
   /** Who bought a closed lot can change with no new version. @type {Map<string, Standing>} */
   #outcomes = new Map();
   #turn = 0;
+  /** @type {Map<string, number | undefined>} */
+  #cuts = new Map();
 
   /** The sale's current lot. @type {string | null} */
   current = null;
@@ -40,6 +42,16 @@ export class Board {
    */
   highest(lot) {
     return this.#mine.get(lot)?.amount;
+  }
+
+  /**
+   * What is left of this bidder's maximum, if they may no longer bid all of it.
+   * @param {string} lot
+   */
+  cutTo(lot) {
+    const cut = this.#cuts.get(lot);
+    // A maximum that has gone further since was allowed again.
+    return cut !== undefined && cut >= (this.#lots.get(lot)?.price ?? 0) ? cut : undefined;
   }
 
   /**
@@ -72,6 +84,7 @@ export class Board {
    * @param {Receipt} receipt
    */
   takeReceipt({ lot, standing, version, amount }) {
+    this.#cuts.delete(lot);
     this.#stand(lot, standing === "leading", version, amount);
   }
 
@@ -81,7 +94,8 @@ export class Board {
   }
 
   /** @param {MyBid} bid */
-  takeMyBid({ standing, amount, lot }) {
+  takeMyBid({ standing, amount, lot, cut_to }) {
+    this.#cuts.set(lot.lot, cut_to);
     if (isClosed(lot.status)) this.#outcomes.set(lot.lot, standing);
     this.takeState(lot);
     this.#stand(lot.lot, standing === "leading" || standing === "won", lot.version, amount);

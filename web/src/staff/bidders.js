@@ -71,6 +71,7 @@ function edit(desk, bidder) {
   const paddle = h("input", { type: "number", min: 1, value: bidder?.paddle });
   const before = bidder?.limit === undefined ? "" : money.plain(bidder.limit);
   const limit = h("input", { inputmode: "decimal", value: before });
+  const consignor = h("input", { value: bidder?.consignor });
   const fields = [
     !bidder && field("Id", id, "As in the house's own records."),
     field("Name", name),
@@ -78,8 +79,11 @@ function edit(desk, bidder) {
     field("Status", status),
     field("Paddle", paddle),
     field("Spending limit", limit, "Empty for the sale's own."),
+    field("Consignor", consignor, "As in the catalogue, if they are selling under another id."),
   ];
-  const shown = new Map([name, email, status, paddle, limit].map((each) => [each, each.value]));
+  const shown = new Map(
+    [name, email, status, paddle, limit, consignor].map((each) => [each, each.value]),
+  );
   /**
    * Only what was edited is sent. The rest may be out of date, and a limit shown may be the sale's.
    * @param {typeof name | typeof status} control
@@ -95,6 +99,7 @@ function edit(desk, bidder) {
       ...((edited(status) || !bidder) && { status: status.value }),
       ...(edited(paddle) && paddle.value && { paddle: paddle.valueAsNumber }),
       ...(edited(limit) && newLimit()),
+      ...(edited(consignor) && { consignor: consignor.value }),
     }),
   );
 }
