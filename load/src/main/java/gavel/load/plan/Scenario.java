@@ -5,6 +5,7 @@ import java.util.Locale;
 /** The kinds of traffic, each with the sizes used when no option says otherwise. */
 public enum Scenario {
   HOT_LOT(20_000, 3, 1, 0),
+  HARD_CLOSE(20_000, 3, 1, 0),
   ALL_ACCEPTED(20_000, 3, 1, 0),
   EVENING(20_000, 30, 40, 0),
   STEADY(100_000, 5, 40, 0),

@@ -48,8 +48,8 @@ public final class Workload {
   }
 
   private void addHotLot() {
-    Room room = addRoom("hot", 500, plan.bidders());
-    // Due just before the bids end, so that the last of them hold it open.
+    Room room = addRoom("hot", plan.scenario() == Scenario.HARD_CLOSE ? 0 : 500, plan.bidders());
+    // Due just before the bids end, so that the last of them hold it open, or come too late.
     Lot lot = addLot(room, "1", 0, plan.micros() * 9 / 10, true);
     addAudience(plan.watchers(), lot.index());
     contests.add(

@@ -17,12 +17,20 @@ public record Request(Purpose purpose, long due, List<Attempt> attempts) {
   /**
    * One message on the wire and its answer.
    *
+   * @param written when the kernel had all of it; if that was not seen, when it ended
    * @param gateway its index, or -1 if the bidder had no connection to send on
    * @param status the HTTP status or its equivalent on the stream; zero if no answer came
    * @param code {@code receipt}, an error's code, or why no answer came
    */
   public record Attempt(
-      long sent, int gateway, boolean http, long ended, int status, String code, String body) {
+      long sent,
+      long written,
+      int gateway,
+      boolean http,
+      long ended,
+      int status,
+      String code,
+      String body) {
     /** Its gateway never answered, but the bidder had an answer through another. */
     public static final String OVERTAKEN = "overtaken";
 

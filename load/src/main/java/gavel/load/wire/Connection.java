@@ -7,7 +7,10 @@ import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A non-blocking connection, with or without TLS, that holds no buffer while it is idle. */
@@ -22,6 +25,7 @@ public abstract class Connection {
   private final SelectionKey key;
   private byte[] unconsumed = NOTHING;
   private @Nullable ByteBuffer unsent;
+  private @Nullable List<LongConsumer> onWritten;
   private @Nullable Tls tls;
   private boolean full;
   private boolean connected;
@@ -82,6 +86,14 @@ public abstract class Connection {
     return unsent;
   }
 
+  /** Tells the listener the time at which the kernel has taken all that was sent so far. */
+  public final void whenWritten(LongConsumer listener) {
+    if (onWritten == null) {
+      onWritten = new ArrayList<>(1);
+    }
+    onWritten.add(listener);
+  }
+
   final void flush() {
     if (closed || !connected) {
       return;
@@ -95,6 +107,11 @@ public abstract class Connection {
         full = bytes.hasRemaining();
       }
       unsent = bytes.hasRemaining() ? bytes.compact() : null;
+      if (onWritten != null && unsent == null && !full) {
+        long now = reactor.now();
+        onWritten.forEach(listener -> listener.accept(now));
+        onWritten = null;
+      }
       key.interestOps((reading ? SelectionKey.OP_READ : 0) | (full ? SelectionKey.OP_WRITE : 0));
     } catch (IOException e) {
       fail();

@@ -194,6 +194,7 @@ final class Bidders implements Crowd {
       sending.line ^= 1;
     }
     sending.sentAt = reactor.now();
+    sending.writtenAt = Long.MAX_VALUE;
     sending.inFlight++;
     if (pair.get(sending.line).ready()) {
       pair.get(sending.line).send(sending);
@@ -210,9 +211,12 @@ final class Bidders implements Crowd {
     long now = reactor.now() - start;
     String outcome =
         request.answered() && code.equals(Line.DISCONNECTED) ? Attempt.OVERTAKEN : code;
+    long written = Math.min(now, sending.writtenAt - start);
     request
         .attempts()
-        .add(new Attempt(sending.sentAt - start, gateway, http, now, status, outcome, body));
+        .add(
+            new Attempt(
+                sending.sentAt - start, written, gateway, http, now, status, outcome, body));
     sending.via = null;
     if (!reuses.isEmpty() && Answer.settles(status)) {
       Sending reuse = reuses.remove(sending.bid().id());

@@ -93,6 +93,13 @@ abstract class Device implements StreamSocket.Listener {
     }
   }
 
+  final void send(Sending sending, String json) {
+    if (socket != null) {
+      socket.send(json);
+      socket.whenWritten(sending::written);
+    }
+  }
+
   final void setReading(boolean reading) {
     if (socket != null) {
       this.reading = reading;

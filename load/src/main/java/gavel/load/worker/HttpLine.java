@@ -60,6 +60,7 @@ final class HttpLine implements Line {
     sending.gateway = slot.through;
     slot.socket.send(
         sending.httpRequest(network.gateways().get(slot.through).getHostString(), token));
+    slot.socket.whenWritten(sending::written);
   }
 
   @Override

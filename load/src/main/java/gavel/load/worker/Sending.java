@@ -18,6 +18,9 @@ final class Sending {
   /** When the attempt in flight was sent, by the run's clock. */
   long sentAt;
 
+  /** When it was written whole, if it has been. */
+  long writtenAt = Long.MAX_VALUE;
+
   /** Which of its bidder's two lines carries the next attempt. */
   int line;
 
@@ -54,6 +57,10 @@ final class Sending {
     copy.sentAt = now;
     inFlight++;
     return copy;
+  }
+
+  void written(long time) {
+    writtenAt = time;
   }
 
   PlannedBid bid() {

@@ -70,7 +70,7 @@ final class StreamLine extends Device implements Line {
     sending.via = this;
     sending.gateway = gateway;
     inFlight.add(sending);
-    send(sending.message());
+    send(sending, sending.message());
   }
 
   @Override
