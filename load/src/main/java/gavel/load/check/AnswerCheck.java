@@ -18,11 +18,15 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Checks what each bidder was told: against the other answers to its key, and the history. */
 final class AnswerCheck {
+  /** It tells of one copy, not of the decision. */
+  private static final Pattern RECEIVED_AT = Pattern.compile("\"received_at\":\"[^\"]*\"");
+
   private final Findings findings;
   private final Set<String> receipts = new HashSet<>();
 
@@ -36,7 +40,7 @@ final class AnswerCheck {
     String name = replay.lot() + " key " + bid.key();
     List<Attempt> answers = finalAnswers(placed, name);
     if (retry != null && (Answer.settles(retry.status()) || retry.status() == 422)) {
-      answers.add(new Attempt(0, 0, true, 0, retry.status(), "", retry.body()));
+      answers.add(new Attempt(0, 0, 0, true, 0, retry.status(), "", retry.body()));
     }
     Decision decision = replay.decision(bid.key());
     if (decision == null) {
@@ -89,7 +93,7 @@ final class AnswerCheck {
 
   /** A message on the stream is the HTTP body with a {@code type} put in front. */
   private static String withoutType(Attempt answer) {
-    String body = answer.body();
+    String body = RECEIVED_AT.matcher(answer.body()).replaceFirst("");
     return answer.http() ? body : "{" + body.substring(body.indexOf(',') + 1);
   }
 

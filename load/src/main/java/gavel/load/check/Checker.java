@@ -16,13 +16,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Holds what clients sent and got, and the cluster's own books, against the six promises. */
+/** Holds what clients sent and got, and the cluster's own books, against the seven promises. */
 public final class Checker {
   /** How far the owner's clock may be ahead of the run's before a close counts as early. */
   private static final long CLOCK_SLACK_MICROS = 250_000;
 
-  /** The violations, and each lot's history as the checker understands it. */
-  public record Verdict(Findings findings, List<Replay> replays) {}
+  /**
+   * The violations, and each lot's history as the checker understands it.
+   *
+   * @param lateRefusals bids that were written 100 ms before the end and refused as closed
+   */
+  public record Verdict(Findings findings, List<Replay> replays, int lateRefusals) {}
 
   private record Version(int lot, long version) {}
 
@@ -54,7 +58,8 @@ public final class Checker {
     checker.checkFinalStates();
     checker.checkNotices();
     SettlementCheck.run(checker.replays, books, checker.findings);
-    return new Verdict(checker.findings, checker.replays);
+    int lateRefusals = InTimeCheck.run(recording, checker.replays, checker.findings);
+    return new Verdict(checker.findings, checker.replays, lateRefusals);
   }
 
   private void checkAnswers() {

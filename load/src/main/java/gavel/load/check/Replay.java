@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Works through one lot's history by the checker's own rules, noting where the two part. */
 public final class Replay {
+  /** Such a gap lasts under 2 s, and leaves a lot 2 s. */
+  private static final long MOST_FOR_A_SHORT_GAP_MILLIS = 4_000;
+
   /**
    * A bid that changed the lot.
    *
@@ -43,6 +46,7 @@ public final class Replay {
   private String leadingKey = "";
   private int extensions;
   private int timesGivenBack;
+  private long shortGaps;
   private @Nullable Event close;
 
   /** {@code start} is the run's start, in microseconds since 1970. */
@@ -57,7 +61,8 @@ public final class Replay {
       if (event.at() < time) {
         findings.add(RIGHT_ANSWERS, lot + " went back in time at " + event);
       }
-      time = event.at();
+      // While a close waits, a bid that was in time may be logged after one that was not.
+      time = event.code().equals("closed") ? time : event.at();
       switch (event.type()) {
         case Event.ACCEPTED -> accepted(event);
         case Event.REFUSED -> refused(event);
@@ -137,6 +142,8 @@ public final class Replay {
   private void catchUp(Event event, int ownVersions) {
     if (event.version() - ownVersions > version && event.endsAt() > endsAt && close == null) {
       timesGivenBack++;
+      long gaps = event.version() - ownVersions - version;
+      shortGaps += event.endsAt() - endsAt < gaps * MOST_FOR_A_SHORT_GAP_MILLIS ? gaps : 0;
       version = event.version() - ownVersions;
       endsAt = event.endsAt();
     }
@@ -184,6 +191,11 @@ public final class Replay {
 
   long version() {
     return version;
+  }
+
+  /** How many short gaps may have extended the lot. */
+  long shortGaps() {
+    return shortGaps;
   }
 
   /** Who bought the lot; empty if nobody did. */

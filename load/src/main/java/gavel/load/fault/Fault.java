@@ -9,6 +9,8 @@ import java.util.Locale;
 public enum Fault {
   KILL_OWNER(0, _ -> CrashFaults::killOwner),
   PAUSE_OWNER(0, _ -> CrashFaults::pauseOwner),
+  STALL_OWNER(0, _ -> StallFaults::stallOwner),
+  STALL_FOLLOWERS(0, _ -> StallFaults::stallFollowers),
   CUT_OWNER(0, stage -> NetworkFaults.cutOwner(stage, Direction.BOTH)),
   CUT_OWNER_IN(0, stage -> NetworkFaults.cutOwner(stage, Direction.IN)),
   CUT_OWNER_OUT(0, stage -> NetworkFaults.cutOwner(stage, Direction.OUT)),

@@ -101,11 +101,20 @@ public final class LocalCluster {
   }
 
   void pause(String name) throws IOException, InterruptedException {
-    Shell.run("sh", "-c", "kill -STOP " + running(name).pid());
+    signal("STOP", List.of(name));
   }
 
   void resume(String name) throws IOException, InterruptedException {
-    Shell.run("sh", "-c", "kill -CONT " + running(name).pid());
+    signal("CONT", List.of(name));
+  }
+
+  /** Sends the signal to all at once. */
+  void signal(String signal, List<String> names) throws IOException, InterruptedException {
+    StringBuilder command = new StringBuilder("kill -" + signal);
+    for (String name : names) {
+      command.append(' ').append(running(name).pid());
+    }
+    Shell.run("sh", "-c", command.toString());
   }
 
   void start(List<String> names) throws IOException, InterruptedException {

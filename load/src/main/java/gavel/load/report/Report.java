@@ -27,6 +27,7 @@ public record Report(Verdict verdict, Figures figures, Timeline timeline, int un
     bids.addTimes(figures);
     OutbidFigures.add(figures, recording, verdict.replays());
     addCloses(figures, recording, verdict.replays());
+    figures.put("late_refusals", verdict.lateRefusals());
     addLinks(figures, recording);
     return new Report(verdict, figures, timeline, bids.unanswered());
   }
@@ -59,6 +60,7 @@ public record Report(Verdict verdict, Figures figures, Timeline timeline, int un
     figures.millis("close_stamp_lateness_max", stamped.millis(100));
     figures.put("soft_close_extensions", replays.stream().mapToInt(Replay::extensions).sum());
     figures.put("outage_extensions", replays.stream().mapToInt(Replay::timesGivenBack).sum());
+    figures.put("extensions", replays.stream().filter(lot -> lot.timesGivenBack() > 0).count());
   }
 
   private static void addLinks(Figures figures, Recording recording) {

@@ -98,14 +98,14 @@ final class SampleRun {
                 version,
                 Instant.ofEpochMilli(endsAt),
                 Instant.ofEpochMilli(at));
-    place(bidder, amount, max, answer(201, "receipt", receipt));
+    place(bidder, amount, max, timed(answer(201, "receipt", receipt), at - 1, at + 1));
   }
 
   void refuse(int bidder, long amount, long at, String code, long version, long endsAt) {
     String key = "k" + bids.size();
     history.add(
         new Event(Event.REFUSED, at, "b" + bidder, key, amount, false, code, version, 0, endsAt));
-    place(bidder, amount, false, problem(409, code));
+    place(bidder, amount, false, timed(problem(409, code), at - 1, at + 1));
   }
 
   void place(int bidder, long amount, boolean max, Attempt answer) {
@@ -118,11 +118,17 @@ final class SampleRun {
   }
 
   static Attempt answer(int status, String code, String body) {
-    return new Attempt(0, 0, true, 1, status, code, body);
+    return new Attempt(0, 0, 0, true, 1, status, code, body);
   }
 
   static Attempt problem(int status, String code) {
     return answer(status, code, "{\"code\":\"" + code + "\"}");
+  }
+
+  /** The same attempt, sent and answered at these times in milliseconds. */
+  static Attempt timed(Attempt like, long sent, long ended) {
+    return new Attempt(
+        sent * 1000, sent * 1000, 0, true, ended * 1000, like.status(), like.code(), like.body());
   }
 
   Attempt firstAnswer(int bid) {
@@ -130,6 +136,10 @@ final class SampleRun {
   }
 
   List<Violation> violations() {
+    return verdict().findings().examples();
+  }
+
+  Checker.Verdict verdict() {
     Trace trace =
         new Trace(
             PLAN,
@@ -144,8 +154,6 @@ final class SampleRun {
             List.of());
     Books books =
         new Books(List.of(new LotBook(history, finalState, settlement)), bookings, retries);
-    return Checker.check(Recording.of(new Workload(PLAN), 0, List.of(trace)), books)
-        .findings()
-        .examples();
+    return Checker.check(Recording.of(new Workload(PLAN), 0, List.of(trace)), books);
   }
 }

@@ -1,0 +1,154 @@
+package gavel.load.check;
+
+import static gavel.load.trace.Violation.Promise.IN_TIME;
+
+import gavel.client.Json;
+import gavel.load.check.Replay.Decision;
+import gavel.load.plan.Lot.Sale;
+import gavel.load.trace.Recording;
+import gavel.load.trace.Request.Attempt;
+import gavel.load.trace.Request.Purpose;
+import gavel.load.trace.State;
+import gavel.load.trace.Trace.Placed;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Checks that no bid is refused as closed which a gateway read 100 ms or more before the end.
+ *
+ * <p>A client cannot see when its bid was read. A {@code closed} refusal says so in {@code
+ * received_at}, and a 503 was read no later than it came back. Only if the refusal does not say is
+ * a bid taken to have been read when it was written. A copy that got no answer, or a 429, shows
+ * nothing. Times are microseconds from the run's start.
+ */
+final class InTimeCheck {
+  private static final long MARGIN = 100_000;
+  private static final long PROMPT = 1_000_000;
+
+  /** A 503 this near the end must move it: the 2 s of the rules, less time for it to come back. */
+  private static final long NEAR = 1_500_000;
+
+  private static final int MOST_SHORT_GAPS = 3;
+
+  /**
+   * Bounds on how far the server's clock was ahead of the run's. A stamp lies between a bid's first
+   * sending and its answer, so the quickest bids give both. They cross if a clock jumped.
+   */
+  private record Offset(long atLeast, long atMost) {
+    Offset and(Offset other) {
+      return new Offset(Math.max(atLeast, other.atLeast), Math.min(atMost, other.atMost));
+    }
+  }
+
+  private final Recording recording;
+  private final List<Replay> replays;
+  private final Findings findings;
+  private final Map<Sale, Offset> offsets = new HashMap<>();
+  private int lateRefusals;
+
+  private InTimeCheck(Recording recording, List<Replay> replays, Findings findings) {
+    this.recording = recording;
+    this.replays = replays;
+    this.findings = findings;
+  }
+
+  /** Returns how many of the bids that were refused as closed were written in time. */
+  static int run(Recording recording, List<Replay> replays, Findings findings) {
+    InTimeCheck check = new InTimeCheck(recording, replays, findings);
+    recording.bids().forEach(check::compareClocks);
+    recording.bids().forEach(check::judge);
+    return check.lateRefusals;
+  }
+
+  private static List<Attempt> copies(Placed placed) {
+    return placed.requests().stream()
+        .filter(request -> request.purpose() != Purpose.REUSE)
+        .flatMap(request -> request.attempts().stream())
+        .toList();
+  }
+
+  private void compareClocks(Placed placed) {
+    Replay replay = replays.get(placed.bid().lot());
+    Decision decision = replay.decision(placed.bid().key());
+    List<Attempt> copies = copies(placed);
+    OptionalLong answered =
+        copies.stream().filter(copy -> !copy.failed()).mapToLong(Attempt::ended).min();
+    if (decision != null && answered.isPresent()) {
+      long stamp = recording.sinceStart(decision.event().at() + 1);
+      long sent = copies.stream().mapToLong(Attempt::sent).min().orElseThrow();
+      Offset offset = new Offset(stamp - answered.getAsLong(), stamp - sent);
+      offsets.merge(replay.lot().sale(), offset, Offset::and);
+    }
+  }
+
+  private void judge(Placed placed) {
+    Replay replay = replays.get(placed.bid().lot());
+    List<Attempt> copies = copies(placed);
+    Offset offset = offsets.get(replay.lot().sale());
+    if (offset == null || copies.stream().noneMatch(InTimeCheck::isClosed)) {
+      return;
+    }
+    long end = recording.sinceStart(replay.endsAt());
+    long ahead = Math.max(offset.atLeast(), offset.atMost()) + 2 * recording.clockUncertainty();
+    Refused bid = new Refused(copies, end, end - ahead);
+    lateRefusals += copies.stream().anyMatch(bid::writtenInTime) ? 1 : 0;
+    if (replay.shortGaps() < MOST_SHORT_GAPS) {
+      copies.stream()
+          .filter(copy -> readInTime(bid, copy))
+          .findFirst()
+          .ifPresent(
+              copy ->
+                  findings.add(
+                      IN_TIME,
+                      "%s refused key %s as closed, though it was sent %d ms before the end: %s"
+                          .formatted(
+                              replay.lot(), placed.bid().key(), (end - copy.sent()) / 1000, copy)));
+    }
+  }
+
+  /** A bid that was refused as closed, with its lot's last end by each clock. */
+  private record Refused(List<Attempt> copies, long serverEnd, long end) {
+    boolean early(long time) {
+      return time <= end - MARGIN;
+    }
+
+    boolean writtenInTime(Attempt copy) {
+      return (isClosed(copy) || copy.status() == 503) && early(copy.written());
+    }
+
+    /** A bidder who dawdles after a 503 is owed nothing. */
+    boolean owedTime(Attempt shed) {
+      return shed.status() == 503
+          && shed.ended() > end - NEAR
+          && copies.stream()
+              .anyMatch(copy -> copy.sent() > shed.sent() && copy.sent() <= shed.ended() + PROMPT);
+    }
+  }
+
+  private boolean readInTime(Refused bid, Attempt copy) {
+    if (!isClosed(copy) && !bid.owedTime(copy)) {
+      return false;
+    }
+    if (bid.copies().stream().noneMatch(any -> received(any).isPresent())) {
+      return bid.writtenInTime(copy);
+    }
+    OptionalLong received = received(copy);
+    return received.isPresent()
+        ? bid.early(copy.sent()) && received.getAsLong() <= bid.serverEnd() - MARGIN
+        : bid.early(copy.ended());
+  }
+
+  private static boolean isClosed(Attempt copy) {
+    return copy.status() == 409 && copy.code().equals("closed");
+  }
+
+  private OptionalLong received(Attempt copy) {
+    JsonNode stamp = isClosed(copy) ? Json.MAPPER.readTree(copy.body()).get("received_at") : null;
+    return stamp == null || stamp.isNull()
+        ? OptionalLong.empty()
+        : OptionalLong.of(recording.sinceStart(State.millis(stamp)));
+  }
+}
