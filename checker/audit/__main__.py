@@ -9,7 +9,9 @@ from pathlib import Path
 
 from .bidders import run_bidders
 from .clerk import conduct, follow_owner
+from .in_time import Frozen
 from .judge import judge
+from .owners import takeovers_under
 from .record import Clock, Recorder
 from .staff import Options, collect, prepare
 from .tap import Tap
@@ -46,9 +48,21 @@ def _arguments() -> argparse.Namespace:
     run.add_argument("--rate", type=float, default=3000, help="new bids a second")
     run.add_argument("--sales", type=int, default=12)
     run.add_argument("--seed", type=int, default=random.randrange(10**9))
+    run.add_argument("--start", type=float, help="Unix time of the first bid")
+    run.add_argument("--one-end", action="store_true", help="one lot a sale, due after --seconds")
     verdict = commands.add_parser("judge", help="check a record against the promises")
     verdict.add_argument("--phases", type=Path, help="lines of a Unix time and a name")
     verdict.add_argument("--figures", type=Path, help="also write the verdict there, as JSON")
+    verdict.add_argument(
+        "--frozen",
+        nargs=3,
+        type=float,
+        action="append",
+        default=[],
+        metavar=("N", "FROM", "TO"),
+        help="the Nth gateway, from 0, was not working between these Unix times",
+    )
+    verdict.add_argument("--logs", type=Path, help="holds ledger-*.log, to tell hand-overs by")
     tap = commands.add_parser("tap", help="relay settlements to the receiver, and write them down")
     tap.add_argument("--listen", required=True, metavar="HOST:PORT")
     tap.add_argument("--accounts", required=True, metavar="URL")
@@ -65,7 +79,9 @@ def main() -> int:
     if given.command == "judge":
         lines = given.phases.read_text().splitlines() if given.phases else []
         marks = [(float(at), name) for at, name in (line.split(maxsplit=1) for line in lines)]
-        return 1 if judge(given.out, marks, given.workers, given.figures) else 0
+        frozen = [Frozen(int(gateway), began, ended) for gateway, began, ended in given.frozen]
+        changes = takeovers_under(given.logs) if given.logs else []
+        return 1 if judge(given.out, marks, frozen, changes, given.workers, given.figures) else 0
     if given.command == "tap":
         host, port = given.listen.rsplit(":", 1)
         asyncio.run(
@@ -84,6 +100,8 @@ def main() -> int:
         workers=given.workers,
         seed=given.seed,
         clock=Clock(),
+        start=given.start,
+        one_end=given.one_end,
     )
     asyncio.run(record(options))
     return 0

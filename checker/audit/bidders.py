@@ -17,6 +17,7 @@ MAX_BIDS_IN_FLIGHT = 2000
 MAX_AMOUNT = 10**12
 LAST_RETRIES = 1000
 CONTEST_S = 1.5
+LAST_CALL_MS = 250
 STALL_S = 0.05
 
 
@@ -126,6 +127,8 @@ class Bidders:
         left = millis(state.ends_at) - self._now() * 1000 if state.ends_at else 0
         if state.status == "upcoming" or left > sale.terms["soft_close_ms"]:
             return True
+        if self._plan.options.one_end and left > LAST_CALL_MS:
+            return False
         ends = self._contest_ends.setdefault((sale.name, state.lot), self._now() + CONTEST_S)
         sniping = abs(left) < 15 and self._chance.random() < (0.3 if state.ends_at else 0.01)
         return self._now() < ends or sniping
@@ -156,18 +159,23 @@ class Bidders:
         gateway %= len(self._http)
         stream = self._streams[bid.bidder][gateway]
         body: Json = {"amount": bid.amount, "kind": bid.kind}
-        sent = self._now()
+        sent, written = self._now(), None
+
+        def on_written() -> None:
+            nonlocal written
+            written = self._now()
+
         if stream.can_take(bid.key) and self._chance.random() < 0.85:
             via = stream.name
             message = {"sale": bid.sale, "lot": bid.lot, "key": bid.key, **body}
-            status, text, done = await stream.bid(message)
+            status, text, done = await stream.bid(message, on_written)
         else:
             path, token = f"/v1/sales/{bid.sale}/lots/{bid.lot}/bids", self._plan.tokens[bid.bidder]
-            status, text = await self._http[gateway].call("POST", path, token, body, bid.key)
+            http = self._http[gateway]
+            status, text = await http.call("POST", path, token, body, bid.key, on_written)
             via, done = "", self._now()
-        attempt = Attempt(
-            bid.lot, bid.bidder, bid.key, bid.amount, bid.kind, via, sent, done, status, text
-        )
+        request = (bid.lot, bid.bidder, bid.key, bid.amount, bid.kind)
+        attempt = Attempt(*request, via, sent, done, status, text, gateway, written)
         self._recorder.add(bid.sale, attempt)
         return attempt
 

@@ -6,6 +6,8 @@ from collections import Counter
 from dataclasses import dataclass, field
 
 from .clerk import CLERK
+from .in_time import Frozen, late_refusals
+from .lost_time import extensions
 from .record import CLOSED, NO_ANSWER, SaleRecord, millis
 
 # A gap starts at the last message before its fault, so a little before that fault's phase.
@@ -38,7 +40,7 @@ class Phase:
         return "\n".join(f"  {name}: {', '.join(line)}" for name, line in lines.items() if line)
 
 
-def measure(record: SaleRecord, starts: list[float]) -> list[Phase]:
+def measure(record: SaleRecord, starts: list[float], frozen: list[Frozen]) -> list[Phase]:
     """Splits the run at `starts`, which is sorted and begins before the run does."""
     phases = [Phase() for _ in starts]
 
@@ -70,6 +72,10 @@ def measure(record: SaleRecord, starts: list[float]) -> list[Phase]:
             phase(attempt.done).counts[attempt.code] += 1
             if attempt.status != NO_ANSWER:
                 phase(attempt.done).took("error", attempt.done - attempt.sent)
+    for written in late_refusals(record, frozen):
+        phase(written).counts["late refusals"] += 1
+    for move in {move.lot: move for move in extensions(record)}.values():
+        phase(move.until / 1000).counts["extensions"] += 1
     closed = set()
     for sighting in sorted(record.sightings, key=lambda sighting: sighting.seen):
         if sighting.status in CLOSED and sighting.lot not in closed:

@@ -7,13 +7,17 @@ from pathlib import Path
 
 from . import fencing, promises, replay, restore
 from .figures import Phase, measure
+from .in_time import Frozen, bids_in_time_are_heard
 from .lost_time import lost_time_is_given_back
+from .owners import Takeover, without_hand_overs
 from .record import Delivery, SaleRecord, Window
 
 EXAMPLES = 3
 
 
-def violations(record: SaleRecord, without_quorum: list[Window]) -> dict[str, list[str]]:
+def violations(
+    record: SaleRecord, without_quorum: list[Window], frozen: list[Frozen]
+) -> dict[str, list[str]]:
     checks = {
         "1 answers are kept": promises.answers_are_kept(record),
         "1 retries repeat": promises.retries_repeat(record),
@@ -30,6 +34,7 @@ def violations(record: SaleRecord, without_quorum: list[Window]) -> dict[str, li
         "6 screens match the history": replay.screens_match_the_history(record),
         "6 notices are true": replay.notices_are_true(record),
         "6 limits hold": replay.limits_hold(record),
+        "7 bids in time are heard": bids_in_time_are_heard(record, frozen),
     }
     return {name: list(found) for name, found in checks.items()}
 
@@ -60,7 +65,7 @@ def _windows(marks: list[tuple[float, str]], sign: str) -> list[Window]:
 
 
 def _judge_sale(
-    marks: list[tuple[float, str]], folder: Path
+    marks: list[tuple[float, str]], frozen: list[Frozen], folder: Path
 ) -> tuple[dict[str, list[str]], list[Phase], int, int]:
     record = SaleRecord.load(folder)
     if not any(attempt.status == 201 for attempt in record.attempts) or not record.sightings:
@@ -68,13 +73,20 @@ def _judge_sale(
     if lost := _windows(marks, "~"):
         found = violations_of_a_restore(record, lost[0])
     else:
-        found = violations(record, _windows(marks, "!"))
+        found = violations(record, _windows(marks, "!"), frozen)
     found = {name: [f"{folder.name}: {one}" for one in some] for name, some in found.items()}
     starts = [at for at, _ in marks]
-    return found, measure(record, starts), len(record.attempts), len(record.sightings)
+    return found, measure(record, starts, frozen), len(record.attempts), len(record.sightings)
 
 
-def judge(out: Path, marks: list[tuple[float, str]], workers: int, figures: Path | None) -> int:
+def judge(
+    out: Path,
+    marks: list[tuple[float, str]],
+    frozen: list[Frozen],
+    changes: list[Takeover],
+    workers: int,
+    figures: Path | None,
+) -> int:
     """Returns the number of violations.
 
     A phase whose name starts with `!` has no quorum, and one with `~` is lost to a restore.
@@ -84,7 +96,7 @@ def judge(out: Path, marks: list[tuple[float, str]], workers: int, figures: Path
     if not folders:
         raise RuntimeError(f"{out} holds no record")
     with ProcessPoolExecutor(workers) as pool:
-        sales = pool.map(partial(_judge_sale, marks), folders)
+        sales = pool.map(partial(_judge_sale, marks, frozen), folders)
         found, phases, attempts, sightings = zip(*sales)
     wholes = []
     for index, (at, name) in enumerate(marks):
@@ -95,6 +107,7 @@ def judge(out: Path, marks: list[tuple[float, str]], workers: int, figures: Path
         wholes.append({"at": at, "name": name, "counts": whole.counts, "worst_ms": whole.worst_ms})
     print(f"{len(folders)} sales, {sum(attempts)} requests, {sum(sightings)} states")
     verdict = {name: [one for of_sale in found for one in of_sale[name]] for name in found[0]}
+    verdict = {name: without_hand_overs(some, changes) for name, some in verdict.items()}
     if deliveries := Delivery.load(out):
         print(fencing.summary(deliveries))
         verdict |= violations_on_the_wire(deliveries)

@@ -1,16 +1,19 @@
 """How much time an outage gives back.
 
 A gap has no event. But bids never stop, so it shows as a silence in a sale's history, which begins
-a little before the gap and ends a little after it.
+a little before the gap and ends a little after it. Or, if the sale went on deciding some bids, it
+shows as trouble: others that waited or were turned away.
 """
 
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from .record import Json, SaleRecord, millis
+from .record import NO_ANSWER, Json, SaleRecord, millis
 
 LONG_MS = 2000
 NOTICEABLE_MS = 300
+WAIT_MS = 50
+STAMP_MS = 100  # A bid may be stamped this long before a gap that it follows has ended.
 MAX_GRACE_MS = 120_000
 SLACK_MS = 500
 RECONNECT_MS = 1500  # Gateways may reach a new owner this long after its first entry.
@@ -34,11 +37,19 @@ class Move(NamedTuple):
     old: int
     new: int
     unaided: int
+    versions: int  # Those that the second event did not make.
+
+    @property
+    def short_gaps(self) -> int:
+        """How many may be behind it. Each makes a version, and moves the end by under 4 s."""
+        return self.versions if self.new - self.old < 2 * LONG_MS * self.versions else 0
 
 
-def silences(record: SaleRecord) -> list[Silence]:
+def silences(record: SaleRecord, *unheard: str) -> list[Silence]:
+    """Events of the `unheard` types do not end one."""
     events = (event for events in record.histories.values() for event in events)
-    stamps = sorted(millis(event["at"]) for event in events if event["type"] != "lot_created")
+    skipped = ("lot_created", *unheard)
+    stamps = sorted(millis(event["at"]) for event in events if event["type"] not in skipped)
     return [Silence(a, b) for a, b in zip(stamps, stamps[1:]) if b - a >= NOTICEABLE_MS]
 
 
@@ -46,9 +57,44 @@ def _moves(record: SaleRecord, lot: str, events: list[Json]) -> Iterator[Move]:
     for before, after in zip(events, events[1:]):
         if before["status"] == "open" and before.get("ends_at"):
             old, at = millis(before["ends_at"]), millis(after["at"])
-            soft = at + record.terms["soft_close_ms"] if after["price"] != before["price"] else 0
+            repriced = after["price"] != before["price"]
+            soft = at + record.terms["soft_close_ms"] if repriced else 0
+            versions = (
+                after["version"] - before["version"] - (repriced or after["type"] == "closed")
+            )
             new = millis(after["ends_at"])
-            yield Move(lot, millis(before["at"]), at, old, new, max(old, soft))
+            yield Move(lot, millis(before["at"]), at, old, new, max(old, soft), versions)
+
+
+def _all_moves(record: SaleRecord) -> list[Move]:
+    return [m for lot, events in record.histories.items() for m in _moves(record, lot, events)]
+
+
+def extensions(record: SaleRecord) -> list[Move]:
+    """The moves that no bid made."""
+    return [move for move in _all_moves(record) if move.new > move.unaided]
+
+
+def _troubles(record: SaleRecord) -> list[Silence]:
+    spans: list[Silence] = []
+    for attempt in sorted(record.attempts, key=lambda attempt: attempt.sent):
+        began, ended = round(attempt.sent * 1000), round(attempt.done * 1000)
+        if attempt.status in (NO_ANSWER, 503) or ended - began >= WAIT_MS:
+            if spans and began - spans[-1].ended < SLACK_MS:
+                began, ended = spans[-1].began, max(ended, spans.pop().ended)
+            spans.append(Silence(began, ended))
+    return spans
+
+
+def _explained(move: Move, quiet: list[Silence], troubles: list[Silence]) -> bool:
+    if move.since <= move.new - LONG_MS <= move.until + STAMP_MS:
+        return True
+    if any(gap.length >= LONG_MS and move.since <= gap.began < move.until for gap in quiet):
+        return True
+    near = [
+        t for t in troubles if t.began < move.until + SLACK_MS and t.ended > move.since - LONG_MS
+    ]
+    return move.new - move.old <= sum(2 * trouble.length + LONG_MS + SLACK_MS for trouble in near)
 
 
 def _new_owners(record: SaleRecord, silence: Silence) -> int:
@@ -66,32 +112,33 @@ def _end_after(gap: Silence, end: int) -> int:
     return max(end + gap.length, gap.ended + min(gap.length, MAX_GRACE_MS))
 
 
-def _long_gap(silence: Silence, moves: list[Move], single: bool, earlier: int) -> Iterator[str]:
-    """Several gaps in one silence each have their own, shorter grace. A short gap just before
-    the silence adds its length, which is at most `earlier`."""
+def _long_gap(silence: Silence, moves: list[Move], single: bool, widest: Silence) -> Iterator[str]:
+    """Several gaps in one silence each have their own, shorter grace. Gaps next to the silence
+    add their lengths, and all lie within `widest`."""
     due = [move for move in moves if move.old > silence.began + SLACK_MS or move.new > move.unaided]
     shortest = Silence(silence.began + SLACK_MS, silence.ended - RECONNECT_MS)
     first = min(due, key=lambda move: move.old, default=None)
     if first is None or first.old > _end_after(shortest, 0):
         return
     least = _end_after(shortest, first.old) if single else first.old + shortest.length
-    most = _end_after(Silence(silence.began - earlier, silence.ended), first.old)
+    most = _end_after(widest, first.old)
     if not least <= first.new <= most:
         yield f"after {silence}, the end should be from {least} to {most}: {first}"
     if single and len({move.new - move.old for move in due}) > 1:
         yield f"after {silence}, lots moved by different amounts: {due}"
 
 
-def _short_gap(silence: Silence, moves: list[Move]) -> Iterator[str]:
+def _short_gap(shard: str, silence: Silence, moves: list[Move]) -> Iterator[str]:
     gap_end = max(silence.began, silence.ended - RECONNECT_MS)
     for move in moves:
         if move.old > silence.began + SLACK_MS and move.new < gap_end + LONG_MS:
-            yield f"after {silence}, a lot has less than 2 s left: {move}"
+            yield f"after the failover of shard {shard} in {silence}, a lot has less than 2 s left: {move}"
 
 
 def lost_time_is_given_back(record: SaleRecord) -> Iterator[str]:
-    moves = [m for lot, events in record.histories.items() for m in _moves(record, lot, events)]
-    quiet = silences(record)
+    moves, quiet, troubles = _all_moves(record), silences(record), _troubles(record)
+    shard = next((note.lot for note in record.notes if note.what == "owner"), "")
+    unanswered = [attempt.done * 1000 for attempt in record.attempts if attempt.status == NO_ANSWER]
     across = [move for move in moves if move.until - move.since >= NOTICEABLE_MS]
     for silence in quiet:
         near = [
@@ -105,11 +152,15 @@ def lost_time_is_given_back(record: SaleRecord) -> Iterator[str]:
         followed = any(0 <= other.began - silence.ended < LONG_MS for other in quiet)
         before = [other.length for other in quiet if 0 <= silence.began - other.ended < LONG_MS]
         if owners and silence.length >= LONG_MS + SLACK_MS + RECONNECT_MS:
-            yield from _long_gap(silence, near, owners == 1, NOTICEABLE_MS + sum(before))
+            # Gateways that are away make a gap of their own.
+            single = owners == 1 and not any(
+                silence.began < at < silence.ended for at in unanswered
+            )
+            ended = max([silence.ended, *(t.ended for t in troubles if t.began < silence.ended)])
+            widest = Silence(silence.began - NOTICEABLE_MS - sum(before), ended)
+            yield from _long_gap(silence, near, single, widest)
         elif owners and not before and not followed:
-            yield from _short_gap(silence, near)
-    long = [silence.began for silence in quiet if silence.length >= LONG_MS]
+            yield from _short_gap(shard, silence, near)
     for move in moves:
-        if move.new > move.unaided and not move.since <= move.new - LONG_MS <= move.until:
-            if not any(move.since <= began < move.until for began in long):
-                yield f"no gap explains {move}"
+        if move.new > move.unaided and not _explained(move, quiet, troubles):
+            yield f"no gap explains {move}"

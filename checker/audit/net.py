@@ -6,7 +6,7 @@ import json
 import os
 import socket
 import sys
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import contextmanager
 from time import monotonic
 from typing import NamedTuple
@@ -20,6 +20,7 @@ PROBE_AFTER_S = 3
 REUSE_WITHIN_S = 75 - PATIENCE_S
 BROKEN = (OSError, EOFError)
 Connection = tuple[asyncio.StreamReader, asyncio.StreamWriter]
+Written = Callable[[], None]
 
 TEXT, CLOSE, PING, PONG = 1, 8, 9, 10
 
@@ -45,6 +46,13 @@ def _probing(writer: asyncio.StreamWriter) -> Iterator[None]:
     yield
     if not writer.is_closing():
         link.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, False)
+
+
+def _write(writer: asyncio.StreamWriter, data: bytes, written: Written | None) -> None:
+    """Calls `written` if the kernel takes all of the data at once."""
+    writer.write(data)
+    if written and not writer.transport.get_write_buffer_size():
+        written()
 
 
 def _head(url: str, method: str, path: str, headers: dict[str, str]) -> bytes:
@@ -84,7 +92,13 @@ class Http:
         self._idle: list[_Idle] = []
 
     async def call(
-        self, method: str, path: str, token: str = "", body: object = None, key: str = ""
+        self,
+        method: str,
+        path: str,
+        token: str = "",
+        body: object = None,
+        key: str = "",
+        written: Written | None = None,
     ) -> tuple[int, str]:
         """Returns the status and body, or NO_ANSWER and the reason."""
         content = b"" if body is None else json.dumps(body).encode()
@@ -93,14 +107,21 @@ class Http:
             headers["Authorization"] = f"Bearer {token}"
         if key:
             headers["Idempotency-Key"] = key
-        return await self.send(method, path, headers, content)
+        return await self.send(method, path, headers, content, written)
 
     async def send(
-        self, method: str, path: str, headers: dict[str, str], content: bytes
+        self,
+        method: str,
+        path: str,
+        headers: dict[str, str],
+        content: bytes,
+        written: Written | None = None,
     ) -> tuple[int, str]:
         try:
             async with asyncio.timeout(PATIENCE_S):
-                return await self._exchange(_head(self.url, method, path, headers) + content)
+                return await self._exchange(
+                    _head(self.url, method, path, headers) + content, written
+                )
         except TimeoutError:
             return NO_ANSWER, "silence"
         except ConnectionRefusedError:
@@ -116,12 +137,12 @@ class Http:
             writer.close()
         return await _connect(self.url)
 
-    async def _exchange(self, request: bytes) -> tuple[int, str]:
+    async def _exchange(self, request: bytes, written: Written | None) -> tuple[int, str]:
         reader, writer = await self._take()
         sent = monotonic()
         try:
             with _probing(writer):
-                writer.write(request)
+                _write(writer, request, written)
                 first, headers = await read_head(reader)
                 body = await read_body(reader, headers)
         except BaseException:
@@ -152,19 +173,18 @@ class WebSocket:
             raise ConnectionError(f"the upgrade was answered with {first[1]}")
         return WebSocket((reader, writer))
 
-    def send(self, message: Json) -> None:
-        self._frame(TEXT, json.dumps(message).encode())
+    def send(self, message: Json, written: Written | None = None) -> None:
+        self._frame(TEXT, json.dumps(message).encode(), written)
 
-    def _frame(self, opcode: int, payload: bytes) -> None:
+    def _frame(self, opcode: int, payload: bytes, written: Written | None = None) -> None:
         size = len(payload)
         length = bytes([0x80 | size]) if size < 126 else b"\xfe" + size.to_bytes(2, "big")
         mask = os.urandom(4)
         repeated = (mask * (size // 4 + 1))[:size]
         masked = int.from_bytes(payload, "big") ^ int.from_bytes(repeated, "big")
         if not self._writer.is_closing():
-            self._writer.write(
-                bytes([0x80 | opcode]) + length + mask + masked.to_bytes(size, "big")
-            )
+            frame = bytes([0x80 | opcode]) + length + mask + masked.to_bytes(size, "big")
+            _write(self._writer, frame, written)
 
     async def messages(self) -> AsyncIterator[str]:
         text = b""

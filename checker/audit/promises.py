@@ -1,6 +1,7 @@
 """Promises 1 to 5. Each check yields a sentence for every violation in one sale's record."""
 
 import json
+import re
 from bisect import bisect_left
 from collections import Counter, defaultdict
 from collections.abc import Iterator
@@ -13,6 +14,7 @@ from .rules import charges
 
 CLOCK_TOLERANCE_MS = 250
 NOT_RECORDED = ("no_quorum", "overloaded")
+RECEIVED_AT = re.compile(r'"received_at": ?"[^"]*"')  # It tells of one copy, not of the decision.
 
 
 def _keyed_events(record: SaleRecord) -> dict[str, list[tuple[str, Json]]]:
@@ -33,6 +35,7 @@ def _answer(attempt: Attempt) -> Json:
     answer: Json = json.loads(attempt.body)
     answer.pop("type", None)
     answer.pop("title", None)
+    answer.pop("received_at", None)
     return answer
 
 
@@ -78,7 +81,7 @@ def retries_repeat(record: SaleRecord) -> Iterator[str]:
             if _answer(earlier) != _answer(later):
                 yield f"a retry was answered differently: {earlier}, then {later}"
         for on_stream in (False, True):
-            bodies = {a.body for a in copies if bool(a.stream) == on_stream}
+            bodies = {RECEIVED_AT.sub("", a.body) for a in copies if bool(a.stream) == on_stream}
             if len(bodies) > 1:
                 yield f"a retry got other bytes: {bodies}"
         for attempt in attempts:
@@ -158,8 +161,16 @@ def lots_close_once(record: SaleRecord) -> Iterator[str]:
 
 
 def outages_sell_nothing(record: SaleRecord) -> Iterator[str]:
-    """Bids never stop, so 2 s in which a sale logs nothing is an outage, and no end may lie in it."""
-    outages = [silence for silence in silences(record) if silence.length >= LONG_MS]
+    """2 s in which bids are sent and a sale logs none is an outage, and no end may lie in it."""
+    outages = [
+        silence
+        for silence in silences(record, "closed")
+        if silence.length >= LONG_MS
+        and any(
+            silence.began + SLACK_MS < a.sent * 1000 < silence.ended - SLACK_MS
+            for a in record.attempts
+        )
+    ]
     for lot in record.lots:
         if (close := record.close_of(lot)) and close.get("ends_at"):
             end = millis(close["ends_at"])

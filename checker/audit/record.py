@@ -48,6 +48,8 @@ class Attempt(NamedTuple):
     done: float
     status: int
     body: str  # The answer as it came, or why there was none.
+    gateway: int = -1  # A bid's, by its place in the list.
+    written: float | None = None  # When the kernel had all of a bid; None if it had to wait.
 
     @property
     def settles(self) -> bool:

@@ -62,9 +62,20 @@ def _replay(record: SaleRecord, name: str) -> Iterator[tuple[Json, Lot, str | No
             return
 
 
+def _time_goes_back(events: list[Json]) -> bool:
+    """While a close waits, a bid that was in time may be logged after one that was not."""
+    latest = ""
+    for event in events:
+        if event["at"] < latest:
+            return True
+        if event.get("code") != "closed":
+            latest = event["at"]
+    return False
+
+
 def histories_follow_the_rules(record: SaleRecord) -> Iterator[str]:
     for name, events in record.histories.items():
-        if not events or any(a["at"] > b["at"] for a, b in zip(events, events[1:])):
+        if not events or _time_goes_back(events):
             yield f"lot {name} has no history, or its time goes back"
         for event, _, fault in _replay(record, name):
             if fault:

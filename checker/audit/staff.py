@@ -25,6 +25,7 @@ STYLES: list[Json] = [
     {"increments": "saleroom"},
     {"increments": TABLE, "kind": "live"},
 ]
+HARD_AND_SOFT = STYLES[:2]
 COMMON_TERMS: Json = {
     "title": "Checker's sale",
     "currency": "GBP",
@@ -49,6 +50,8 @@ class Options:
     workers: int
     seed: int
     clock: Clock
+    start: float | None = None
+    one_end: bool = False
 
 
 @dataclass
@@ -120,13 +123,29 @@ def _sale(options: Options, index: int, start: float, chance: random.Random) -> 
     return Sale(f"check-{options.seed}-{index}", terms, lots)
 
 
+def _sale_of_one_lot(options: Options, index: int, start: float) -> Sale:
+    terms = COMMON_TERMS | HARD_AND_SOFT[index % 2]
+    spec = {
+        "lot": "1",
+        "title": "Lot 1",
+        "opening": 100,
+        "ends_at": rfc3339(start + options.seconds),
+    }
+    return Sale(f"check-{options.seed}-{index}", terms, {"1": spec})
+
+
 async def prepare(options: Options) -> Plan:
     staff = Staff(options.gateways, options)
     bidders = [f"b{number}" for number in range(options.workers * BIDDERS_PER_WORKER)]
     tokens = {b: (await staff.call("POST", "/v1/tokens", {"bidder": b}))["token"] for b in bidders}
-    start = options.clock.now() + LEAD_IN_S
+    start = options.start or options.clock.now() + LEAD_IN_S
     chance = random.Random(options.seed)
-    sales = [_sale(options, index, start, chance) for index in range(options.sales)]
+    sales = [
+        _sale_of_one_lot(options, index, start)
+        if options.one_end
+        else _sale(options, index, start, chance)
+        for index in range(options.sales)
+    ]
     for sale in sales:
         (options.out / sale.name).mkdir(parents=True)
         await staff.call("PUT", sale.path, sale.terms)

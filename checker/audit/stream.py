@@ -5,7 +5,7 @@ import json
 import random
 import uuid
 
-from .net import BROKEN, PATIENCE_S, WebSocket
+from .net import BROKEN, PATIENCE_S, WebSocket, Written
 from .record import CLOSED, NO_ANSWER, Json, Note, Recorder, Sighting
 from .staff import Plan
 
@@ -137,11 +137,11 @@ class Stream:
     def can_take(self, key: str) -> bool:
         return self.socket is not None and key not in self._waiting
 
-    async def bid(self, message: Json) -> Answer:
+    async def bid(self, message: Json, written: Written) -> Answer:
         assert self.socket
         future: asyncio.Future[Answer] = asyncio.Future()
         self._waiting[message["key"]] = future
-        self.socket.send({"type": "bid", **message})
+        self.socket.send({"type": "bid", **message}, written)
         # The key stays taken after a timeout, so a late answer is never read as another copy's.
         try:
             async with asyncio.timeout(PATIENCE_S):

@@ -7,6 +7,7 @@ from dataclasses import fields
 from math import inf
 from pathlib import Path
 
+from .local import play
 from .machine import Machine, found
 from .processes import Processes
 from .report import Report
@@ -25,6 +26,9 @@ def _arguments() -> argparse.Namespace:
     commands.add_parser("outside", help="list the faults that the machines' host must inflict")
     report = commands.add_parser("report", help="list the figures, and exit with 1 on a miss")
     report.add_argument("folder", type=Path, help="holds a copy of each machine's --out")
+    local = commands.add_parser("local", help="do it all on this machine, and report")
+    local.add_argument("folder", type=Path, help="a new folder for everything that it writes")
+    local.add_argument("--gavel", type=Path, default=Path(__file__).parents[2] / "gavel")
     first = commands.add_parser("found", help="start this machine's part of a new cluster")
     follow = commands.add_parser("follow", help="do this machine's part of the timetable")
     follow.add_argument("--start", required=True, type=float, help="Unix time of the first bid")
@@ -54,7 +58,9 @@ def main() -> int:
         for step in sorted(timetable.outside, key=lambda step: step.at):
             print(json.dumps(step._asdict()))
         return 0
-    if given.command == "report":
+    if given.command == "local":
+        play(given.run, timetable, given.gavel.resolve(), given.folder.resolve())
+    if given.command in ("local", "report"):
         misses = Report(timetable, given.folder).misses()
         print(f"{len(misses)} misses", *misses, sep="\nMISS ")
         return 1 if misses else 0

@@ -15,6 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from audit.net import Http
 from audit.record import NO_ANSWER, Json, rfc3339
 
+from .flood import flood
 from .processes import Processes
 from .site import Site
 from .timetable import ACCOUNTS
@@ -171,15 +172,22 @@ class Actions:
         for sale in self._site.record.iterdir():
             asyncio.run(self._as_staff("POST", f"/v1/sales/{sale.name}/resume", {}))
 
-    def storm(self, seconds: float, begins: float) -> None:
+    def storm(
+        self, seconds: float, begins: float, rate: int = STORM_RATE, scenario: str = "hot-lot"
+    ) -> None:
         share = 0.1 if self._rehearsal else 1
         name = f"storm-{len(self.storms) + 1}"
         size = ["--watchers", int(STORM_WATCHERS * share), "--seconds", int(seconds)]
-        size += ["--bids", int(STORM_RATE * share * int(seconds))]
-        command = [self._site.gavel, "load", "hot-lot", *size, *self._site.client_options]
+        size += ["--bids", int(rate * share * int(seconds))]
+        command = [self._site.gavel, "load", scenario, *size, *self._site.client_options]
         command += ["--not-before", rfc3339(self._start + begins)]
         command += ["--json", "--out", self._site.work / name]
         self.storms.append(self._processes.spawn(name, command))
+
+    def flood(self, seconds: float) -> str:
+        sales = sorted(sale.name for sale in self._site.record.iterdir())[:2]
+        token = self._site.token_file.read_text().strip()
+        return flood(self._site.gateway_urls, token, sales, seconds)
 
     def add_timers(self, count: int, due: float) -> None:
         sizes = [min(LOTS_A_SALE, count - first) for first in range(0, count, LOTS_A_SALE)]

@@ -1,27 +1,18 @@
 """Holds what happened in a phase to its aim. Each function yields a sentence for every miss."""
 
-import re
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from audit.record import Json, Window, millis
+from audit.owners import Takeover
+from audit.record import Json, Window
 
 from .timetable import Aim, Names
 
 ERROR_MS = 3000
 TAKEOVER_MS = 2000
 CURRENT_AGAIN_MS = 5000
-NOT_ERRORS = ("receipts", "refusals", "closes", "stale", "unsent")
+NOT_ERRORS = ("receipts", "refusals", "closes", "stale", "unsent", "extensions", "late refusals")
 STORM_NAMES = {"disconnected": "connection_lost"}
-HAND_OVER_S = 2
-EVENT = re.compile(r'time=(\S+) .* msg="(owning|handing over)" shard="(\d+)"(?: to="(.*?)")?')
-
-
-class Takeover(NamedTuple):
-    at: float
-    shard: int
-    node: str
-    planned: bool
 
 
 class Recovery(NamedTuple):
@@ -31,22 +22,6 @@ class Recovery(NamedTuple):
     watchers: int
     began: float
     ended: float
-
-
-def takeovers(logs: dict[str, str]) -> list[Takeover]:
-    """Reads the ledgers' logs, by name."""
-    events = [
-        (millis(at) / 1000, int(shard), what, heir or node)
-        for node, log in logs.items()
-        for at, what, shard, heir in EVENT.findall(log)
-    ]
-    offers = [(at, shard, node) for at, shard, what, node in events if what != "owning"]
-
-    def planned(at: float, shard: int, node: str) -> bool:
-        return any((s, n) == (shard, node) and -0.1 < at - t < HAND_OVER_S for t, s, n in offers)
-
-    found = [(at, shard, node) for at, shard, what, node in sorted(events) if what == "owning"]
-    return [Takeover(*one, planned(*one)) for one in found]
 
 
 def replaced_after_ms(nodes: Names, since: float, changes: list[Takeover]) -> list[float]:
@@ -64,6 +39,8 @@ def of_owners(aim: Aim, span: Window, changes: list[Takeover]) -> Iterator[str]:
     elected = [c for c in changes if span[0] <= c.at < span[1] and not c.planned]
     if aim.no_election and elected:
         yield f"{len(elected)} elections, the first {elected[0].at - span[0]:.1f} s in"
+    if aim.owner and not replaced_after_ms(aim.owner, span[0], changes):
+        yield "the fault struck no owner"
     if aim.replaced:
         waits = replaced_after_ms(aim.replaced, span[0], changes)
         if not waits:
@@ -87,6 +64,8 @@ def of_the_checker(aim: Aim, phase: Json) -> Iterator[str]:
     for code, count in counts.items():
         if code not in NOT_ERRORS + aim.errors:
             yield f"{count} {code}"
+    if aim.none_shut_out and (late := counts.get("late refusals")):
+        yield f"{late} bids that were written in time were refused as closed"
     if aim.resumes and not counts.get("receipts"):
         yield "no receipt"
     if aim.stale and not counts.get("stale"):

@@ -16,7 +16,7 @@ from .counters import PROBE_GAP_S, watch
 from .pace import Pace
 from .processes import Processes
 from .site import AUDIT, Site
-from .timetable import CLIENT, Timetable
+from .timetable import CLIENT, STRAY_S, Timetable
 
 STEPS, PHASES, FIGURES = "steps.jsonl", "phases.txt", "figures.json"
 RECOVERIES = ".recoveries"
@@ -86,6 +86,8 @@ class Machine:
     def _record_command(self) -> list[object]:
         load = ["--rate", self._timetable.rate, "--sales", self._timetable.sales]
         load += ["--seconds", self._timetable.seconds_of_lots, "--patience", 300]
+        if self._timetable.one_end:
+            load += ["--one-end", "--start", self._start]
         return [*AUDIT, "record", self._site.record, *self._site.client_options, *load]
 
     def _judge(self) -> None:
@@ -99,4 +101,6 @@ class Machine:
         marks.append((self._timetable.now, "the end"))
         (out / PHASES).write_text("".join(f"{self._start + at} {name}\n" for at, name in marks))
         options = ["--phases", out / PHASES, "--figures", out / FIGURES, "--workers", 6]
+        for gateway, began, ended in self._timetable.frozen_gateways:
+            options += ["--frozen", gateway, self._start + began, self._start + ended + STRAY_S]
         self._processes.spawn("judge", [*AUDIT, "judge", self._site.record, *options]).wait()

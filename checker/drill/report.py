@@ -8,6 +8,7 @@ from pathlib import Path
 
 from audit import fencing
 from audit.judge import violations_on_the_wire
+from audit.owners import takeovers_under, without_hand_overs
 from audit.record import DELIVERIES, Delivery, Json, Window, millis
 
 from . import aims
@@ -19,7 +20,8 @@ LEDGER_MB = 1500
 TIMERS_RATIO = 1.5
 STAMP_S = 0.002  # A storm's start is rounded down to a millisecond.
 STORM_FIGURES = """seed bids unanswered violations errors overtaken longest_gap_ms slowest_error_ms
-    receipt_p99_ms bid_to_screen_p99_ms current_again_max_ms worker_stall_max_ms""".split()
+    receipt_p99_ms bid_to_screen_p99_ms current_again_max_ms worker_stall_max_ms
+    late_refusals extensions close_lateness_max_ms""".split()
 
 
 def _json_lines(path: Path) -> list[Json]:
@@ -58,6 +60,7 @@ class Report:
         self._start = self._phases[0]["at"]
         self._spans = [(a["at"], b["at"]) for a, b in zip(self._phases, self._phases[1:])]
         self._counters = {path.parent.name: _json_lines(path) for path in self._all(COUNTERS)}
+        self._changes = takeovers_under(folder)
         self._storm_rows = [
             (start + int(row["ms"]) / 1000, row)
             for timeline in self._all("storm-*.csv")
@@ -77,7 +80,7 @@ class Report:
         return [miss for part in parts for miss in part]
 
     def _periods(self) -> Iterator[str]:
-        changes = aims.takeovers({log.stem: log.read_text() for log in self._all("ledger-?.log")})
+        changes = self._changes
         for period, phase, span in zip(self._timetable.periods, self._phases, self._spans):
             title = f"{period.at:.0f} s, {period.name}"
             print(f"{title}\n  {_listed(phase['counts'])}\n  ms: {_listed(phase['worst_ms'])}")
@@ -88,8 +91,10 @@ class Report:
             if missed:
                 self._print_evidence(span)
             yield from (f"{title}: {miss}" for miss in missed)
+        last = self._phases[-1]
+        print(f"the end\n  {_listed(last['counts'])}\n  ms: {_listed(last['worst_ms'])}")
         ending = self._timetable.periods[-1].aim._replace(resumes=False, first_answer_ms=None)
-        yield from (f"the end: {miss}" for miss in aims.of_the_checker(ending, self._phases[-1]))
+        yield from (f"the end: {miss}" for miss in aims.of_the_checker(ending, last))
 
     def _storm_in(self, aim: Aim, span: Window) -> Iterator[str]:
         """The storm's bids count where they fell due, and the last may meet the next fault."""
@@ -116,7 +121,7 @@ class Report:
                 continue
             figures, began = json.loads(results[-1]), start - self._start
             ended = began + float(step.values[0])
-            shown = _listed({name: figures[name] for name in STORM_FIGURES})
+            shown = _listed({name: figures.get(name) for name in STORM_FIGURES})
             print(f"{log.stem}, {began:.0f} to {ended:.0f} s: {shown}")
             if began > step.at + STORM_EARLY_S + STORM_LEAD_IN_S:
                 yield f"{log.stem} began after its first fault"
@@ -163,7 +168,7 @@ class Report:
         for check, found in (
             self._figures["violations"] | violations_on_the_wire(deliveries)
         ).items():
-            if found:
+            if found := without_hand_overs(found, self._changes):
                 yield f"{len(found)} violations of '{check}', such as {found[0]}"
 
 

@@ -2,10 +2,19 @@
 
 from collections.abc import Callable
 
-from .timetable import ACCOUNTS, CLIENT, GATEWAYS, STRAY_S, Action, Aim, Names, Timetable
-
-NO_QUORUM = ("no_quorum", "outcome_unknown")
-LOST_GATEWAY = ("connection_lost", "connection_refused", "overtaken")
+from .closes import CLOSES
+from .timetable import (
+    ACCOUNTS,
+    CLIENT,
+    GATEWAYS,
+    LOST_GATEWAY,
+    NO_QUORUM,
+    STRAY_S,
+    Action,
+    Aim,
+    Names,
+    Timetable,
+)
 
 NO_ERRORS = Aim()
 UNDISTURBED = Aim(no_election=True)
@@ -277,4 +286,5 @@ RUNS: dict[str, Callable[[], Timetable]] = {
     "vouch": vouch,
     "saturation": saturation,
     "restarts": restarts,
+    **CLOSES,
 }

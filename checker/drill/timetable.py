@@ -9,6 +9,9 @@ CLIENT, ACCOUNTS = "client", "accounts"
 GATEWAYS = ("gateway-1", "gateway-2")
 Names = tuple[str, ...]
 
+NO_QUORUM = ("no_quorum", "outcome_unknown")
+LOST_GATEWAY = ("connection_lost", "connection_refused", "overtaken")
+
 # A storm is launched 16 s before its first fault, and holds its bids for 11 s while it connects.
 STORM_CONNECTS_S = 11
 STORM_EARLY_S = 6
@@ -41,6 +44,7 @@ Action = Literal[
     "vouch",
     "status",
     "storm",
+    "flood",
     "add_timers",
 ]
 Fault = Literal[
@@ -81,6 +85,8 @@ class Aim(NamedTuple):
     errors: Names = ()
     no_election: bool = False
     replaced: Names = ()  # Within 2 s, these must own none of the shards that they did.
+    owner: Names = ()  # These must own a shard as the phase begins.
+    none_shut_out: bool = False  # No bid written 100 ms before its lot's end is refused as closed.
     resumes: bool = True
     stale: bool = False
     close_late_ms: int | None = None
@@ -99,6 +105,7 @@ class Timetable:
     rate: int
     sales: int = 12
     busy_loops: int = 0
+    one_end: float = 0  # If given, each sale has one lot, and all are due then.
     now: float = 0
     steps: list[Step] = field(default_factory=list)
     outside: list[OutsideStep] = field(default_factory=list)
@@ -121,6 +128,8 @@ class Timetable:
     @property
     def seconds_of_lots(self) -> float:
         """An outage gives back its time and as much again, so fewer lots last until the end."""
+        if self.one_end:
+            return self.one_end
         spans = zip(self.periods, self.periods[1:])
         return self.now + 10 - 2 * sum(b.at - a.at for a, b in spans if a.name.startswith("!"))
 
@@ -129,6 +138,17 @@ class Timetable:
         """The periods in which no bid need succeed. A recovery is not one of them."""
         ends = [period.at for period in self.periods[1:]] + [self.now]
         return [(p.at, end) for p, end in zip(self.periods, ends) if not p.aim.resumes]
+
+    @property
+    def frozen_gateways(self) -> list[tuple[int, float, float]]:
+        """Each one's place in the list, and when it is paused and woken."""
+        steps = sorted(step for step in self.steps if step.node in GATEWAYS)
+        wakes = [step for step in steps if step.action == "wake"]
+        return [
+            (GATEWAYS.index(node), at, next(w.at for w in wakes if w.node == node and w.at > at))
+            for at, node, action, _ in steps
+            if action == "pause"
+        ]
 
     def others(self, nodes: Names) -> Names:
         return tuple(node for node in self.nodes if node not in nodes)

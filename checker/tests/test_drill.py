@@ -2,10 +2,14 @@
 
 import unittest
 from math import inf
+from pathlib import Path
 
+from audit.owners import takeovers
 from audit.record import Clock, Json, rfc3339
 from drill import aims
 from drill.actions import Actions
+from drill.closes import HEARD
+from drill.local import play
 from drill.pace import READINGS, Pace
 from drill.runs import HEALED, NO_ERRORS, OUTAGE, RUNS, TAKEOVER, faults
 from drill.timetable import Aim
@@ -32,6 +36,14 @@ class Timetables(unittest.TestCase):
             spoilt = {step.node for step in timetable.steps if step.action in spoiling}
             self.assertEqual(set(timetable.ledgers), paused)
             self.assertEqual(replicas // 2, len(spoilt))
+
+    def test_the_judge_is_told_when_a_gateway_is_frozen(self) -> None:
+        self.assertEqual([(0, 3.73, 11)], RUNS["close-gateway-frozen"]().frozen_gateways)
+        self.assertEqual([], RUNS["close-owner-frozen"]().frozen_gateways)
+
+    def test_a_run_that_sets_clocks_or_fills_disks_is_not_played_locally(self) -> None:
+        with self.assertRaisesRegex(SystemExit, "fill_disk.*shift_clock"):
+            play("faults-3", faults(3), Path("gavel"), Path("unused"))
 
     def test_clocks_end_right(self) -> None:
         shifts = [step.values[0] for step in faults(3).steps if step.action == "shift_clock"]
@@ -113,14 +125,19 @@ class Misses(unittest.TestCase):
         found = self.missed(OUTAGE, {"silence": 2, "overloaded": 1}, error=3001)
         self.assertEqual(["error 3001 ms, over 3000", "2 silence", "1 overloaded"], found)
 
+    def test_a_late_refusal_is_a_miss_only_where_the_aim_says(self) -> None:
+        counts = {"receipts": 1, "late refusals": 2, "extensions": 1}
+        self.assertEqual([], self.missed(NO_ERRORS, counts))
+        self.assertIn("2 bids that were written in time", self.missed(HEARD, counts)[0])
+
     def test_bidding_that_does_not_resume(self) -> None:
         self.assertEqual(["no receipt"], self.missed(NO_ERRORS, {}))
 
     def test_an_election_counts_and_a_hand_over_does_not(self) -> None:
         logs = {"a": logged(1, "handing over", 1, ' to="b"'), "b": logged(1.1, "owning", 1)}
-        self.assertEqual([], list(aims.of_owners(HEALED, (T, T + 4), aims.takeovers(logs))))
+        self.assertEqual([], list(aims.of_owners(HEALED, (T, T + 4), takeovers(logs))))
         logs["b"] += logged(2, "owning", 2)
-        found = list(aims.of_owners(HEALED, (T, T + 4), aims.takeovers(logs)))
+        found = list(aims.of_owners(HEALED, (T, T + 4), takeovers(logs)))
         self.assertEqual(["1 elections, the first 2.0 s in"], found)
 
     def test_an_owner_that_is_replaced_late_or_never(self) -> None:
@@ -129,7 +146,7 @@ class Misses(unittest.TestCase):
             "b": logged(1.9, "owning", 1) + logged(2.1, "owning", 2),
         }
         aim = TAKEOVER._replace(replaced=("a",))
-        found = list(aims.of_owners(aim, (T, T + 4), aims.takeovers(logs)))
+        found = list(aims.of_owners(aim, (T, T + 4), takeovers(logs)))
         self.assertEqual(["2 of 3 shards kept their owner for over 2000 ms"], found)
 
     def test_a_storm_that_never_recovers(self) -> None:

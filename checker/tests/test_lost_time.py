@@ -3,12 +3,19 @@
 import unittest
 
 from audit.lost_time import lost_time_is_given_back
-from audit.record import Note, rfc3339
+from audit.owners import Takeover, without_hand_overs
+from audit.record import NO_ANSWER, Note, rfc3339
 
 from .sample import T, event, faultless
 
 
-def found(resumed: float, *ends: float, due: float = 12, tokens: int = 1) -> str:
+def found(
+    resumed: float,
+    *ends: float,
+    due: float = 12,
+    tokens: int = 1,
+    failed: tuple[float, float, int] | None = None
+) -> str:
     record = faultless()
     record.histories = {
         str(lot): [
@@ -17,7 +24,15 @@ def found(resumed: float, *ends: float, due: float = 12, tokens: int = 1) -> str
         ]
         for lot, end in enumerate(ends)
     }
-    record.notes = [Note("owner", T, value=1), Note("owner", T + resumed, value=1 + tokens)]
+    record.notes = [
+        Note("owner", T, "7", value=1),
+        Note("owner", T + resumed, "7", value=1 + tokens),
+    ]
+    if failed:
+        sent, done, status = failed
+        record.attempts.append(
+            record.attempts[0]._replace(sent=T + sent, done=T + done, status=status)
+        )
     return "\n".join(lost_time_is_given_back(record))
 
 
@@ -44,3 +59,27 @@ class LostTime(unittest.TestCase):
 
     def test_no_time_is_given_without_a_gap(self) -> None:
         self.assertIn("no gap explains", found(10.01, 13, 14, tokens=0))
+
+    def test_a_stall_needs_no_new_owner(self) -> None:
+        self.assertEqual("", found(10.29, 12.29, 12.29, due=10.2, tokens=0))
+
+    def test_shedding_is_a_gap_though_the_history_has_no_silence(self) -> None:
+        self.assertEqual("", found(10.01, 16, 18, tokens=0, failed=(7, 10, 503)))
+        self.assertIn("no gap explains", found(10.01, 60, 62, tokens=0, failed=(7, 10, 503)))
+        self.assertIn("no gap explains", found(10.01, 16, 18, tokens=0, failed=(3, 6, 503)))
+
+    def test_gateways_that_are_away_make_a_second_gap(self) -> None:
+        self.assertEqual("", found(20, 22, 24, failed=(15, 15, NO_ANSWER)))
+        self.assertIn("the end should be", found(20, 19, 21, failed=(15, 15, NO_ANSWER)))
+
+    def test_a_planned_hand_over_owes_no_time(self) -> None:
+        alarm = [found(11, 11.5, 13.5, due=11.5)]
+        planned = Takeover(T + 10.1, 7, "ledger-2", True)
+        self.assertEqual([], without_hand_overs(alarm, [planned]))
+        self.assertEqual(alarm, without_hand_overs(alarm, []))
+        for changes in (
+            [planned._replace(shard=8)],
+            [planned._replace(at=T + 5)],
+            [planned, planned._replace(at=T + 10.9, planned=False)],
+        ):
+            self.assertEqual(alarm, without_hand_overs(alarm, changes))

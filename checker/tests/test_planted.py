@@ -19,10 +19,10 @@ class Planted(unittest.TestCase):
         self.without_quorum: list[tuple[float, float]] = []
 
     def assert_found(self, check: str, words: str) -> None:
-        self.assertIn(words, "\n".join(violations(self.record, self.without_quorum)[check]))
+        self.assertIn(words, "\n".join(violations(self.record, self.without_quorum, [])[check]))
 
     def test_nothing_is_found_in_a_faultless_record(self) -> None:
-        self.assertEqual([], sum(violations(self.record, []).values(), []))
+        self.assertEqual([], sum(violations(self.record, [], []).values(), []))
 
     def test_lost_receipt(self) -> None:
         del self.history[2]
@@ -58,7 +58,7 @@ class Planted(unittest.TestCase):
 
     def test_false_notices(self) -> None:
         self.record.notes += [Note("outbid", T, "1", "A", 3), Note("leading", T, "1", "B", 3)]
-        self.assertEqual(2, len(violations(self.record, [])["6 notices are true"]))
+        self.assertEqual(2, len(violations(self.record, [], [])["6 notices are true"]))
 
     def test_buyer_who_is_charged_twice(self) -> None:
         self.record.balances *= 2
@@ -113,6 +113,10 @@ class Planted(unittest.TestCase):
         self.history[3]["at"] = self.history[4]["at"] = rfc3339(T + 9)
         self.assert_found("3 outages sell nothing", "800 ms into a gap")
 
+    def test_outage_in_which_only_the_close_is_logged(self) -> None:
+        self.history[4]["at"] = rfc3339(T + 9)
+        self.assert_found("3 outages sell nothing", "800 ms into a gap")
+
     def test_booked_twice(self) -> None:
         self.record.bookings *= 2
         self.assert_found("4 closes settle once", "booked 2 times")
@@ -151,7 +155,7 @@ class Planted(unittest.TestCase):
             event["version"] += 2**32
         self.assert_found("6 histories follow the rules", "should leave")
         self.record.notes.append(Note("owner", T, value=2**32 + 3))
-        self.assertEqual([], violations(self.record, [])["6 histories follow the rules"])
+        self.assertEqual([], violations(self.record, [], [])["6 histories follow the rules"])
 
     def test_wrong_winner(self) -> None:
         self.history[3]["bidder"] = "B"
@@ -191,8 +195,8 @@ class Planted(unittest.TestCase):
 
     def test_a_bid_sent_in_time_and_refused_as_late_was_shut_out(self) -> None:
         self.attempts[2] = self.attempts[2]._replace(sent=T + 0.7)
-        self.assertEqual(300, measure(self.record, [0])[0].worst_ms["shut out"])
+        self.assertEqual(300, measure(self.record, [0], [])[0].worst_ms["shut out"])
 
     def test_a_gap_counts_only_while_a_bid_waits(self) -> None:
         self.attempts[2] = self.attempts[2]._replace(done=T + 1.7)
-        self.assertEqual(500, measure(self.record, [0])[0].worst_ms["gap"])
+        self.assertEqual(500, measure(self.record, [0], [])[0].worst_ms["gap"])

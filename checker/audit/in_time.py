@@ -1,0 +1,112 @@
+"""Promise 7: a bid that a working gateway read 100 ms or more before the end is not too late.
+
+A client cannot see when its bid was read. A `closed` refusal says so in `received_at`, and a 503
+was read no later than it came back. Only if the refusal does not say is a bid taken to have been
+read when it was written.
+"""
+
+import json
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from .clerk import CLERK
+from .lost_time import LONG_MS, SLACK_MS, extensions
+from .record import Attempt, SaleRecord, millis
+
+MARGIN_MS = 100
+PROMPT_S = 1.0
+MOST_SHORT_GAPS = 3
+
+
+class Frozen(NamedTuple):
+    """A time in which a gateway, known by its place in the list, was not working."""
+
+    gateway: int
+    began: float
+    ended: float
+
+    def holds(self, attempt: Attempt) -> bool:
+        overlaps = attempt.sent < self.ended and attempt.done > self.began
+        return attempt.gateway == self.gateway and overlaps
+
+
+class Refused(NamedTuple):
+    """A bid that was refused as `closed`. Its lot's last end is given by both clocks."""
+
+    copies: list[Attempt]
+    working: list[Attempt]  # The copies that a working gateway answered with that, or with a 503.
+    end_ms: int
+    end: float
+
+    def early(self, at: float | None) -> bool:
+        return at is not None and at <= self.end - MARGIN_MS / 1000
+
+
+def _server_ahead_s(record: SaleRecord) -> float:
+    """The most by which the server's clock can have been ahead of the client's.
+
+    A stamp lies between a bid's first sending and its answer. So the quickest bid bounds the offset
+    from above, unless a clock jumped, and then some answer shows a larger one.
+    """
+    above, below = [], []
+    for (sender, _), copies in record.attempts_by_key().items():
+        answer = next((copy for copy in copies if copy.settles), None)
+        if sender != CLERK and answer:
+            stamp = (millis(json.loads(answer.body)["at"]) + 1) / 1000
+            above.append(stamp - copies[0].sent)
+            below.append(stamp - answer.done)
+    return max([min(above, default=0), *below])
+
+
+def _refused(record: SaleRecord, frozen: list[Frozen]) -> Iterator[Refused]:
+    ahead = _server_ahead_s(record)
+    closes = {lot: record.close_of(lot) or {} for lot in record.lots}
+    for (sender, _), copies in record.attempts_by_key().items():
+        end = closes[copies[0].lot].get("ends_at")
+        answers = [c for c in copies if c.status == 503 or (c.status == 409 and c.code == "closed")]
+        if end and sender != CLERK and any(copy.settles for copy in answers):
+            working = [copy for copy in answers if not any(time.holds(copy) for time in frozen)]
+            yield Refused(copies, working, millis(end), millis(end) / 1000 - ahead)
+
+
+def _received_ms(attempt: Attempt) -> int | None:
+    stamp = json.loads(attempt.body).get("received_at")
+    return millis(stamp) if stamp else None
+
+
+def _owed_time(bid: Refused, shed: Attempt) -> bool:
+    """Only a 503 near the end must move it, and a bidder who then dawdles is owed nothing."""
+    retried = any(shed.sent < copy.sent <= shed.done + PROMPT_S for copy in bid.copies)
+    return retried and shed.done > bid.end - (LONG_MS - SLACK_MS) / 1000
+
+
+def _read_in_time(bid: Refused, copy: Attempt) -> bool:
+    if copy.status == 503 and not _owed_time(bid, copy):
+        return False
+    if not any(_received_ms(answer) for answer in bid.copies if answer.settles):
+        return bid.early(copy.written)
+    if copy.settles and (received := _received_ms(copy)):
+        return bid.early(copy.sent) and received <= bid.end_ms - MARGIN_MS
+    return bid.early(copy.done)
+
+
+def bids_in_time_are_heard(record: SaleRecord, frozen: list[Frozen]) -> Iterator[str]:
+    moves = extensions(record)
+    spent = {
+        lot
+        for lot in record.lots
+        if sum(move.short_gaps for move in moves if move.lot == lot) >= MOST_SHORT_GAPS
+    }
+    for bid in _refused(record, frozen):
+        copy = next((copy for copy in bid.working if _read_in_time(bid, copy)), None)
+        if copy and copy.lot not in spent:
+            early = (bid.end - copy.sent) * 1000
+            yield f"a bid sent {early:.0f} ms before the end was refused as closed: {copy}"
+
+
+def late_refusals(record: SaleRecord, frozen: list[Frozen]) -> Iterator[float]:
+    """When each bid was written that was in time by that alone, and was refused as `closed`."""
+    for bid in _refused(record, frozen):
+        first = min((copy.written for copy in bid.working if copy.written), default=None)
+        if first and bid.early(first):
+            yield first

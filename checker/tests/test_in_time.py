@@ -1,0 +1,118 @@
+"""The sample's lot ends at 1 s. Each test retells how its last bid came to be refused."""
+
+import json
+import unittest
+
+from audit.figures import measure
+from audit.in_time import Frozen, bids_in_time_are_heard
+from audit.judge import violations
+from audit.record import NO_ANSWER, Attempt, rfc3339
+
+from .sample import T, attempt, bid, faultless
+
+LATE = faultless().attempts[-1]
+
+
+def copy(sent: float, done: float, status: int, body: str) -> Attempt:
+    times = LATE._replace(sent=T + sent, written=T + sent, done=T + done)
+    return times._replace(gateway=0, status=status, body=body)
+
+
+def closed(sent: float, received: float | None = None, done: float = 1.21) -> Attempt:
+    said = {} if received is None else {"received_at": rfc3339(T + received)}
+    return copy(sent, done, 409, json.dumps(json.loads(LATE.body) | said))
+
+
+def shed(sent: float, done: float) -> Attempt:
+    return copy(sent, done, 503, '{"code": "overloaded"}')
+
+
+class InTime(unittest.TestCase):
+    def setUp(self) -> None:
+        self.record = faultless()
+        self.history = self.record.histories["1"]
+        self.frozen: list[Frozen] = []
+
+    def accused(self, *copies: Attempt) -> bool:
+        self.record.attempts[2:] = copies
+        return bool(list(bids_in_time_are_heard(self.record, self.frozen)))
+
+    def late_refusals(self) -> int:
+        return measure(self.record, [0], self.frozen)[0].counts["late refusals"]
+
+    def broken(self) -> list[str]:
+        return [name for name, found in violations(self.record, [], []).items() if found]
+
+    def test_a_bid_is_judged_by_when_the_gateway_read_it(self) -> None:
+        self.assertFalse(self.accused(closed(0.85, 0.901)))
+        self.assertTrue(self.accused(closed(0.85, 0.9)))
+        self.assertEqual(["7 bids in time are heard"], self.broken())
+
+    def test_a_bid_that_lay_unread_is_counted_but_accuses_nobody(self) -> None:
+        self.assertFalse(self.accused(closed(0.3, 1.2)))
+        self.assertEqual(1, self.late_refusals())
+
+    def test_the_writing_counts_if_the_refusal_does_not_say(self) -> None:
+        self.assertTrue(self.accused(closed(0.85)))
+        self.assertFalse(self.accused(closed(0.901)))
+        self.assertEqual(0, self.late_refusals())
+
+    def test_a_client_that_wrote_late_or_into_a_full_socket(self) -> None:
+        self.assertFalse(self.accused(closed(0.5)._replace(written=T + 0.95)))
+        self.assertFalse(self.accused(closed(0.5)._replace(written=None)))
+
+    def test_a_reading_from_before_the_bid_was_sent(self) -> None:
+        self.assertFalse(self.accused(closed(0.99, -3600)))
+
+    def test_shedding_must_move_the_end(self) -> None:
+        self.assertTrue(self.accused(shed(0.7, 0.8), closed(1.2, 1.2)))
+
+    def test_a_503_that_may_have_been_read_late(self) -> None:
+        self.assertFalse(self.accused(shed(0.7, 0.95), closed(1.2, 1.2)))
+        self.assertEqual(1, self.late_refusals())
+
+    def test_a_bidder_who_dawdles(self) -> None:
+        self.assertFalse(self.accused(shed(0, 0.1), closed(1.2, 1.2)))
+
+    def test_shedding_that_ended_long_before_the_end(self) -> None:
+        self.assertFalse(self.accused(shed(-1.2, -1.1), closed(-1, 1.2)))
+
+    def test_a_copy_that_was_rate_limited_or_never_answered(self) -> None:
+        self.assertFalse(self.accused(copy(0.7, 0.8, 429, "{}"), closed(1.2)))
+        self.assertFalse(self.accused(copy(0.7, 0.8, NO_ANSWER, "silence"), closed(1.2)))
+
+    def test_only_the_frozen_gateway_is_excused_and_only_then(self) -> None:
+        self.frozen = [Frozen(1, T + 0.8, T + 1.2), Frozen(0, T, T + 0.5)]
+        self.assertTrue(self.accused(closed(0.7, 0.7)))
+        self.frozen = [Frozen(0, T + 0.8, T + 1.2)]
+        self.assertFalse(self.accused(closed(0.7, 0.7)))
+        self.assertEqual(0, self.late_refusals())
+
+    def test_a_server_whose_clock_is_ahead(self) -> None:
+        self.record.attempts[:2] = [attempt(self.history[1], -0.1), attempt(self.history[2], 0)]
+        self.assertFalse(self.accused(closed(0.75, done=1.01)))
+        self.assertTrue(self.accused(closed(0.65, done=1.01)))
+
+    def test_a_clock_that_jumped_ahead(self) -> None:
+        self.assertFalse(self.accused(closed(0.5, done=0.51)))
+
+    def test_only_a_fourth_short_gap_may_close_a_lot(self) -> None:
+        for gaps, moved, accused in (2, 6, True), (3, 6, False), (3, 60, True):
+            for event in self.history[3:]:
+                event.update(version=4 + gaps, ends_at=rfc3339(T + 1 + moved))
+            self.assertEqual(accused, self.accused(closed(0.7, 0.7)))
+
+    def test_each_copy_may_have_its_own_time_of_reading(self) -> None:
+        self.record.attempts[2:] = closed(1.19, 1.2), closed(2, 2, 2.01)
+        self.assertEqual([], self.broken())
+
+    def test_a_close_may_wait_for_a_bid_that_was_in_time(self) -> None:
+        close, refusal = self.history[3:]
+        refusal.update(version=3, status="open")
+        held = bid(0.85, 3, 160, "A2", 210, standing="leading")
+        self.history[3:] = refusal, held, close | {"at": rfc3339(T + 3.5)}
+        self.record.attempts[2:] = attempt(held, 0.85)._replace(done=T + 3), attempt(refusal, 1.2)
+        del self.record.terms["default_limit"]
+        self.assertEqual([], self.broken())
+        held["at"] = rfc3339(T + 0.15)
+        self.assertIn("6 histories follow the rules", self.broken())
