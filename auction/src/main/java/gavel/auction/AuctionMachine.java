@@ -11,6 +11,7 @@ import gavel.protocol.auction.Result;
 import gavel.protocol.auction.Settlement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -203,6 +204,16 @@ public final class AuctionMachine implements StateMachine {
   /** Up to {@code max} settlements that are still to be delivered, in the order of their closes. */
   public List<Settlement> pendingSettlements(long afterSequence, int max) {
     return outbox.pending(afterSequence, max);
+  }
+
+  /** Whether this is an adjustment to a settlement that is still to be delivered. */
+  public boolean awaitsItsSettlement(Settlement pending) {
+    if (pending.getAdjusts().isEmpty()) {
+      return false;
+    }
+    Sale sale = Objects.requireNonNull(books.findSale(pending.getSale()));
+    return !outbox.isDelivered(
+        books.lot(sale, pending.getLot()).state.getSettlement().getSequence());
   }
 
   public int format() {

@@ -1,0 +1,29 @@
+package gavel.auction;
+
+import static gavel.auction.Saleroom.accepted;
+import static gavel.auction.Saleroom.at;
+import static gavel.auction.Saleroom.lot;
+import static gavel.auction.Saleroom.pounds;
+import static gavel.auction.Saleroom.terms;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.protocol.auction.Adjust;
+import gavel.protocol.auction.Settlement;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class AdjustmentOrderTest {
+  @Test
+  void anAdjustmentAwaitsTheDeliveryOfItsOwnLotsSettlement() {
+    var room = Saleroom.of(terms(), lot("1"), lot("2"));
+    room.exact("A", "2", 100);
+    room.runUntil(at("20:00:00"));
+    var adjust = Adjust.newBuilder().setLot("2").setHammer(pounds(200));
+    accepted(room.send(room.staff().setAdjust(adjust)));
+    List<Settlement> pending = room.machine.pendingSettlements(0, 10);
+    assertThat(pending).map(room.machine::awaitsItsSettlement).containsExactly(false, false, true);
+
+    room.entry(AuctionMachine.settled(List.of(room.settlement("2").getSettlement().getSequence())));
+    assertThat(room.machine.awaitsItsSettlement(pending.getLast())).isFalse();
+  }
+}
