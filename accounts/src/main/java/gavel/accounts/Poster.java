@@ -48,6 +48,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Poster {
   private static final int MAX_ANSWER_BYTES = 64 << 10;
+  private static final long LOOK_MILLIS = 100;
   private static final AttributeKey<Promise<Integer>> STATUS = AttributeKey.valueOf("status");
 
   private final URI url;
@@ -56,6 +57,8 @@ final class Poster {
   private final Duration timeout;
   private final @Nullable Future<SslContext> tls;
   private final ChannelPool pool;
+  private final OpenCalls<Promise<Integer>> calls = new OpenCalls<>();
+  private boolean looking;
 
   Poster(URI url, Supplier<List<X509Certificate>> authorities, EventLoop loop, Duration timeout) {
     boolean secure = "https".equals(url.getScheme());
@@ -105,7 +108,17 @@ final class Poster {
             () -> status.tryFailure(new TimeoutException("no answer within " + timeout)),
             timeout.toMillis(),
             TimeUnit.MILLISECONDS);
-    status.addListener(_ -> deadline.cancel(false));
+    calls.started(status, millis());
+    lookForLostReplies();
+    status.addListener(
+        _ -> {
+          deadline.cancel(false);
+          if (status.isSuccess()) {
+            calls.answered(status, millis());
+          } else {
+            calls.failed(status);
+          }
+        });
     Future<Channel> connecting = pool.acquire();
     connecting.addListener(
         _ -> {
@@ -116,6 +129,28 @@ final class Poster {
           }
         });
     return status;
+  }
+
+  /** Otherwise calls that will never be answered would fill their owners' windows. */
+  private void lookForLostReplies() {
+    if (looking || !calls.isCrowded()) {
+      return;
+    }
+    looking = true;
+    loop.schedule(
+        () -> {
+          looking = false;
+          for (Promise<Integer> lost : calls.lost(millis())) {
+            lost.tryFailure(new TimeoutException("no answer, though later calls have had theirs"));
+          }
+          lookForLostReplies();
+        },
+        LOOK_MILLIS,
+        TimeUnit.MILLISECONDS);
+  }
+
+  private long millis() {
+    return TimeUnit.NANOSECONDS.toMillis(loop.ticker().nanoTime());
   }
 
   private void send(Channel channel, FullHttpRequest request, Promise<Integer> status) {

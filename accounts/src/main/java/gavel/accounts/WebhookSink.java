@@ -28,6 +28,7 @@ import org.slf4j.LoggerFactory;
 public final class WebhookSink implements SettlementSink, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WebhookSink.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration WARNING_GAP = Duration.ofSeconds(10);
   private static final int MAX_IN_FLIGHT = 4096;
 
   private final Signatures signatures;
@@ -35,6 +36,7 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
   private final EventLoop loop;
   private final Poster poster;
   private boolean failing;
+  private long nextWarningAt = System.nanoTime();
 
   /** For an https URL, {@code authorities} are trusted as well as those that the JDK comes with. */
   public WebhookSink(URI url, List<String> secrets, Supplier<List<X509Certificate>> authorities) {
@@ -114,10 +116,11 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
     };
   }
 
-  /** Logs once for each outage, not for each of its thousands of attempts. */
+  /** Logs once for each outage, and seldom for a receiver that fails only now and then. */
   private Outcome failed(Object cause) {
-    if (!failing) {
+    if (!failing && System.nanoTime() - nextWarningAt >= 0) {
       failing = true;
+      nextWarningAt = System.nanoTime() + WARNING_GAP.toNanos();
       LOG.atWarn().addKeyValue("cause", cause).log("the accounts system is not taking settlements");
     }
     return Outcome.FAILED;

@@ -20,9 +20,11 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -128,6 +130,29 @@ class WebhookSinkTest {
               exchange.sendResponseHeaders(500, 0);
               exchange.getResponseBody().flush();
             }));
+  }
+
+  @Test
+  void callsWhoseRepliesAreLostMakeRoomLongBeforeTheirTimeout() throws Exception {
+    var arrived = new Semaphore(0);
+    URI url =
+        serve(
+            exchange -> {
+              if ("st_0".equals(exchange.getRequestHeaders().getFirst("webhook-id"))) {
+                exchange.sendResponseHeaders(204, -1);
+              }
+              arrived.release();
+            });
+    try (var sink = patientSink(url, SECRET)) {
+      List<CompletableFuture<Outcome>> unanswered = new ArrayList<>();
+      for (int number = 1; number <= OpenCalls.SPARED + 1; number++) {
+        unanswered.add(deliver(sink, 1, 1, sold(number)));
+        arrived.acquire();
+      }
+      assertThat(deliver(sink, 1, 1, sold(0)).get()).isEqualTo(Outcome.BOOKED);
+      assertThat(unanswered.removeLast().get()).isEqualTo(Outcome.FAILED);
+      assertThat(unanswered).noneMatch(CompletableFuture::isDone);
+    }
   }
 
   private static void assertTimesOut(URI url) throws Exception {
