@@ -45,6 +45,7 @@ final class Screen {
   private Bidders.@Nullable Id bidder;
   private int bidderHash;
   private @Nullable Caller caller;
+  private boolean toldExpired;
 
   boolean queuedFirst;
   boolean queuedInOrder;
@@ -78,6 +79,7 @@ final class Screen {
     bidder = id;
     bidderHash = Objects.hashCode(id);
     caller = token;
+    toldExpired = false;
     for (Watch watch : watches.values()) {
       if (!same) {
         watch.leading = false;
@@ -85,6 +87,16 @@ final class Screen {
       }
       wake(watch, Turn.IN_ORDER);
     }
+  }
+
+  /** Whether the token has expired, which the client is told once. */
+  boolean reportExpiry() {
+    boolean expired = caller != null && lane.loop.wallMillis() >= caller.expiresAt();
+    if (expired && !toldExpired) {
+      toldExpired = true;
+      send(Messages.error(Caller.expired()), Turn.FIRST);
+    }
+    return expired;
   }
 
   void watch(Topic topic, long since) {
@@ -249,9 +261,11 @@ final class Screen {
   }
 
   private void notice(Watch watch, LotView view, boolean leads) {
-    if (caller == null
-        || lane.loop.wallMillis() >= caller.expiresAt()
-        || (caller.sale() != null && !caller.sale().equals(view.getSale()))) {
+    if (reportExpiry()) {
+      // The watch keeps its standing, so that a renewed token is told what has become of it.
+      return;
+    }
+    if (caller == null || (caller.sale() != null && !caller.sale().equals(view.getSale()))) {
       watch.leading = false;
       return;
     }
