@@ -89,17 +89,48 @@ class StreamNoticeTest extends GatewayFixture {
   @Test
   void anExpiredTokenNeitherBidsNorHearsNoticesUntilItIsRenewed() throws IOException {
     BlockingStream a = stream();
-    var issuer = new Tokens(List.of(SECRET), List.of(), time::now);
-    a.send(auth(issuer.issue("h", "a", Role.BIDDER, Duration.ofSeconds(3))));
+    a.send(authFor(Duration.ofSeconds(3)));
     watching(a, "1");
     time.passForStreams(Duration.ofSeconds(3));
     a.send(bid("1", 20));
     expect(a, "token_expired 1");
     owner.change(lot("1", 2).setLeader("a"));
-    expect(a, "lot 1 v2");
+    expect(a, "lot 1 v2", "token_expired");
     expectNothing(a);
     a.send(auth(TOKENS.issue("h", "a", Role.BIDDER, Duration.ofHours(1))));
     expect(a, "leading 1 v2");
+  }
+
+  @Test
+  void aLeaderWhoIsOutbidUnderAnExpiredTokenHearsOfBoth() throws IOException {
+    BlockingStream a = stream();
+    a.send(authFor(Duration.ofSeconds(3)), bid("1", 20));
+    expect(a, "receipt 1 v2");
+    expectNothing(a);
+    time.passForStreams(Duration.ofSeconds(3));
+    owner.change(lot("1", 3).setLeader("b"));
+    expect(a, "token_expired");
+    expectNothing(a);
+    a.send(authFor(Duration.ofHours(1)));
+    expect(a, "outbid 1 v3");
+  }
+
+  @Test
+  void eachTokensExpiryIsToldOnceAtTheNextPing() throws IOException {
+    BlockingStream a = stream();
+    for (int token = 0; token < 2; token++) {
+      a.send(authFor(Duration.ofSeconds(3)));
+      expectNothing(a);
+      time.passForStreams(Duration.ofSeconds(3));
+      a.send(json("{'type':'ping'}"));
+      expect(a, "token_expired", "pong");
+      expectNothing(a);
+    }
+  }
+
+  private String authFor(Duration life) {
+    var issuer = new Tokens(List.of(SECRET), List.of(), time::now);
+    return auth(issuer.issue("h", "a", Role.BIDDER, life));
   }
 
   @Test

@@ -45,7 +45,11 @@ public record Caller(String house, String name, Role role, @Nullable String sale
   /** Refuses with 401 once the token has expired. */
   public void requireCurrent(long nowMillis) {
     if (nowMillis >= expiresAt) {
-      throw new Problem(401, "token_expired", "the token has expired; sign in again");
+      throw expired();
     }
+  }
+
+  public static Problem expired() {
+    return new Problem(401, "token_expired", "the token has expired; sign in again");
   }
 }

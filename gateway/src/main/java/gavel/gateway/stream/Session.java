@@ -30,6 +30,10 @@ final class Session {
 
   private @Nullable Caller caller;
   private Bidders.@Nullable Bidder bidder;
+
+  /** Why the last token could not be checked. Bids get this in place of a 401. */
+  private @Nullable Problem undecided;
+
   private int bidsInFlight;
   private int unreadable;
 
@@ -88,9 +92,10 @@ final class Session {
       }
       case "unwatch" -> screen.unwatch(topic(message.only("type", "sale", "lot")));
       case "auth" -> authenticate(message.only("type", "token"));
-      case "ping" ->
-          socket.send(
-              Messages.pong(message.only("type", "id").raw("id"), lane.router.serverTime()));
+      case "ping" -> {
+        screen.reportExpiry();
+        socket.send(Messages.pong(message.only("type", "id").raw("id"), lane.router.serverTime()));
+      }
       default -> throw Problem.invalid("type must be one of auth, watch, unwatch, bid and ping");
     }
   }
@@ -101,12 +106,17 @@ final class Session {
 
   private void authenticate(Fields message) {
     socket.charge(AUTH_UNITS);
-    Caller verified = null;
+    undecided = null;
     try {
-      verified = lane.tokens.verify(message.text("token", lane.limits.messageBytes()));
-    } finally {
-      // After a refused token, bids must not go on under the one before it.
-      signIn(verified);
+      signIn(lane.tokens.verify(message.text("token", lane.limits.messageBytes())));
+    } catch (Problem problem) {
+      // Either way, bids must not go on under the token before.
+      if (problem.status() == 503) {
+        undecided = problem;
+      } else {
+        signIn(null);
+      }
+      throw problem;
     }
   }
 
@@ -126,6 +136,9 @@ final class Session {
   }
 
   private void bid(Fields message) {
+    if (undecided != null) {
+      throw undecided;
+    }
     if (caller == null) {
       throw Problem.unauthorized("send auth with a bidder's token before bidding");
     }
