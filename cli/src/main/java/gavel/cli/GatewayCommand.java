@@ -68,8 +68,10 @@ final class GatewayCommand implements Callable<Integer> {
 
   @Option(
       names = "--identity-provider",
-      paramLabel = "HOUSE,ISSUER,AUDIENCE,JWKS_URL",
-      description = "Also accept a house's tokens from its own identity provider. Repeatable.")
+      paramLabel = IdentityProvider.SYNTAX,
+      description =
+          "Also accept a house's tokens from its own identity provider. Repeatable: "
+              + "the ids of a house's later issuers begin with 'ISSUER|', or with PREFIX.")
   List<String> providers = new ArrayList<>();
 
   @Option(names = "--demo", description = "Let anyone sign in to the demo sales.")

@@ -2,6 +2,7 @@ package gavel.gateway.auth;
 
 import java.net.URI;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A house's own sign-in service. Whatever its tokens claim, they are good only in that house.
@@ -9,8 +10,12 @@ import java.util.List;
  * @param issuer the {@code iss} of its tokens
  * @param audience the {@code aud} of those meant for this cluster
  * @param keys where its JWKS is published
+ * @param ids what goes before a token's subject to make an id, or null for the default
  */
-public record IdentityProvider(String house, String issuer, String audience, URI keys) {
+public record IdentityProvider(
+    String house, String issuer, String audience, URI keys, @Nullable String ids) {
+  public static final String SYNTAX = "HOUSE,ISSUER,AUDIENCE,JWKS_URL[,ids=PREFIX]";
+
   public IdentityProvider {
     String url = keys.toString();
     boolean local =
@@ -22,12 +27,14 @@ public record IdentityProvider(String house, String issuer, String audience, URI
     }
   }
 
-  /** Reads HOUSE,ISSUER,AUDIENCE,JWKS_URL. */
+  /** Reads {@link #SYNTAX}. */
   public static IdentityProvider parse(String text) {
-    String[] parts = text.split(",", 4);
+    String[] halves = text.split(",ids=", 2);
+    String[] parts = halves[0].split(",", 4);
     if (parts.length < 4 || List.of(parts).contains("")) {
-      throw new IllegalArgumentException("expected HOUSE,ISSUER,AUDIENCE,JWKS_URL");
+      throw new IllegalArgumentException("expected " + SYNTAX);
     }
-    return new IdentityProvider(parts[0], parts[1], parts[2], URI.create(parts[3]));
+    return new IdentityProvider(
+        parts[0], parts[1], parts[2], URI.create(parts[3]), halves.length > 1 ? halves[1] : null);
   }
 }

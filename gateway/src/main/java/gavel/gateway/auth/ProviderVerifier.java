@@ -1,12 +1,16 @@
 package gavel.gateway.auth;
 
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
-import com.nimbusds.jose.jwk.JWK;
-import com.nimbusds.jose.jwk.JWKSelector;
+import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.proc.BadJOSEException;
+import com.nimbusds.jose.proc.BadJWSException;
 import com.nimbusds.jose.proc.DefaultJOSEObjectTypeVerifier;
 import com.nimbusds.jose.proc.JWSVerificationKeySelector;
 import com.nimbusds.jose.proc.SecurityContext;
@@ -21,10 +25,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Date;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,28 +45,42 @@ final class ProviderVerifier {
   /** How far the provider's clock may be behind ours. */
   private static final Duration SKEW = Duration.ofSeconds(5);
 
+  private static final Set<JWSAlgorithm> ASYMMETRIC =
+      Stream.concat(JWSAlgorithm.Family.RSA.stream(), JWSAlgorithm.Family.EC.stream())
+          .collect(toUnmodifiableSet());
+
   private static final int MAX_BYTES = 256 << 10;
 
-  /** The token under test, of which only the time of issue is needed, if it gives one. */
-  private record Issued(@Nullable Instant at) implements SecurityContext {}
+  private static final int REMEMBERED_DOUBTS = 10_000;
+
+  /** What one fetch brought, and the keys before the last withdrawal. Fetches count from 1. */
+  private record Keys(JWKSet set, JWKSet former, long fetch, Instant askedAt)
+      implements SecurityContext {}
 
   private final IdentityProvider provider;
+  private final ProviderIds ids;
   private final InstantSource clock;
   private final int timeoutMillis;
-  private final DefaultJWTProcessor<Issued> processor = new DefaultJWTProcessor<>();
+  private final DefaultJWTProcessor<Keys> processor = new DefaultJWTProcessor<>();
 
-  private @Nullable JWKSet keys;
-  private Instant keysAskedAt = Instant.EPOCH;
+  /** By the hash of a signature that no key fitted, how many fetches had begun before it came. */
+  private final Cache<Integer, Long> doubts =
+      Caffeine.newBuilder().maximumSize(REMEMBERED_DOUBTS).executor(Runnable::run).build();
+
+  private volatile Keys keys = new Keys(new JWKSet(), new JWKSet(), 0, Instant.EPOCH);
   private Instant lastAsked = Instant.EPOCH;
+  private long fetches;
   private boolean fetching;
 
-  ProviderVerifier(IdentityProvider provider, InstantSource clock, Duration fetchTimeout) {
+  ProviderVerifier(
+      IdentityProvider provider, ProviderIds ids, InstantSource clock, Duration fetchTimeout) {
     this.provider = provider;
+    this.ids = ids;
     this.clock = clock;
     timeoutMillis = Math.toIntExact(fetchTimeout.toMillis());
-    Set<JWSAlgorithm> asymmetric = new HashSet<>(JWSAlgorithm.Family.RSA);
-    asymmetric.addAll(JWSAlgorithm.Family.EC);
-    processor.setJWSKeySelector(new JWSVerificationKeySelector<>(asymmetric, this::select));
+    processor.setJWSKeySelector(
+        new JWSVerificationKeySelector<>(
+            ASYMMETRIC, (selector, held) -> selector.select(held.set())));
     processor.setJWSTypeVerifier(
         new DefaultJOSEObjectTypeVerifier<>(
             JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), null));
@@ -86,31 +102,50 @@ final class ProviderVerifier {
         && claims.getAudience().contains(provider.audience());
   }
 
-  @SuppressWarnings("JavaUtilDate") // Nimbus gives nothing else.
-  void verify(SignedJWT jwt) throws JOSEException, ParseException {
-    Date issued = jwt.getJWTClaimsSet().getIssueTime();
+  /** Returns the id, in the provider's house, of whoever the token names. */
+  String verify(SignedJWT jwt) throws JOSEException, ParseException {
+    Keys held = keys;
     try {
-      processor.process(jwt, new Issued(issued == null ? null : issued.toInstant()));
+      String subject = processor.process(jwt, held).getSubject();
+      fetchUnlessWithin(REFRESH);
+      return ids.of(subject);
     } catch (BadJOSEException e) {
+      JWSHeader header = jwt.getHeader();
+      boolean noKeyFits =
+          e instanceof BadJWSException
+              || (ASYMMETRIC.contains(header.getAlgorithm())
+                  && processor.getJWSKeySelector().selectJWSKeys(header, held).isEmpty());
+      if (noKeyFits && mayNeedNewerKeys(jwt, held)) {
+        throw new Problem(503, "keys_unavailable", "the identity provider's keys are not here yet");
+      }
       throw Problem.unauthorized("the token was refused: " + e.getMessage());
     }
   }
 
-  /** An unknown key is refused for good only by keys that were fetched after it was used. */
-  private synchronized List<JWK> select(JWKSelector selector, Issued issued) {
-    List<JWK> found = keys == null ? List.of() : selector.select(keys);
-    fetchUnlessWithin(found.isEmpty() ? LEAST_GAP : REFRESH);
-    Instant usedBy = issued.at() == null ? lastAsked : issued.at().plus(SKEW);
-    if (found.isEmpty() && (fetching || keys == null || keysAskedAt.isBefore(usedBy))) {
-      throw new Problem(503, "keys_unavailable", "the identity provider's keys are not here yet");
-    }
-    return found;
+  /**
+   * A signature is refused for good only by keys that were fetched after it was made. Its {@code
+   * iat} may be absent or backdated, so they must also be from after it first came here, unless its
+   * key is one that the provider has withdrawn.
+   */
+  @SuppressWarnings("JavaUtilDate") // Nimbus gives nothing else.
+  private synchronized boolean mayNeedNewerKeys(SignedJWT jwt, Keys held) throws ParseException {
+    long fetchesBefore = doubts.get(jwt.getSignature().hashCode(), _ -> fetches);
+    fetchUnlessWithin(LEAST_GAP);
+    Date issued = jwt.getJWTClaimsSet().getIssueTime();
+    String id = jwt.getHeader().getKeyID();
+    boolean withdrawn =
+        id != null
+            && held.former().getKeyByKeyId(id) != null
+            && held.set().getKeyByKeyId(id) == null;
+    return (issued != null && held.askedAt().isBefore(issued.toInstant().plus(SKEW)))
+        || (!withdrawn && held.fetch() <= fetchesBefore);
   }
 
   private synchronized void fetchUnlessWithin(Duration gap) {
     Instant now = clock.instant();
     if (!fetching && Duration.between(lastAsked, now).abs().compareTo(gap) >= 0) {
       fetching = true;
+      fetches++;
       lastAsked = now;
       Thread.ofPlatform().name("jwks").daemon().start(this::fetch);
     }
@@ -126,8 +161,9 @@ final class ProviderVerifier {
     } finally {
       synchronized (this) {
         if (fetched != null) {
-          keys = fetched;
-          keysAskedAt = lastAsked;
+          JWKSet former =
+              fetched.getKeys().containsAll(keys.set().getKeys()) ? keys.former() : keys.set();
+          keys = new Keys(fetched, former, fetches, lastAsked);
         }
         fetching = false;
       }

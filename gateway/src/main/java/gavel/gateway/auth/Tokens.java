@@ -60,7 +60,12 @@ public final class Tokens {
       Duration fetchTimeout) {
     this.clock = clock;
     this.providers =
-        providers.stream().map(each -> new ProviderVerifier(each, clock, fetchTimeout)).toList();
+        providers.stream()
+            .map(
+                each ->
+                    new ProviderVerifier(
+                        each, new ProviderIds(each, providers), clock, fetchTimeout))
+            .toList();
     try {
       signer = new MACSigner(secrets.getFirst());
       for (String secret : secrets) {
@@ -127,10 +132,10 @@ public final class Tokens {
       JWTClaimsSet claims = jwt.getJWTClaimsSet();
       for (ProviderVerifier provider : providers) {
         if (provider.isNamedBy(claims)) {
-          provider.verify(jwt);
+          String id = provider.verify(jwt);
           // A provider's plain "role" claim was not written with auctions in mind.
           String role = Objects.requireNonNullElse(claims.getStringClaim("gavel_role"), "bidder");
-          return caller(claims, provider.house(), role, claims.getStringClaim("gavel_sale"));
+          return caller(claims, id, provider.house(), role, claims.getStringClaim("gavel_sale"));
         }
       }
       if (!isSignedHere(jwt)) {
@@ -138,6 +143,7 @@ public final class Tokens {
       }
       return caller(
           claims,
+          claims.getSubject(),
           claims.getStringClaim("house"),
           claims.getStringClaim("role"),
           claims.getStringClaim("sale"));
@@ -170,15 +176,16 @@ public final class Tokens {
   }
 
   private static Caller caller(
-      JWTClaimsSet claims, @Nullable String house, @Nullable String role, @Nullable String sale) {
+      JWTClaimsSet claims,
+      @Nullable String name,
+      @Nullable String house,
+      @Nullable String role,
+      @Nullable String sale) {
     Role known = role == null ? null : Role.labelled(role);
-    if (house == null
-        || known == null
-        || claims.getSubject() == null
-        || claims.getExpirationTime() == null) {
+    if (house == null || known == null || name == null || claims.getExpirationTime() == null) {
       throw Problem.unauthorized("the token needs a subject, a house, a known role and an expiry");
     }
     long expiresAt = claims.getExpirationTime().toInstant().toEpochMilli();
-    return new Caller(house, claims.getSubject(), known, sale, expiresAt);
+    return new Caller(house, name, known, sale, expiresAt);
   }
 }

@@ -26,10 +26,14 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
 class TokensTest {
@@ -59,9 +63,14 @@ class TokensTest {
           exchange.close();
         });
     provider.start();
-    String described = "h,https://id.example,gavel,http://127.0.0.1:";
-    var ours = IdentityProvider.parse(described + provider.getAddress().getPort());
-    tokens = new Tokens(List.of(NEW, OLD), List.of(ours), () -> now, Duration.ofMinutes(1));
+    trust("h,https://id.example,gavel,URL");
+  }
+
+  private void trust(String... options) {
+    String url = "http://127.0.0.1:" + provider.getAddress().getPort();
+    List<IdentityProvider> providers =
+        Stream.of(options).map(it -> IdentityProvider.parse(it.replace("URL", url))).toList();
+    tokens = new Tokens(List.of(NEW, OLD), providers, () -> now, Duration.ofMinutes(1));
   }
 
   @AfterEach
@@ -70,7 +79,7 @@ class TokensTest {
     provider.stop(0);
   }
 
-  private static ECKey newKey(String id) throws JOSEException {
+  private static ECKey newKey(@Nullable String id) throws JOSEException {
     return new ECKeyGenerator(Curve.P_256).keyID(id).generate();
   }
 
@@ -159,20 +168,53 @@ class TokensTest {
         .isEqualTo(Role.CLERK);
     assertThat(status(signed(key, claims().audience("shop")))).isEqualTo(401);
     assertThat(status(signed(key, claims().issuer("https://other.example")))).isEqualTo(401);
-    assertThat(status(signed(newKey("one"), claims()))).isEqualTo(401);
+    String forged = signed(newKey("one"), claims());
+    assertThat(status(forged)).isEqualTo(503);
+    now = now.plusSeconds(10);
+    assertThat(statusAfterFetch(forged)).isEqualTo(401);
   }
 
   @Test
-  void aNewKeyIsFetchedButUnknownKeysDoNotSetThePace() throws Exception {
+  void twoProvidersUsersAreDifferentPeopleAndTheFirstsKeepTheirIds() throws Exception {
+    trust("h,a,gavel,URL", "h,b,gavel,URL", "h,a,app,URL", "h,b,app,URL", "north,c,gavel,URL");
+    assertThat(List.of(name("a", "gavel", "1001"), name("a", "app", "1001"))).containsOnly("1001");
+    assertThat(List.of(name("b", "gavel", "1001"), name("b", "app", "1001")))
+        .containsOnly("b|1001");
+    assertThat(name("c", "gavel", "b|1001")).as("in another house").isEqualTo("b|1001");
+    assertThat(status(signed(key, claims().issuer("a").subject("b|1001")))).isEqualTo(401);
+  }
+
+  @Test
+  void aHouseMayChooseHowEachProvidersIdsBegin() throws Exception {
+    trust("h,a,gavel,URL,ids=shop-", "h,b,gavel,URL,ids=", "h,c,gavel,URL,ids=");
+    assertThat(name("a", "gavel", "1001")).isEqualTo("shop-1001");
+    assertThat(List.of(name("b", "gavel", "1001"), name("c", "gavel", "1001")))
+        .containsOnly("1001");
+    assertThat(status(signed(key, claims().issuer("b").subject("shop-1001")))).isEqualTo(401);
+    assertThat(status(signed(key, claims().issuer("a").subject("1".repeat(124))))).isEqualTo(401);
+  }
+
+  private String name(String issuer, String audience, String subject) throws Exception {
+    mayAnswer.release(10);
+    String token = signed(key, claims().issuer(issuer).audience(audience).subject(subject));
+    assertThat(statusAfterFetch(token)).isEqualTo(200);
+    return tokens.verify(token).name();
+  }
+
+  /** A key may have a new id, the old one's or none, and {@code iat} may be absent or backdated. */
+  @ParameterizedTest
+  @CsvSource({"two,", "two,0", "two,300", "one,0", ",0"})
+  void aNewKeyIsNeverRefusedButDoesNotSetThePace(@Nullable String id, @Nullable Long age)
+      throws Exception {
     assertThat(statusAfterFetch(signed(key, claims()))).isEqualTo(200);
-    ECKey next = newKey("two");
+    ECKey next = newKey(id);
     published = new JWKSet(next);
-    String token = signed(next, claims());
-    assertThat(status(token)).isEqualTo(401);
+    String token =
+        signed(next, claims().claim("iat", age == null ? null : now.getEpochSecond() - age));
+    assertThat(status(token)).isEqualTo(503);
     assertThat(fetches).hasValue(1);
     now = now.plusSeconds(10);
     assertThat(statusAfterFetch(token)).isEqualTo(200);
-    assertThat(status(signed(key, claims().subject("bob")))).isEqualTo(401);
   }
 
   @Test
@@ -188,6 +230,7 @@ class TokensTest {
     now = now.plusSeconds(10);
     assertThat(statusAfterFetch(rotated)).isEqualTo(200);
     assertThat(status(forged)).isEqualTo(401);
+    assertThat(status(signed(key, claims().subject("bob")))).as("withdrawn").isEqualTo(401);
   }
 
   @Test

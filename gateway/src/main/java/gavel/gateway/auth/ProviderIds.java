@@ -1,0 +1,51 @@
+package gavel.gateway.auth;
+
+import gavel.gateway.json.Fields;
+import gavel.gateway.json.Problem;
+import java.util.List;
+
+/**
+ * Turns one provider's subjects into its house's ids. A subject is unique only within its issuer,
+ * so every issuer but the house's first has a prefix, unless the house has chosen otherwise.
+ */
+final class ProviderIds {
+  private final String prefix;
+
+  /** The longer prefixes of the house's other providers, with which a subject could be made up. */
+  private final List<String> taken;
+
+  ProviderIds(IdentityProvider provider, List<IdentityProvider> all) {
+    List<IdentityProvider> ofHouse =
+        all.stream().filter(other -> other.house().equals(provider.house())).toList();
+    prefix = prefix(provider, ofHouse.getFirst());
+    taken =
+        ofHouse.stream()
+            .map(other -> prefix(other, ofHouse.getFirst()))
+            .filter(other -> other.length() > prefix.length())
+            .toList();
+  }
+
+  private static String prefix(IdentityProvider provider, IdentityProvider first) {
+    if (provider.ids() != null) {
+      return provider.ids();
+    }
+    return provider.issuer().equals(first.issuer()) ? "" : provider.issuer() + "|";
+  }
+
+  /**
+   * The id of a token's subject.
+   *
+   * @throws Problem 401 if it would be no id, or one of another provider's
+   */
+  String of(String subject) {
+    String id = prefix + subject;
+    if (taken.stream().anyMatch(id::startsWith)) {
+      throw Problem.unauthorized("the token's subject is among another identity provider's ids");
+    }
+    try {
+      return Fields.checkId("the id made from the token's subject", id);
+    } catch (Problem notAnId) {
+      throw Problem.unauthorized(String.valueOf(notAnId.getMessage()));
+    }
+  }
+}
