@@ -56,11 +56,13 @@ public final class Gateway implements AutoCloseable {
   private final EventLoopGroup loops;
   private final Map<EventExecutor, Lane> lanes = new HashMap<>();
   private final AtomicInteger connections = new AtomicInteger();
+  private final Semaphore places;
   private final Channel listener;
   private final InetSocketAddress address;
 
   private Gateway(GatewayConfig config, Timing timing) throws IOException {
     limits = config.limits();
+    places = new Semaphore(limits.connections());
     shedGrace = timing.shedGrace();
     tls = config.tls();
     var tokens = new Tokens(config.tokenSecrets(), config.providers(), timing.forTokens());
@@ -182,8 +184,17 @@ public final class Gateway implements AutoCloseable {
   }
 
   private void admit(SocketChannel channel) {
-    boolean admitted = connections.incrementAndGet() <= limits.connections();
-    channel.closeFuture().addListener(_ -> connections.decrementAndGet());
+    connections.incrementAndGet();
+    boolean admitted = places.tryAcquire();
+    channel
+        .closeFuture()
+        .addListener(
+            _ -> {
+              connections.decrementAndGet();
+              if (admitted) {
+                places.release();
+              }
+            });
     if (tls != null) {
       channel.pipeline().addLast("tls", tls.get().newHandler(channel.alloc()));
     }

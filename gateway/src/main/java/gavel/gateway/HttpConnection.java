@@ -19,9 +19,11 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayDeque;
+import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   /** Netty reads even a paused socket to its end once the client has half closed it. */
   private static final int MAX_EARLY_PARTS = 1_024;
+
+  private static final Set<String> CHECKS = Set.of("/healthz", "/readyz", "/metrics");
 
   private final Lane lane;
   private final SocketChannel channel;
@@ -140,7 +144,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void begin(HttpRequest request) {
-    if (!admitted) {
+    if (!admitted && !isCheck(request)) {
       throw new Problem(503, "overloaded", "this gateway has no room for another connection");
     }
     lane.api().requireFit(request, HttpUtil.getContentLength(request, 0L));
@@ -150,6 +154,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       channel.writeAndFlush(
           new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
     }
+  }
+
+  /** A full gateway answers these, or its balancer would drop it and the clients that it has. */
+  private static boolean isCheck(HttpRequest request) {
+    return CHECKS.contains(new QueryStringDecoder(request.uri()).rawPath())
+        && HttpUtil.getContentLength(request, 0L) == 0
+        && !HttpUtil.isTransferEncodingChunked(request);
   }
 
   private void gather(HttpRequest request, HttpContent content) {
@@ -207,7 +218,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       respond(Api.response(noRoom()), keepAlive);
       return;
     }
-    boolean stay = keepAlive && !lastRequest;
+    boolean stay = keepAlive && admitted && !lastRequest;
     HttpUtil.setKeepAlive(response, stay);
     expectProgress();
     if (!stay) {

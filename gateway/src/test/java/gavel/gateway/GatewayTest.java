@@ -5,6 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.crypto.ECDSASigner;
+import com.nimbusds.jose.jwk.Curve;
+import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
+import gavel.gateway.auth.IdentityProvider;
 import gavel.gateway.auth.Role;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
@@ -15,6 +23,7 @@ import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -92,8 +101,38 @@ class GatewayTest extends GatewayFixture {
   void aFullGatewaySaysSo() throws IOException {
     restart(1, Limits.DEFAULT.withCapacity(1, 99));
     BlockingStream first = stream();
-    assertThat(exchange(LAST)).contains(" 503 ").containsIgnoringCase("retry-after");
+    for (String request :
+        List.of(
+            "GET /v1/sales/s/lots/1 HTTP/1.1\r\n\r\n",
+            "GET /v1/stream HTTP/1.1\r\n\r\n",
+            "GET /healthz HTTP/1.1\r\nContent-Length: 9\r\n\r\n",
+            "GET /healthz HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n")) {
+      assertThat(exchange(request)).contains(" 503 ").containsIgnoringCase("retry-after");
+    }
     expectNothing(first);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/healthz", "/readyz", "/metrics"})
+  void aFullGatewayAnswersOneCheckOnEachNewConnection(String path) throws IOException {
+    restart(1, Limits.DEFAULT.withCapacity(1, 99));
+    watching(stream(), "1");
+    assertThat(statuses(exchange(("GET " + path + " HTTP/1.1\r\n\r\n").repeat(2))))
+        .containsExactly("200");
+  }
+
+  @Test
+  void thoseTurnedAwayTakeNobodysPlace() throws Exception {
+    restart(1, Limits.DEFAULT.withCapacity(1, 99));
+    BlockingStream first = watching(stream(), "1");
+    Socket turnedAway = socket();
+    turnedAway.getOutputStream().write("GET /v1/me HTTP/1.1\r\n\r\n".getBytes(UTF_8));
+    assertThat(new String(turnedAway.getInputStream().readAllBytes(), UTF_8)).contains(" 503 ");
+    first.close();
+    // The refused socket stays open for as long as the test's clock stands still.
+    while (!exchange(LAST.replace("healthz", "v1/me")).contains(" 401 ")) {
+      Thread.sleep(5);
+    }
   }
 
   @Test
@@ -177,6 +216,25 @@ class GatewayTest extends GatewayFixture {
   }
 
   @Test
+  void aTokenThatCannotYetBeCheckedDelaysAStreamsBidsAndLosesNoNotice() throws Exception {
+    var silent = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"));
+    opened.add(silent);
+    var provider = IdentityProvider.parse("h,i,a,http://127.0.0.1:" + silent.getLocalPort());
+    restart(config(ANY_PORT, null, false, provider));
+    var claims = new JWTClaimsSet.Builder().issuer("i").audience("a").subject("a");
+    var renewed = new SignedJWT(new JWSHeader(JWSAlgorithm.ES256), claims.build());
+    renewed.sign(new ECDSASigner(new ECKeyGenerator(Curve.P_256).generate()));
+
+    BlockingStream stream = bidder("a");
+    stream.send(bid("1", 20));
+    expect(stream, "receipt 1 v2");
+    stream.send(auth(renewed.serialize()), bid("1", 30));
+    expect(stream, "keys_unavailable", "keys_unavailable 1");
+    owner.change(ScriptedOwner.lot("1", 3).setLeader("b"));
+    expect(stream, "outbid 1 v3");
+  }
+
+  @Test
   void aBusyPortIsNamed() {
     assertThatThrownBy(() -> Gateway.start(config(gateway.address(), null, false)))
         .isInstanceOf(IOException.class)
@@ -190,7 +248,9 @@ class GatewayTest extends GatewayFixture {
     restart(config(ANY_PORT, null, true));
     expectNothing(stream());
     assertThat(owner.heldRequests.availablePermits()).isZero();
-    assertThat(exchange(LAST.replace("healthz", "metrics"))).doesNotContain("status=\"201\"");
+    assertThat(exchange(LAST.replace("healthz", "metrics")))
+        .contains("gavel_gateway_streams 1.0")
+        .doesNotContain("status=\"201\"");
   }
 
   @Test
@@ -298,7 +358,10 @@ class GatewayTest extends GatewayFixture {
   }
 
   private GatewayConfig config(
-      InetSocketAddress listen, @Nullable Supplier<SslContext> tls, boolean warmUp) {
+      InetSocketAddress listen,
+      @Nullable Supplier<SslContext> tls,
+      boolean warmUp,
+      IdentityProvider... providers) {
     List<String> secrets = List.of(SECRET);
     return new GatewayConfig(
         "g",
@@ -306,7 +369,7 @@ class GatewayTest extends GatewayFixture {
         List.of(ownerAddress),
         secrets,
         secrets,
-        List.of(),
+        List.of(providers),
         1,
         tls,
         true,
