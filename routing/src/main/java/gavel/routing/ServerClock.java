@@ -4,7 +4,11 @@ import gavel.ports.Loop;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
-/** The median of the ledger nodes' times, carried forward on this machine's monotonic clock. */
+/**
+ * The median of the ledger nodes' times, carried forward on this machine's monotonic clock. A beat
+ * that has waited, as in a pause of this process, makes its node look slow. So a node's time falls
+ * only gradually, or once its beats have said so for a while.
+ */
 final class ServerClock {
   private static final long FORGET_MILLIS = 60_000;
 
@@ -13,23 +17,45 @@ final class ServerClock {
 
   private static final int FEW = 8;
 
+  /** More than a clock that is running slow loses between two beats. */
+  private static final long GRADUAL_MILLIS = 20;
+
+  private static final long DOUBT_MILLIS = 2000;
+
+  /** A silence counts for no more than this, since it may have been this process's own. */
+  private static final long LONGEST_GAP_MILLIS = 250;
+
+  /** {@code at} is on the scale of {@link #listened}. */
   private record Sample(long offset, long at) {}
 
   private final Loop loop;
   private final Map<String, Sample> samples = new LinkedHashMap<>();
   private long offset;
+  private long heardAt;
+
+  /** For how long beats have been arriving. */
+  private long listened;
+
   private boolean changed;
   private long nextMedianAt = Long.MIN_VALUE;
 
   ServerClock(Loop loop) {
     this.loop = loop;
-    offset = loop.wallMillis() - loop.millis();
+    heardAt = loop.millis();
+    offset = loop.wallMillis() - heardAt;
   }
 
   void heard(String node, long time) {
     long now = loop.millis();
-    samples.put(node, new Sample(time - now, now));
-    changed = true;
+    listened += Math.min(now - heardAt, LONGEST_GAP_MILLIS);
+    heardAt = now;
+    Sample last = samples.get(node);
+    if (last == null
+        || time - now >= last.offset() - GRADUAL_MILLIS
+        || listened - last.at() >= DOUBT_MILLIS) {
+      samples.put(node, new Sample(time - now, listened));
+      changed = true;
+    }
   }
 
   long now() {
@@ -37,7 +63,7 @@ final class ServerClock {
     if (changed && (samples.size() <= FEW || now >= nextMedianAt)) {
       changed = false;
       nextMedianAt = now + MEDIAN_MILLIS;
-      samples.values().removeIf(sample -> now - sample.at() > FORGET_MILLIS);
+      samples.values().removeIf(sample -> listened - sample.at() > FORGET_MILLIS);
       long[] offsets = samples.values().stream().mapToLong(Sample::offset).sorted().toArray();
       if (offsets.length > 0) {
         // With an even number of samples, the last estimate breaks the tie.
