@@ -2,20 +2,18 @@ package gavel.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import gavel.client.Exchange.Ending;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -33,10 +31,6 @@ public final class GavelClient implements AutoCloseable {
   public static final int MOST_COPIES = 2;
 
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
-  private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(10);
-
-  private record Ending(
-      int gateway, @Nullable HttpResponse<String> response, @Nullable Throwable failure) {}
 
   private final HttpClient http;
   private final List<URI> gateways;
@@ -128,7 +122,7 @@ public final class GavelClient implements AutoCloseable {
       @Nullable Object body,
       RetryTurns.@Nullable Ticket ticket)
       throws IOException, InterruptedException {
-    HttpRequest.Builder request = HttpRequest.newBuilder().timeout(ATTEMPT_TIMEOUT);
+    HttpRequest.Builder request = HttpRequest.newBuilder();
     headers.forEach(request::header);
     if (body == null) {
       request.method(method, BodyPublishers.noBody());
@@ -142,18 +136,18 @@ public final class GavelClient implements AutoCloseable {
       int first = preferred.get();
       Duration wait = Backoff.DEFAULT.after(attempt, ThreadLocalRandom.current());
       Ending ending = race(request, path, first, ticket == null ? 0 : MOST_COPIES);
-      HttpResponse<String> response = ending.response();
-      if (response == null) {
+      Answer answer = ending.answer();
+      if (answer == null) {
         if (last) {
           URI uri = gateways.get(ending.gateway()).resolve(path);
           throw new IOException(
               "no answer to " + method + " " + uri + ": " + ending.failure(), ending.failure());
         }
-      } else if (last || !Answer.isTemporary(response.statusCode())) {
+      } else if (last || !Answer.isTemporary(answer.status())) {
         preferred.compareAndSet(first, ending.gateway());
-        return new Answer(response.statusCode(), response.body());
-      } else if (response.statusCode() == 429) {
-        wait = wait.plusSeconds(response.headers().firstValueAsLong("Retry-After").orElse(0));
+        return answer;
+      } else if (answer.status() == 429) {
+        wait = wait.plusSeconds(ending.retryAfter());
       }
       preferred.compareAndSet(first, (ending.gateway() + 1) % gateways.size());
       stopwatch.sleep(wait);
@@ -167,24 +161,22 @@ public final class GavelClient implements AutoCloseable {
   private Ending race(HttpRequest.Builder request, String path, int first, int copies)
       throws InterruptedException {
     BlockingQueue<Ending> endings = new LinkedBlockingQueue<>();
-    List<Future<?>> sent = new ArrayList<>();
+    List<Exchange> sent = new ArrayList<>();
     try {
       for (int failures = 0; ; ) {
         if (sent.size() <= copies) {
           int gateway = (first + sent.size()) % gateways.size();
           request.uri(gateways.get(gateway).resolve(path));
-          var exchange = http.sendAsync(request.build(), BodyHandlers.ofString());
-          exchange.whenComplete(
-              (response, failure) -> endings.add(new Ending(gateway, response, failure)));
-          sent.add(exchange);
+          sent.add(new Exchange(http, request.build(), gateway, stopwatch, endings::add));
         }
+        sent.forEach(Exchange::endIfStalled);
         Ending ending = stopwatch.poll(endings, COPY_AFTER);
-        if (ending != null && (ending.response() != null || ++failures == sent.size())) {
+        if (ending != null && (ending.answer() != null || ++failures == sent.size())) {
           return ending;
         }
       }
     } finally {
-      sent.forEach(exchange -> exchange.cancel(true));
+      sent.forEach(Exchange::cancel);
     }
   }
 

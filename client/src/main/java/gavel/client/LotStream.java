@@ -35,6 +35,14 @@ public final class LotStream implements AutoCloseable {
 
     /** An {@code outbid} or {@code won} notice, or an {@code error}. */
     default void notice(JsonNode message) {}
+
+    /**
+     * The token has expired or been refused, so notices stop until {@link LotStream#signIn} gives
+     * another. Unless this is overridden, the error goes to {@link #notice}.
+     */
+    default void signedOut(JsonNode error) {
+      notice(error);
+    }
   }
 
   /** A stream that has been quiet for this long is pinged. */
@@ -58,12 +66,12 @@ public final class LotStream implements AutoCloseable {
 
   // All state below belongs to this thread.
   private final ScheduledExecutorService thread;
-  private final @Nullable String token;
   private final Listener listener;
   private final ServerClock clock = new ServerClock();
   private final Map<LotId, Watch> watches = new LinkedHashMap<>();
   private final List<CompletableFuture<Void>> waitingPings = new ArrayList<>();
   private final Dialler dialler;
+  private @Nullable String token;
 
   private LotStream(
       HttpClient http,
@@ -99,6 +107,15 @@ public final class LotStream implements AutoCloseable {
   /** Server time, kept current by pings. */
   public ServerClock clock() {
     return clock;
+  }
+
+  /** Replaces the token, now and for every reconnect. Notices that were held back then follow. */
+  public void signIn(String newToken) {
+    thread.execute(
+        () -> {
+          token = newToken;
+          send(auth(newToken));
+        });
   }
 
   /** Follows a lot, now and after every reconnect. */
@@ -145,6 +162,10 @@ public final class LotStream implements AutoCloseable {
     }
   }
 
+  private static Map<String, Object> auth(String token) {
+    return Map.of("type", "auth", "token", token);
+  }
+
   private static Map<String, Object> watchMessage(LotId id, long since) {
     Map<String, Object> message =
         new HashMap<>(Map.of("type", "watch", "sale", id.sale(), "lot", id.lot()));
@@ -185,7 +206,7 @@ public final class LotStream implements AutoCloseable {
     @Override
     public void greet(Connection fresh) {
       if (token != null) {
-        fresh.send(Map.of("type", "auth", "token", token));
+        fresh.send(auth(token));
       }
     }
 
@@ -220,7 +241,11 @@ public final class LotStream implements AutoCloseable {
             var _ =
                 thread.schedule(() -> greet(connection), SIGN_IN_AGAIN.toMillis(), MILLISECONDS);
           }
-          listener.notice(message);
+          if (message.path("status").asInt(0) == 401) {
+            listener.signedOut(message);
+          } else {
+            listener.notice(message);
+          }
         }
       }
     }

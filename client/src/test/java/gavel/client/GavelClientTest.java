@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +23,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -30,12 +33,14 @@ import org.junit.jupiter.api.Timeout;
 class GavelClientTest {
   private static final int HANG_UP = 0;
   private static final int SAY_NOTHING = 1;
+  private static final int STALL_IN_BODY = 2;
   private static final Bid BID = Bid.of("spring sale", "27/A", 12_000, Bid.Kind.MAX);
 
   private record Received(int port, String path, String key, String body) {}
 
   private final Queue<Integer> script = new ConcurrentLinkedQueue<>();
   private final List<Received> received = new CopyOnWriteArrayList<>();
+  private final Semaphore stalled = new Semaphore(0);
   private final List<HttpServer> gateways = List.of(gateway(), gateway());
   private final ManualStopwatch stopwatch = new ManualStopwatch();
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
@@ -60,6 +65,13 @@ class GavelClientTest {
                   String.valueOf(exchange.getRequestHeaders().getFirst("Idempotency-Key")),
                   new String(exchange.getRequestBody().readAllBytes(), UTF_8)));
           if (status == SAY_NOTHING) {
+            return;
+          }
+          if (status == STALL_IN_BODY) {
+            exchange.sendResponseHeaders(200, 0);
+            exchange.getResponseBody().write('{');
+            exchange.getResponseBody().flush();
+            stalled.release();
             return;
           }
           if (status != HANG_UP) {
@@ -146,6 +158,54 @@ class GavelClientTest {
     assertThat(Duration.ofNanos(stopwatch.nanos())).isEqualTo(GavelClient.COPY_AFTER);
     assertThat(received).extracting(Received::key).containsExactly(BID.key(), BID.key());
     assertThat(received.get(0).port()).isNotEqualTo(received.get(1).port());
+  }
+
+  @Test
+  void leavesAGatewayThatStallsInTheMiddleOfAnAnswer() throws Exception {
+    script.addAll(List.of(STALL_IN_BODY, 204));
+    GavelClient client = client(Duration.ofMinutes(1));
+    Future<Answer> answer = threads.submit(() -> client.call("token", "GET", "/v1/me", null));
+    stalled.acquire();
+    passPollsUntil(Exchange.TIMEOUT);
+    stopwatch.passSleeps(1);
+    assertThat(answer.get().status()).isEqualTo(204);
+    assertThat(received.get(0).port()).isNotEqualTo(received.get(1).port());
+  }
+
+  @Test
+  void aBidWhoseEveryCopyStallsEndsWithItsOutcomeUnknown() throws Exception {
+    otherwise = STALL_IN_BODY;
+    Future<Answer> answer = bid(Duration.ZERO);
+    passPollsUntil(Exchange.TIMEOUT.plus(GavelClient.COPY_AFTER.multipliedBy(2)));
+    assertThatThrownBy(answer::get)
+        .cause()
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("stalled");
+  }
+
+  @Test
+  void waitsForALongAnswerWhileItKeepsComingButNotForADribble() throws Exception {
+    otherwise = SAY_NOTHING;
+    List<Exchange.Ending> endings = new CopyOnWriteArrayList<>();
+    var uri = URI.create("http://localhost:" + gateways.getFirst().getAddress().getPort());
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      var exchange =
+          new Exchange(http, HttpRequest.newBuilder(uri).build(), 0, stopwatch, endings::add);
+      for (int bytes : List.of(Exchange.PROGRESS_BYTES, Exchange.PROGRESS_BYTES, 100, 100)) {
+        assertThat(endings).isEmpty();
+        stopwatch.pass(Duration.ofSeconds(9));
+        exchange.take(new byte[bytes]);
+        exchange.endIfStalled();
+      }
+      assertThat(endings.getFirst().failure()).hasMessageContaining("stalled");
+      http.shutdownNow();
+    }
+  }
+
+  private void passPollsUntil(Duration time) throws InterruptedException {
+    while (stopwatch.nanos() < time.toNanos()) {
+      stopwatch.passPoll();
+    }
   }
 
   @Test

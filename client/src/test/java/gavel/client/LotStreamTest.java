@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.BufferedReader;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -21,6 +23,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import tools.jackson.databind.JsonNode;
 
 /** A stream that holds version 1 from a scripted gateway, which has then fallen silent. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -50,6 +53,11 @@ class LotStreamTest implements LotStream.Listener {
   @Override
   public void stale(String sale, String lot) {
     heard.add("stale");
+  }
+
+  @Override
+  public void signedOut(JsonNode error) {
+    stream.signIn("renewed after " + error.get("code").asString());
   }
 
   @BeforeEach
@@ -92,6 +100,34 @@ class LotStreamTest implements LotStream.Listener {
     }
   }
 
+  @Test
+  void aRenewedTokenIsSentAtOnceAndOnTheNextConnection() throws Exception {
+    send(first, "{\"type\":\"error\",\"status\":401,\"code\":\"token_expired\"}");
+    assertThat(nextToken(first)).isEqualTo("renewed after token_expired");
+    send(first, "{\"type\":\"reconnect\"}");
+    first.getInputStream().readAllBytes();
+    try (Socket second = upgrade(acceptAfter(Backoff.DEFAULT.first()))) {
+      assertThat(nextToken(second)).isEqualTo("renewed after token_expired");
+    }
+  }
+
+  /** Reads the client's short, masked frames as far as an {@code auth}. */
+  private static String nextToken(Socket socket) throws IOException {
+    var in = new DataInputStream(socket.getInputStream());
+    while (true) {
+      int length = in.readShort() & 0x7F;
+      byte[] mask = in.readNBytes(4);
+      byte[] text = in.readNBytes(length);
+      for (int i = 0; i < length; i++) {
+        text[i] ^= mask[i % 4];
+      }
+      JsonNode message = Json.MAPPER.readTree(text);
+      if (message.has("token")) {
+        return message.get("token").asString();
+      }
+    }
+  }
+
   private Socket acceptAfter(Duration longestWait) throws Exception {
     thread.advance(longestWait);
     return gateway.accept();
@@ -116,14 +152,20 @@ class LotStreamTest implements LotStream.Listener {
   }
 
   private static void send(Socket socket, int version) throws IOException {
-    byte[] state =
+    send(
+        socket,
         """
         {"type":"lot","sale":"s","lot":"1","title":"A clock","version":%d,"status":"open",\
         "price":null,"ask":10000,"bids":0,"reserve_met":true,"ends_at":"2030-01-01T00:00:00.000Z"}\
         """
-            .formatted(version)
-            .getBytes(UTF_8);
-    socket.getOutputStream().write(new byte[] {(byte) 0x81, 126, 0, (byte) state.length});
-    socket.getOutputStream().write(state);
+            .formatted(version));
+  }
+
+  private static void send(Socket socket, String json) throws IOException {
+    byte[] text = json.getBytes(UTF_8);
+    OutputStream out = socket.getOutputStream();
+    out.write(text.length < 126 ? new byte[] {(byte) 0x81} : new byte[] {(byte) 0x81, 126, 0});
+    out.write(text.length);
+    out.write(text);
   }
 }

@@ -36,6 +36,9 @@ final class ManualStopwatch extends Stopwatch {
 
   @Override
   <T> @Nullable T poll(BlockingQueue<T> queue, Duration longest) throws InterruptedException {
+    if (!queue.isEmpty()) {
+      return queue.remove();
+    }
     Long end = now + longest.toNanos();
     polls.add(end);
     try {
@@ -47,6 +50,11 @@ final class ManualStopwatch extends Stopwatch {
     } finally {
       polls.remove(end);
     }
+  }
+
+  void pass(Duration length) {
+    long later = now + length.toNanos();
+    now = later;
   }
 
   void awaitSleeps(int threads) throws InterruptedException {

@@ -1,0 +1,88 @@
+package gavel.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayOutputStream;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpTimeoutException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request to one gateway. The JDK's timeout ends with the head of the answer, so this one takes
+ * its place. A long answer may take as long as it needs, provided that it keeps coming.
+ */
+final class Exchange {
+  static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  /** Each time that this much more has come, the timeout starts again. */
+  static final int PROGRESS_BYTES = 16 << 10;
+
+  /** Either an answer, with the seconds in its {@code Retry-After}, or a failure. */
+  record Ending(
+      int gateway, @Nullable Answer answer, long retryAfter, @Nullable Throwable failure) {}
+
+  private final int gateway;
+  private final Stopwatch stopwatch;
+  private final ByteArrayOutputStream body = new ByteArrayOutputStream();
+  private final CompletableFuture<Ending> ending = new CompletableFuture<>();
+  private final CompletableFuture<HttpResponse<Void>> response;
+  private volatile long progressAt;
+
+  /** Sends the request. {@code ended} is called once, on any thread. */
+  Exchange(
+      HttpClient http,
+      HttpRequest request,
+      int gateway,
+      Stopwatch stopwatch,
+      Consumer<Ending> ended) {
+    this.gateway = gateway;
+    this.stopwatch = stopwatch;
+    progressAt = stopwatch.nanos();
+    ending.thenAccept(ended);
+    response =
+        http.sendAsync(
+            request, BodyHandlers.ofByteArrayConsumer(part -> part.ifPresent(this::take)));
+    response.thenAccept(this::answered).exceptionally(this::fail);
+  }
+
+  void endIfStalled() {
+    if (stopwatch.nanos() - progressAt >= TIMEOUT.toNanos()) {
+      fail(new HttpTimeoutException("the answer stalled for " + TIMEOUT.toSeconds() + " s"));
+      cancel();
+    }
+  }
+
+  void cancel() {
+    response.cancel(true);
+  }
+
+  void take(byte[] part) {
+    if (body.size() % PROGRESS_BYTES + part.length >= PROGRESS_BYTES) {
+      progressAt = stopwatch.nanos();
+    }
+    body.writeBytes(part);
+  }
+
+  private void answered(HttpResponse<Void> head) {
+    // A proxy may give a date instead.
+    long retryAfter =
+        head.headers()
+            .firstValue("Retry-After")
+            .filter(it -> it.matches("\\d{1,9}"))
+            .map(Long::parseLong)
+            .orElse(0L);
+    ending.complete(
+        new Ending(gateway, new Answer(head.statusCode(), body.toString(UTF_8)), retryAfter, null));
+  }
+
+  private @Nullable Void fail(Throwable failure) {
+    ending.complete(new Ending(gateway, null, 0, failure));
+    return null;
+  }
+}
