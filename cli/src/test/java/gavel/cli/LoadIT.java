@@ -60,13 +60,13 @@ class LoadIT {
   @MethodSource("faults")
   void everyPromiseHoldsThrough(String fault) throws Exception {
     JsonNode figures = figures(load("hot-lot", "--closing", 50, "--fault", fault));
-    assertThat(figures.path("fault").asString()).isEqualTo(fault);
-    assertThat(figures.path("lots").asInt()).isEqualTo(51);
+    assertThat(figures.required("fault").asString()).isEqualTo(fault);
+    assertThat(figures.required("lots").intValue()).isEqualTo(51);
   }
 
   @Test
   void aBystanderIsAnsweredRightlyBesideACrowdThatRetriesWithoutBound() throws Exception {
-    String staff = cluster().path("staff_token").asString();
+    String staff = cluster().required("staff_token").asString();
     String lot = GavelClient.path("bystanders", "1");
     try (var client = new GavelClient(gateways(), Duration.ofMinutes(2))) {
       createLot(client, "bystanders", "1");
@@ -96,13 +96,13 @@ class LoadIT {
       }
 
       JsonNode figures = figures(crowd.get(), 40_000);
-      assertThat(figures.path("errors").path("no_quorum").asInt()).isPositive();
+      assertThat(figures.required("errors").required("no_quorum").intValue()).isPositive();
       for (int i = 0; i < bids.size(); i++) {
         assertThat(client.bid(tokens.get(i % 2), bids.get(i))).isEqualTo(receipts.get(i));
       }
       assertThat(history(client, staff, lot))
-          .filteredOn(event -> event.path("type").asString().startsWith("bid_"))
-          .extracting(event -> event.path("key").asString())
+          .filteredOn(event -> event.required("type").asString().startsWith("bid_"))
+          .extracting(event -> event.required("key").asString())
           .containsExactlyElementsOf(bids.stream().map(Bid::key).toList());
       assertThat(client.lot("bystanders", "1").price()).isEqualTo(bids.getLast().amount());
     }
@@ -121,7 +121,7 @@ class LoadIT {
     first.get().succeeded();
 
     JsonNode figures = figures(load(run, "--merge"));
-    assertThat(figures.path("clock_uncertainty_ms").isNumber()).isTrue();
+    assertThat(figures.required("clock_uncertainty_ms").isNumber()).isTrue();
     assertThat(out.resolve("timeline.csv")).content().startsWith("ms,bids,accepted");
 
     Files.delete(out.resolve("watchers-1.json.gz"));
@@ -158,7 +158,7 @@ class LoadIT {
   }
 
   private static void createLot(GavelClient client, String sale, String lot) throws Exception {
-    String staff = cluster().path("staff_token").asString();
+    String staff = cluster().required("staff_token").asString();
     var terms = Map.of("title", "Clocks", "currency", "GBP", "registration", "open");
     var entry = Map.of("title", "A clock", "opening", 10_000, "ends_at", "2099-01-01T00:00:00Z");
     client.call(staff, "PUT", GavelClient.path(sale), terms);
@@ -166,9 +166,9 @@ class LoadIT {
   }
 
   private static String token(GavelClient client, String bidder) throws Exception {
-    String staff = cluster().path("staff_token").asString();
+    String staff = cluster().required("staff_token").asString();
     Answer answer = client.call(staff, "POST", "/v1/tokens", Map.of("bidder", bidder));
-    return answer.json().path("token").asString();
+    return answer.json().required("token").asString();
   }
 
   private static List<JsonNode> history(GavelClient client, String staff, String lot)
@@ -176,16 +176,20 @@ class LoadIT {
     List<JsonNode> events = new ArrayList<>();
     for (String query = ""; ; ) {
       JsonNode page = client.call(staff, "GET", lot + "/history" + query, null).json();
-      page.path("events").forEach(events::add);
-      if (page.path("next").isNull()) {
+      page.required("events").forEach(events::add);
+      if (page.required("next").isNull()) {
         return events;
       }
-      query = "?after=" + GavelClient.escape(page.path("next").asString());
+      query = "?after=" + GavelClient.escape(page.required("next").asString());
     }
   }
 
   private static List<URI> gateways() throws Exception {
-    return cluster().path("gateways").valueStream().map(url -> URI.create(url.asString())).toList();
+    return cluster()
+        .required("gateways")
+        .valueStream()
+        .map(url -> URI.create(url.asString()))
+        .toList();
   }
 
   private static JsonNode cluster() throws Exception {
@@ -193,9 +197,9 @@ class LoadIT {
   }
 
   private static void kill(String name) throws Exception {
-    for (JsonNode node : cluster().path("nodes")) {
-      if (node.path("name").asString().equals(name)) {
-        ProcessHandle process = ProcessHandle.of(node.path("pid").asLong()).orElseThrow();
+    for (JsonNode node : cluster().required("nodes")) {
+      if (node.required("name").asString().equals(name)) {
+        ProcessHandle process = ProcessHandle.of(node.required("pid").asLong()).orElseThrow();
         process.destroyForcibly();
         process.onExit().get();
       }
@@ -221,12 +225,12 @@ class LoadIT {
   /** The figures of a run that did its work and found nothing wrong. */
   private static JsonNode figures(Run run, int bids) {
     JsonNode figures = Json.MAPPER.readTree(run.succeeded());
-    assertThat(figures.path("violations").asInt()).isZero();
-    assertThat(figures.path("unanswered").asInt()).isZero();
-    assertThat(figures.path("bids").asInt()).isEqualTo(bids);
-    assertThat(figures.path("accepted").asInt()).isPositive();
-    assertThat(figures.path("bid_to_screen_pairs").asInt()).isPositive();
-    assertThat(figures.path("bid_to_screen_pairs_never").asInt()).isZero();
+    assertThat(figures.required("violations").intValue()).isZero();
+    assertThat(figures.required("unanswered").intValue()).isZero();
+    assertThat(figures.required("bids").intValue()).isEqualTo(bids);
+    assertThat(figures.required("accepted").intValue()).isPositive();
+    assertThat(figures.required("bid_to_screen_pairs").intValue()).isPositive();
+    assertThat(figures.required("bid_to_screen_pairs_never").intValue()).isZero();
     return figures;
   }
 }

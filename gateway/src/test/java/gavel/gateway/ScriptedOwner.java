@@ -2,13 +2,17 @@ package gavel.gateway;
 
 import gavel.ports.Link;
 import gavel.protocol.auction.LotView;
+import gavel.protocol.wire.Beat;
+import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Request;
 import gavel.protocol.wire.Topic;
 import gavel.transport.Sockets;
 import io.netty.util.concurrent.Ticker;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An owner that a test can make late, quiet or disorderly. Its methods are for the test's thread.
@@ -22,6 +26,7 @@ final class ScriptedOwner extends StandInOwner {
   private boolean holding;
   private boolean quiet;
   private boolean publishing = true;
+  private @Nullable Instant stoppedClock;
 
   ScriptedOwner() {
     super(Sockets.loops("owner", 1, Ticker.newMockTicker()));
@@ -68,6 +73,15 @@ final class ScriptedOwner extends StandInOwner {
     hold();
   }
 
+  /** Stops this owner's clock at a time, and tells the gateways. */
+  void beatAt(Instant time) {
+    run(
+        () -> {
+          stoppedClock = time;
+          beatAll();
+        });
+  }
+
   void resume() {
     run(
         () -> {
@@ -81,7 +95,10 @@ final class ScriptedOwner extends StandInOwner {
 
   @Override
   void beat(Link link) {
-    if (!quiet) {
+    if (stoppedClock != null) {
+      var beat = Beat.newBuilder().setTime(stoppedClock.toEpochMilli());
+      link.send(Message.newBuilder().setBeat(beat).build());
+    } else if (!quiet) {
       super.beat(link);
     }
   }

@@ -24,14 +24,19 @@ class StreamInputTest extends GatewayFixture {
   private static final int FUZZ_RUNS = Integer.getInteger("gavel.fuzz.runs", 2_000);
 
   @Test
-  void aPongEchoesAnyIdWithTheServersTime() throws IOException {
-    BlockingStream stream = stream();
-    Instant before = time.now().minusSeconds(1);
+  void aPongEchoesAnyIdWithTheLedgersTime() throws IOException {
+    BlockingStream stream = watching(stream(), "1");
+    Instant ledgersTime = Instant.parse("2077-07-01T19:00:00.123Z");
+    owner.beatAt(ledgersTime);
+    // The update follows the beat on the link.
+    owner.change(ScriptedOwner.lot("1", 2));
+    expect(stream, "lot 1 v2");
+    time.passForRequests(Duration.ofMillis(250));
     stream.send(json("{'type':'ping','id':'a\\'b'}"));
     JsonNode pong = read(stream);
     assertThat(pong.get("id").asString()).isEqualTo("a\"b");
     assertThat(Instant.parse(pong.get("server_time").asString()))
-        .isBetween(before, Instant.now().plusSeconds(30));
+        .isEqualTo(ledgersTime.plusMillis(250));
   }
 
   @Test
@@ -151,7 +156,9 @@ class StreamInputTest extends GatewayFixture {
       stream.send(text.toString(), json("{'type':'ping','id':'end'}"));
       JsonNode answer = read(stream);
       for (; !answer.path("id").asString("").equals("end"); answer = read(stream)) {
-        assertThat(answer.path("status").asInt(0)).as("%s", text).isLessThan(500);
+        if (answer.required("type").asString().equals("error")) {
+          assertThat(answer.required("status").intValue()).as("%s", text).isBetween(400, 499);
+        }
       }
     }
   }

@@ -12,6 +12,8 @@ import gavel.protocol.wire.Request;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.MockTicker;
 import io.netty.util.concurrent.Ticker;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -28,6 +30,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Real sockets, on a clock that only the test advances. */
@@ -239,6 +242,40 @@ class NettyNetworkTest {
       assertThat(browser.getInputStream().readAllBytes()).hasSizeLessThan(100);
     }
     assertThat(b.heard).isEmpty();
+  }
+
+  /** The clock stands still, so nothing but the length can be the reason for hanging up. */
+  @ParameterizedTest
+  @CsvSource({"false,2049", "true," + ((41 << 20) + 1)})
+  void hangsUpOnAFrameOneByteOverItsLimit(boolean proven, int length) throws Exception {
+    End b = new End("b", false, "secret");
+    try (Socket peer = new Socket(InetAddress.getLoopbackAddress(), b.listen())) {
+      peer.setSoTimeout(60_000);
+      var in = new DataInputStream(peer.getInputStream());
+      var out = new DataOutputStream(peer.getOutputStream());
+      if (proven) {
+        var handshake =
+            new Handshake(new Identity("a", Link.Role.LEDGER, "a:1", List.of("secret")), true);
+        byte[] proof = handshake.prove(in.readNBytes(in.readInt()), new byte[0]);
+        for (byte[] frame : List.of(handshake.greeting(), proof)) {
+          out.writeInt(frame.length);
+          out.write(frame);
+        }
+        assertThat(((Link) b.next()).peer()).isEqualTo("a");
+      }
+      out.writeInt(length);
+      assertThat(in.readAllBytes()).hasSizeLessThan(100);
+    }
+  }
+
+  @Test
+  void closesRatherThanSendAMessageOverItsLimit() throws Exception {
+    End a = new End("a", false, "secret");
+    End b = new End("b", false, "secret");
+    Link link = a.connect(b);
+    b.next();
+    a.loop.execute(() -> link.send(message(1, NettyLink.MAX_MESSAGE_BYTES)));
+    assertThat(b.next().equals("closed")).isTrue();
   }
 
   @Test
