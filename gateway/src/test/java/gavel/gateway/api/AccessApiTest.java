@@ -95,7 +95,7 @@ class AccessApiTest extends ApiFixture {
             .doesNotContain("alice", "75000", "54321", "Duke");
       }
     }
-    assertThat(get(LOT, admin).text()).doesNotContain("alice");
+    assertThat(get(LOT, admin).is(200).text()).doesNotContain("alice");
     get(SALE + "/lots", admin).is(200, "lots/0/leader=alice", "lots/1/reserve=54321");
   }
 
