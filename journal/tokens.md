@@ -20,6 +20,14 @@ minutes on a busy gateway, and on an idle one for five minutes from its next use
 **The house comes from configuration**, never from a provider's claims, and the role from `gavel_role`. Providers
 often put `"role": "admin"` in tokens for their own purposes.
 
+**A subject is unique only within its issuer.** With two providers for a house, both users `1001` were one bidder, and
+each could read the other's maximum. Putting the issuer into every id is the clean cure, but ids are in every stored bid,
+key and invoice, and in the houses' own lists. Refusing to start without a prefix for each provider is safe, but turns
+an upgrade into an outage. So the house's first issuer keeps plain ids, which covers every house with one provider and
+any that adds a second, and later ones get `ISSUER|`. The first could still mint `ISSUER|1001` where users choose their
+own names, so an id belongs to the provider with the longest matching prefix. The weakness is that order matters:
+removing the first provider promotes the second. `ids=` pins a prefix for that case.
+
 **The demo's sign-in** picks the guest's name itself and limits the token to one demo sale. Letting the visitor type
 a name would let anyone bid as anyone. It makes no clerks, because any web page can call a gateway on loopback.
 
@@ -32,7 +40,18 @@ a name would let anyone bid as anyone. It makes no clerks, because any web page 
   of the last fetch, or while it could not be reached, was told that a good token was bad, and the page asks for a new
   sign-in on a 401. The unit test had this as its expected answer; it showed as wrong only when written as a bidder's
   story, against a mock provider (`ExposedNodesIT`). Now only keys fetched after the token's `iat` (plus 5 s for skew)
-  can refuse it. A token without `iat` is judged by whether the last fetch succeeded.
+  can refuse it.
+- That still gave a new key 401 in four cases out of five tried: a token with no `iat`, one with a backdated `iat`, a
+  key with no `kid`, and one that reuses the old `kid`. The unit test again had the first as its expected answer. The
+  gateway now remembers when it first met a signature that nothing fitted, and only a fetch begun after that can refuse
+  it. The price is that a forgery of a provider's token gets 503 for up to 10 s before its 401. A key that the provider
+  has withdrawn needs no such wait. A provider that signs with a key well before publishing it still gets 401.
+- On a stream, the 503 signed the client out, so a bid just behind the `auth` got 401 after all, and the stream forgot
+  which lots it led. Bids now get the same 503, and the standing is kept.
+- An expired token stopped a stream's notices without a word, and the gateway forgot the lead at the first one that it
+  withheld, so even a prompt renewal never heard `outbid`. It now says `token_expired` once and keeps the lead. A timer
+  for each stream would say so sooner, but a lane's timers cannot be cancelled, and each would hold a closed stream in
+  memory for a day. It is said at the next ping or withheld notice, which is when it first matters.
 - "Which HTTP clients already retry", above, overlooked the stream. Neither stream client sent `auth` again after the
   503, so the first bidder after a rotation watched with no outbid notices until their next reconnect. Both now do.
 
