@@ -1,7 +1,6 @@
 """Promises 1 to 5. Each check yields a sentence for every violation in one sale's record."""
 
 import json
-import re
 from bisect import bisect_left
 from collections import Counter, defaultdict
 from collections.abc import Iterator
@@ -14,7 +13,6 @@ from .rules import charges
 
 CLOCK_TOLERANCE_MS = 250
 NOT_RECORDED = ("no_quorum", "overloaded")
-RECEIVED_AT = re.compile(r'"received_at": ?"[^"]*"')  # It tells of one copy, not of the decision.
 
 
 def _keyed_events(record: SaleRecord) -> dict[str, list[tuple[str, Json]]]:
@@ -35,7 +33,6 @@ def _answer(attempt: Attempt) -> Json:
     answer: Json = json.loads(attempt.body)
     answer.pop("type", None)
     answer.pop("title", None)
-    answer.pop("received_at", None)
     return answer
 
 
@@ -81,7 +78,7 @@ def retries_repeat(record: SaleRecord) -> Iterator[str]:
             if _answer(earlier) != _answer(later):
                 yield f"a retry was answered differently: {earlier}, then {later}"
         for on_stream in (False, True):
-            bodies = {RECEIVED_AT.sub("", a.body) for a in copies if bool(a.stream) == on_stream}
+            bodies = {a.body for a in copies if bool(a.stream) == on_stream}
             if len(bodies) > 1:
                 yield f"a retry got other bytes: {bodies}"
         for attempt in attempts:

@@ -24,9 +24,6 @@ import tools.jackson.databind.JsonNode;
 
 /** Checks what each bidder was told: against the other answers to its key, and the history. */
 final class AnswerCheck {
-  /** It tells of one copy, not of the decision. */
-  private static final Pattern RECEIVED_AT = Pattern.compile("\"received_at\":\"[^\"]*\"");
-
   private final Findings findings;
   private final Set<String> receipts = new HashSet<>();
 
@@ -93,7 +90,7 @@ final class AnswerCheck {
 
   /** A message on the stream is the HTTP body with a {@code type} put in front. */
   private static String withoutType(Attempt answer) {
-    String body = RECEIVED_AT.matcher(answer.body()).replaceFirst("");
+    String body = answer.body();
     return answer.http() ? body : "{" + body.substring(body.indexOf(',') + 1);
   }
 
