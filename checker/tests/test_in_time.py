@@ -102,9 +102,9 @@ class InTime(unittest.TestCase):
                 event.update(version=4 + gaps, ends_at=rfc3339(T + 1 + moved))
             self.assertEqual(accused, self.accused(closed(0.7, 0.7)))
 
-    def test_each_copy_may_have_its_own_time_of_reading(self) -> None:
+    def test_every_copy_gets_the_same_time_of_reading(self) -> None:
         self.record.attempts[2:] = closed(1.19, 1.2), closed(2, 2, 2.01)
-        self.assertEqual([], self.broken())
+        self.assertEqual(["1 retries repeat"], self.broken())
 
     def test_a_close_may_wait_for_a_bid_that_was_in_time(self) -> None:
         close, refusal = self.history[3:]

@@ -142,8 +142,10 @@ class InTimeCheckTest {
   }
 
   @Test
-  void allowsEachCopyItsOwnTimeOfReading() {
-    assertAllowed(closed(2_990, 3_000, 3_020), closed(3_100, 3_101, 3_102));
+  void requiresTheSameTimeOfReadingInEveryCopy() {
+    assertAllowed(closed(2_990, 3_000, 3_020), closed(3_100, 3_000, 3_102));
+    retell(LATE_BID, closed(2_990, 3_000, 3_020), closed(3_100, 3_101, 3_102));
+    assertThat(run.violations()).singleElement().asString().startsWith("promise 1");
   }
 
   @Test
