@@ -51,8 +51,8 @@ final class Shard {
   }
 
   void upgrade(int format) {
-    if (format == FORMAT) {
-      state.setFormat(format);
+    if (format == FORMAT && hasFirstRules()) {
+      state.setFormat(format).setFirstRulesOutages(state.getOutages());
     }
   }
 
@@ -151,7 +151,8 @@ final class Shard {
   }
 
   void recordRestore(long epoch) {
-    record(Outage.newBuilder().setTo(now()).setRestore(true).build());
+    var restore = Outage.newBuilder().setTo(now()).setRestore(true);
+    record(restore.setPreviousRestore(state.getLastRestore()).build());
     state.setEpoch(epoch).setLastRestore(state.getOutages()).setSettlements(version(0));
   }
 
