@@ -61,12 +61,13 @@ public final class AuctionMachine implements StateMachine {
   private final Queries queries;
 
   public AuctionMachine(Store store, Listener listener) {
-    this(store, listener, Books.Capacity.DEFAULT);
+    this(store, listener, new Cache(Cache.DEFAULT_BYTES));
   }
 
-  AuctionMachine(Store store, Listener listener, Books.Capacity capacity) {
+  /** Machines that share a cache must run on one thread. */
+  public AuctionMachine(Store store, Listener listener, Cache cache) {
     this.listener = listener;
-    books = new Books(new Records(store), capacity);
+    books = new Books(new Records(store), cache);
     shard = books.shard;
     timers = new Timers(books);
     var registry = new Registry(books);

@@ -5,13 +5,10 @@ import gavel.protocol.auction.store.BidderRecord;
 import org.jspecify.annotations.Nullable;
 
 /** A bidder in one sale, in memory. One who is not registered has only a count of keys. */
-final class Bidder {
+final class Bidder extends Cached {
   final String id;
   final BidderRecord.Builder state;
   boolean changed;
-
-  /** For {@link BidderCache}. */
-  boolean used;
 
   /** Null if the bidder had used keys before they were last read from the store. */
   final @Nullable KeyHashes keyHashes;

@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** A lot in memory. */
-final class Lot {
+final class Lot extends Cached {
   final LotRecord.Builder state;
   final List<Event> newEvents = new ArrayList<>();
 

@@ -56,7 +56,6 @@ final class Replicas {
   }
 
   private AuctionMachine rebuild() {
-    return new AuctionMachine(
-        coldStore, AuctionMachine.Listener.NONE, new Books.Capacity(0, 0, 0, 0));
+    return new AuctionMachine(coldStore, AuctionMachine.Listener.NONE, new Cache(0));
   }
 }

@@ -47,6 +47,11 @@ final class Saleroom {
     }
   }
 
+  /** A shard in whatever format its store has. */
+  Saleroom(Store store, Cache cache) {
+    this(new AuctionMachine(store, AuctionMachine.Listener.NONE, cache), store);
+  }
+
   private Saleroom(AuctionMachine machine, Store store) {
     this.store = store;
     this.machine = machine;
@@ -110,6 +115,11 @@ final class Saleroom {
 
   static Result parse(ByteString result) {
     return Records.parse(result.toByteArray(), Result.parser());
+  }
+
+  Saleroom upgrade() {
+    machine.apply(1, machine.lastStamp(), List.of(AuctionMachine.upgrade()));
+    return this;
   }
 
   Saleroom open(SaleTerms.Builder terms, LotSpec.Builder... lots) {

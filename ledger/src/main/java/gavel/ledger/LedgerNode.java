@@ -1,6 +1,7 @@
 package gavel.ledger;
 
 import gavel.auction.AuctionMachine;
+import gavel.auction.Cache;
 import gavel.directory.Agent;
 import gavel.ledger.disk.Database;
 import gavel.ledger.disk.Disk;
@@ -86,6 +87,7 @@ public final class LedgerNode implements Link.Listener {
             random,
             journal,
             spaces,
+            new Cache(settings.cacheBytes()),
             peers,
             snapshots,
             wallClocks,

@@ -62,7 +62,7 @@ final class Replica {
     this.scheduler = scheduler;
     clock = new ShardClock(services.loop());
     watches = new Watches(shard, services.publisher());
-    state = new ShardState(shard, services.spaces().open(saved.space()), watches);
+    state = new ShardState(shard, services.spaces().open(saved.space()), watches, services.cache());
     if (state.index() < saved.state().baseIndex() || state.index() > saved.state().lastIndex()) {
       throw new DamagedDiskException(
           "shard %d has applied entry %d, but its log runs from %d to %d"
@@ -271,7 +271,7 @@ final class Replica {
   private void switchTo(Space space) {
     resign();
     replaced.add(state.space());
-    state = new ShardState(shard, space, watches);
+    state = new ShardState(shard, space, watches, services.cache());
     if (state.index() != raft.appliedIndex()) {
       throw new IllegalStateException(
           "state at " + state.index() + " stands in for entry " + raft.appliedIndex());

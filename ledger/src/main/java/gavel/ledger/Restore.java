@@ -3,6 +3,7 @@ package gavel.ledger;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.auction.AuctionMachine;
+import gavel.auction.Cache;
 import gavel.consensus.SavedState;
 import gavel.directory.Epochs;
 import gavel.directory.Shards;
@@ -34,6 +35,7 @@ import java.util.TreeMap;
 public final class Restore {
   private final String node;
   private final Spaces spaces;
+  private final Cache cache = new Cache(Cache.DEFAULT_BYTES);
   private final Map<Integer, Space> loaded = new HashMap<>();
   private final Map<Integer, ShardState> states = new TreeMap<>();
   private final Map<String, ShardState> bySale = new HashMap<>();
@@ -103,10 +105,10 @@ public final class Restore {
   /** The index jumps too, so that a disk of the lost cluster is merely behind, and is replaced. */
   private ShardState open(int shard) {
     Space space = space(shard);
-    long stamp = new ShardState(shard, space, AuctionMachine.Listener.NONE).stamp();
+    long stamp = new ShardState(shard, space, AuctionMachine.Listener.NONE, cache).stamp();
     Applied applied = Applied.newBuilder().setIndex(Epochs.start(epoch)).setStamp(stamp).build();
     space.put(ShardState.APPLIED, applied.toByteArray());
-    var state = new ShardState(shard, space, AuctionMachine.Listener.NONE);
+    var state = new ShardState(shard, space, AuctionMachine.Listener.NONE, cache);
     states.put(shard, state);
     return state;
   }

@@ -102,6 +102,7 @@ final class Machine {
         LedgerSettings.DEFAULT_ELECTION_MILLIS,
         scenario.segmentBytes(),
         scenario.logMemoryBytes(),
+        /* cacheBytes= */ 32 << 10,
         scenario.snapshotChunkBytes());
   }
 }
