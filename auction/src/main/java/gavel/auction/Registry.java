@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Who may bid in a sale: registrations, paddles and limits. */
 final class Registry {
+  private static final int PADDLE_STRIDE = 1_000;
+
   private final Books books;
 
   Registry(Books books) {
@@ -233,7 +235,13 @@ final class Registry {
   }
 
   private int nextPaddle(Sale sale) {
-    skipTaken(sale, Integer.MAX_VALUE);
+    while (!skipTaken(sale, PADDLE_STRIDE)) {
+      // Staff may have given out hundreds of thousands, which is too many to try one by one.
+      while (!books.shard.hasFirstRules()
+          && !holder(sale, sale.state.getLastPaddle() + PADDLE_STRIDE).isEmpty()) {
+        sale.state.setLastPaddle(sale.state.getLastPaddle() + PADDLE_STRIDE);
+      }
+    }
     sale.state.setLastPaddle(sale.state.getLastPaddle() + 1);
     return sale.state.getLastPaddle();
   }
