@@ -7,9 +7,7 @@ import gavel.protocol.auction.store.LotRecord;
 import gavel.protocol.auction.store.SaleRecord;
 import gavel.protocol.auction.store.SaleState;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,31 +16,21 @@ import org.jspecify.annotations.Nullable;
  * to be in memory.
  */
 final class Books {
-  /** How many of each to keep between entries. */
-  record Capacity(int sales, int lots, int bidders, int keyHashes) {
-    static final Capacity DEFAULT = new Capacity(1_024, 8_192, 65_536, 4_000_000);
-  }
-
-  /** A lot may have folded clock changes that only this copy of its sale has worked out. */
-  private record InCopy(Sale sale, String id) {}
-
   final Records records;
   final Shard shard;
   final Clocks clocks;
   final History history;
 
-  private final Capacity capacity;
-  private final SequencedMap<String, Sale> sales = leastRecentlyUsedFirst();
-  private final SequencedMap<InCopy, Lot> lots = leastRecentlyUsedFirst();
-  private final BidderCache bidders = new BidderCache();
+  private final Cache cache;
+  private final Cache.Shelf<String, Sale> sales;
   private final List<Sale> salesInEntry = new ArrayList<>();
-  private int keyHashes;
 
-  Books(Records records, Capacity capacity) {
+  Books(Records records, Cache cache) {
     this.records = records;
-    this.capacity = capacity;
+    this.cache = cache;
+    sales = cache.newShelf();
     shard = new Shard(records);
-    clocks = new Clocks(records, shard, this::lot);
+    clocks = new Clocks(shard, new Ends(records, this::peekLot));
     history = new History(records, shard);
   }
 
@@ -54,10 +42,14 @@ final class Books {
       if (record == null) {
         return null;
       }
-      sale = new Sale(id, record, records.get(Keys.saleState(id), SaleState.parser()));
-      sales.put(id, sale);
+      SaleState state = records.get(Keys.saleState(id), SaleState.parser());
+      sale = new Sale(id, record, state, records, cache);
+      sales.add(id, sale, Weights.of(sale));
     }
-    clocks.fold(sale);
+    if (sale.state.getOutages() < shard.state.getOutages()) {
+      clocks.fold(sale);
+      cache.reweigh(sale, Weights.of(sale));
+    }
     return sale;
   }
 
@@ -78,19 +70,38 @@ final class Books {
 
   Sale createSale(String id, SaleRecord record) {
     records.put(Keys.sale(id), record);
-    records.put(
-        Keys.saleState(id), SaleState.newBuilder().setOutages(shard.state.getOutages()).build());
+    var state = SaleState.newBuilder().setOutages(shard.state.getOutages());
+    if (!shard.hasFirstRules()) {
+      state.setExtendedThrough(0);
+    }
+    records.put(Keys.saleState(id), state.build());
     return saleToChange(id);
   }
 
   @Nullable Lot findLot(Sale sale, String id) {
-    var name = new InCopy(sale, id);
-    Lot lot = lots.get(name);
+    return findLot(sale, id, true);
+  }
+
+  /** A lot that another record names, for a walk. {@link #keep} it before changing it. */
+  Lot peekLot(Sale sale, String id) {
+    return named(findLot(sale, id, false), id);
+  }
+
+  /** Makes this the lot's one copy in memory, unless it is already. */
+  Lot keep(Sale sale, Lot lot) {
+    Lot kept = sale.lots.get(lot.id());
+    return kept != null ? kept : sale.lots.add(lot.id(), lot, Weights.of(lot.state.build()));
+  }
+
+  private @Nullable Lot findLot(Sale sale, String id, boolean keep) {
+    Lot lot = sale.lots.get(id);
     if (lot == null && Limits.isId(id)) {
       LotRecord record = records.find(Keys.lots(sale.id).lot(id), LotRecord.parser());
       if (record != null) {
         lot = new Lot(record.toBuilder());
-        lots.put(name, lot);
+        if (keep) {
+          sale.lots.add(id, lot, Weights.of(record));
+        }
       }
     }
     if (sale.isInstalling() && sale.state.getImport().getOfLots()) {
@@ -126,9 +137,8 @@ final class Books {
   }
 
   private Lot fromRow(Sale sale, ImportRow row) {
-    return lots.computeIfAbsent(
-        new InCopy(sale, row.getLot().getLot()),
-        _ -> new Lot(row.getLot(), Lot.blank(sale), sale.state.getImport().getClockChanges()));
+    return keep(
+        sale, new Lot(row.getLot(), Lot.blank(sale), sale.state.getImport().getClockChanges()));
   }
 
   /** The row that the sale's import has set aside for a lot or bidder. */
@@ -142,19 +152,19 @@ final class Books {
   }
 
   Lot createLot(Sale sale, LotSpec spec, LotRecord.Builder record) {
-    var lot = new Lot(spec, record, sale.state.getClockChanges());
-    lots.put(new InCopy(sale, lot.id()), lot);
+    Lot lot = keep(sale, new Lot(spec, record, sale.state.getClockChanges()));
     sale.changed(lot);
     return lot;
   }
 
   /** A bidder, who is blank if the sale has not met them. The id must be valid. */
   Bidder bidder(Sale sale, String id) {
-    Bidder bidder = bidders.get(sale.id, id);
+    Bidder bidder = sale.bidders.get(id);
     if (bidder == null) {
-      BidderRecord record = records.find(Keys.bidder(sale.id, id), BidderRecord.parser());
-      bidder = new Bidder(id, record == null ? BidderRecord.newBuilder() : record.toBuilder());
-      bidders.add(sale.id, bidder);
+      BidderRecord found = records.find(Keys.bidder(sale.id, id), BidderRecord.parser());
+      BidderRecord record = found == null ? BidderRecord.getDefaultInstance() : found;
+      bidder = new Bidder(id, record.toBuilder());
+      sale.bidders.add(id, bidder, Weights.of(bidder, record));
     }
     return bidder;
   }
@@ -162,8 +172,8 @@ final class Books {
   /** Stores a bid's answer under its key. */
   void putAnswer(Bidder bidder, String key, byte[] storeKey, byte[] answer) {
     records.store().put(storeKey, answer);
-    if (bidder.keyHashes != null && bidder.keyHashes.add(key)) {
-      keyHashes++;
+    if (bidder.keyHashes != null) {
+      bidder.keyHashes.add(key);
     }
   }
 
@@ -176,9 +186,12 @@ final class Books {
   List<Runnable> save(AuctionMachine.Listener listener) {
     List<Runnable> news = new ArrayList<>();
     for (Sale sale : salesInEntry) {
+      Ends.noteChangedLots(sale);
       saveLots(sale, listener, news);
       for (Bidder bidder : sale.changedBidders) {
-        records.put(Keys.bidder(sale.id, bidder.id), bidder.state.build());
+        BidderRecord record = bidder.state.build();
+        records.put(Keys.bidder(sale.id, bidder.id), record);
+        cache.reweigh(bidder, Weights.of(bidder, record));
         bidder.changed = false;
       }
       sale.changedBidders.clear();
@@ -189,20 +202,17 @@ final class Books {
     return news;
   }
 
-  /** Forgets what has gone longest unused. Not for use in the middle of an entry. */
+  /** Forgets what the cache has no room for. Not for use in the middle of an entry. */
   void trim() {
-    trim(sales, capacity.sales());
-    trim(lots, capacity.lots());
-    while (bidders.size() > capacity.bidders() || keyHashes > capacity.keyHashes()) {
-      KeyHashes forgotten = bidders.evict().keyHashes;
-      keyHashes -= forgotten == null ? 0 : forgotten.size();
-    }
+    cache.trim();
   }
 
   private void saveLots(Sale sale, AuctionMachine.Listener listener, List<Runnable> news) {
     boolean currentChanged = sale.state.getTurn() != sale.saved.getTurn();
     for (Lot lot : sale.changedLots) {
-      records.put(Keys.lots(sale.id).lot(lot.id()), lot.state.build());
+      LotRecord record = lot.state.build();
+      records.put(Keys.lots(sale.id).lot(lot.id()), record);
+      cache.reweigh(lot, Weights.of(record));
       history.save(sale.id, lot.id(), lot.newEvents);
       if (lot.changedVisibly) {
         news.add(() -> listener.lotChanged(sale.id, lot.id()));
@@ -223,13 +233,12 @@ final class Books {
   private void saveState(Sale sale) {
     history.save(sale.id, "", sale.newEvents);
     SaleState state = sale.state.build();
-    for (long n = sale.saved.getClockChanges() + 1; n <= state.getClockChanges(); n++) {
-      records.put(Keys.clockChange(sale.id, n), named(sale.clockChanges.get(n), sale.id));
-    }
+    sale.clockChanges.save(shard);
     if (!state.equals(sale.saved)) {
       records.put(Keys.saleState(sale.id), state);
       sale.saved = state;
     }
+    cache.reweigh(sale, Weights.of(sale));
   }
 
   private static <T> T named(@Nullable T record, String id) {
@@ -237,15 +246,5 @@ final class Books {
       throw new IllegalStateException("the store lacks a record for " + id);
     }
     return record;
-  }
-
-  private static <K, V> SequencedMap<K, V> leastRecentlyUsedFirst() {
-    return new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
-  }
-
-  private static void trim(SequencedMap<?, ?> cache, int size) {
-    while (cache.size() > size) {
-      cache.pollFirstEntry();
-    }
   }
 }

@@ -1,9 +1,7 @@
 package gavel.auction;
 
-import com.google.protobuf.ByteString;
 import gavel.protocol.auction.store.ClockChange;
 import gavel.protocol.auction.store.Outage;
-import java.util.function.BiFunction;
 
 /**
  * Gives lost time back without visiting the lots. An outage is one record in the shard. A sale
@@ -14,32 +12,25 @@ import java.util.function.BiFunction;
 final class Clocks {
   private static final long MAX_GRACE_MS = 120_000;
   private static final int MAX_HOLDS = 3;
+  private static final long NONE = Long.MAX_VALUE;
 
-  private final Records records;
   private final Shard shard;
-  private final BiFunction<Sale, String, Lot> lots;
+  private final Ends ends;
 
-  Clocks(Records records, Shard shard, BiFunction<Sale, String, Lot> lots) {
-    this.records = records;
+  Clocks(Shard shard, Ends ends) {
     this.shard = shard;
-    this.lots = lots;
+    this.ends = ends;
   }
 
   void fold(Sale sale) {
     var state = sale.state;
-    while (state.getOutages() < shard.state.getOutages()) {
-      long number = state.getOutages() + 1;
-      // With no clock running, only a restore matters.
-      boolean running = earliestEnd(sale) != Long.MAX_VALUE;
-      if (sale.isPaused() || (!running && shard.state.getLastRestore() < number)) {
-        state.setOutages(shard.state.getOutages());
-      } else {
-        Outage outage = shard.outage(number);
-        if (running || outage.getRestore()) {
-          fold(sale, outage);
-        }
-        state.setOutages(number);
+    long last = shard.state.getOutages();
+    while (state.getOutages() < last) {
+      long number = sale.isPaused() ? NONE : Math.min(nextRestore(sale), nextNearGap(sale));
+      if (number <= last) {
+        fold(sale, number);
       }
+      state.setOutages(Math.min(number, last));
     }
   }
 
@@ -50,10 +41,9 @@ final class Clocks {
   /** Folds in the clock changes up to this number. */
   void fold(Sale sale, Lot lot, long through) {
     while (!lot.isClosed() && lot.state.getClockChanges() < through) {
+      sale.clockChanges.skipFar(lot, through);
       long number = lot.state.getClockChanges() + 1;
-      ClockChange change =
-          sale.clockChanges.computeIfAbsent(
-              number, _ -> records.get(Keys.clockChange(sale.id, number), ClockChange.parser()));
+      ClockChange change = sale.clockChanges.get(number);
       if (apply(change, lot)) {
         lot.state.setRevision(lot.state.getRevision() + 1);
       }
@@ -64,7 +54,7 @@ final class Clocks {
   void pause(Sale sale, long at) {
     if (!sale.isPaused()) {
       sale.state.setPausedAt(at);
-      sale.addClockChange(ClockChange.Kind.PAUSE, at, 0);
+      sale.clockChanges.add(ClockChange.Kind.PAUSE, at, 0);
     }
   }
 
@@ -73,13 +63,41 @@ final class Clocks {
     long from = sale.state.getPausedAt();
     long lost = shard.now() - from;
     long grace = Math.min(lost, MAX_GRACE_MS);
-    long amount = lost + grace - (firstEnd(sale, from, from + grace) - from);
+    long first = ends.first(sale, from, from + grace, shard.hasFirstRules());
+    long amount = lost + grace - (first - from);
     sale.state.clearPausedAt();
     shift(sale, ClockChange.Kind.RESUME, from, amount);
     return amount;
   }
 
-  private void fold(Sale sale, Outage outage) {
+  /** The sale has no restore to fold in before the outage with this number. */
+  private long nextRestore(Sale sale) {
+    long folded = sale.state.getOutages();
+    long next = NONE;
+    for (long number = shard.state.getLastRestore(); number > folded; ) {
+      Outage restore = shard.outage(number);
+      if (!restore.hasPreviousRestore()) {
+        return folded + 1;
+      }
+      next = number;
+      number = restore.getPreviousRestore();
+    }
+    return next;
+  }
+
+  /** Gaps before the one with this number ended too early to concern any of the sale's lots. */
+  private long nextNearGap(Sale sale) {
+    long earliest = Ends.earliest(sale);
+    return earliest == Long.MAX_VALUE
+        ? NONE
+        : Search.first(
+            sale.state.getOutages() + 1,
+            shard.state.getOutages(),
+            number -> shard.outage(number).getTo() + MAX_GRACE_MS >= earliest);
+  }
+
+  private void fold(Sale sale, long number) {
+    Outage outage = shard.outage(number);
     long from = outage.getFrom();
     long to = outage.getTo();
     long length = to - outage.getSince();
@@ -87,13 +105,16 @@ final class Clocks {
       pause(sale, to);
     } else if (length < Shard.LONG_GAP_MS) {
       long until = to + Shard.LONG_GAP_MS;
-      if (earliestEnd(sale) < until) {
+      if (Ends.earliest(sale) < until) {
         var kind = outage.getUnlimited() ? ClockChange.Kind.UNLIMITED_HOLD : ClockChange.Kind.HOLD;
-        sale.addClockChange(kind, from, until);
+        Ends.extend(sale, until);
+        sale.clockChanges.add(kind, from, until);
       }
     } else {
       long grace = Math.min(length, MAX_GRACE_MS);
-      long first = firstEnd(sale, from, to + grace + 1);
+      // A read may have folded it already, so the rules are those of when it was recorded.
+      boolean firstRules = shard.hasFirstRules() || number <= shard.state.getFirstRulesOutages();
+      long first = ends.first(sale, from, to + grace + 1, firstRules);
       if (first <= to + grace) {
         shift(sale, ClockChange.Kind.SHIFT, from, to - from + Math.max(0, grace - (first - from)));
       }
@@ -106,39 +127,8 @@ final class Clocks {
     long overdue = from - state.getShift();
     state.setOverdueThrough(
         state.hasOverdueThrough() ? Math.max(overdue, state.getOverdueThrough()) : overdue);
-    state.setShift(state.getShift() + amount);
-    sale.addClockChange(kind, from, amount);
-  }
-
-  /** The first end that is after {@code from}, or {@code ceiling} if that is sooner. */
-  private long firstEnd(Sale sale, long from, long ceiling) {
-    // Lots that an import has yet to file cannot be looked through, so assume the worst of them.
-    long[] first = {Math.min(ceiling, Math.max(from + 1, sale.firstUnfiledEnd()))};
-    records.scan(
-        Keys.timers(sale.id),
-        sale.state.getFirstTimer(),
-        (key, value) -> {
-          if (earliestEnd(sale, key) >= first[0]) {
-            return false;
-          }
-          long end = lots.apply(sale, Records.id(value)).state.getEndsAt();
-          if (end > from) {
-            first[0] = Math.min(first[0], end);
-          }
-          return true;
-        });
-    return first[0];
-  }
-
-  private static long earliestEnd(Sale sale) {
-    ByteString timer = sale.state.getFirstTimer();
-    long filed = timer.isEmpty() ? Long.MAX_VALUE : earliestEnd(sale, timer.toByteArray());
-    return Math.min(filed, sale.firstUnfiledEnd());
-  }
-
-  /** A timer's lot ends no sooner than this, unless its time was up before the last shift. */
-  private static long earliestEnd(Sale sale, byte[] timer) {
-    return Keys.timers(sale.id).numberIn(timer) + sale.state.getShift();
+    state.setShift(state.getShift() + amount).clearSweepFrom();
+    sale.clockChanges.add(kind, from, amount);
   }
 
   /** Returns whether watchers can see a difference. */

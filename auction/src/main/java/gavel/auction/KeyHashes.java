@@ -8,20 +8,19 @@ final class KeyHashes {
   private int[] slots = new int[4];
   private int size;
 
-  int size() {
-    return size;
+  int bytes() {
+    return Integer.BYTES * slots.length;
   }
 
   boolean mayContain(String key) {
     return slots[find(hash(key))] != 0;
   }
 
-  /** Returns whether the size grew. */
-  boolean add(String key) {
+  void add(String key) {
     int hash = hash(key);
     int slot = find(hash);
     if (slots[slot] != 0) {
-      return false;
+      return;
     }
     slots[slot] = hash;
     size++;
@@ -34,7 +33,6 @@ final class KeyHashes {
         }
       }
     }
-    return true;
   }
 
   /** The slot that holds this hash, or else the empty one where it belongs. */

@@ -2,25 +2,26 @@ package gavel.auction;
 
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.SaleTerms;
-import gavel.protocol.auction.store.ClockChange;
 import gavel.protocol.auction.store.Import;
 import gavel.protocol.auction.store.SaleRecord;
 import gavel.protocol.auction.store.SaleState;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /** A sale in memory, with what the entry being applied has changed in it. */
-final class Sale {
+final class Sale extends Cached {
   final String id;
   final SaleState.Builder state;
 
   /** The state in the store. A read can fold outages into {@link #state} without saving them. */
   SaleState saved;
 
-  /** By number: those that lots have needed, and those that are not yet saved. */
-  final Map<Long, ClockChange> clockChanges = new HashMap<>();
+  final ClockChanges clockChanges;
+
+  /** They go with the sale: a lot may have folded changes that only this copy has worked out. */
+  final Cache.Shelf<String, Lot> lots;
+
+  final Cache.Shelf<String, Bidder> bidders;
 
   final List<Lot> changedLots = new ArrayList<>();
   final List<Bidder> changedBidders = new ArrayList<>();
@@ -33,12 +34,15 @@ final class Sale {
   private SaleRecord record;
   private Increments increments;
 
-  Sale(String id, SaleRecord record, SaleState saved) {
+  Sale(String id, SaleRecord record, SaleState saved, Records records, Cache cache) {
     this.id = id;
     this.record = record;
     this.increments = Increments.of(record.getTerms());
     this.saved = saved;
     this.state = saved.toBuilder();
+    clockChanges = new ClockChanges(id, state, records, cache);
+    lots = cache.newShelf();
+    bidders = cache.newShelf();
   }
 
   SaleRecord record() {
@@ -102,13 +106,6 @@ final class Sale {
     if (!lot.equals(state.getCurrentLot())) {
       state.setCurrentLot(lot).setTurn(state.getTurn() + 1);
     }
-  }
-
-  void addClockChange(ClockChange.Kind kind, long from, long amount) {
-    state.setClockChanges(state.getClockChanges() + 1);
-    clockChanges.put(
-        state.getClockChanges(),
-        ClockChange.newBuilder().setKind(kind).setFrom(from).setAmount(amount).build());
   }
 
   /** Has the lot saved at the end of the entry. */

@@ -89,18 +89,26 @@ final class Timers {
     long through = state.hasOverdueThrough() ? Math.max(due, state.getOverdueThrough()) : due;
     Keys timers = Keys.timers(sale.id);
     List<Lot> fired = new ArrayList<>();
+    // Those that count toward the batch. In format 1, a lot that is left alone did not.
+    List<byte[]> handled = new ArrayList<>();
+    boolean resumes = state.hasOverdueThrough() && !state.getSweepFrom().isEmpty();
     records.scan(
         timers,
-        state.getFirstTimer(),
+        resumes ? state.getSweepFrom() : state.getFirstTimer(),
         (key, id) -> {
           if (timers.numberIn(key) > through) {
             return false;
           }
-          Lot lot = books.lot(sale, Records.id(id));
-          if (lot.state.getEndsAt() <= cutoff || lot.state.getTimer() != saleTime(sale, lot)) {
-            fired.add(lot);
+          Lot lot = books.peekLot(sale, Records.id(id));
+          boolean fires =
+              lot.state.getEndsAt() <= cutoff || lot.state.getTimer() != saleTime(sale, lot);
+          if (fires) {
+            fired.add(books.keep(sale, lot));
           }
-          return fired.size() < max;
+          if (fires || !shard.hasFirstRules()) {
+            handled.add(key);
+          }
+          return handled.size() < max;
         });
     for (Lot lot : fired) {
       if (lot.state.getEndsAt() <= cutoff) {
@@ -109,10 +117,22 @@ final class Timers {
         refile(sale, lot);
       }
     }
-    if (fired.size() < max) {
-      state.clearOverdueThrough();
+    if (handled.size() < max) {
+      state.clearOverdueThrough().clearSweepFrom();
+    } else if (state.hasOverdueThrough() && !shard.hasFirstRules()) {
+      markSwept(sale, handled.getLast());
     }
-    return fired.size();
+    return handled.size();
+  }
+
+  /** Lots that are not yet due may lie among the overdue, and must not be read in every batch. */
+  private static void markSwept(Sale sale, byte[] timer) {
+    var state = sale.state;
+    if (Keys.timers(sale.id).numberIn(timer) > state.getOverdueThrough()) {
+      state.clearOverdueThrough().clearSweepFrom();
+    } else {
+      state.setSweepFrom(ByteString.copyFrom(Arrays.copyOf(timer, timer.length + 1)));
+    }
   }
 
   private void reindex(Sale sale, long notBefore) {

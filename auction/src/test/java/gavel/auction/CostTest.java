@@ -10,17 +10,15 @@ import static gavel.auction.Saleroom.terms;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import gavel.ports.MemoryStore;
-import gavel.ports.Store;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.LowerReserve;
+import gavel.protocol.auction.PutBidders;
 import gavel.protocol.auction.SaleTerms;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** How much of the store each kind of work touches. */
@@ -74,44 +72,37 @@ class CostTest {
     assertThat(room.entry(bids)).isEqualTo(receipts);
   }
 
-  private static final class CountingStore implements Store {
-    private final Store store = new MemoryStore();
-    int reads;
-    int writes;
+  @Test
+  void aSoftCloseHasItsSaleSavedOnceASecondAtMost() {
+    room.open(terms().addIncrements(SaleTerms.Increment.newBuilder().setStep(1)), lot("1"));
+    room.tickUntil(at("19:59:58"));
+    room.max("A", "1", 100_000);
+    room.max("B", "1", 101);
+    store.reset();
 
-    void reset() {
-      reads = 0;
-      writes = 0;
+    for (int n = 1; n <= 100; n++) {
+      room.now++;
+      accepted(room.max("B", "1", 101 + n));
     }
 
-    @Override
-    public byte @Nullable [] get(byte[] key) {
-      reads++;
-      return store.get(key);
-    }
+    // The key, the bidder, the history, the lot and the shard.
+    assertThat(store.writes).isEqualTo(100 * 5 + 1);
+  }
 
-    @Override
-    public void put(byte[] key, byte[] value) {
-      writes++;
-      store.put(key, value);
+  @Test
+  void aNewBidderStridesOverThePaddlesThatStaffGaveOut() {
+    room.open(terms(), lot("1"));
+    var bidders = PutBidders.newBuilder();
+    for (int paddle = 1; paddle <= 9_500; paddle++) {
+      bidders.addBidders(BidderSpec.newBuilder().setBidder("b" + paddle).setPaddle(paddle));
     }
+    accepted(room.send(room.staff().setPutBidders(bidders)));
+    store.reset();
 
-    @Override
-    public void delete(byte[] key) {
-      writes++;
-      store.delete(key);
-    }
+    var added = room.put(BidderSpec.newBuilder().setBidder("new")).getRegistration();
 
-    @Override
-    public void scan(byte[] from, byte[] to, Visitor visitor) {
-      store.scan(
-          from,
-          to,
-          (key, value) -> {
-            reads++;
-            return visitor.visit(key, value);
-          });
-    }
+    assertThat(added.getPaddle()).isEqualTo(9_501);
+    assertThat(store.reads).isLessThan(2_000);
   }
 
   @Test

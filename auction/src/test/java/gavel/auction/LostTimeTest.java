@@ -183,9 +183,7 @@ class LostTimeTest {
     room.failOver(5 * MINUTE);
     var forgetful =
         new AuctionMachine(
-            ((MemoryStore) room.store).copy(),
-            AuctionMachine.Listener.NONE,
-            new Books.Capacity(0, 100, 100, 100));
+            ((MemoryStore) room.store).copy(), AuctionMachine.Listener.NONE, new Cache(0));
     for (int read = 0; read < 2; read++) {
       assertThat(forgetful.view(Saleroom.SALE, "1")).isEqualTo(room.view("1").toByteString());
     }

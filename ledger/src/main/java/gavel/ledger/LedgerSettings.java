@@ -1,5 +1,6 @@
 package gavel.ledger;
 
+import gavel.auction.Cache;
 import gavel.directory.Settings;
 
 /**
@@ -9,6 +10,7 @@ import gavel.directory.Settings;
  * @param electionMillis the silence after which a follower stands for owner, on a calm machine
  * @param segmentBytes how much log is written between checkpoints
  * @param logMemoryBytes how much log is kept in memory for lagging replicas, over all shards
+ * @param cacheBytes how much heap decoded sales, lots and bidders may take, over all shards
  * @param snapshotChunkBytes the size of each piece of a streamed snapshot
  */
 public record LedgerSettings(
@@ -16,11 +18,13 @@ public record LedgerSettings(
     int electionMillis,
     long segmentBytes,
     long logMemoryBytes,
+    long cacheBytes,
     int snapshotChunkBytes) {
   public static final int DEFAULT_ELECTION_MILLIS = 350;
 
   public static LedgerSettings of(Settings place, int electionMillis) {
-    return new LedgerSettings(place, electionMillis, 16L << 20, 64L << 20, 64 << 10);
+    return new LedgerSettings(
+        place, electionMillis, 16L << 20, 64L << 20, Cache.DEFAULT_BYTES, 64 << 10);
   }
 
   public String name() {

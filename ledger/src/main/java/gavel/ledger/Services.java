@@ -1,5 +1,6 @@
 package gavel.ledger;
 
+import gavel.auction.Cache;
 import gavel.ledger.disk.Journal;
 import gavel.ledger.disk.Spaces;
 import gavel.ports.Loop;
@@ -14,6 +15,7 @@ record Services(
     RandomGenerator random,
     Journal journal,
     Spaces spaces,
+    Cache cache,
     Peers peers,
     SnapshotSender snapshots,
     WallClocks wallClocks,

@@ -3,6 +3,7 @@ package gavel.ledger;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.auction.AuctionMachine;
+import gavel.auction.Cache;
 import gavel.directory.DirectoryMachine;
 import gavel.directory.Shards;
 import gavel.ledger.disk.Space;
@@ -22,12 +23,12 @@ final class ShardState {
   private long index;
   private long stamp;
 
-  ShardState(int shard, Space space, AuctionMachine.Listener listener) {
+  ShardState(int shard, Space space, AuctionMachine.Listener listener, Cache cache) {
     this.space = space;
     machine =
         shard == Shards.DIRECTORY
             ? new DirectoryMachine(space)
-            : new AuctionMachine(space, listener);
+            : new AuctionMachine(space, listener, cache);
     byte[] saved = space.get(APPLIED);
     if (saved != null) {
       try {

@@ -1,0 +1,52 @@
+package gavel.auction;
+
+import gavel.ports.MemoryStore;
+import gavel.ports.Store;
+import org.jspecify.annotations.Nullable;
+
+/** A store that counts the records read and written. */
+final class CountingStore implements Store {
+  private final Store store = new MemoryStore();
+  int reads;
+  int writes;
+  Runnable onRead = () -> {};
+
+  void reset() {
+    reads = 0;
+    writes = 0;
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    read();
+    return store.get(key);
+  }
+
+  @Override
+  public void put(byte[] key, byte[] value) {
+    writes++;
+    store.put(key, value);
+  }
+
+  @Override
+  public void delete(byte[] key) {
+    writes++;
+    store.delete(key);
+  }
+
+  @Override
+  public void scan(byte[] from, byte[] to, Visitor visitor) {
+    store.scan(
+        from,
+        to,
+        (key, value) -> {
+          read();
+          return visitor.visit(key, value);
+        });
+  }
+
+  private void read() {
+    reads++;
+    onRead.run();
+  }
+}

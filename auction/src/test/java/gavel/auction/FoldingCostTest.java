@@ -1,0 +1,119 @@
+package gavel.auction;
+
+import static gavel.auction.Saleroom.MINUTE;
+import static gavel.auction.Saleroom.SECOND;
+import static gavel.auction.Saleroom.accepted;
+import static gavel.auction.Saleroom.at;
+import static gavel.auction.Saleroom.lot;
+import static gavel.auction.Saleroom.terms;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.protocol.auction.LotView;
+import gavel.protocol.auction.SaleTerms;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A sale or a lot that nobody has used through thousands of gaps or pauses, and is not in memory.
+ */
+class FoldingCostTest {
+  private static final int MANY = 3_000;
+
+  private final CountingStore store = new CountingStore();
+  private final Saleroom room = new Saleroom(store, new Cache(0)).upgrade();
+
+  private void failOverOften() {
+    for (int gap = 0; gap < MANY; gap++) {
+      room.tickUntil(room.now + 500);
+      room.failOver(100);
+    }
+  }
+
+  private void pauseOften() {
+    for (int pause = 0; pause < MANY; pause++) {
+      room.pause();
+      room.now += 100;
+      accepted(room.resume());
+    }
+  }
+
+  private LotView viewWithin(int reads, String lot) {
+    store.reset();
+    LotView view = room.view(lot);
+    assertThat(store.reads).isLessThan(reads);
+    return view;
+  }
+
+  @Test
+  void aSaleStepsOverGapsThatEndedLongBeforeItsFirstLot() {
+    room.open(terms(), lot("1"));
+    failOverOften();
+    assertThat(viewWithin(10, "1").getVersion()).isOne();
+
+    room.tickUntil(at("19:59:59"));
+    room.failOver(500);
+    assertThat(viewWithin(30, "1").getEndsAt()).isEqualTo(at("20:00:01.500"));
+  }
+
+  @Test
+  void aSaleFindsTheFirstRestoreAmongTheGaps() {
+    room.open(terms(), lot("1").setEndsAt(at("23:00:00")));
+    failOverOften();
+    long restored = room.now;
+    room.entry(AuctionMachine.restored(1));
+    failOverOften();
+    room.entry(AuctionMachine.restored(2));
+
+    assertThat(viewWithin(20, "1").getPausedAt()).isEqualTo(restored);
+  }
+
+  @Test
+  void aLotTakesAllThePausesAtOnce() {
+    room.open(terms(), lot("1"));
+    pauseOften();
+
+    LotView view = viewWithin(10, "1");
+    assertThat(view.getEndsAt()).isEqualTo(at("20:00:00") + MANY * 100);
+    assertThat(view.getVersion()).isEqualTo(1 + 2 * MANY);
+  }
+
+  @Test
+  void soDoesALiveLot() {
+    room.open(terms().setKind(SaleTerms.Kind.LIVE), lot("1").clearEndsAt());
+    pauseOften();
+
+    LotView view = viewWithin(10, "1");
+    assertThat(view.getEndsAt()).isZero();
+    assertThat(view.getVersion()).isEqualTo(1 + 2 * MANY);
+  }
+
+  @Test
+  void aLotStepsOverTheGapsThatHeldOthers() {
+    room.open(terms(), lot("1").setEndsAt(room.now + SECOND), lot("2"));
+    failOverOften();
+    room.tickUntil(at("19:59:59"));
+    room.failOver(500);
+    room.tickUntil(at("20:00:00"));
+    room.failOver(MINUTE);
+    room.pause();
+
+    LotView view = viewWithin(30, "2");
+    assertThat(view.getEndsAt()).isEqualTo(at("20:02:00"));
+    assertThat(view.getVersion()).isEqualTo(4);
+  }
+
+  @Test
+  void changesFromBeforeTheUpgradeCountToo() {
+    Saleroom old = Saleroom.withFirstRules().open(terms(), lot("1"));
+    for (int pause = 0; pause < 6; pause++) {
+      old.pause();
+      old.now += SECOND;
+      if (pause == 3) {
+        old.upgrade();
+      }
+      old.resume();
+    }
+    var restarted = new Saleroom(old.store, new Cache(0));
+    assertThat(restarted.end("1")).isEqualTo(at("20:00:06"));
+    assertThat(restarted.view("1").getVersion()).isEqualTo(13);
+  }
+}
