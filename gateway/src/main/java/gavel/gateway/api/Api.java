@@ -25,6 +25,7 @@ public final class Api implements AutoCloseable {
   private final GatewayConfig config;
   private final Tokens tokens;
   private final BidRates bidRates;
+  private final Uploads uploads = new Uploads();
 
   /** Runs whatever would hold up a lane: large bodies, long pages and exports. */
   private final ExecutorService workers =
@@ -47,7 +48,7 @@ public final class Api implements AutoCloseable {
   }
 
   public Lane lane(Router router, Loop loop) {
-    return new Lane(config, tokens, bidRates, workers, router, loop);
+    return new Lane(config, tokens, bidRates, workers, uploads, router, loop);
   }
 
   @Override
@@ -61,6 +62,7 @@ public final class Api implements AutoCloseable {
       Tokens tokens,
       BidRates bidRates,
       Executor workers,
+      Uploads uploads,
       Router router,
       Loop loop) {
     /**

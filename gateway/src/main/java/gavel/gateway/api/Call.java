@@ -50,7 +50,11 @@ final class Call {
     }
     try {
       var request = new Request(http, ByteBufUtil.getBytes(http.content()), lane.tokens());
-      request.route().handler().accept(new Call(lane, request, reply));
+      if (request.route().maxBody() == Route.LARGE_BODY) {
+        startInTurn(lane, request, reply);
+      } else {
+        request.route().handler().accept(new Call(lane, request, reply));
+      }
     } catch (Problem problem) {
       FullHttpResponse response = Api.response(problem);
       if (problem.status() == 405) {
@@ -59,6 +63,16 @@ final class Call {
       reply.accept(response);
     } catch (RuntimeException e) {
       reply.accept(failure(e));
+    }
+  }
+
+  private static void startInTurn(
+      Api.Lane lane, Request request, Consumer<FullHttpResponse> reply) {
+    Consumer<FullHttpResponse> leave = _ -> lane.uploads().leave(request.body());
+    var call = new Call(lane, request, leave.andThen(reply));
+    Runnable handle = () -> call.step(() -> request.route().handler().accept(call));
+    if (!lane.uploads().enter(request.body(), () -> lane.loop().execute(handle))) {
+      throw Problem.of(Failure.OVERLOADED);
     }
   }
 

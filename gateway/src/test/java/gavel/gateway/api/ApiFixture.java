@@ -86,6 +86,7 @@ class ApiFixture {
         tokens,
         new BidRates(config.limits().bidsPerSecond(), ledger::nanos),
         ledger::execute,
+        new Uploads(),
         new Router(ledger, ledger, seeds),
         ledger);
   }
