@@ -1,0 +1,68 @@
+package gavel.gateway.api;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Has lists of lots and bidders take turns at the heap. A list is held, decoded, until its sale has
+ * taken it all, and then needs up to a hundred times the room of its body. All lanes share this.
+ */
+final class Uploads {
+  /** What the most rows and cells that a file may have come to. */
+  private static final long LARGEST = 512L << 20;
+
+  private static final long ROOM = 2 * LARGEST + (128L << 20);
+  private static final int TEXT_GROWTH = 100;
+  private static final int ZIP_GROWTH = 2_000;
+
+  /** A list this small may go ahead of one that is waiting for more room. */
+  private static final long SMALL = 32L << 20;
+
+  /** The bodies of clients who have left are in no other budget. */
+  private static final long MAX_WAITING_BYTES = 256L << 20;
+
+  private record Waiting(long share, int bodyBytes, Runnable start) {}
+
+  private final List<Waiting> waiting = new ArrayList<>();
+  private long waitingBytes;
+  private long taken;
+
+  /**
+   * Runs {@code start}, on any thread, once there is room, and {@link #leave} must then follow.
+   * Returns false if too much is waiting already.
+   */
+  synchronized boolean enter(byte[] body, Runnable start) {
+    if (waitingBytes + body.length > MAX_WAITING_BYTES) {
+      return false;
+    }
+    waiting.add(new Waiting(share(body), body.length, start));
+    waitingBytes += body.length;
+    startWhatFits();
+    return true;
+  }
+
+  synchronized void leave(byte[] body) {
+    taken -= share(body);
+    startWhatFits();
+  }
+
+  private void startWhatFits() {
+    boolean first = true;
+    for (var each = waiting.iterator(); each.hasNext(); ) {
+      Waiting next = each.next();
+      if (taken + next.share() <= ROOM && (first || next.share() <= SMALL)) {
+        each.remove();
+        waitingBytes -= next.bodyBytes();
+        taken += next.share();
+        next.start().run();
+      } else {
+        first = false;
+      }
+    }
+  }
+
+  private static long share(byte[] body) {
+    boolean zip = body.length > 1 && body[0] == 'P' && body[1] == 'K';
+    return Math.min(LARGEST, (long) body.length * (zip ? ZIP_GROWTH : TEXT_GROWTH));
+  }
+}
