@@ -9,7 +9,9 @@ import static gavel.auction.Saleroom.terms;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.protocol.auction.LotView;
+import gavel.protocol.auction.Rostrum;
 import gavel.protocol.auction.SaleTerms;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -79,11 +81,16 @@ class FoldingCostTest {
   @Test
   void soDoesALiveLot() {
     room.open(terms().setKind(SaleTerms.Kind.LIVE), lot("1").clearEndsAt());
+    for (var action : List.of(Rostrum.Action.OPEN, Rostrum.Action.FAIR_WARNING)) {
+      var rostrum = Rostrum.newBuilder().setLot("1").setAction(action);
+      accepted(room.send(room.staff().setRostrum(rostrum.setVersion(room.view("1").getVersion()))));
+    }
     pauseOften();
 
     LotView view = viewWithin(10, "1");
     assertThat(view.getEndsAt()).isZero();
-    assertThat(view.getVersion()).isEqualTo(1 + 2 * MANY);
+    assertThat(view.getFairWarningEndsAt()).isZero();
+    assertThat(view.getVersion()).isEqualTo(3 + 2 * MANY);
   }
 
   @Test
