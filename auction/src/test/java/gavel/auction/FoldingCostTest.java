@@ -23,10 +23,15 @@ class FoldingCostTest {
   private final CountingStore store = new CountingStore();
   private final Saleroom room = new Saleroom(store, new Cache(0)).upgrade();
 
-  private void failOverOften() {
+  private void loseTimeOften() {
     for (int gap = 0; gap < MANY; gap++) {
       room.tickUntil(room.now + 500);
-      room.failOver(100);
+      if (gap % 2 == 0) {
+        room.failOver(100);
+      } else {
+        room.now += 100;
+        room.entry(AuctionMachine.gap(room.now - 100, room.now - 100, /* unlimited= */ true));
+      }
     }
   }
 
@@ -48,7 +53,7 @@ class FoldingCostTest {
   @Test
   void aSaleStepsOverGapsThatEndedLongBeforeItsFirstLot() {
     room.open(terms(), lot("1"));
-    failOverOften();
+    loseTimeOften();
     assertThat(viewWithin(10, "1").getVersion()).isOne();
 
     room.tickUntil(at("19:59:59"));
@@ -59,10 +64,10 @@ class FoldingCostTest {
   @Test
   void aSaleFindsTheFirstRestoreAmongTheGaps() {
     room.open(terms(), lot("1").setEndsAt(at("23:00:00")));
-    failOverOften();
+    loseTimeOften();
     long restored = room.now;
     room.entry(AuctionMachine.restored(1));
-    failOverOften();
+    loseTimeOften();
     room.entry(AuctionMachine.restored(2));
 
     assertThat(viewWithin(20, "1").getPausedAt()).isEqualTo(restored);
@@ -96,7 +101,7 @@ class FoldingCostTest {
   @Test
   void aLotStepsOverTheGapsThatHeldOthers() {
     room.open(terms(), lot("1").setEndsAt(room.now + SECOND), lot("2"));
-    failOverOften();
+    loseTimeOften();
     room.tickUntil(at("19:59:59"));
     room.failOver(500);
     room.tickUntil(at("20:00:00"));
