@@ -33,7 +33,7 @@ final class Installer {
 
   /** Takes the import's next step, if one is due, and returns whether it did. */
   boolean advance(Sale sale) {
-    if (sale.importDue(books.shard) > books.shard.previousStamp()) {
+    if (sale.importDue(books.shard) > books.shard.previousHeard()) {
       return false;
     }
     Import.Builder open = sale.state.getImportBuilder();
