@@ -119,7 +119,7 @@ class GatewayTest extends GatewayFixture {
   @ParameterizedTest
   @ValueSource(strings = {"/healthz", "/readyz", "/metrics"})
   void aFullGatewayAnswersOneCheckOnEachNewConnection(String path) throws IOException {
-    restart(1, Limits.DEFAULT.withCapacity(1, 99));
+    restart(1, Limits.DEFAULT.withCapacity(1, 99, 99));
     watching(stream(), "1");
     assertThat(statuses(exchange(("GET " + path + " HTTP/1.1\r\n\r\n").repeat(2))))
         .containsExactly("200");
@@ -127,7 +127,7 @@ class GatewayTest extends GatewayFixture {
 
   @Test
   void thoseTurnedAwayTakeNobodysPlace() throws Exception {
-    restart(1, Limits.DEFAULT.withCapacity(1, 99));
+    restart(1, Limits.DEFAULT.withCapacity(1, 99, 99));
     BlockingStream first = watching(stream(), "1");
     Socket turnedAway = socket();
     turnedAway.getOutputStream().write("GET /v1/me HTTP/1.1\r\n\r\n".getBytes(UTF_8));
