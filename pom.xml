@@ -17,6 +17,7 @@
     <module>routing</module>
     <module>transport</module>
     <module>ledger</module>
+    <module>files</module>
     <module>storage</module>
     <module>accounts</module>
     <module>catalogue</module>

@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>gavel</groupId>
+      <artifactId>files</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>gavel</groupId>
       <artifactId>ports</artifactId>
       <version>${project.version}</version>
     </dependency>

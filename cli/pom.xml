@@ -16,6 +16,11 @@
   <dependencies>
     <dependency>
       <groupId>gavel</groupId>
+      <artifactId>files</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>gavel</groupId>
       <artifactId>storage</artifactId>
       <version>${project.version}</version>
     </dependency>

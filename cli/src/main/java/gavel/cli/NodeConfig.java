@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import gavel.cli.ClusterFile.Node;
 import gavel.cli.ClusterFile.Role;
+import gavel.files.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,7 +30,7 @@ final class NodeConfig {
     }
     Path file = folder.configFile(node.name());
     Files.createDirectories(file.resolveSibling("."));
-    Files.createDirectories(Path.of(node.dataDir()));
+    Folders.create(Path.of(node.dataDir()));
     Files.writeString(file, config.text);
   }
 
