@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>gavel</groupId>
+      <artifactId>files</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>gavel</groupId>
       <artifactId>ledger</artifactId>
       <version>${project.version}</version>
     </dependency>

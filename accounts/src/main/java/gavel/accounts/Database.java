@@ -2,9 +2,9 @@ package gavel.accounts;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import gavel.files.Folders;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.sqlite.SQLiteConfig;
 
@@ -40,7 +41,7 @@ final class Database implements AutoCloseable {
   }
 
   static Database open(Path folder) throws IOException {
-    Path file = Files.createDirectories(folder).resolve(FILE);
+    Path file = Folders.create(folder).resolve(FILE);
     var config = new SQLiteConfig();
     config.setJournalMode(SQLiteConfig.JournalMode.WAL);
     config.setSynchronous(SQLiteConfig.SynchronousMode.FULL);
@@ -48,6 +49,7 @@ final class Database implements AutoCloseable {
     try (InputStream schema = Database.class.getResourceAsStream("schema.sql")) {
       var database = new Database(config.createConnection("jdbc:sqlite:" + file.toUri()));
       database.prepare(new String(schema.readAllBytes(), UTF_8));
+      Folders.makePrivate(folder, Set.of(FILE, FILE + "-wal", FILE + "-shm"));
       return database;
     } catch (SQLException e) {
       throw new IOException("cannot open " + file + ": " + e.getMessage(), e);

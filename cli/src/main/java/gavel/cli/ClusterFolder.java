@@ -1,5 +1,7 @@
 package gavel.cli;
 
+import gavel.files.Draft;
+import gavel.files.Folders;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -8,7 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Set;
 import java.util.UUID;
 import picocli.CommandLine.Option;
 import tools.jackson.core.JacksonException;
@@ -19,6 +21,8 @@ import tools.jackson.databind.json.JsonMapper;
 /** The {@code --dir} option, and the files of the local cluster that it names. */
 public final class ClusterFolder {
   private static final Path DEFAULT = Path.of(".gavel");
+  private static final Set<String> CONTENTS =
+      Set.of("cluster.json", "config", "data", "load", "lock", "logs", "secrets");
 
   @Option(names = "--dir", paramLabel = "D", description = "The local cluster's folder.")
   private Path dir = DEFAULT;
@@ -45,8 +49,7 @@ public final class ClusterFolder {
 
   /** Waits for any other command that is starting or stopping nodes. Closing unlocks. */
   Closeable lock() throws IOException {
-    Files.createDirectories(
-        path(), PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    Folders.makePrivate(Folders.create(path()), CONTENTS);
     var file =
         FileChannel.open(
             path().resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -76,7 +79,10 @@ public final class ClusterFolder {
   }
 
   void write(ClusterFile cluster) throws IOException {
-    PrivateFiles.write(clusterFile(), Json.MAPPER.writeValueAsString(cluster) + "\n");
+    try (var draft = new Draft(clusterFile())) {
+      Files.writeString(draft.path(), Json.MAPPER.writeValueAsString(cluster) + "\n");
+      draft.replace();
+    }
   }
 
   public Secrets secrets() throws IOException {

@@ -1,5 +1,6 @@
 package gavel.cli;
 
+import gavel.files.Draft;
 import gavel.transport.Authority;
 import java.io.IOException;
 import java.io.Reader;
@@ -37,8 +38,7 @@ public final class Secrets {
   }
 
   static void generate(Path file) throws IOException {
-    PrivateFiles.write(
-        file,
+    String text =
         """
         # Each entry may list several secrets, with commas. The first is used; all are accepted.
 
@@ -50,7 +50,11 @@ public final class Secrets {
         # Signs settlements. Ledgers and the accounts system need it.
         webhook=whsec_%s
         """
-            .formatted(random(), random(), random()));
+            .formatted(random(), random(), random());
+    try (var draft = new Draft(file)) {
+      Files.writeString(draft.path(), text);
+      draft.create();
+    }
   }
 
   public List<String> cluster() {

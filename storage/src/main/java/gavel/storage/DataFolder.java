@@ -3,30 +3,39 @@ package gavel.storage;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import gavel.files.Folders;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 
-/** A ledger node's folder, locked against a second process. */
+/** A ledger node's folder, locked against a second process and closed to other users. */
 final class DataFolder implements AutoCloseable {
+  private static final String LOCK = "lock";
+  private static final String LOG = "log";
   private static final String STATE = "state";
+  private static final String REHEARSAL = "rehearsal";
+  private static final String SET_ASIDE = "damaged";
+  private static final String MARKER = "DAMAGED";
 
   private final Path root;
   private final FileChannel lock;
 
   DataFolder(Path root) throws IOException {
-    this.root = Files.createDirectories(root);
-    lock = FileChannel.open(root.resolve("lock"), CREATE, WRITE);
+    this.root = Folders.create(root);
+    lock = FileChannel.open(root.resolve(LOCK), CREATE, WRITE);
     if (lock.tryLock() == null) {
       lock.close();
       throw new IOException("another ledger node is using " + root);
     }
-    Files.createDirectories(log());
-    SegmentLog.sync(root);
-    SegmentLog.sync(root.resolve(".."));
+    Folders.create(log());
+    Folders.makePrivate(root, Set.of(LOCK, LOG, STATE, REHEARSAL, SET_ASIDE, MARKER));
+    // An operator may only just have made the folder, or copied data into it.
+    Folders.sync(root);
+    Folders.sync(root.resolve(".."));
   }
 
   /** Whether a node has run in the folder before. */
@@ -34,8 +43,12 @@ final class DataFolder implements AutoCloseable {
     return Files.exists(root.resolve(STATE));
   }
 
+  static Path rehearsalIn(Path root) {
+    return root.resolve(REHEARSAL);
+  }
+
   Path log() {
-    return root.resolve("log");
+    return root.resolve(LOG);
   }
 
   Path state() {
@@ -44,7 +57,7 @@ final class DataFolder implements AutoCloseable {
 
   /** Where the last damaged log and state are kept for an operator to look at. */
   Path setAsideTo() {
-    return root.resolve("damaged");
+    return root.resolve(SET_ASIDE);
   }
 
   /** Whether damage was found and has not been set aside yet. */
@@ -54,27 +67,28 @@ final class DataFolder implements AutoCloseable {
 
   void markDamaged(String cause) throws IOException {
     Files.writeString(marker(), cause + "\n");
-    SegmentLog.sync(root);
+    Folders.sync(root);
   }
 
   /**
    * Leaves the folder empty. A crash part of the way leaves it marked, so the next start ends it.
    */
   void setAside() throws IOException {
-    Files.createDirectories(setAsideTo());
+    Folders.create(setAsideTo());
     for (Path part : List.of(log(), state(), marker())) {
       if (Files.exists(part)) {
         Path kept = setAsideTo().resolve(part.getFileName());
         delete(kept);
         Files.move(part, kept);
+        Folders.sync(setAsideTo());
+        Folders.sync(root);
       }
     }
-    Files.createDirectories(log());
-    SegmentLog.sync(root);
+    Folders.create(log());
   }
 
   private Path marker() {
-    return root.resolve("DAMAGED");
+    return root.resolve(MARKER);
   }
 
   static void delete(Path tree) throws IOException {

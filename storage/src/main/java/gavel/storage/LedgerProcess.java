@@ -44,7 +44,7 @@ public final class LedgerProcess implements AutoCloseable {
     server.setCold(true);
     server.logStalls();
     Thread.ofPlatform().name("core-watch").daemon().start(() -> watchCores(server));
-    Path scratch = config.dataDir().resolve("rehearsal");
+    Path scratch = DataFolder.rehearsalIn(config.dataDir());
     Runnable warmUp =
         () -> {
           if (founding || awaitLull(server)) {

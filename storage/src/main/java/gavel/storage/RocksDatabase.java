@@ -1,5 +1,6 @@
 package gavel.storage;
 
+import gavel.files.Folders;
 import gavel.ledger.disk.DamagedDiskException;
 import gavel.ledger.disk.Database;
 import java.io.IOException;
@@ -58,7 +59,7 @@ public final class RocksDatabase implements Database, AutoCloseable {
     this.options = options();
     this.unlogged = new WriteOptions().setDisableWAL(true);
     try {
-      this.db = RocksDB.open(options, folder.toString());
+      this.db = RocksDB.open(options, Folders.create(folder).toString());
     } catch (RocksDBException e) {
       // A missing file or a garbled CURRENT is damage too; a full disk is not.
       if (String.valueOf(e.getMessage()).contains("No such file")) {

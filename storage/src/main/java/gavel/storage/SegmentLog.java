@@ -1,10 +1,10 @@
 package gavel.storage;
 
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
+import gavel.files.Folders;
 import gavel.ledger.disk.DamagedDiskException;
 import gavel.ledger.disk.Wal;
 import gavel.protocol.disk.WalBatch;
@@ -52,7 +52,7 @@ public final class SegmentLog implements Wal, AutoCloseable {
   @Override
   public void replay(Consumer<WalBatch> reader) {
     try {
-      Files.createDirectories(folder);
+      Folders.create(folder);
       try (var files = Files.list(folder)) {
         for (Path file : files.sorted().toList()) {
           if (file.toString().endsWith(SEGMENT)) {
@@ -75,7 +75,7 @@ public final class SegmentLog implements Wal, AutoCloseable {
       while (segments.size() + spares.size() < SEGMENT_FILES) {
         spares.add(preallocate());
       }
-      sync(folder);
+      Folders.sync(folder);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -146,7 +146,7 @@ public final class SegmentLog implements Wal, AutoCloseable {
     }
     active = FileChannel.open(segment, CREATE, WRITE);
     segments.add(segment);
-    sync(folder);
+    Folders.sync(folder);
   }
 
   private Path preallocate() throws IOException {
@@ -165,12 +165,6 @@ public final class SegmentLog implements Wal, AutoCloseable {
   private static void write(FileChannel file, ByteBuffer bytes) throws IOException {
     while (bytes.hasRemaining()) {
       file.write(bytes);
-    }
-  }
-
-  static void sync(Path folder) throws IOException {
-    try (var entries = FileChannel.open(folder, READ)) {
-      entries.force(true);
     }
   }
 

@@ -2,6 +2,7 @@ package gavel.cli.operator;
 
 import gavel.cli.Failure;
 import gavel.directory.Shards;
+import gavel.files.Draft;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.BackupPart;
@@ -13,7 +14,6 @@ import gavel.protocol.directory.Pairs;
 import gavel.protocol.directory.Pull;
 import gavel.protocol.directory.ReplicaStatus;
 import gavel.protocol.directory.ShardRecord;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -46,20 +46,17 @@ public final class BackupCommand implements Callable<Integer> {
     if (Files.exists(file)) {
       throw new Failure(file + " already exists");
     }
-    Path draft = Files.createTempFile(file.toAbsolutePath().resolveSibling("."), ".backup", null);
-    try (Ledgers ledgers = target.connect();
-        var disk = new FileOutputStream(draft.toFile());
-        var out = new QuickGzip(disk)) {
-      long sales = write(ledgers, out);
-      out.finish();
-      disk.getFD().sync();
-      Files.move(draft, file);
-      spec.commandLine()
-          .getOut()
-          .printf("Backed up. Sales: %d, bytes: %,d.%n", sales, Files.size(file));
-    } finally {
-      Files.deleteIfExists(draft);
+    long sales;
+    try (var draft = new Draft(file)) {
+      try (Ledgers ledgers = target.connect();
+          var out = new QuickGzip(Files.newOutputStream(draft.path()))) {
+        sales = write(ledgers, out);
+      }
+      draft.create();
     }
+    spec.commandLine()
+        .getOut()
+        .printf("Backed up. Sales: %d, bytes: %,d.%n", sales, Files.size(file));
     return 0;
   }
 

@@ -1,0 +1,50 @@
+package gavel.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DataFolderTest {
+  private static final Set<PosixFilePermission> OPEN = PosixFilePermissions.fromString("rwxr-xr-x");
+
+  @TempDir Path root;
+
+  @Test
+  void anExistingFolderIsClosedToOtherUsers() throws IOException {
+    List<String> parts = List.of("", "log", "state", "damaged", "rehearsal");
+    for (String part : parts) {
+      Files.setPosixFilePermissions(Files.createDirectories(root.resolve(part)), OPEN);
+    }
+    new DataFolder(root).close();
+    assertPrivate(parts);
+  }
+
+  @Test
+  void whatIsMadeInASharedFolderIsPrivate() throws IOException {
+    Files.createDirectory(Files.setPosixFilePermissions(root, OPEN).resolve("another program's"));
+    RocksDatabase.loadLibrary();
+    try (var folder = new DataFolder(root)) {
+      folder.markDamaged("by the test");
+      folder.setAside();
+      new RocksDatabase(folder.state(), Runnable::run, _ -> {}).close();
+    }
+    assertPrivate(List.of("log", "state", "damaged"));
+    assertThat(Files.getPosixFilePermissions(root)).isEqualTo(OPEN);
+  }
+
+  private void assertPrivate(List<String> parts) throws IOException {
+    for (String part : parts) {
+      assertThat(Files.getPosixFilePermissions(root.resolve(part)))
+          .as(part)
+          .isEqualTo(PosixFilePermissions.fromString("rwx------"));
+    }
+  }
+}
