@@ -72,6 +72,12 @@ public final class SavedState {
     }
   }
 
+  /** Drops the entries up to one that the host has applied. No save may follow. */
+  public void startAfter(long applied) {
+    log.open(applied);
+    log.compact(applied);
+  }
+
   /**
    * Declares that the disk may have forgotten a sync, so that the replica starts unproven. Its
    * first save records that: until then, no witness may speak for this disk.

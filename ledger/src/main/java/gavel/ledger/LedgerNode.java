@@ -63,7 +63,7 @@ public final class LedgerNode implements Link.Listener {
       SettlementSink accounts) {
     this.name = settings.name();
     this.loop = loop;
-    var recovered = new Recovered(name, disk);
+    var recovered = new Recovered(name, disk, settings.logMemoryBytes());
     LOG.atInfo()
         .addKeyValue("replicas", recovered.shards().size())
         .addKeyValue("witnessed", recovered.trusted())

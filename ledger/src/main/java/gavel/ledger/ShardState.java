@@ -15,7 +15,7 @@ import java.util.List;
 /** What one replica has applied: a state machine over a space, and how far it has got. */
 final class ShardState {
   /** The key of the {@link Applied} record in every space. */
-  static final byte[] APPLIED = {0};
+  static final byte[] APPLIED = Space.APPLIED.toByteArray();
 
   private final Space space;
   private final StateMachine machine;

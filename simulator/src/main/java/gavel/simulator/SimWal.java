@@ -62,6 +62,11 @@ final class SimWal implements Wal {
   }
 
   @Override
+  public long footprint(WalBatch batch) {
+    return batch.getSerializedSize() + 512L;
+  }
+
+  @Override
   public void keepNewest(int segments) {
     segmentsToKeep = segments;
     if (!contents.lastIsUnsynced) {
