@@ -182,7 +182,9 @@ public final class RocksDatabase implements Database, AutoCloseable {
   }
 
   private void flushNow() {
-    try (var wait = new FlushOptions().setWaitForFlush(true)) {
+    // By default a flush first waits for compaction to catch up, while the log grows untrimmed.
+    // This way RocksDB slows its writes instead, which the node answers by taking less work.
+    try (var wait = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
       db.flush(wait);
     } catch (RocksDBException e) {
       throw failure(e);

@@ -1,7 +1,7 @@
 package gavel.storage;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
+import static java.nio.channels.FileChannel.MapMode.READ_ONLY;
+import static java.nio.file.StandardOpenOption.READ;
 import static java.util.Objects.requireNonNull;
 
 import gavel.files.Folders;
@@ -10,6 +10,8 @@ import gavel.ledger.disk.Wal;
 import gavel.protocol.disk.WalBatch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -29,48 +31,65 @@ public final class SegmentLog implements Wal, AutoCloseable {
   private static final String SEGMENT = ".segment";
   private static final String SPARE = ".spare";
   private static final int SEGMENT_FILES = 3;
-  private static final int BUFFER_BYTES = 1 << 20;
 
   private final Path folder;
   private final long segmentBytes;
   private final Executor loop;
+  private final SegmentFile.Opener files;
   private final Worker worker;
   private final Deque<Path> segments = new ArrayDeque<>();
   private final Deque<Path> spares = new ArrayDeque<>();
-  private final ByteBuffer buffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
-  private @Nullable FileChannel active;
+  private final FrameWriter frames = new FrameWriter();
+  private @Nullable SegmentFile active;
+  private long end;
   private long nextSequence = 1;
 
   /** Opens the log in a folder, preallocating files of {@code segmentBytes} if it is new. */
   public SegmentLog(Path folder, long segmentBytes, Executor loop, Consumer<Throwable> onFailure) {
+    this(folder, segmentBytes, loop, onFailure, SegmentFile::new);
+  }
+
+  SegmentLog(
+      Path folder,
+      long segmentBytes,
+      Executor loop,
+      Consumer<Throwable> onFailure,
+      SegmentFile.Opener files) {
     this.folder = folder;
     this.segmentBytes = segmentBytes;
     this.loop = loop;
+    this.files = files;
     this.worker = new Worker("log-sync", onFailure);
   }
 
   @Override
   public void replay(Consumer<WalBatch> reader) {
     try {
-      Folders.create(folder);
-      try (var files = Files.list(folder)) {
-        for (Path file : files.sorted().toList()) {
+      try (var names = Files.list(Folders.create(folder))) {
+        for (Path file : names.sorted().toList()) {
           if (file.toString().endsWith(SEGMENT)) {
             segments.add(file);
           } else if (file.toString().endsWith(SPARE)) {
             spares.add(file);
+            shrinkIfOvergrown(file);
           }
         }
       }
-      int end = 0;
+      long lastFrame = 0;
       for (Path segment : segments) {
-        end = replay(segment, reader);
+        // Mapped, so that the heap holds one batch at a time however long the file is.
+        try (var file = FileChannel.open(segment, READ);
+            var mapping = Arena.ofConfined()) {
+          lastFrame = replay(segment, file.map(READ_ONLY, 0, file.size(), mapping), reader);
+        }
       }
       if (!segments.isEmpty()) {
         // Even a segment whose first frame was torn is resumed: any batch may start a segment
         // that has an older one before it, and a log's very first batch has a checkpoint.
-        active = FileChannel.open(segments.getLast(), WRITE).position(end);
-        active.force(false);
+        active = files.open(segments.getLast());
+        // A failed sync leaves its pages readable and marked clean, so another would skip them.
+        frames.rewrite(active, lastFrame, end);
+        active.sync();
       }
       while (segments.size() + spares.size() < SEGMENT_FILES) {
         spares.add(preallocate());
@@ -81,44 +100,48 @@ public final class SegmentLog implements Wal, AutoCloseable {
     }
   }
 
-  /** Returns the offset at which the segment's frames end. */
-  private int replay(Path segment, Consumer<WalBatch> reader) throws IOException {
+  /** Finds the {@link #end} of the segment's frames, and returns where the last one starts. */
+  private long replay(Path segment, MemorySegment bytes, Consumer<WalBatch> reader)
+      throws IOException {
     long first = Long.parseLong(segment.getFileName().toString().replace(SEGMENT, ""));
     if (!segment.equals(segments.getFirst()) && first != nextSequence) {
       throw new DamagedDiskException("the log lacks batch " + nextSequence + " before " + segment);
     }
     nextSequence = first;
-    var bytes = ByteBuffer.wrap(Files.readAllBytes(segment));
-    int end = 0;
+    end = 0;
+    long lastFrame = 0;
     Frame frame;
     while ((frame = Frame.read(bytes, end)) != null && frame.sequence() == nextSequence) {
       reader.accept(WalBatch.parseFrom(frame.payload().duplicate()));
       nextSequence++;
+      lastFrame = end;
       end += frame.size();
     }
-    for (int offset = end; offset < bytes.limit(); offset += Frame.SECTOR) {
+    for (long offset = end; offset < bytes.byteSize(); offset += Frame.SECTOR) {
       frame = Frame.read(bytes, offset);
       if (frame != null && frame.sequence() >= nextSequence) {
         throw new DamagedDiskException("bad checksum at byte " + end + " of " + segment);
       }
     }
-    return end;
+    return lastFrame;
   }
 
   @Override
   public void append(WalBatch batch, Runnable synced) {
     worker.submit(
         () -> {
-          if (batch.hasCheckpoint() && (active == null || active.position() > 0)) {
+          if (batch.hasCheckpoint() && (active == null || end > 0)) {
             startSegment();
           }
-          var frame = new Frame(nextSequence++, ByteBuffer.wrap(batch.toByteArray()));
-          var out = frame.size() <= BUFFER_BYTES ? buffer : ByteBuffer.allocate(frame.size());
-          frame.encode(out);
-          write(requireNonNull(active), out);
-          active.force(false);
+          end = frames.write(requireNonNull(active), end, nextSequence++, batch);
+          active.sync();
           loop.execute(synced);
         });
+  }
+
+  @Override
+  public long footprint(WalBatch batch) {
+    return FrameWriter.end(0, batch);
   }
 
   @Override
@@ -129,11 +152,27 @@ public final class SegmentLog implements Wal, AutoCloseable {
             Path oldest = segments.removeFirst();
             if (spares.size() < SEGMENT_FILES) {
               spares.add(Files.move(oldest, folder.resolve(oldest.getFileName() + SPARE)));
+              shrinkIfOvergrown(spares.getLast());
             } else {
               Files.delete(oldest);
             }
+            if (segments.size() > count) {
+              // A power cut may bring trimmed segments back, but must leave no gap among them.
+              Folders.sync(folder);
+            }
           }
         });
+  }
+
+  /** Such a file would keep its room for good, and each start would search it to its end. */
+  private void shrinkIfOvergrown(Path spare) throws IOException {
+    if (Files.size(spare) > 2 * segmentBytes) {
+      // Or a power cut could bring it back as a segment, cut short.
+      Folders.sync(folder);
+      try (SegmentFile file = files.open(spare)) {
+        file.truncate(segmentBytes);
+      }
+    }
   }
 
   private void startSegment() throws IOException {
@@ -144,28 +183,23 @@ public final class SegmentLog implements Wal, AutoCloseable {
     if (active != null) {
       active.close();
     }
-    active = FileChannel.open(segment, CREATE, WRITE);
+    active = files.open(segment);
+    end = 0;
     segments.add(segment);
     Folders.sync(folder);
   }
 
   private Path preallocate() throws IOException {
     Path spare = Files.createTempFile(folder, "new", SPARE);
-    try (var file = FileChannel.open(spare, WRITE)) {
+    try (SegmentFile file = files.open(spare)) {
       // Page-sized writes keep the page cache's folios small, and a sync writes whole folios.
-      var zeros = ByteBuffer.allocateDirect(4096);
-      while (file.position() < segmentBytes) {
-        write(file, zeros.clear());
+      var zeros = ByteBuffer.allocateDirect(FrameWriter.PAGE);
+      for (long offset = 0; offset < segmentBytes; offset += FrameWriter.PAGE) {
+        file.write(zeros.clear(), offset);
       }
-      file.force(true);
+      file.sync();
     }
     return spare;
-  }
-
-  private static void write(FileChannel file, ByteBuffer bytes) throws IOException {
-    while (bytes.hasRemaining()) {
-      file.write(bytes);
-    }
   }
 
   @Override

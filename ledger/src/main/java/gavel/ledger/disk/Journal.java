@@ -11,13 +11,23 @@ import java.util.random.RandomGenerator;
 /**
  * Syncs the saves of all a node's shards together: whatever arrived during one sync goes in the
  * next. After each segment's worth it writes a checkpoint, and trims the log once the state
- * database is durable that far.
+ * database is durable that far. If the database is slow to get there, the log waits for it.
  */
 public final class Journal {
   /** The segment before the newest stays, so a restarted owner can still feed a lagging replica. */
   private static final int KEPT_SEGMENTS = 2;
 
-  private static final int SECTOR = 512;
+  /** With this much logged while a trim waits for the database, the node takes no new work. */
+  private static final long BUSY_BYTES = 64L << 20;
+
+  /** With this much it syncs no more, since a restart may have to hold it all in memory. */
+  private static final long MAX_BYTES = 96L << 20;
+
+  /** A checkpoint repeats every entry that is not applied yet. Above this size that must pay. */
+  private static final long LARGE_CHECKPOINT_BYTES = 16L << 20;
+
+  /** A checkpoint that was put off is tried again after this much more log. */
+  private static final long RETRY_BYTES = 1L << 20;
 
   private final String node;
   private final Disk disk;
@@ -27,6 +37,8 @@ public final class Journal {
   private WalBatch.Builder next = WalBatch.newBuilder();
   private List<Runnable> waiting = new ArrayList<>();
   private long bytesSinceCheckpoint;
+  private long checkpointDue;
+  private long bytesWhileTrimming;
   private boolean syncing;
   private boolean trimming;
   private long syncs;
@@ -43,6 +55,7 @@ public final class Journal {
     this.spaces = spaces;
     this.random = random;
     this.segmentBytes = segmentBytes;
+    checkpointDue = segmentBytes;
     bytesSinceCheckpoint =
         recovered.checkpointed() ? recovered.bytesSinceCheckpoint() : segmentBytes;
   }
@@ -65,15 +78,11 @@ public final class Journal {
    * been added: the witness will speak for all of them.
    */
   public void sync(Supplier<List<ShardSave>> checkpoints) {
-    if (syncing || waiting.isEmpty()) {
+    if (isSyncing() || waiting.isEmpty()) {
       return;
     }
-    if (bytesSinceCheckpoint >= segmentBytes && !trimming) {
-      next.setCheckpoint(
-          Checkpoint.newBuilder()
-              .setFormat(Recovered.FORMAT)
-              .setNode(node)
-              .addAllReplicas(checkpoints.get()));
+    if (bytesSinceCheckpoint >= checkpointDue && !trimming) {
+      considerCheckpoint(checkpoints.get());
     }
     WalBatch batch = next.setMark(random.nextLong() | 1).build();
     List<Runnable> waiters = waiting;
@@ -84,9 +93,25 @@ public final class Journal {
     disk.wal().append(batch, () -> synced(batch, waiters));
   }
 
-  /** Whether a sync is under way. */
+  private void considerCheckpoint(List<ShardSave> replicas) {
+    Checkpoint checkpoint =
+        Checkpoint.newBuilder()
+            .setFormat(Recovered.FORMAT)
+            .setNode(node)
+            .addAllReplicas(replicas)
+            .build();
+    if (checkpoint.getSerializedSize()
+        > Math.max(LARGE_CHECKPOINT_BYTES, bytesSinceCheckpoint / 2)) {
+      checkpointDue = bytesSinceCheckpoint + RETRY_BYTES;
+    } else {
+      checkpointDue = segmentBytes;
+      next.setCheckpoint(checkpoint);
+    }
+  }
+
+  /** Whether a sync is under way, or held up by the database. Either is the disk's delay. */
   public boolean isSyncing() {
-    return syncing;
+    return syncing || bytesWhileTrimming > MAX_BYTES;
   }
 
   /** The syncs finished since the node started. */
@@ -98,19 +123,27 @@ public final class Journal {
     disk.witness().write(batch.getMark());
     syncing = false;
     syncs++;
+    if (trimming) {
+      setBytesWhileTrimming(bytesWhileTrimming + batch.getSerializedSize());
+    }
     if (batch.hasCheckpoint()) {
       trimming = true;
       spaces.makeDurable(
           () -> {
             disk.wal().keepNewest(KEPT_SEGMENTS);
             trimming = false;
+            setBytesWhileTrimming(0);
           });
     }
     waiters.forEach(Runnable::run);
   }
 
-  /** At least the room that a batch takes in a segment. */
-  static long footprint(WalBatch batch) {
-    return (long) batch.getSerializedSize() + SECTOR;
+  private void setBytesWhileTrimming(long bytes) {
+    bytesWhileTrimming = bytes;
+    spaces.setFlushOverdue(bytes > BUSY_BYTES);
+  }
+
+  private long footprint(WalBatch batch) {
+    return disk.wal().footprint(batch);
   }
 }

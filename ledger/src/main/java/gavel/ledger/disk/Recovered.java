@@ -17,6 +17,8 @@ public final class Recovered {
   public record Shard(SavedState state, long space) {}
 
   private final String node;
+  private final Wal wal;
+  private final ReplayBudget budget;
   private final long witnessed;
   private final SortedMap<Integer, Shard> shards = new TreeMap<>();
   private long lastMark;
@@ -24,11 +26,18 @@ public final class Recovered {
   private boolean checkpointed;
   private long bytesSinceCheckpoint;
 
-  /** Reads the log. Unless it holds the batch that the witness names, every replica is unproven. */
-  public Recovered(String node, Disk disk) {
+  /**
+   * Reads the log. Unless it holds the batch that the witness names, every replica is unproven.
+   *
+   * @param memoryBytes how much to keep of entries that the database has already applied
+   */
+  public Recovered(String node, Disk disk, long memoryBytes) {
     this.node = node;
+    this.wal = disk.wal();
+    this.budget = new ReplayBudget(disk.database(), memoryBytes);
     this.witnessed = disk.witness().read();
-    disk.wal().replay(this::read);
+    wal.replay(this::read);
+    shards.values().forEach(budget::dropEmptied);
     if (!checkpointed && bytesSinceCheckpoint > 0) {
       throw new DamagedDiskException("the log has lost its first segment");
     }
@@ -60,7 +69,7 @@ public final class Recovered {
   private void read(WalBatch batch) {
     lastMark = batch.getMark();
     trusted |= batch.getMark() == witnessed;
-    bytesSinceCheckpoint += Journal.footprint(batch);
+    bytesSinceCheckpoint += wal.footprint(batch);
     if (checkpointed) {
       batch.getSavesList().forEach(this::fold);
     }
@@ -87,7 +96,7 @@ public final class Recovered {
   private void fold(ShardSave save) {
     Shard known = shards.get(save.getShard());
     SavedState state = known == null ? SavedState.empty() : known.state();
-    state.fold(save.getSave());
+    state.fold(budget.fit(save));
     shards.put(save.getShard(), new Shard(state, save.getSpace()));
   }
 }

@@ -1,11 +1,15 @@
 package gavel.ledger.disk;
 
+import com.google.protobuf.ByteString;
 import gavel.ports.Store;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** One space of the database, with the changes that have not reached it yet held in memory. */
 public final class Space implements Store {
+  /** The key under which a shard's space says how far it has applied its log. */
+  public static final ByteString APPLIED = ByteString.copyFrom(new byte[] {0});
+
   private final long id;
   private final Database database;
   private final Spaces spaces;

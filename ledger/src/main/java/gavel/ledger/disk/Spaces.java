@@ -30,6 +30,7 @@ public final class Spaces {
   private long undurableBytes;
   private boolean localChanged;
   private boolean writeUnderWay;
+  private boolean flushOverdue;
 
   /** Deletes every space but {@link #LOCAL} and those in use: the rest were left by a crash. */
   public Spaces(Loop loop, Database database, List<Long> inUse) {
@@ -83,7 +84,12 @@ public final class Spaces {
 
   /** Whether the database is so far behind that new work should wait. */
   public boolean isBehind() {
-    return waitingBytes > BUSY_BYTES;
+    return waitingBytes > BUSY_BYTES || flushOverdue;
+  }
+
+  /** Says whether the log has grown long while it waits for {@link #makeDurable}. */
+  void setFlushOverdue(boolean overdue) {
+    flushOverdue = overdue;
   }
 
   void changed(Space space, boolean first, int bytes) {

@@ -19,6 +19,9 @@ public interface Wal {
    */
   void append(WalBatch batch, Runnable synced);
 
+  /** The room that a batch takes in a segment. */
+  long footprint(WalBatch batch);
+
   /** Drops all but the newest segments, after the append in progress. */
   void keepNewest(int segments);
 }

@@ -1,0 +1,68 @@
+package gavel.ledger.disk;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import gavel.protocol.disk.Applied;
+import gavel.protocol.disk.ShardSave;
+import gavel.protocol.raft.Entry;
+import gavel.protocol.raft.Save;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Limits the memory that a replay spends on entries which the database has already applied, and
+ * which only a lagging replica could want. Past the limit they are emptied as they are read, and
+ * dropped at the end: until then a later save may replace them, or need their terms.
+ */
+final class ReplayBudget {
+  private final Database database;
+  private final Map<Long, Long> appliedBySpace = new HashMap<>();
+  private final Set<Long> emptiedSpaces = new HashSet<>();
+  private long room;
+
+  ReplayBudget(Database database, long bytes) {
+    this.database = database;
+    this.room = bytes;
+  }
+
+  /** The save, without the commands that are neither needed nor affordable. */
+  Save fit(ShardSave logged) {
+    long applied = applied(logged.getSpace());
+    Save.Builder save = logged.getSave().toBuilder();
+    for (int i = 0; i < save.getEntriesCount() && save.getEntries(i).getIndex() <= applied; i++) {
+      Entry entry = save.getEntries(i);
+      room -= entry.getSerializedSize();
+      if (room < 0 && entry.hasCommand()) {
+        save.setEntries(i, entry.toBuilder().clearCommand());
+        emptiedSpaces.add(logged.getSpace());
+      }
+    }
+    return save.build();
+  }
+
+  /**
+   * Call for each shard after its last save. A log that its state does not fit is left as it is.
+   */
+  void dropEmptied(Recovered.Shard shard) {
+    long applied = applied(shard.space());
+    if (emptiedSpaces.contains(shard.space())
+        && shard.state().baseIndex() < applied
+        && applied <= shard.state().lastIndex()) {
+      shard.state().startAfter(applied);
+    }
+  }
+
+  private long applied(long space) {
+    return appliedBySpace.computeIfAbsent(space, this::readApplied);
+  }
+
+  private long readApplied(long space) {
+    byte[] saved = database.get(space, Space.APPLIED.toByteArray());
+    try {
+      return saved == null ? 0 : Applied.parseFrom(saved).getIndex();
+    } catch (InvalidProtocolBufferException e) {
+      throw new DamagedDiskException("space " + space + " has an unreadable applied index", e);
+    }
+  }
+}

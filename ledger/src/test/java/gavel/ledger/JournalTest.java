@@ -1,0 +1,77 @@
+package gavel.ledger;
+
+import static gavel.ledger.ScriptedDisk.MEBIBYTE;
+import static gavel.ledger.ScriptedDisk.NODE;
+import static gavel.ledger.ScriptedDisk.entries;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.ledger.disk.Journal;
+import gavel.ledger.disk.Recovered;
+import gavel.ledger.disk.Spaces;
+import gavel.protocol.disk.ShardSave;
+import gavel.protocol.disk.WalBatch;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class JournalTest {
+  private final ScriptedDisk disk = new ScriptedDisk();
+  private final StillLoop loop = new StillLoop();
+  private final Spaces spaces = new Spaces(loop, disk, List.of());
+  private final Journal journal =
+      new Journal(
+          NODE,
+          disk.disk(),
+          new Recovered(NODE, disk.disk(), 0),
+          spaces,
+          new SplittableRandom(1),
+          16 * MEBIBYTE);
+  private List<ShardSave> unapplied = List.of();
+  private int added;
+  private int synced;
+
+  @Test
+  void aFlushThatNeverEndsStopsNewWorkAndThenTheLog() {
+    log(1 + 64);
+    assertThat(spaces.isBehind()).isFalse();
+    log(1);
+    assertThat(spaces.isBehind()).isTrue();
+    assertThat(journal.isSyncing()).isFalse();
+
+    log(175);
+    assertThat(synced).isEqualTo(1 + 97);
+    assertThat(journal.isSyncing()).as("the wait counts as a stalled disk").isTrue();
+
+    finishFlush();
+    log(1);
+    assertThat(synced).isEqualTo(added);
+    assertThat(disk.batches.getLast().hasCheckpoint()).isTrue();
+    assertThat(spaces.isBehind()).isFalse();
+  }
+
+  @Test
+  void aCheckpointWaitsWhileItWouldCopyMostOfTheLog() {
+    log(1);
+    finishFlush();
+    unapplied = List.of(entries(1, 1, 100));
+    log(100);
+    assertThat(disk.batches).filteredOn(WalBatch::hasCheckpoint).hasSize(1);
+
+    unapplied = List.of(entries(1, 60, 100));
+    log(3);
+    assertThat(disk.batches).filteredOn(WalBatch::hasCheckpoint).hasSize(2);
+  }
+
+  private void log(int mebibytes) {
+    for (int i = 0; i < mebibytes; i++) {
+      added++;
+      journal.add(entries(1, added, added), () -> synced++);
+      journal.sync(() -> unapplied);
+    }
+  }
+
+  private void finishFlush() {
+    loop.lastScheduled.run();
+    disk.flushes.removeFirst().run();
+  }
+}
