@@ -13,14 +13,16 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import picocli.CommandLine;
 import tools.jackson.databind.JsonNode;
 
 /** Opens the data that each release left on disk, as made by {@code src/test/stored/write}. */
@@ -31,9 +33,7 @@ class StoredDataIT {
   @TempDir Path dir;
 
   static List<Path> archives() throws IOException {
-    try (var files = Files.list(Path.of("src/test/stored"))) {
-      return files.filter(file -> file.toString().endsWith(".tar.gz")).sorted().toList();
-    }
+    return StoredArchives.in("src/test/stored");
   }
 
   @AfterEach
@@ -44,21 +44,8 @@ class StoredDataIT {
   @ParameterizedTest
   @MethodSource("archives")
   void lotsKeysAndSettlementsAreAllThere(Path archive) throws Exception {
-    Run.of(Run.command(Path.of("tar"), "-xf", archive, "-C", dir)).succeeded();
-    int port = FreePorts.range();
-    gavel(
-            "up",
-            "--dir",
-            dir,
-            "--port",
-            port,
-            "--ledgers=1",
-            "--gateways=1",
-            "--no-demo",
-            "--detach")
-        .succeeded();
-    ClusterFile cluster =
-        CommandLine.populateCommand(new ClusterFolder(), "--dir", dir.toString()).read();
+    ClusterFile cluster = StoredArchives.start(archive, dir);
+    noOtherUserCanReadTheData();
     var staff = new PatientApi(cluster.gateways().getFirst(), cluster.staffToken());
     var accounts = new PatientApi(cluster.accounts(), cluster.staffToken());
 
@@ -92,6 +79,14 @@ class StoredDataIT {
     // Version 0.1.0 saved an import in one step.
     if (Files.exists(dir.resolve("staged.json"))) {
       onlyTheCommittedImportIsSaved(staff);
+    }
+  }
+
+  /** These releases left it open to all. */
+  private void noOtherUserCanReadTheData() throws IOException {
+    for (String name : List.of("data", "data/ledger-1", "data/accounts", "logs/ledger-1.log")) {
+      Set<PosixFilePermission> mode = Files.getPosixFilePermissions(dir.resolve(name));
+      assertThat(PosixFilePermissions.toString(mode)).as(name).endsWith("------");
     }
   }
 
