@@ -9,8 +9,8 @@ sync, and knowing at a restart whether its end is a torn write or lost data.
 ## The segment files
 
 **Frames.** One sync writes one frame, with the saves of all the node's shards: a CRC-32C, a magic number, a length, a
-sequence number and the batch. It is padded to 512 bytes, so a torn write cannot reach a sector that an earlier, already
-acknowledged frame uses. The magic number is not valid UTF-8, so a bidder's text cannot pass for a frame.
+sequence number and the batch. It is padded [to the end of its page](log-safety.md#frames-that-shared-a-page), so a torn
+write cannot reach an earlier, already acknowledged frame. The magic number is not valid UTF-8, so a bidder's text cannot pass for a frame.
 
 **Recycling.** Throwaway prototypes measured before the build put a 4 KB append with `fdatasync` at 0.8-1.3 ms on small
 VMs, and overwriting preallocated space at 0.13-0.31 ms, since that needs no commit of the file system's journal. So a new
@@ -39,7 +39,7 @@ checker with no fault, with `kill-owner` and with `kill-all`. The damaged-disk f
 
 ## Runs
 
-At commit b2dc1cc, on an otherwise idle VM with 32 EPYC hyperthreads that held every node and the load tool. The sides
+At commit b2dc1cc, when frames were padded to 512 bytes, on an otherwise idle VM with 32 EPYC hyperthreads that held every node and the load tool. The sides
 alternated, segments first, with fresh clusters and seeds. No run had a violation or an unanswered bid.
 
 3,000 appends, one at a time, in three rounds (`experiments/rocks-log/run appends`):
