@@ -1,6 +1,6 @@
 # Private and durable files
 
-**Problem.** Only the secrets, backups and the log's segments were created with mode 0600. Everything else took the umask,
+**Problem.** Only the secrets, `cluster.json`, backups and the log's segments were created with mode 0600. Everything else took the umask,
 which is 022 under systemd, so any local user could read maximums from RocksDB's table files and buyers from
 `accounts.db`. The stored archives of 0.1.0 show those modes. Backups, secrets and `cluster.json` were synced and renamed,
 but their folder was not synced, so a power cut could take back a command that had succeeded.

@@ -1,6 +1,7 @@
 package gavel.files;
 
 import static java.nio.file.StandardOpenOption.READ;
+import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -26,7 +27,7 @@ public final class Folders {
   /** Makes a folder and its parents, where they are missing. */
   public static Path create(Path folder) throws IOException {
     if (!Files.isDirectory(folder)) {
-      Path parent = create(folder.toAbsolutePath().getParent());
+      Path parent = create(requireNonNull(folder.toAbsolutePath().getParent()));
       Files.createDirectories(folder, PosixFilePermissions.asFileAttribute(OWNER));
       sync(parent);
     }
