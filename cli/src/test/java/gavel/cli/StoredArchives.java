@@ -21,9 +21,15 @@ final class StoredArchives {
   /** Unpacks an archive, and starts a cluster on it. */
   static ClusterFile start(Path archive, Path dir) throws Exception {
     Run.of(Run.command(Path.of("tar"), "-xf", archive, "-C", dir)).succeeded();
+    var folder = CommandLine.populateCommand(new ClusterFolder(), "--dir", dir.toString());
     String port = "--port=" + FreePorts.range();
-    gavel("up", "--dir", dir, port, "--ledgers=1", "--gateways=1", "--no-demo", "--detach")
-        .succeeded();
-    return CommandLine.populateCommand(new ClusterFolder(), "--dir", dir.toString()).read();
+    var plan =
+        CommandLine.populateCommand(
+            new ClusterPlan(), port, "--ledgers=1", "--gateways=1", "--no-demo");
+    // As a restart, which unlike a founding does not wait for the ledger to warm up.
+    Secrets.generate(folder.secretsFile());
+    folder.write(plan.applyTo(folder, null).asFormed());
+    gavel("up", "--dir", dir, "--detach").succeeded();
+    return folder.read();
   }
 }
