@@ -1,5 +1,6 @@
 package gavel.storage;
 
+import gavel.files.Folders;
 import gavel.ledger.disk.DamagedDiskException;
 import gavel.ledger.disk.Database;
 import java.io.IOException;
@@ -58,7 +59,7 @@ public final class RocksDatabase implements Database, AutoCloseable {
     this.options = options();
     this.unlogged = new WriteOptions().setDisableWAL(true);
     try {
-      this.db = RocksDB.open(options, folder.toString());
+      this.db = RocksDB.open(options, Folders.create(folder).toString());
     } catch (RocksDBException e) {
       // A missing file or a garbled CURRENT is damage too; a full disk is not.
       if (String.valueOf(e.getMessage()).contains("No such file")) {
@@ -181,7 +182,9 @@ public final class RocksDatabase implements Database, AutoCloseable {
   }
 
   private void flushNow() {
-    try (var wait = new FlushOptions().setWaitForFlush(true)) {
+    // By default a flush first waits for compaction to catch up, while the log grows untrimmed.
+    // This way RocksDB slows its writes instead, which the node answers by taking less work.
+    try (var wait = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
       db.flush(wait);
     } catch (RocksDBException e) {
       throw failure(e);
