@@ -12,10 +12,11 @@
  *          STANDERS, VICTIMS (the sets that may stand and may fail; everyone if undefined),
  *          ONE_ORDER (a survey is answered from the highest replica down, and in no other order),
  *          CHANGES (allow promotion, removal and tombstones),
- *          WITNESS (replica 0's disk is copied and swapped, and a witness judges it).
+ *          WITNESS (replica 0's disk is copied and swapped, and a witness judges it),
+ *          VOUCH (an operator names each wiped disk as lost, so a survey may end without it).
  * Broken rules, each of which must fail:
  *          NO_RECOVERY, UNSPENT_VOTE, EARLY_READMIT, ASK_QUORUM, ASK_ONCE, OVERLAPPING_CHANGES,
- *          WITNESS_INDEX, WITNESS_COUNT.
+ *          WITNESS_INDEX, WITNESS_COUNT, WAIVE_ANY.
  */
 
 #define BIT(i) (1 << (i))
@@ -291,8 +292,13 @@ inline ask(n) {
 }
 
 #define ASKED entry[r[ME].best].members
-#ifdef ASK_QUORUM
+#if defined(ASK_QUORUM)
 #define ENOUGH QUORUM(r[ME].heard & ~BIT(ME), ASKED)
+#elif defined(WAIVE_ANY)
+#define ENOUGH (damaged != 0 || (ASKED & ~r[ME].heard) == 0)
+#elif defined(VOUCH)
+/* A vouch comes after the loss and starts the rounds again, which restart() has done. */
+#define ENOUGH ((ASKED & ~r[ME].heard & ~damaged) == 0)
 #else
 #define ENOUGH ((ASKED & ~r[ME].heard) == 0)
 #endif

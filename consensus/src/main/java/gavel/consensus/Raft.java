@@ -5,6 +5,7 @@ import gavel.protocol.raft.Entry;
 import gavel.protocol.raft.Membership;
 import gavel.protocol.raft.RaftMessage;
 import gavel.protocol.raft.Save;
+import gavel.protocol.raft.Waiver;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Function;
@@ -137,17 +138,22 @@ public final class Raft {
   }
 
   /**
-   * The operator's word that the members which do not answer hold nothing that the others lack. An
-   * unproven replica with no leader then recovers from those that do, in two election timeouts.
+   * Takes the operator's word that some disks are lost. An unproven replica with no leader then
+   * recovers from all the others, in two election timeouts. The word lapses unless it is repeated.
    *
    * @return false if the replica is not recovering, and so has no use for it
    */
-  public boolean vouch() {
+  public boolean vouch(Waiver waiver) {
     if (replica.conduct() instanceof Recovering recovering) {
-      recovering.vouch();
+      recovering.vouch(waiver);
       return true;
     }
     return false;
+  }
+
+  /** The members that a survey is waiting for, other than those vouched to be lost. */
+  public List<String> awaited() {
+    return replica.conduct() instanceof Recovering recovering ? recovering.awaited() : List.of();
   }
 
   /**

@@ -10,7 +10,9 @@ import gavel.protocol.raft.Position;
 import gavel.protocol.raft.RaftMessage;
 import gavel.protocol.raft.Survey;
 import gavel.protocol.raft.SurveyReply;
+import gavel.protocol.raft.Waiver;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -42,6 +44,9 @@ final class Recovering implements Conduct {
           .thenComparing(answer -> !answer.holdings().getIsTombstone())
           .thenComparing(Answer::knowsMembers);
 
+  /** In election timeouts. A command that has given up must not take effect some other day. */
+  private static final int WAIVER_LIFE = 30;
+
   private final Replica replica;
   private final RaftLog log;
   // An old disk may name the wrong members, so anyone who is mentioned or who asks is asked too.
@@ -50,8 +55,9 @@ final class Recovering implements Conduct {
   private Map<String, Answer> answers = new TreeMap<>();
   private long round;
   private long nextAsk;
-  private boolean vouched;
-  // For a vouched round, or for the donor's next reply.
+  private Waiver waiver = Waiver.getDefaultInstance();
+  private long waiverEnds;
+  // For a lost member's answer, or for the donor's next reply.
   private long deadline;
   private @Nullable Answer donor;
   private long fetched;
@@ -72,11 +78,19 @@ final class Recovering implements Conduct {
     tick();
   }
 
-  void vouch() {
-    if (!vouched) {
-      vouched = true;
+  /** The term rises first, so that whoever is proven or elected with this one's help takes it. */
+  void vouch(Waiver given) {
+    replica.observeTerm(given.getTerm());
+    waiverEnds = replica.now() + (long) WAIVER_LIFE * replica.settings.electionTicks();
+    if (!given.equals(waiver)) {
+      waiver = given;
+      contacts.addAll(given.getHoldersList());
       startRound();
     }
+  }
+
+  List<String> awaited() {
+    return silent(newest().last().getMembership()).stream().filter(name -> !isLost(name)).toList();
   }
 
   boolean isSurveying() {
@@ -97,6 +111,9 @@ final class Recovering implements Conduct {
 
   @Override
   public void tick() {
+    if (replica.now() >= waiverEnds) {
+      waiver = Waiver.getDefaultInstance();
+    }
     if (donor == null) {
       endRoundIfAnswered();
     } else if (replica.now() >= deadline) {
@@ -168,22 +185,43 @@ final class Recovering implements Conduct {
     return new Answer(replica.self, replica.settings.incarnation(), replica.holdings().build());
   }
 
-  private void endRoundIfAnswered() {
+  private Answer newest() {
     Answer newest = own();
-    answers.put(replica.self, newest);
     for (Answer answer : answers.values()) {
       if (USEFULNESS.compare(answer, newest) > 0) {
         newest = answer;
       }
     }
+    return newest;
+  }
+
+  private Set<String> silent(Membership members) {
+    Set<String> silent = new TreeSet<>(Members.all(members));
+    silent.addAll(waiver.getHoldersList());
+    silent.removeAll(answers.keySet());
+    silent.remove(replica.self);
+    return silent;
+  }
+
+  private boolean isLost(String name) {
+    return waiver.getLostList().contains(name);
+  }
+
+  /** A lost member has one timeout in which to answer, in case it has something after all. */
+  private boolean isAnswered(Membership members) {
+    return silent(members).stream().allMatch(name -> isLost(name) && replica.now() >= deadline);
+  }
+
+  private void endRoundIfAnswered() {
+    answers.put(replica.self, own());
+    Answer newest = newest();
     Membership members = newest.last().getMembership();
-    boolean waived = vouched && replica.now() >= deadline;
-    if (!newest.knowsMembers() || !(waived || answers.keySet().containsAll(Members.all(members)))) {
+    if (!newest.knowsMembers() || !isAnswered(members)) {
       return;
     }
     if (newest.holdings().getIsTombstone()
         || !Members.includes(members, replica.self)
-        || !(vouched || mostVotersRemember(members))) {
+        || !(mostVotersRemember(members) || quorumIsLost(members))) {
       // Nothing can be adopted yet. The next round waits for its turn.
       startRound();
     } else if (!sameIncarnations(members)) {
@@ -201,6 +239,11 @@ final class Recovering implements Conduct {
   private boolean mostVotersRemember(Membership members) {
     return Members.isQuorum(
         members, voter -> answers.containsKey(voter) && answers.get(voter).knowsMembers());
+  }
+
+  /** Whether the operator has named so many that a loss of commits is accepted. */
+  private boolean quorumIsLost(Membership members) {
+    return !Members.isQuorum(members, voter -> !isLost(voter));
   }
 
   private boolean sameIncarnations(Membership members) {

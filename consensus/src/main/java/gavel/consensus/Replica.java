@@ -205,7 +205,7 @@ final class Replica {
     }
   }
 
-  private void observeTerm(long seen) {
+  void observeTerm(long seen) {
     if (seen > term()) {
       update(state.toBuilder().setTerm(seen).clearVote());
       conduct.termRaised();

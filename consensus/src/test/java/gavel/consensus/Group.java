@@ -98,6 +98,13 @@ final class Group {
         .allMatch(m -> m.raft().proven() && m.raft().appliedIndex() == leader.lastIndex());
   }
 
+  void reboot(String names) {
+    for (String name : names(names)) {
+      machine(name).powerOff();
+      machine(name).start();
+    }
+  }
+
   void cutOneWay(String senders, String receivers) {
     names(senders).forEach(from -> names(receivers).forEach(to -> cuts.add(from + to)));
   }

@@ -50,6 +50,13 @@ final class History {
     }
   }
 
+  /** For a test that loses a quorum of disks. Each term must still have one leader. */
+  void forgetCommits() {
+    log.clear();
+    highestCommit = 0;
+    termOfHighestCommit = 0;
+  }
+
   long readAsked() {
     committedWhenRead.add(highestCommit);
     return committedWhenRead.size() - 1L;

@@ -40,7 +40,7 @@ class RecoveryTest {
   @Test
   void aLeaderReadmitsWithoutTheReplicaItself() {
     group.cut("AB", "C");
-    reboot("B");
+    group.reboot("B");
     group.run(HEARTBEAT_TICKS, "A");
     long read = group.read("A");
     long index = group.propose("A", "bid");
@@ -60,7 +60,7 @@ class RecoveryTest {
     commitWithoutC();
     group.machine("A").wipe();
     group.machine("B").powerOff();
-    reboot("AC");
+    group.reboot("AC");
     group.heal();
     group.run(5 * ELECTION_TICKS);
     assertThat(group.running()).noneMatch(machine -> machine.raft().proven());
@@ -76,30 +76,11 @@ class RecoveryTest {
     group.run(HEARTBEAT_TICKS);
     group.raft("B").compact(group.raft("B").appliedIndex());
     group.machine("A").wipe();
-    reboot("AC");
+    group.reboot("AC");
 
     assertRecoversWith("bid");
 
     assertThat(group.snapshotsInstalled).isEqualTo(2);
-  }
-
-  @Test
-  void aVouchRecoversFromThoseThatAnswer() {
-    commitWithoutC();
-    group.machine("A").crash();
-    reboot("BC");
-    group.heal();
-    group.run(5 * ELECTION_TICKS);
-    assertThat(group.leaders()).isEmpty();
-
-    // C alone is vouched for first, and still ends up with B's log.
-    assertThat(group.raft("C").vouch()).isTrue();
-    group.await(() -> group.raft("C").proven());
-    assertThat(group.raft("C").lastIndex()).isEqualTo(group.raft("B").lastIndex());
-    group.raft("B").vouch();
-
-    assertRecoversWith("bid");
-    assertThat(group.raft("B").vouch()).isFalse();
   }
 
   /** Against "catch up from enough peers, then vote". */
@@ -204,7 +185,7 @@ class RecoveryTest {
     group.machine("B").wipe();
     group.machine("C").wipe();
     group.machine("A").rollBack(oldDisk);
-    reboot("ABC");
+    group.reboot("ABC");
     group.cut("ABC", "DE");
 
     group.run(5 * ELECTION_TICKS);
@@ -240,7 +221,7 @@ class RecoveryTest {
 
   @Test
   void aReadmissionIsGoodForOneStartOnly() {
-    reboot("C");
+    group.reboot("C");
     group.delayed = packet -> packet.message().getHeartbeat().getReadmitted();
     group.cut("B", "C");
     group.await(() -> !group.network.isEmpty());
@@ -272,13 +253,6 @@ class RecoveryTest {
     group.machine("E").wipe();
     group.machine("E").start();
     group.raft("E").found(Group.names("ABCDE"));
-  }
-
-  private void reboot(String names) {
-    for (String name : Group.names(names)) {
-      group.machine(name).powerOff();
-      group.machine(name).start();
-    }
   }
 
   /** {@link History} fails the test if the new leader applies anything else in its place. */

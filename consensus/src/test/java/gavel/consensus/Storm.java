@@ -3,6 +3,7 @@ package gavel.consensus;
 import com.google.protobuf.ByteString;
 import gavel.consensus.Group.Packet;
 import gavel.protocol.raft.Membership;
+import gavel.protocol.raft.Waiver;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -32,6 +33,8 @@ final class Storm {
   private final Set<String> jammed = new TreeSet<>();
   // Disks that have lost data and not yet made up for it: never more than a minority.
   private final Set<String> damaged = new TreeSet<>();
+  // Those of them that an operator names as lost. They stay down until the storm is over.
+  private final Set<String> lost = new TreeSet<>();
   private int commands;
   private int disksDamaged;
 
@@ -84,6 +87,13 @@ final class Storm {
     sometimes(10, Machine::checkpoint);
   }
 
+  /** Adds machines that are destroyed, and an operator who vouches at any moment after that. */
+  Storm withVouching() {
+    always(2, this::destroy);
+    always(60, this::vouch);
+    return this;
+  }
+
   private void always(int weight, Consumer<Machine> act) {
     actions.add(new Action(weight, act));
   }
@@ -98,7 +108,7 @@ final class Storm {
       Machine machine = group.machine(anyName());
       if (machine.isUp()) {
         draw(random.nextInt(total)).accept(machine);
-      } else if (random.nextInt(20) == 0) {
+      } else if (random.nextInt(20) == 0 && !lost.contains(machine.name)) {
         start(machine);
       }
     }
@@ -126,18 +136,31 @@ final class Storm {
 
   private void calm() {
     group.heal();
-    for (String name : names) {
-      Machine machine = group.machine(name);
-      if (!machine.isUp()) {
-        start(machine);
-      }
-      machine.raft().setStalled(false);
-      foundIfNew(machine);
+    if (!lost.isEmpty()) {
+      recoverWithoutTheLost();
     }
+    names.stream().map(group::machine).forEach(this::mend);
     group.run(4 * Machine.ELECTION_TICKS);
     group.await(group::isLevel);
     group.propose(group.leaders(), "after the storm");
     group.await(() -> group.isLevel() && group.history.commands().contains("after the storm"));
+  }
+
+  private void recoverWithoutTheLost() {
+    names.stream().filter(name -> !lost.contains(name)).map(group::machine).forEach(this::mend);
+    group.await(
+        () -> {
+          group.running().forEach(this::vouch);
+          return group.isLevel();
+        });
+  }
+
+  private void mend(Machine machine) {
+    if (!machine.isUp()) {
+      start(machine);
+    }
+    machine.raft().setStalled(false);
+    foundIfNew(machine);
   }
 
   private void start(Machine machine) {
@@ -201,10 +224,7 @@ final class Storm {
   }
 
   private void damage(Machine machine) {
-    damaged.removeIf(name -> group.machine(name).isProvenOnDisk());
-    if (damaged.contains(machine.name) || damaged.size() < size / 2) {
-      damaged.add(machine.name);
-      disksDamaged++;
+    if (admitDamage(machine)) {
       int saves = machine.savesOnDisk();
       machine.rollBack(
           switch (random.nextInt(3)) {
@@ -212,6 +232,31 @@ final class Storm {
             case 1 -> random.nextInt(saves + 1);
             default -> Math.max(0, saves - random.nextInt(4));
           });
+    }
+  }
+
+  private void destroy(Machine machine) {
+    if (admitDamage(machine)) {
+      machine.wipe();
+      lost.add(machine.name);
+    }
+  }
+
+  private boolean admitDamage(Machine machine) {
+    damaged.removeIf(name -> group.machine(name).isProvenOnDisk());
+    if (!damaged.contains(machine.name) && damaged.size() >= size / 2) {
+      return false;
+    }
+    damaged.add(machine.name);
+    disksDamaged++;
+    return true;
+  }
+
+  private void vouch(Machine machine) {
+    if (!lost.isEmpty()) {
+      machine
+          .raft()
+          .vouch(Waiver.newBuilder().addAllLost(lost).setTerm(1000L * lost.size()).build());
     }
   }
 

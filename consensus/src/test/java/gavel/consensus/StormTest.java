@@ -18,7 +18,7 @@ class StormTest {
     Tally tally =
         LongStream.range(FIRST_SEED, FIRST_SEED + RUNS)
             .parallel()
-            .mapToObj(seed -> run(seed, size))
+            .mapToObj(seed -> run(seed, size, new Storm(seed, size)))
             .reduce(Tally::plus)
             .orElseThrow();
 
@@ -36,9 +36,21 @@ class StormTest {
         .matches(counts -> LongStream.of(counts).allMatch(count -> count >= RUNS / 2));
   }
 
-  private static Tally run(long seed, int size) {
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void aVouchLosesNothingAndNeedsNoLostMachine(int size) {
+    long commits =
+        LongStream.range(FIRST_SEED, FIRST_SEED + Math.ceilDiv(RUNS, 4))
+            .parallel()
+            .map(seed -> run(seed, size, new Storm(seed, size).withVouching()).commits())
+            .sum();
+
+    assertThat(commits).isGreaterThan(RUNS);
+  }
+
+  private static Tally run(long seed, int size, Storm storm) {
     try {
-      return new Storm(seed, size).run();
+      return storm.run();
     } catch (AssertionError | RuntimeException failure) {
       throw new AssertionError("seed " + seed + " with " + size + " replicas", failure);
     }

@@ -14,6 +14,7 @@ import gavel.protocol.directory.Policy;
 import gavel.protocol.directory.ReplicaStatus;
 import gavel.protocol.directory.SaleRecord;
 import gavel.protocol.directory.ShardRecord;
+import gavel.protocol.directory.Vouch;
 import gavel.protocol.wire.Locate;
 import gavel.protocol.wire.Located;
 import gavel.protocol.wire.Message;
@@ -48,6 +49,7 @@ public final class Agent {
   private final Reporter reporter;
   private final NodeRecord self;
   private @Nullable Director director;
+  private @Nullable Vouch lastVouch;
   private boolean leaving;
   private boolean cold;
   private boolean suspectDisk;
@@ -154,11 +156,7 @@ public final class Agent {
     } else if (ask.hasInspect()) {
       reply.accept(inspect(ask.getInspect()));
     } else if (ask.hasVouch()) {
-      for (int shard : ask.getVouch().getShardsList()) {
-        LOG.atWarn().addKeyValue("shard", shard).log("an operator vouches for this disk");
-        host.vouch(shard);
-      }
-      reply.accept(Answers.OK);
+      reply.accept(vouch(ask.getVouch()));
     } else if (ask.hasFindSale() && fromCopy(ask.getFindSale()) != null) {
       reply.accept(Answers.of(copy.route(ask.getFindSale().getSale())));
     } else if (!ask.getDirect()) {
@@ -174,6 +172,20 @@ public final class Agent {
                       ? answer
                       : answer.toBuilder().setOwner(self).build()));
     }
+  }
+
+  private Answer vouch(Vouch vouch) {
+    if (vouch.getShardsCount() == 0) {
+      return Answers.refused("vouch with the same version of gavel as the ledger nodes run");
+    }
+    if (!vouch.equals(lastVouch)) {
+      lastVouch = vouch;
+      LOG.atWarn()
+          .addKeyValue("shards", vouch.getShardsMap().keySet())
+          .log("an operator vouches for this disk");
+    }
+    vouch.getShardsMap().forEach(host::vouch);
+    return Answers.OK;
   }
 
   private Answer inspect(Inspect inspect) {

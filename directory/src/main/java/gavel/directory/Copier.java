@@ -61,6 +61,14 @@ final class Copier {
     }
   }
 
+  /** One page of what the copy has and this node's own replica lacks. */
+  Facts surplus() {
+    ByteString page = host.readLocal(request().toByteString());
+    return page == null
+        ? Facts.getDefaultInstance()
+        : copy.since(Records.parse(Facts.parser(), page).getThrough());
+  }
+
   /** Copies from another node, unless that is already under way. */
   void pull() {
     if (pulling) {

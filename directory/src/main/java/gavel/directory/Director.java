@@ -6,6 +6,7 @@ import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Change;
 import gavel.protocol.directory.Drain;
+import gavel.protocol.directory.Facts;
 import gavel.protocol.directory.FindSale;
 import gavel.protocol.directory.NodeRecord;
 import gavel.protocol.directory.NodeStatus;
@@ -68,11 +69,7 @@ final class Director {
     }
     planning = true;
     if (!ready) {
-      confirm(
-          confirmed -> {
-            ready = confirmed;
-            planning = false;
-          });
+      confirm(this::takeOver);
       return;
     }
     Policy policy = records.policy();
@@ -85,6 +82,25 @@ final class Director {
       nextPlan = loop.millis() + Math.min(1000, Roster.reportPeriodMillis(records) / 2);
     }
     propose(changes, logged -> planning = false);
+  }
+
+  /**
+   * A token of a later epoch than the records means that a vouch may have lost some of them. They
+   * are taken back from this copy. Other copies may hold revisions that would be used again, so all
+   * are then replaced.
+   */
+  private void takeOver(boolean confirmed) {
+    long epoch = Epochs.of(token);
+    if (!confirmed || epoch <= Epochs.of(records.revision())) {
+      ready = confirmed;
+      planning = false;
+      return;
+    }
+    Facts lost = copier.surplus();
+    Change.Builder change = Change.newBuilder();
+    propose(
+        (lost.getFactsCount() > 0 ? change.setRecall(lost) : change.setRenew(epoch)).build(),
+        logged -> planning = false);
   }
 
   private List<Change> beginning(ReplicaStatus directory) {
@@ -162,7 +178,7 @@ final class Director {
                 .setMembership(
                     Change.Membership.newBuilder()
                         .setShard(replica.getShard())
-                        .setIndex(replica.getCommit())
+                        .setIndex(Epochs.lift(replica.getCommit(), Epochs.of(replica.getToken())))
                         .addAllVoters(replica.getVotersList())
                         .addAllLearners(replica.getLearnersList()))
                 .build());
@@ -275,7 +291,7 @@ final class Director {
   }
 
   private void propose(Change change, Consumer<Boolean> done) {
-    if (!change.hasPlace() && !change.hasClaim()) {
+    if (!change.hasPlace() && !change.hasClaim() && !change.hasRecall()) {
       String text = TextFormat.printer().emittingSingleLine(true).printToString(change);
       LOG.atInfo().addKeyValue("change", text.replace("\"", "")).log("changing the directory");
     }

@@ -41,6 +41,8 @@ public final class DirectoryMachine implements StateMachine {
         case PLACE -> place(change.getPlace());
         case CLAIM -> claim(change.getClaim());
         case EPOCH -> records.enterEpoch(change.getEpoch());
+        case RECALL -> records.merge(change.getRecall());
+        case RENEW -> records.renew(change.getRenew());
         case BODY_NOT_SET -> {}
       }
     }

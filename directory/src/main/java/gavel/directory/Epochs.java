@@ -11,7 +11,8 @@ import java.util.TreeMap;
 
 /**
  * A restore from backup starts a new epoch. Tokens, log indexes, revisions and lots' versions all
- * carry it in their high bits, so each outranks any that the lost cluster reached.
+ * carry it in their high bits, so each outranks any that the lost cluster reached. A vouch for a
+ * shard that has lost its quorum of disks starts one too, for all of those but its log indexes.
  */
 public final class Epochs {
   private static final int SHIFT = 32;
@@ -19,6 +20,9 @@ public final class Epochs {
 
   /** Twenty years of these fit in the bits that JSON's numbers leave. */
   private static final Duration STEP = Duration.ofMinutes(5);
+
+  /** Over a cluster's life, owners change far less often. Thirty years of these fit in an epoch. */
+  private static final Duration ELECTION = Duration.ofMillis(250);
 
   private Epochs() {}
 
@@ -32,9 +36,25 @@ public final class Epochs {
     return epoch << SHIFT;
   }
 
-  /** A backup cannot know of restores made since, so the clock is what tells them apart. */
-  public static long next(long backedUp, Instant now) {
-    return Math.max(backedUp + 1, Duration.between(ORIGIN, now).dividedBy(STEP));
+  /** The same count in a later epoch. */
+  static long lift(long count, long epoch) {
+    return count + start(Math.max(0, epoch - of(count)));
+  }
+
+  /** What survives cannot know of every epoch, so the clock is what tells them apart. */
+  static long next(long known, Instant now) {
+    return Math.max(known + 1, Duration.between(ORIGIN, now).dividedBy(STEP));
+  }
+
+  /** One step ahead of the clock, so as to outrank a vouch that has just been tried. */
+  public static long forRestore(long known, Instant now) {
+    return next(known, now.plus(STEP));
+  }
+
+  /** A token that no owner in this epoch has reached by now, whatever the disks remember. */
+  static long unreachedToken(long epoch, Instant now) {
+    long elections = Duration.between(ORIGIN, now).dividedBy(ELECTION);
+    return start(epoch) + Math.clamp(elections, 0, start(1) - 1);
   }
 
   /** The changes that give an empty directory these sales and shards, all on one node. */

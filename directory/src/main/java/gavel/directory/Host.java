@@ -3,6 +3,7 @@ package gavel.directory;
 import com.google.protobuf.ByteString;
 import gavel.protocol.directory.Control;
 import gavel.protocol.directory.ReplicaStatus;
+import gavel.protocol.raft.Waiver;
 import gavel.protocol.wire.Node;
 import java.util.List;
 import java.util.function.Consumer;
@@ -55,6 +56,6 @@ public interface Host {
   /** Says which voter should stand first if this node, which owns the shard, is lost. */
   void nominate(int shard, String node);
 
-  /** Takes an operator's word that this node's unproven replica has lost nothing. */
-  void vouch(int shard);
+  /** Gives this node's replica an operator's word about lost disks, if it is waiting for any. */
+  void vouch(int shard, Waiver waiver);
 }

@@ -139,11 +139,26 @@ final class Records {
     advance(Epochs.start(epoch));
   }
 
+  /** Carries every fact of the original into a later epoch, in the same order. */
+  void renew(long epoch) {
+    if (epoch <= Epochs.of(revision)) {
+      return;
+    }
+    List<Fact> facts = new ArrayList<>();
+    store.scan(
+        new byte[] {BY_REVISION}, new byte[] {BY_HOUSE}, (_, value) -> facts.add(fact(value)));
+    enterEpoch(epoch);
+    facts.forEach(fact -> write(fact.toBuilder()));
+  }
+
   /** One page of the facts that changed after a revision. */
   Facts since(long since) {
     Facts.Builder page = Facts.newBuilder();
-    if (since < 0 || since >= revision) {
+    if (since < 0) {
       return page.build();
+    }
+    if (since >= revision) {
+      return page.setThrough(revision).build();
     }
     store.scan(
         key(BY_REVISION, since + 1),

@@ -69,6 +69,27 @@ class RecordsTest {
   }
 
   @Test
+  void aRenewalReplacesACopyThatWasAheadAndKeepsTheOrderOfSales() {
+    Records original = new Records(new MemoryStore());
+    Records ahead = new Records(new MemoryStore());
+    List.of("b", "a").forEach(sale -> original.write(placed(sale)));
+    List.of("b", "a", "lost").forEach(sale -> ahead.write(placed(sale)));
+    original.write(placed("c"));
+
+    original.renew(7);
+    ahead.merge(original.since(ahead.revision()));
+
+    assertThat(all(ahead)).isEqualTo(all(original));
+    assertThat(ahead.list(ListSales.getDefaultInstance()).getSalesList())
+        .extracting(SaleRecord::getSale)
+        .containsExactly("b", "a", "c");
+  }
+
+  private static Fact.Builder placed(String sale) {
+    return Fact.newBuilder().setSale(SaleRecord.newBuilder().setSale(sale));
+  }
+
+  @Test
   void aCopyThatMissedASalesFirstRevisionListsItForEveryHouse() {
     Records original = new Records(new MemoryStore());
     var sale = SaleRecord.newBuilder().setSale("spring").setHouse("north");

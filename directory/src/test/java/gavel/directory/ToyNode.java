@@ -9,6 +9,7 @@ import gavel.ports.Loop;
 import gavel.ports.MemoryStore;
 import gavel.protocol.directory.Control;
 import gavel.protocol.directory.ReplicaStatus;
+import gavel.protocol.raft.Waiver;
 import gavel.protocol.wire.Node;
 import java.util.List;
 import java.util.NavigableSet;
@@ -226,7 +227,7 @@ final class ToyNode implements Host {
   }
 
   @Override
-  public void vouch(int shard) {
+  public void vouch(int shard, Waiver waiver) {
     throw new AssertionError("only an operator vouches");
   }
 }

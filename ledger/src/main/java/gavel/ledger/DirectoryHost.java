@@ -8,6 +8,7 @@ import gavel.directory.Host;
 import gavel.directory.Shards;
 import gavel.protocol.directory.Control;
 import gavel.protocol.directory.ReplicaStatus;
+import gavel.protocol.raft.Waiver;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Node;
 import gavel.protocol.wire.Pulse;
@@ -52,6 +53,7 @@ final class DirectoryHost implements Host {
             .addAllVoters(raft.membership().getVotersList())
             .addAllLearners(raft.membership().getLearnersList())
             .setChanging(!raft.membership().equals(raft.committedMembership()))
+            .addAllAwaited(raft.awaited())
             .setCommit(raft.commitIndex())
             .setApplied(replica.state().index())
             .setCommands(replica.commands());
@@ -139,8 +141,8 @@ final class DirectoryHost implements Host {
   }
 
   @Override
-  public void vouch(int shard) {
-    drive(shard, Raft::vouch);
+  public void vouch(int shard, Waiver waiver) {
+    drive(shard, raft -> raft.vouch(waiver));
   }
 
   private void drive(int shard, Consumer<Raft> call) {

@@ -5,6 +5,7 @@ import gavel.directory.Shards;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.ClusterStatus;
 import gavel.protocol.directory.NodeStatus;
+import gavel.protocol.directory.ShardRecord;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -14,11 +15,13 @@ import java.util.TreeMap;
 public final class Survey {
   private final Map<String, NodeStatus> statuses = new TreeMap<>();
   private final ClusterStatus cluster;
+  private final List<ShardRecord> shards;
   private final long replicas;
 
   Survey(List<NodeStatus> answered, Answer.Inspection newest) {
     answered.forEach(status -> statuses.put(status.getNode().getName(), status));
     cluster = Overview.of(newest.getNodesList(), newest.getShardsList(), statuses);
+    shards = newest.getShardsList();
     // A node that answers but has yet to be registered counts too: it is about to get replicas.
     long active = cluster.getNodesList().stream().filter(n -> !n.getNode().getDraining()).count();
     replicas = Math.min(newest.getPolicy().getReplicas(), active);
@@ -54,5 +57,9 @@ public final class Survey {
 
   Map<String, NodeStatus> statuses() {
     return statuses;
+  }
+
+  List<ShardRecord> shards() {
+    return shards;
   }
 }

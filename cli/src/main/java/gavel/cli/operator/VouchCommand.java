@@ -2,19 +2,18 @@ package gavel.cli.operator;
 
 import gavel.cli.Failure;
 import gavel.cli.Poll;
+import gavel.directory.Vouching;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.NodeStatus;
-import gavel.protocol.directory.ReplicaStatus;
-import gavel.protocol.directory.Vouch;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.function.Predicate;
+import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -25,7 +24,7 @@ import picocli.CommandLine.Spec;
     name = "vouch",
     description = {
       "Lets shards that wait for a lost node or disk go on from the disks that are left.",
-      "If those disks are older than they look, receipts are lost."
+      "It waits for every node that is not named. What only the lost disks held is gone."
     })
 public final class VouchCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
@@ -42,65 +41,49 @@ public final class VouchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    PrintWriter out = spec.commandLine().getOut();
     try (Ledgers ledgers = target.connect()) {
       Survey survey = ledgers.survey();
-      Set<Integer> stuck = stuck(survey);
-      if (stuck.isEmpty()) {
+      var vouching = new Vouching(lost, survey.statuses(), survey.shards(), Instant.now());
+      if (vouching.shards().isEmpty()) {
         throw new Failure("no shard on the nodes that answer is waiting to be vouched for");
       }
-      requireAllAccountedFor(survey, stuck);
-      Ask vouch = Ask.newBuilder().setVouch(Vouch.newBuilder().addAllShards(stuck)).build();
-      for (NodeStatus status : survey.statuses().values()) {
-        Ledgers.accepted(ledgers.ask(status.getNode().getAddress(), vouch).join());
+      Optional<String> absentees = vouching.absentees(survey.statuses());
+      if (absentees.isPresent()) {
+        throw new Failure(absentees.get());
       }
-      if (!Poll.until(
-          Duration.ofSeconds(30),
-          () -> shards(ledgers.survey(), ReplicaStatus::getOwner).containsAll(stuck))) {
+      if (!Poll.until(Ledgers.OWNER_WAIT, () -> repeat(vouching, ledgers))) {
         throw new Failure(
-            "vouched, but a shard still needs most of its replicas running: start the lost nodes"
-                + " under their old names on empty folders, and vouch again");
+            "a shard still has no owner: %s. Then vouch again"
+                .formatted(vouching.obstacle(ledgers.survey().statuses())));
       }
-      out.println("Vouched for shards " + stuck + ". They have owners again.");
-      out.println(
-          "Empty the data folder of %s before it runs again: its old disk may contradict what these shards decide from now on."
-              .formatted(String.join(" and of ", lost)));
+      report(vouching, spec.commandLine().getOut());
       return 0;
     }
   }
 
-  /** Shards with no owner and an unproven replica, of which some node has a history. */
-  private static Set<Integer> stuck(Survey survey) {
-    Set<Integer> stuck = shards(survey, replica -> !replica.getProven());
-    stuck.retainAll(shards(survey, replica -> replica.getToken() > 0));
-    stuck.removeAll(shards(survey, ReplicaStatus::getOwner));
-    return stuck;
-  }
-
-  /** A node that is only cut off may hold the one copy of a receipt. */
-  private void requireAllAccountedFor(Survey survey, Set<Integer> stuck) {
-    Set<String> silent = new TreeSet<>();
-    for (ReplicaStatus replica : replicas(survey)) {
-      if (stuck.contains(replica.getShard())) {
-        silent.addAll(replica.getVotersList());
-      }
+  /** Tells the nodes again, unless it is done. One that fails to answer may yet come back. */
+  private static boolean repeat(Vouching vouching, Ledgers ledgers) {
+    Map<String, NodeStatus> statuses = ledgers.survey().statuses();
+    Optional<Ask> request =
+        vouching.request(statuses).map(vouch -> Ask.newBuilder().setVouch(vouch).build());
+    if (request.isPresent()) {
+      statuses.values().stream()
+          .map(status -> ledgers.ask(status.getNode().getAddress(), request.get()))
+          .toList()
+          .forEach(CompletableFuture::join);
     }
-    silent.removeAll(survey.statuses().keySet());
-    silent.removeAll(lost);
-    if (!silent.isEmpty()) {
-      throw new Failure(
-          "no answer from %s; bring back what you can, and name the rest with --lost"
-              .formatted(String.join(", ", silent)));
+    return vouching.isDone(statuses);
+  }
+
+  private void report(Vouching vouching, PrintWriter out) {
+    out.println("Vouched for shards " + vouching.shards() + ". They have owners again.");
+    if (!vouching.outvoted().isEmpty()) {
+      out.printf(
+          "Shards %s lost their quorum of disks, and perhaps receipts and closes. They go on as epoch %d.%n",
+          vouching.outvoted(), vouching.epoch());
     }
-  }
-
-  private static Set<Integer> shards(Survey survey, Predicate<ReplicaStatus> test) {
-    Set<Integer> shards = new TreeSet<>();
-    replicas(survey).stream().filter(test).forEach(replica -> shards.add(replica.getShard()));
-    return shards;
-  }
-
-  private static List<ReplicaStatus> replicas(Survey survey) {
-    return survey.statuses().values().stream().flatMap(s -> s.getReplicasList().stream()).toList();
+    out.printf(
+        "Empty the data folder of %s before it runs again: its old disk may contradict what these shards decide from now on.%n",
+        String.join(" and of ", lost));
   }
 }

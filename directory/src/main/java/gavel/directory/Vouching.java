@@ -1,0 +1,201 @@
+package gavel.directory;
+
+import gavel.protocol.directory.NodeStatus;
+import gavel.protocol.directory.ReplicaStatus;
+import gavel.protocol.directory.ShardRecord;
+import gavel.protocol.directory.Vouch;
+import gavel.protocol.raft.Waiver;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.LongStream;
+
+/**
+ * An operator's vouch: which shards need one, and what their replicas are told. Each {@code
+ * statuses} holds the nodes that answer the operator at that moment, by name.
+ */
+public final class Vouching {
+  private final SortedSet<String> lost;
+  private final SortedMap<Integer, Waiver> waivers = new TreeMap<>();
+  private final SortedSet<Integer> outvoted = new TreeSet<>();
+  private final long epoch;
+
+  /** Plans from the nodes' statuses and the shards in the newest copy of the directory. */
+  public Vouching(
+      Collection<String> lost,
+      Map<String, NodeStatus> statuses,
+      Collection<ShardRecord> records,
+      Instant now) {
+    this.lost = new TreeSet<>(lost);
+    epoch = Epochs.next(lastEpoch(statuses), now);
+    Map<Integer, ShardRecord> recorded = new TreeMap<>();
+    records.forEach(record -> recorded.put(record.getShard(), record));
+    byShard(statuses)
+        .forEach(
+            (shard, replicas) -> {
+              ShardRecord record = recorded.getOrDefault(shard, ShardRecord.getDefaultInstance());
+              if (isStuck(replicas.values()) && record.getState() != ShardRecord.State.ABANDONED) {
+                waivers.put(shard, plan(shard, record, replicas, now));
+              }
+            });
+  }
+
+  /** The shards that have a history, an unproven replica and no owner. */
+  public Set<Integer> shards() {
+    return waivers.keySet();
+  }
+
+  /** Those of them with no quorum left. They may lose commits, so they start {@link #epoch}. */
+  public Set<Integer> outvoted() {
+    return outvoted;
+  }
+
+  public long epoch() {
+    return epoch;
+  }
+
+  /** Says who neither answers nor is named as lost. It may hold the one copy of a receipt. */
+  public Optional<String> absentees(Map<String, NodeStatus> statuses) {
+    Set<String> silent = new TreeSet<>();
+    waivers.values().forEach(waiver -> silent.addAll(waiver.getHoldersList()));
+    silent.removeAll(statuses.keySet());
+    return naming(
+        silent, "no answer from %s; bring back what you can, and name the rest with --lost");
+  }
+
+  /** What to tell every node now, if anything. Repeat it, since a node that restarts forgets it. */
+  public Optional<Vouch> request(Map<String, NodeStatus> statuses) {
+    Vouch.Builder vouch = Vouch.newBuilder();
+    for (int shard : ownerless(statuses)) {
+      if (shard != Shards.DIRECTORY || !outvoted.contains(shard) || copiesAreLevel(statuses)) {
+        vouch.putShards(shard, waiver(shard));
+      }
+    }
+    return Optional.of(vouch.build()).filter(request -> request.getShardsCount() > 0);
+  }
+
+  public boolean isDone(Map<String, NodeStatus> statuses) {
+    return ownerless(statuses).isEmpty();
+  }
+
+  /** Why it is not done, and what the operator can do about that. */
+  public String obstacle(Map<String, NodeStatus> statuses) {
+    Set<String> blank = new TreeSet<>();
+    Set<String> unreached = new TreeSet<>();
+    Set<String> needed = new TreeSet<>();
+    var byShard = byShard(statuses);
+    for (int shard : ownerless(statuses)) {
+      Map<String, ReplicaStatus> replicas = byShard.getOrDefault(shard, Map.of());
+      replicas.forEach(
+          (node, replica) -> {
+            unreached.addAll(replica.getAwaitedList());
+            if (replica.getVotersCount() == 0 && !lost.contains(node)) {
+              blank.add(node);
+            }
+            if (outvoted.contains(shard)) {
+              needed.addAll(replica.getVotersList());
+            }
+          });
+    }
+    needed.removeAll(statuses.keySet());
+    return absentees(statuses)
+        .or(() -> naming(blank, "no data on %s; if that is lost too, name it with --lost"))
+        .or(() -> naming(needed, "a shard needs most of its replicas: start %s on empty folders"))
+        .or(() -> naming(unreached, "the other ledger nodes cannot reach %s, and wait for it"))
+        .orElse("the replicas are still catching up");
+  }
+
+  private Waiver plan(
+      int shard, ShardRecord record, Map<String, ReplicaStatus> replicas, Instant now) {
+    List<List<String>> electorates = new ArrayList<>(List.of(record.getVotersList()));
+    Set<String> holders = new TreeSet<>(replicas.keySet());
+    holders.addAll(record.getLearnersList());
+    long known = 0;
+    for (ReplicaStatus replica : replicas.values()) {
+      electorates.add(replica.getVotersList());
+      holders.addAll(replica.getLearnersList());
+      known = Math.max(known, replica.getToken());
+    }
+    electorates.forEach(holders::addAll);
+    holders.removeAll(lost);
+    if (electorates.stream().anyMatch(this::hasLostQuorum)) {
+      outvoted.add(shard);
+    }
+    long unreached =
+        Epochs.unreachedToken(outvoted.contains(shard) ? epoch : Epochs.of(known), now);
+    return Waiver.newBuilder()
+        .addAllLost(lost)
+        .addAllHolders(holders)
+        .setTerm(Math.max(known + 1, unreached))
+        .build();
+  }
+
+  private boolean hasLostQuorum(List<String> voters) {
+    return !voters.isEmpty() && 2 * voters.stream().filter(lost::contains).count() >= voters.size();
+  }
+
+  /** The directory's next owner takes what was lost from its own copy, so that must be newest. */
+  private static boolean copiesAreLevel(Map<String, NodeStatus> statuses) {
+    long newest = statuses.values().stream().mapToLong(NodeStatus::getRevision).max().orElse(0);
+    return byShard(statuses).getOrDefault(Shards.DIRECTORY, Map.of()).keySet().stream()
+        .map(statuses::get)
+        .allMatch(member -> member.getRevision() == newest);
+  }
+
+  private Waiver waiver(int shard) {
+    return waivers.getOrDefault(shard, Waiver.getDefaultInstance());
+  }
+
+  private Set<Integer> ownerless(Map<String, NodeStatus> statuses) {
+    Set<Integer> shards = new TreeSet<>(waivers.keySet());
+    statuses.values().stream()
+        .flatMap(status -> status.getReplicasList().stream())
+        .filter(ReplicaStatus::getOwner)
+        .forEach(owner -> shards.remove(owner.getShard()));
+    return shards;
+  }
+
+  private static boolean isStuck(Collection<ReplicaStatus> replicas) {
+    return replicas.stream().noneMatch(ReplicaStatus::getOwner)
+        && replicas.stream().anyMatch(replica -> !replica.getProven())
+        && replicas.stream().anyMatch(replica -> replica.getToken() > 0);
+  }
+
+  private static long lastEpoch(Map<String, NodeStatus> statuses) {
+    return statuses.values().stream()
+        .flatMapToLong(
+            status ->
+                LongStream.concat(
+                    LongStream.of(status.getRevision()),
+                    status.getReplicasList().stream().mapToLong(ReplicaStatus::getToken)))
+        .map(Epochs::of)
+        .max()
+        .orElse(0);
+  }
+
+  private static Map<Integer, Map<String, ReplicaStatus>> byShard(
+      Map<String, NodeStatus> statuses) {
+    Map<Integer, Map<String, ReplicaStatus>> shards = new TreeMap<>();
+    statuses.forEach(
+        (node, status) -> {
+          for (ReplicaStatus replica : status.getReplicasList()) {
+            shards.computeIfAbsent(replica.getShard(), _ -> new TreeMap<>()).put(node, replica);
+          }
+        });
+    return shards;
+  }
+
+  private static Optional<String> naming(Set<String> nodes, String advice) {
+    return Optional.of(String.join(", ", nodes))
+        .filter(names -> !names.isEmpty())
+        .map(advice::formatted);
+  }
+}
