@@ -127,11 +127,17 @@ public final class AuctionMachine implements StateMachine {
     return command(OwnerCommand.newBuilder().setBooked(settlement));
   }
 
+  /** After the last of a sale's bookings: ends the restore's pause if no lot is left to sell. */
+  public static ByteString reconciled(String sale) {
+    return command(OwnerCommand.newBuilder().setReconciled(sale));
+  }
+
   /** An entry with no commands is a tick. */
   @Override
   public List<ByteString> apply(long token, long stamp, List<ByteString> entry) {
     long outages = shard.state.getOutages();
     long closes = shard.state.getSettlements();
+    boolean newEpoch = shard.followToken(token);
     shard.beginEntry(stamp);
     List<ByteString> results = new ArrayList<>(entry.size());
     long answerBytes = 0;
@@ -144,7 +150,7 @@ public final class AuctionMachine implements StateMachine {
     shard.endEntry();
     books.trim();
     news.forEach(Runnable::run);
-    if (shard.state.getOutages() != outages) {
+    if (newEpoch || shard.state.getOutages() != outages) {
       listener.everythingChanged();
     }
     if (shard.state.getSettlements() != closes) {
@@ -209,6 +215,10 @@ public final class AuctionMachine implements StateMachine {
     return shard.state.getFormat();
   }
 
+  public long epoch() {
+    return shard.state.getEpoch();
+  }
+
   public long openLots() {
     return shard.state.getOpenLots();
   }
@@ -263,6 +273,7 @@ public final class AuctionMachine implements StateMachine {
       case BOOKED -> {
         return reconciliation.booked(command.getBooked());
       }
+      case RECONCILED -> reconciliation.reconciled(command.getReconciled());
       case UPGRADE -> shard.upgrade(command.getUpgrade());
       case BODY_NOT_SET -> {}
     }

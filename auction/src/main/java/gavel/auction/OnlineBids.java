@@ -74,7 +74,7 @@ final class OnlineBids {
     return Result.newBuilder()
         .setReceipt(
             Receipt.newBuilder()
-                .setReceipt(sale.id + "-" + bidder.state.getNumber() + "-" + bidder.state.getKeys())
+                .setReceipt(sale.id + "-" + bidder.state.getNumber() + "-" + serial(bidder))
                 .setSale(sale.id)
                 .setLot(lot.id())
                 .setKey(key)
@@ -99,5 +99,11 @@ final class OnlineBids {
       bid.setLot(refusal.getLot()).setAmount(refusal.getAmount()).setKind(refusal.getKind());
     }
     return bid.build();
+  }
+
+  /** With the epoch, it cannot repeat that of a receipt which a restore or a vouch has lost. */
+  private long serial(Bidder bidder) {
+    long keys = bidder.state.getKeys();
+    return books.shard.hasFirstRules() ? keys : books.shard.version(keys);
   }
 }

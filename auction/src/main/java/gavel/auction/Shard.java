@@ -111,7 +111,22 @@ final class Shard {
 
   void recordRestore(long epoch) {
     record(Outage.newBuilder().setTo(now()).setRestore(true).build());
-    state.setEpoch(epoch).setLastRestore(state.getOutages()).setSettlements(version(0));
+    state.setLastRestore(state.getOutages());
+    enterEpoch(epoch);
+  }
+
+  /** A vouch that may have lost entries gives the owners after it tokens of a later epoch. */
+  boolean followToken(long token) {
+    long epoch = token >>> REVISION_BITS;
+    boolean later = !hasFirstRules() && epoch > state.getEpoch() && epoch <= MAX_EPOCH;
+    if (later) {
+      enterEpoch(epoch);
+    }
+    return later;
+  }
+
+  private void enterEpoch(long epoch) {
+    state.setEpoch(epoch).setSettlements(version(0));
   }
 
   Outage outage(long number) {
