@@ -25,6 +25,9 @@ it gets a snapshot, and its copy of the directory is forgotten. `OperationsIT` p
 to remember the first, so the epoch comes from the clock. JSON's 53 bits leave 21 for it, which is 20
 years in steps of five minutes. Two restores within one step need `--after-epoch`.
 
+A [vouch](vouching.md) can start an epoch too, in one shard alone. So a restore looks at every shard in the backup, where
+it once read only the directory, and takes the step after the clock's, since a vouch is likely to be tried just before it.
+
 ## Reconciling
 
 The first idea was to pause the sales and have staff compare them with the books. Nothing would have
@@ -32,6 +35,15 @@ stopped a resume before that, and the lot would close again with another buyer. 
 id would turn that into an alarm and not a second charge, but a bidder would have been told that they
 won. So the bookings are an input of the restore, and each booked lot is closed as booked before any
 node starts.
+
+That assumed that the books hold a lot's settlement if they hold its adjustment. Deliveries overlap and fail, so they
+need not: the adjustment was refused as being for an unsold lot, and the lot sold again. Now it closes the lot at its own
+figures. Sending a settlement in the place of the lost one would keep closes and settlements one to one, but its figures
+would be invented, and if the export were merely incomplete it would be a conflict for good. So none is sent.
+
+Finished sales were paused with the rest, and staff had to resume every sale that the house had ever held. Skipping them when
+the pause is folded in would miss those that the bookings finish, and would change how stored records fold. So a last pass
+resumes each sale whose lots have all closed, unless staff had paused it.
 
 ## Measured
 

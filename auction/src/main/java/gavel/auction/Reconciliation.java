@@ -57,16 +57,39 @@ final class Reconciliation {
       Settlement known = lot.state.getSettlement();
       return confirm(booking, known.getSequence(), known.getBuyer(), Settlements.amounts(known));
     }
+    close(sale, lot, booking);
+    return DONE;
+  }
+
+  /** A sale that staff had paused before the backup stays so. */
+  void reconciled(String id) {
+    Sale sale = books.findSaleToChange(id);
+    if (sale != null && isFinished(sale) && sale.state.getPausedAt() == books.shard.now()) {
+      books.clocks.resume(sale);
+      timers.reindex(sale);
+    }
+  }
+
+  private static boolean isFinished(Sale sale) {
+    return !sale.isInstalling()
+        && sale.closedLots() > 0
+        && sale.closedLots() == sale.state.getLots();
+  }
+
+  private void close(Sale sale, Lot lot, Settlement booking) {
     if (booking.getOutcome() == LotStatus.SOLD) {
       lot.state.setPrice(booking.getHammer());
       lot.state.setReserve(Math.min(lot.state.getReserve(), booking.getHammer()));
     }
     settlements.recordClose(sale, lot, recover(sale, booking), event());
     timers.reindex(sale);
-    return DONE;
   }
 
   private Result adjusted(Sale sale, Lot lot, Settlement booking) {
+    if (!lot.isClosed()) {
+      // It overtook the settlement, which is lost. It replaces that charge, so nothing is owed.
+      close(sale, lot, booking.toBuilder().setId(booking.getAdjusts()).clearAdjusts().build());
+    }
     if (!lot.is(LotStatus.SOLD)) {
       return Code.NOT_SOLD.result("the booking adjusts a lot that is not sold");
     }

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.ports.MemoryStore;
 import gavel.protocol.auction.Adjust;
+import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Invoice;
 import gavel.protocol.auction.LotStatus;
@@ -23,6 +24,8 @@ import gavel.protocol.auction.Settlement;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Lot 1 closes before a backup. Lots 2 and 3 close, and 2 is adjusted, in the time that is lost.
@@ -30,6 +33,7 @@ import org.junit.jupiter.api.Test;
 class ReconciliationTest {
   private final List<Settlement> booked;
   private final Result invoices;
+  private final String lostReceipt;
   private final Saleroom restored;
 
   ReconciliationTest() {
@@ -41,7 +45,7 @@ class ReconciliationTest {
     lost.max("A", "2", 200);
     lost.runUntil(at("19:45:00"));
     restored = new Saleroom(store.copy(), AuctionMachine.Listener.NONE);
-    lost.max("B", "2", 300);
+    lostReceipt = lost.max("B", "2", 300).getReceipt().getReceipt();
     lost.runUntil(at("20:00:00"));
     lost.send(adjust(lost, 240));
     booked = lost.machine.pendingSettlements(0, 10);
@@ -79,18 +83,92 @@ class ReconciliationTest {
   }
 
   @Test
+  void anAdjustmentThatOvertookItsSettlementClosesTheLot() {
+    Settlement overtaken = booked.get(1);
+    assertThat(overtaken.getLot()).isEqualTo("2");
+    for (int round = 0; round < 2; round++) {
+      booked.stream().filter(it -> !it.equals(overtaken)).forEach(it -> accepted(book(it)));
+    }
+    accepted(restored.send(restored.staff().setKey("r").setResume(Resume.getDefaultInstance())));
+
+    assertThat(code(restored.send(restored.bid("C", "2", pounds(500), BidKind.MAX).setKey("c"))))
+        .isEqualTo("closed");
+    assertThat(restored.machine.pendingSettlements(0, 10)).isEmpty();
+    assertThat(lines(restored.ask(query(Query.Kind.INVOICES)))).isEqualTo(lines(invoices));
+    accepted(restored.send(adjust(restored, 260)));
+    assertThat(restored.machine.pendingSettlements(0, 10))
+        .extracting(Settlement::getId)
+        .containsExactly(overtaken.getId() + "_2");
+  }
+
+  @Test
+  void aSaleStaysPausedOnlyWhileItHasALotToSell() {
+    book(booked.get(1));
+    assertThat(isPausedOnceReconciled(restored)).isTrue();
+
+    book(booked.get(2));
+    assertThat(isPausedOnceReconciled(restored)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSaleThatFinishedBeforeTheBackupIsAsStaffLeftIt(boolean paused) {
+    var room = Saleroom.of(terms(), lot("1"));
+    room.runUntil(at("20:00:00"));
+    if (paused) {
+      room.pause();
+    }
+    room.runUntil(at("20:00:01"));
+
+    room.entry(AuctionMachine.restored(1));
+
+    assertThat(isPausedOnceReconciled(room)).isEqualTo(paused);
+  }
+
+  @Test
+  void aTokenOfALaterEpochLiftsVersionsAndSequencesWithoutAPause() {
+    var room = Saleroom.of(terms(), lot("1"));
+    long version = room.view("1").getVersion();
+
+    room.machine.apply((7L << 32) + 5, room.now, List.of());
+
+    assertThat(room.view("1").getVersion()).isEqualTo((7L << 32) + version);
+    room.runUntil(at("20:00:00"));
+    assertThat(room.settlement("1").getSettlement().getSequence()).isEqualTo((7L << 32) + 1);
+  }
+
+  @Test
+  void aNewReceiptDoesNotTakeTheIdOfALostOne() {
+    accepted(restored.send(restored.staff().setKey("r").setResume(Resume.getDefaultInstance())));
+
+    Result result = restored.send(restored.bid("C", "2", pounds(500), BidKind.MAX).setKey("c"));
+
+    assertThat(accepted(result).getReceipt().getReceipt()).isNotEmpty().isNotEqualTo(lostReceipt);
+  }
+
+  @Test
   void aBookingThatDoesNotFitIsRefused() {
     Settlement first = booked.getFirst();
+    Settlement passed = booked.get(2);
+    accepted(book(passed));
     assertThat(
             Stream.of(
                     first.toBuilder().setLot("9"),
                     first.toBuilder().setLot("2"),
                     first.toBuilder().setTotal(1),
                     first.toBuilder().setBuyer("B"),
-                    booked.getLast().toBuilder())
+                    booked.getLast().toBuilder()
+                        .setAdjusts(passed.getId())
+                        .setId(passed.getId() + "_1")
+                        .setLot("3"))
                 .map(booking -> code(book(booking.build()))))
         .containsExactly("no_such_lot", "invalid", "invalid", "booking_differs", "not_sold");
     assertThat(restored.machine.unsettledLots()).isOne();
+  }
+
+  private static boolean isPausedOnceReconciled(Saleroom room) {
+    room.entry(AuctionMachine.reconciled(Saleroom.SALE));
+    return room.ask(query(Query.Kind.SALE)).getSale().getPaused();
   }
 
   private Result book(Settlement booking) {

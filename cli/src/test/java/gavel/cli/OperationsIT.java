@@ -40,6 +40,7 @@ class OperationsIT {
   private static final HttpClient HTTP =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private static final String SALE = "/v1/sales/spring";
+  private static final String SHORT_SALE = "/v1/sales/short";
 
   private Path temp;
   private Path dir;
@@ -63,6 +64,9 @@ class OperationsIT {
       var spec = Map.of("title", "Vase", "opening", 1000, "ends_at", "2099-01-01T00:00:00.000Z");
       assertThat(staff.sendJson("PUT", SALE + "/lots/" + lot, spec).ok()).isTrue();
     }
+    assertThat(staff.sendJson("PUT", SHORT_SALE, terms).ok()).isTrue();
+    var rug = Map.of("title", "Rug", "opening", 1000, "ends_at", "2099-01-01T00:00:00.000Z");
+    assertThat(staff.sendJson("PUT", SHORT_SALE + "/lots/1", rug).ok()).isTrue();
   }
 
   @AfterAll
@@ -75,14 +79,16 @@ class OperationsIT {
   void aRestoreOutranksTheLostClusterAndBooksNothingTwice() throws Exception {
     String receipt = bid("ann", "1", 1000, 201);
     Path backup = temp.resolve("backup");
-    assertThat(gavel("backup", backup, "--dir", dir).succeeded()).contains("Sales: 1,");
+    assertThat(gavel("backup", backup, "--dir", dir).succeeded()).contains("Sales: 2,");
 
     bid("bob", "1", 2000, 201);
     long lostVersion = get(SALE + "/lots/1").get("version").asLong();
     long lostToken = get(SALE + "/owner").get("fencing_token").asLong();
     send(cluster.staffToken(), SALE + "/lots/2/withdraw", "withdraw", "{\"reason\": \"x\"}", 200);
-    assertThat(Poll.until(PATIENCE, () -> settled("2"))).isTrue();
+    send(cluster.staffToken(), SHORT_SALE + "/lots/1/withdraw", "w", "{\"reason\": \"x\"}", 200);
+    assertThat(Poll.until(PATIENCE, () -> settled(SALE, "2") && settled(SHORT_SALE, "1"))).isTrue();
     gavel("down", "--dir", dir).succeeded();
+    assertThat(gavel("status", "--dir", dir, "--check").status()).isOne();
 
     gavel("restore", backup, "--dir", dir).failedWithOneLine("holds data");
     for (ClusterFile.Node node : cluster.nodes(ClusterFile.Role.LEDGER)) {
@@ -92,7 +98,7 @@ class OperationsIT {
     Path cut = Files.write(temp.resolve("cut"), Arrays.copyOf(bytes, bytes.length - 4));
     gavel("restore", cut, "--dir", dir).failedWithOneLine("damaged");
     assertThat(gavel("restore", backup, "--dir", dir).succeeded())
-        .contains("Bookings reconciled: 1.");
+        .contains("Bookings reconciled: 2.");
     // A disk of the lost cluster that is put back by mistake must give way.
     Files.move(temp.resolve("ledger-3"), folder.dataDir("ledger-3"));
     gavel("up", "--dir", dir, "--detach").succeeded();
@@ -105,7 +111,8 @@ class OperationsIT {
     assertThat(bid("ann", "1", 1000, 201)).isEqualTo(receipt);
     assertThat(bid("cy", "1", 3000, 409)).contains("paused");
     assertThat(get(SALE + "/lots/2").get("status").asString()).isEqualTo("withdrawn");
-    assertThat(settled("2")).isTrue();
+    assertThat(settled(SALE, "2")).isTrue();
+    assertThat(get(SHORT_SALE).get("paused").asBoolean()).isFalse();
 
     send(cluster.staffToken(), SALE + "/resume", "resume", "{\"reason\": \"x\"}", 200);
     bid("cy", "2", 1000, 409);
@@ -119,6 +126,7 @@ class OperationsIT {
   @Order(2)
   void afterAPowerCutThatOneNodeDoesNotSurviveAnOperatorVouches() throws Exception {
     String receipt = bid("di", "1", 4000, 201);
+    long token = get(SALE + "/owner").get("fencing_token").asLong();
     for (ClusterFile.Node node : cluster.nodes(ClusterFile.Role.LEDGER)) {
       LocalCluster.stop(folder, node.name());
       try (var witnesses = Files.walk(folder.witnessDir(node.name()))) {
@@ -141,6 +149,7 @@ class OperationsIT {
     gavel("vouch", "--lost", "ledger-9", "--dir", dir).failedWithOneLine("no answer from ledger-3");
     gavel("vouch", "--lost", "ledger-3", "--dir", dir).succeeded();
     assertThat(bid("di", "1", 4000, 201)).isEqualTo(receipt);
+    assertThat(get(SALE + "/owner").get("fencing_token").asLong()).isGreaterThan(token + 1000);
     assertThat(monitor("/metrics").body().lines().filter(l -> l.startsWith("gavel_shard_proven{")))
         .isNotEmpty()
         .allMatch(shard -> shard.endsWith(" 1.0"));
@@ -175,8 +184,8 @@ class OperationsIT {
     }
   }
 
-  private boolean settled(String lot) throws InterruptedException {
-    JsonNode settlement = staff.get(SALE + "/lots/" + lot + "/settlement").body();
+  private boolean settled(String sale, String lot) throws InterruptedException {
+    JsonNode settlement = staff.get(sale + "/lots/" + lot + "/settlement").body();
     return settlement.path("status").asString("").equals("settled");
   }
 

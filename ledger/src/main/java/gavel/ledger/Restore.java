@@ -52,6 +52,15 @@ public final class Restore {
     }
   }
 
+  /** The latest epoch in what was loaded. A vouch may have taken one shard beyond the others. */
+  public long lastEpoch(List<Fact> facts) {
+    long last = Epochs.of(facts.getLast().getRevision());
+    for (Space space : loaded.values()) {
+      last = Math.max(last, new AuctionMachine(space, AuctionMachine.Listener.NONE).epoch());
+    }
+    return last;
+  }
+
   /** Rebuilds the directory and pauses every sale. {@code breathe} lets the disk keep up. */
   public void begin(long newEpoch, List<Fact> facts, Runnable breathe) {
     epoch = newEpoch;
@@ -66,8 +75,9 @@ public final class Restore {
       }
     }
     for (Fact fact : facts) {
-      if (fact.hasSale()) {
-        bySale.put(fact.getSale().getSale(), states.get(fact.getSale().getShard()));
+      ShardState state = fact.hasSale() ? states.get(fact.getSale().getShard()) : null;
+      if (state != null) {
+        bySale.put(fact.getSale().getSale(), state);
       }
     }
   }
@@ -80,6 +90,17 @@ public final class Restore {
     }
     Result result = Result.parseFrom(apply(state, AuctionMachine.booked(booked)));
     return result.hasRefusal() ? Optional.of(result.getRefusal().getDetail()) : Optional.empty();
+  }
+
+  /**
+   * Once every booking is reconciled, ends the pause of each sale that has nothing left to sell.
+   */
+  public void releaseFinishedSales(Runnable breathe) {
+    bySale.forEach(
+        (sale, state) -> {
+          apply(state, AuctionMachine.reconciled(sale));
+          breathe.run();
+        });
   }
 
   /** The log's first batch. Write it once the spaces are durable: until then the disk is empty. */
@@ -113,8 +134,8 @@ public final class Restore {
 
   private ByteString apply(ShardState state, ByteString command) {
     Batch batch = Batch.newBuilder().setStamp(state.stamp()).addCommands(command).build();
-    Entry.Builder entry =
-        Entry.newBuilder().setIndex(state.index() + 1).setTerm(Epochs.start(epoch));
+    // It has no term, or the machine would enter the epoch without pausing its sales.
+    Entry.Builder entry = Entry.newBuilder().setIndex(state.index() + 1);
     return state.apply(entry.setCommand(batch.toByteString()).build()).getFirst();
   }
 }

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.LongSupplier;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +38,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "restore",
     description = {
-      "Makes the first ledger node of a new cluster from a backup, with every sale paused.",
+      "Makes the first ledger node of a new cluster from a backup, with unfinished sales paused.",
       "Stop the old cluster first. Everything after the backup is lost, except closes that the"
           + " accounts system booked."
     })
@@ -68,7 +69,8 @@ public final class RestoreCommand implements Callable<Integer> {
   @Option(
       names = "--after-epoch",
       paramLabel = "N",
-      description = "The epoch of an earlier restore, if that was in the last five minutes.")
+      description =
+          "The epoch that the last restore or vouch printed, if that was in the last hour.")
   long afterEpoch;
 
   private record Contents(Instant takenAt, List<Fact> facts) {}
@@ -101,8 +103,8 @@ public final class RestoreCommand implements Callable<Integer> {
     PrintWriter out = spec.commandLine().getOut();
     try (var disk = new RestoredFolder(into, node)) {
       Contents backup = load(disk);
-      long last = Math.max(afterEpoch, Epochs.of(backup.facts.getLast().getRevision()));
-      long epoch = Epochs.next(last, Instant.now());
+      long last = digest(() -> disk.restore().lastEpoch(backup.facts));
+      long epoch = Epochs.forRestore(Math.max(afterEpoch, last), Instant.now());
       digest(() -> disk.restore().begin(epoch, backup.facts, disk::breathe));
       int unknown = 0;
       for (Settlement booking : booked) {
@@ -115,10 +117,11 @@ public final class RestoreCommand implements Callable<Integer> {
         }
         disk.breathe();
       }
+      digest(() -> disk.restore().releaseFinishedSales(disk::breathe));
       disk.finish();
       out.printf(
           "Restored the backup of %s into %s as epoch %d. Bookings reconciled: %d.%n"
-              + "Start the nodes, wait until 'gavel status' says healthy, then resume each sale.%n",
+              + "Start the nodes, wait until 'gavel status' says healthy, then resume each paused sale.%n",
           backup.takenAt, node, epoch, booked.size() - unknown);
     }
   }
@@ -152,8 +155,16 @@ public final class RestoreCommand implements Callable<Integer> {
 
   /** A ledger takes a broken invariant for a bug of its own. Here the file is the likely cause. */
   private void digest(Runnable step) {
+    digest(
+        () -> {
+          step.run();
+          return 0;
+        });
+  }
+
+  private long digest(LongSupplier step) {
     try {
-      step.run();
+      return step.getAsLong();
     } catch (UncheckedIOException diskFault) {
       throw diskFault;
     } catch (RuntimeException e) {
