@@ -33,6 +33,7 @@ final class Faults {
     DISK_SLOW,
     DISK_WIPE,
     DISK_ROLLBACK,
+    VOUCH,
     CLOCK_STEP,
     RECEIVER_TROUBLE,
     GATEWAY_DEATH,
@@ -136,6 +137,8 @@ final class Faults {
       }
       case DISK_WIPE -> loseDisk(false);
       case DISK_ROLLBACK -> loseDisk(true);
+      case VOUCH ->
+          repairAfter(LONGEST_MILLIS, new Disaster(cluster, operator, () -> badDisks)::end);
       case CLOCK_STEP -> {
         Machine machine = world.pick(badClocks);
         machine.clockStep = world.spread(1000, 3_600_000) * (world.chance(0.5) ? 1 : -1);

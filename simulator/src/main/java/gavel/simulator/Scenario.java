@@ -71,10 +71,14 @@ record Scenario(
 
   /** One node for each replica and no faults, for a test that scripts its own. */
   static Scenario calm(int replicas) {
+    return calm(replicas, replicas);
+  }
+
+  static Scenario calm(int replicas, int nodes) {
     var weather = new SimNetwork.Weather(2000, 0, 0);
     return new Scenario(
         replicas,
-        names(replicas),
+        names(nodes),
         60_000,
         1_000_000,
         200_000,
