@@ -34,7 +34,7 @@ tombstones. Building it with them raised these points, all settled by reasoning 
   a wiped node to found its group again is harmless while the others remember it.
 - **A vouch still surveys.** The obvious vouch sets `proven`. Vouching for a lagging replica and an
   empty one would then let them outvote a third that is up and holds the commits. Here it only waives
-  the members that do not answer.
+  the members named as lost. It once waived all that did not answer, which [lost receipts](vouching.md).
 
 **The price.** One absent member, even a learner, blocks the second way. Learners are asked because
 one may hold its own promotion, which the others have lost. That is an argument; no counterexample

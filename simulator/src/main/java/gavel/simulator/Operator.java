@@ -1,14 +1,40 @@
 package gavel.simulator;
 
+import gavel.directory.Vouching;
 import gavel.ports.Link;
+import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Control;
 import gavel.protocol.directory.Drain;
+import gavel.protocol.directory.Inspect;
+import gavel.protocol.directory.NodeStatus;
+import gavel.protocol.directory.Vouch;
 import gavel.protocol.wire.Message;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
-/** Gives operators' commands, each through any one node. A fault may swallow one. */
+/** Gives operators' commands. A fault may swallow any request. */
 final class Operator {
+  private static final int SURVEY_MILLIS = 200;
+
+  /** The nodes that answered, and the newest copy of the directory among them. */
+  static final class Survey {
+    final Map<String, NodeStatus> statuses = new TreeMap<>();
+    Answer.Inspection newest = Answer.Inspection.getDefaultInstance();
+
+    private void add(Answer.Inspection inspection) {
+      NodeStatus status = inspection.getStatus();
+      statuses.put(status.getNode().getName(), status);
+      if (status.getRevision() > newest.getStatus().getRevision()) {
+        newest = inspection;
+      }
+    }
+  }
+
   private final World world;
   private final SimProcess tool;
   private final List<String> ledgers;
@@ -20,10 +46,56 @@ final class Operator {
   }
 
   void drain(String node, boolean draining) {
-    Ask.Builder ask =
-        Ask.newBuilder().setDrain(Drain.newBuilder().setNode(node).setUndo(!draining));
+    Drain.Builder drain = Drain.newBuilder().setNode(node).setUndo(!draining);
+    ask(world.pick(ledgers), Ask.newBuilder().setDrain(drain), _ -> {});
+  }
+
+  void survey(Consumer<Survey> done) {
+    var survey = new Survey();
+    for (String ledger : ledgers) {
+      Ask.Builder inspect = Ask.newBuilder().setInspect(Inspect.getDefaultInstance());
+      ask(ledger, inspect, answer -> survey.add(answer.getInspection()));
+    }
+    world.after(SURVEY_MILLIS, () -> done.accept(survey));
+  }
+
+  Vouching plan(List<String> lost, Survey survey) {
+    Instant now = Instant.ofEpochMilli(world.time());
+    return new Vouching(lost, survey.statuses, survey.newest.getShardsList(), now);
+  }
+
+  /** Runs {@code gavel vouch}, and again whenever it refuses to begin, while that is wanted. */
+  void vouch(List<String> lost, BooleanSupplier wanted) {
+    survey(
+        survey -> {
+          Vouching vouching = plan(lost, survey);
+          if (!vouching.shards().isEmpty() && vouching.absentees(survey.statuses).isEmpty()) {
+            repeat(vouching, wanted);
+          } else if (wanted.getAsBoolean()) {
+            vouch(lost, wanted);
+          }
+        });
+  }
+
+  private void repeat(Vouching vouching, BooleanSupplier wanted) {
+    survey(
+        survey -> {
+          if (wanted.getAsBoolean() && !vouching.isDone(survey.statuses)) {
+            vouching
+                .request(survey.statuses)
+                .ifPresent(vouch -> survey.statuses.keySet().forEach(node -> tell(node, vouch)));
+            repeat(vouching, wanted);
+          }
+        });
+  }
+
+  void tell(String node, Vouch vouch) {
+    ask(node, Ask.newBuilder().setVouch(vouch), _ -> {});
+  }
+
+  void ask(String node, Ask.Builder ask, Consumer<Answer> done) {
     tool.dial(
-        world.pick(ledgers),
+        node,
         new Link.Listener() {
           @Override
           public void opened(Link link) {
@@ -31,8 +103,11 @@ final class Operator {
           }
 
           @Override
-          public void received(Link link, Message answer) {
+          public void received(Link link, Message message) {
             link.close();
+            if (message.hasControl()) {
+              done.accept(message.getControl().getAnswer());
+            }
           }
 
           @Override

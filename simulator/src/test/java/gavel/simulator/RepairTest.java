@@ -2,12 +2,9 @@ package gavel.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.ports.Link;
-import gavel.protocol.directory.Ask;
-import gavel.protocol.directory.Control;
 import gavel.protocol.directory.ReplicaStatus;
 import gavel.protocol.directory.Vouch;
-import gavel.protocol.wire.Message;
+import gavel.protocol.raft.Waiver;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -132,24 +129,10 @@ class RepairTest {
     }
 
     void vouch(Machine machine) {
+      var waiver = Waiver.newBuilder().addLost(owner.name).addLost(emptied.name).build();
       var vouch = Vouch.newBuilder();
-      Cluster.replicasOn(machine).forEach(replica -> vouch.addShards(replica.getShard()));
-      var control = Control.newBuilder().setAsk(Ask.newBuilder().setVouch(vouch));
-      var tool = new SimProcess(sale.world, sale.cluster.network, "tool", Link.Role.TOOL, () -> 0);
-      tool.dial(
-          machine.name,
-          new Link.Listener() {
-            @Override
-            public void opened(Link link) {
-              link.send(Message.newBuilder().setControl(control).build());
-            }
-
-            @Override
-            public void received(Link link, Message message) {}
-
-            @Override
-            public void closed(Link link) {}
-          });
+      Cluster.replicasOn(machine).forEach(replica -> vouch.putShards(replica.getShard(), waiver));
+      new Operator(sale.cluster.network, List.of()).tell(machine.name, vouch.build());
     }
 
     void empty(Machine machine) {

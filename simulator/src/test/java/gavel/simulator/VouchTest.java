@@ -1,0 +1,99 @@
+package gavel.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.directory.Epochs;
+import gavel.protocol.auction.Settlement;
+import gavel.protocol.directory.ReplicaStatus;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A and B take bids while C is cut off. Then disks are lost, and an operator vouches. */
+class VouchTest {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void itWaitsForANodeThatOnlyTheOperatorCanReach(int seed) {
+    var evening = new Evening(seed, 3).withBids();
+    evening.empty(evening.a);
+    evening.reboot(evening.c);
+    evening.isolate(evening.b);
+
+    evening.vouch(evening.a);
+    evening.world.run(5000);
+
+    assertThat(Cluster.replicasOn(evening.c)).noneMatch(ReplicaStatus::getProven);
+    assertThat(evening.obstacle(evening.a)).contains("cannot reach", evening.b.name);
+    evening.reconnect();
+    evening.assertNothingIsLost();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void itOutlastsARebootInTheMiddle(int seed) {
+    var evening = new Evening(seed, 3).withBids();
+    long version = evening.version();
+    evening.a.stop(false);
+    List.of(evening.b, evening.c).forEach(evening::reboot);
+    evening.reconnect();
+
+    evening.vouch(evening.a);
+    evening.world.run(500 + 200L * seed);
+    evening.reboot(evening.b);
+
+    assertThat(evening.version()).isEqualTo(version);
+    evening.assertNothingIsLost();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aSecondEmptyDiskMustBeNamed(int seed) {
+    var evening = new Evening(seed, 3).withBids();
+    List.of(evening.a, evening.b).forEach(evening::empty);
+    evening.reconnect();
+
+    evening.vouch(evening.a);
+    evening.world.run(5000);
+
+    assertThat(Cluster.replicasOn(evening.b)).noneMatch(ReplicaStatus::getProven);
+    assertThat(evening.obstacle(evening.a)).startsWith("no data on " + evening.b.name);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void afterTwoLostDisksTokensVersionsAndSequencesGoOnRising(int seed) {
+    var evening = new Evening(seed, 3).withBids();
+    Settlement lost = evening.settleOne();
+    long version = evening.version();
+    List.of(evening.a, evening.b).forEach(evening::empty);
+    evening.reconnect();
+
+    evening.vouch(evening.a, evening.b);
+
+    assertThat(evening.version()).isGreaterThan(version);
+    assertThat(evening.settleOne().getSequence()).isGreaterThan(lost.getSequence());
+    evening.assertWhole();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aDirectoryThatLostItsQuorumTakesItsRecordsBackFromACopy(int seed) {
+    var evening = new Evening(seed, 5);
+    List<String> sales = List.of("spring", "summer", "autumn");
+    sales.forEach(evening::openSale);
+    evening.world.run(1000);
+    List.of(evening.a, evening.b).forEach(evening::empty);
+    evening.reconnect();
+    evening.world.run(2000);
+
+    evening.vouch(evening.a, evening.b);
+
+    evening.assertWhole();
+    evening.openSale("winter");
+    assertThat(evening.listedSales()).endsWith("spring", "summer", "autumn", "winter");
+    evening.world.run(12_000);
+    assertThat(evening.survey().statuses.values())
+        .hasSize(5)
+        .allMatch(status -> Epochs.of(status.getRevision()) > 0);
+  }
+}
