@@ -31,11 +31,16 @@ import tools.jackson.databind.json.JsonMapper;
     name = "status",
     description = "Shows nodes, shards, owners, tokens and lag. Works without a quorum.")
 public final class StatusCommand implements Callable<Integer> {
+  private static final Status UNKNOWN = new Status(false, false, List.of(), List.of());
+
   @Spec CommandSpec spec;
   @Mixin Target target;
 
   @Option(names = "--json", description = "Print one JSON object.")
   boolean json;
+
+  @Option(names = "--check", description = "Exit with status 1 unless the cluster is healthy.")
+  boolean check;
 
   record Node(
       String name,
@@ -64,8 +69,23 @@ public final class StatusCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    Status status = UNKNOWN;
+    try {
+      status = gather();
+    } finally {
+      // With no input at all, jq 1.6 lets '-e .healthy' pass.
+      if (json) {
+        spec.commandLine().getOut().println(asJson(status));
+      }
+    }
+    if (!json) {
+      print(status, spec.commandLine().getOut());
+    }
+    return check && !status.healthy ? 1 : 0;
+  }
+
+  private Status gather() throws IOException {
     List<ClusterFile.Node> local = target.localNodes();
-    Status status;
     try (Ledgers ledgers = target.connect()) {
       var others = CompletableFuture.supplyAsync(() -> probe(local));
       Survey survey = ledgers.survey();
@@ -80,24 +100,19 @@ public final class StatusCommand implements Callable<Integer> {
         }
       }
       nodes.addAll(others.join());
-      status =
-          new Status(
-              survey.serving(),
-              survey.healthy(),
-              nodes,
-              survey.cluster().getShardsList().stream().map(StatusCommand::shard).toList());
+      return new Status(
+          survey.serving(),
+          survey.healthy(),
+          nodes,
+          survey.cluster().getShardsList().stream().map(StatusCommand::shard).toList());
     }
-    PrintWriter out = spec.commandLine().getOut();
-    if (json) {
-      out.println(
-          JsonMapper.builder()
-              .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-              .build()
-              .writeValueAsString(status));
-    } else {
-      print(status, out);
-    }
-    return 0;
+  }
+
+  private static String asJson(Status status) {
+    return JsonMapper.builder()
+        .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+        .build()
+        .writeValueAsString(status);
   }
 
   /** Gateways and the accounts receiver are up if they answer, and caught up if they are ready. */

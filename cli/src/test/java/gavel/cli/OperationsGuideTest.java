@@ -1,0 +1,73 @@
+package gavel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import gavel.cli.operator.StatusCommand;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
+import tools.jackson.databind.json.JsonMapper;
+
+/** What operators copy from the guide. */
+class OperationsGuideTest {
+  /** Stand-ins for the script's commands. Its first wait ends it. */
+  private static final String MOCKS =
+      """
+      restarts=0
+      ssh() { [ "$SSH_WORKS" = true ] && restarts=$((restarts + 1)); }
+      gavel() { [[ $* == *--check* ]] || return 0; [ $restarts -lt $DOWN_AFTER ]; }
+      curl() { :; }
+      sleep() { exit 1; }
+      trap 'echo $restarts' EXIT
+      """;
+
+  @ParameterizedTest
+  @CsvSource({"true, 9, 3, 0", "true, 1, 1, 1", "true, 0, 0, 1", "false, 9, 0, 1"})
+  void aRollingRestartGoesOnOnlyWhileAllIsWell(
+      boolean sshWorks, int downAfter, int restarts, int status) throws Exception {
+    String settings = "SSH_WORKS=%b DOWN_AFTER=%d\n".formatted(sshWorks, downAfter);
+
+    Run run = Run.of(new ProcessBuilder("bash", "-c", settings + MOCKS + block("for node in")));
+
+    assertThat(run.out().lines()).containsExactly(String.valueOf(restarts));
+    assertThat(run.status()).isEqualTo(status);
+  }
+
+  @Test
+  void aStatusThatFailsStillTellsJqThatTheClusterIsNotHealthy(@TempDir Path noCluster) {
+    var out = new StringWriter();
+    var status = new StatusCommand();
+    new CommandLine(status).setOut(new PrintWriter(out)).parseArgs("--json", "--dir=" + noCluster);
+
+    assertThatThrownBy(status::call).isInstanceOf(Failure.class);
+
+    assertThat(JsonMapper.shared().readTree(out.toString()).path("healthy").asString())
+        .isEqualTo("false");
+  }
+
+  @Test
+  void theUnitNeverGivesUpAndKeepsItsFilesPrivate() throws IOException {
+    assertThat(block("[Service]").lines())
+        .containsSubsequence(
+            "[Unit]", "StartLimitIntervalSec=0", "[Service]", "UMask=0077", "Restart=always");
+  }
+
+  private static String block(String containing) throws IOException {
+    return Pattern.compile("(?s)```[a-z]*\n(.*?)```")
+        .matcher(Files.readString(Path.of("../docs/operations.md")))
+        .results()
+        .map(match -> match.group(1))
+        .filter(block -> block.contains(containing))
+        .findFirst()
+        .orElseThrow();
+  }
+}
