@@ -8,6 +8,7 @@ import gavel.ports.Link;
 import gavel.ports.MemoryStore;
 import gavel.protocol.directory.Control;
 import gavel.protocol.directory.ReplicaStatus;
+import gavel.protocol.raft.Waiver;
 import gavel.protocol.wire.Locate;
 import gavel.protocol.wire.Located;
 import gavel.protocol.wire.Message;
@@ -208,5 +209,5 @@ public final class Swarm implements Host, Link.Listener {
   public void nominate(int shard, String node) {}
 
   @Override
-  public void vouch(int shard) {}
+  public void vouch(int shard, Waiver waiver) {}
 }

@@ -21,8 +21,8 @@ MUTATIONS = {
     "ignore the echo": ("Replica", "message.getEcho() == settings.incarnation()", "true"),
     "ask a quorum": (
         "Recovering",
-        "answers.keySet().containsAll(Members.all(members))",
-        "Members.isQuorum(members, v -> !v.equals(replica.self) && answers.containsKey(v))",
+        "!isAnswered(members)",
+        "!Members.isQuorum(members, v -> !v.equals(replica.self) && answers.containsKey(v))",
     ),
     "ask once": ("Recovering", "!sameIncarnations(members)", "false"),
     "ask the old disk's members": (
@@ -30,7 +30,13 @@ MUTATIONS = {
         "members = newest.last().getMembership()",
         "members = (own().knowsMembers() ? own() : newest).last().getMembership()",
     ),
-    "count blank answers": ("Recovering", "vouched || mostVotersRemember(members)", "true"),
+    "count blank answers": ("Recovering", "mostVotersRemember(members) ||", "true ||"),
+    "a vouch excuses any silence": (
+        "Recovering",
+        "isLost(name) &&",
+        "waiver.getLostCount() > 0 &&",
+    ),
+    "a vouch keeps the term": ("Recovering", "replica.observeTerm(given.getTerm());", ""),
     "acknowledge before the sync": ("Outbox", "index <= log.synced()", "true"),
     "the leader counts itself unsynced": (
         "Leader",
