@@ -12,8 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
@@ -23,9 +21,9 @@ import java.util.stream.LongStream;
  * statuses} holds the nodes that answer the operator at that moment, by name.
  */
 public final class Vouching {
-  private final SortedSet<String> lost;
-  private final SortedMap<Integer, Waiver> waivers = new TreeMap<>();
-  private final SortedSet<Integer> outvoted = new TreeSet<>();
+  private final Set<String> lost;
+  private final Map<Integer, Waiver> waivers = new TreeMap<>();
+  private final Set<Integer> outvoted = new TreeSet<>();
   private final long epoch;
 
   /** Plans from the nodes' statuses and the shards in the newest copy of the directory. */
