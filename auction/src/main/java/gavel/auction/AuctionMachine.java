@@ -142,18 +142,24 @@ public final class AuctionMachine implements StateMachine {
     return command(OwnerCommand.newBuilder().setBooked(settlement));
   }
 
+  /** After the last of a sale's bookings: ends the restore's pause if no lot is left to sell. */
+  public static ByteString reconciled(String sale) {
+    return command(OwnerCommand.newBuilder().setReconciled(sale));
+  }
+
   /** Applies an entry for which nothing was delayed. */
   @Override
   public List<ByteString> apply(long token, long stamp, List<ByteString> entry) {
-    return apply(Batch.newBuilder().setStamp(stamp).addAllCommands(entry).build());
+    return apply(token, Batch.newBuilder().setStamp(stamp).addAllCommands(entry).build());
   }
 
   /** An entry with no commands is a tick. */
-  public List<ByteString> apply(Batch batch) {
+  public List<ByteString> apply(long token, Batch batch) {
     long stamp = batch.getStamp();
     List<ByteString> entry = batch.getCommandsList();
     long outages = shard.state.getOutages();
     long closes = shard.state.getSettlements();
+    boolean newEpoch = shard.followToken(token);
     // Time in which no lot ends need not be waited for.
     shard.beginEntry(stamp, Math.max(stamp - batch.getUnheardMs(), nextDeadline() - 1));
     List<ByteString> results = new ArrayList<>(entry.size());
@@ -168,7 +174,7 @@ public final class AuctionMachine implements StateMachine {
     shard.endEntry();
     books.trim();
     news.forEach(Runnable::run);
-    if (shard.state.getOutages() != outages) {
+    if (newEpoch || shard.state.getOutages() != outages) {
       listener.everythingChanged();
     }
     if (shard.state.getSettlements() != closes) {
@@ -250,6 +256,10 @@ public final class AuctionMachine implements StateMachine {
     return shard.state.getFormat();
   }
 
+  public long epoch() {
+    return shard.state.getEpoch();
+  }
+
   public long openLots() {
     return shard.state.getOpenLots();
   }
@@ -320,6 +330,7 @@ public final class AuctionMachine implements StateMachine {
         return reconciliation.booked(command.getBooked());
       }
       case GAP -> shard.recordGap(command.getGap());
+      case RECONCILED -> reconciliation.reconciled(command.getReconciled());
       case UPGRADE -> shard.upgrade(command.getUpgrade());
       case BODY_NOT_SET -> {}
     }

@@ -126,6 +126,6 @@ class DelayedBidsTest {
   private ByteString apply(long stamp, long heard, ByteString command, long readAt) {
     room.now = stamp;
     var entry = Batch.newBuilder().setStamp(stamp).setUnheardMs(stamp - heard).addCommands(command);
-    return room.machine.apply(entry.addWaitedMs((int) (stamp - readAt)).build()).getFirst();
+    return room.machine.apply(1, entry.addWaitedMs((int) (stamp - readAt)).build()).getFirst();
   }
 }

@@ -55,7 +55,7 @@ final class ShardState {
       stamp = batch.getStamp();
       results =
           machine instanceof AuctionMachine auction
-              ? auction.apply(batch)
+              ? auction.apply(entry.getTerm(), batch)
               : machine.apply(entry.getTerm(), stamp, batch.getCommandsList());
     }
     index = entry.getIndex();
