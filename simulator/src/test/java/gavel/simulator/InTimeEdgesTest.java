@@ -1,0 +1,351 @@
+package gavel.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import gavel.ports.Link;
+import gavel.protocol.auction.Actor;
+import gavel.protocol.auction.Command;
+import gavel.protocol.auction.LotEntry;
+import gavel.protocol.auction.Query;
+import gavel.protocol.auction.Result;
+import gavel.protocol.auction.SaleTerms;
+import gavel.protocol.wire.Message;
+import gavel.protocol.wire.Watermark;
+import gavel.routing.Outcome;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Promise 7 where two things meet: a fault and a hand-over, a new lane, or a late bid. */
+class InTimeEdgesTest {
+  private static final Lot LOT = new Lot("evening", "1");
+
+  private final World world = new World(1, null);
+  private final Evidence evidence = new Evidence(world, true);
+  private final Cluster cluster = new Cluster(world, fourLedgers(), evidence);
+  private final Clients clients = new Clients(world, cluster.gateways);
+  private long end;
+  private long amount;
+
+  @Test
+  void aHandOverDoesNotForgetThatGatewaysCouldNotReachTheOwner() {
+    open(0);
+    String owner = owner().name;
+    cutGateways(List.of(owner), -5000, 50_000);
+    at(1000, () -> drain(owner));
+
+    assertThat(closed().getView().getEndsAt() - end).isGreaterThan(5000);
+  }
+
+  @Test
+  void aFailoverDoesNotForgetThatGatewaysCouldNotReachTheOwner() {
+    open(0);
+    Machine owner = owner();
+    cutGateways(List.of(owner.name), -12_000, 50_000);
+    at(-500, () -> owner.stop(true));
+
+    assertThat(closed().getView().getEndsAt() - end).isGreaterThan(11_000);
+  }
+
+  @Test
+  void aBidThatWasTurnedAwayIsInTimeAfterTheUnreachableOwnerHandsOver() {
+    open(0);
+    String owner = owner().name;
+    cutGateways(List.of(owner), -5000, 50_000);
+    ByteString bid = command(LOT.id(), 100).toByteString();
+    List<Outcome<ByteString>> first = new ArrayList<>();
+    List<Result> retried = new ArrayList<>();
+    Gateway gateway = cluster.gateways.getFirst();
+    at(
+        -1000,
+        () -> gateway.<ByteString>request((r, done) -> r.bid(LOT.sale(), bid, done), first::add));
+    at(12_000, () -> drain(owner));
+    at(15_000, () -> send(bid, 0, retried));
+
+    closed();
+    assertThat(first).singleElement().isInstanceOf(Outcome.Failed.class);
+    assertThat(retried).singleElement().matches(Result::hasReceipt);
+  }
+
+  @Test
+  void aRollingRestartOfLedgersWithoutGatewaysClosesNoLot() {
+    open(0);
+    at(-12_000, () -> cluster.gateways.forEach(gateway -> gateway.process.kill(true)));
+    Machine owner = owner();
+    long at = -11_000;
+    for (Machine other : cluster.machines) {
+      if (!other.equals(owner)) {
+        at(at, () -> other.stop(true));
+        at(at + 200, other::start);
+        at += 2000;
+      }
+    }
+    at(-3000, () -> drain(owner.name));
+    at(20_000, () -> cluster.gateways.replaceAll(old -> cluster.newGateway(old.process.name)));
+    List<Result> retried = bidAt(22_000, 0);
+
+    world.run(end + 30_000 - world.time());
+    assertThat(retried).singleElement().matches(Result::hasReceipt);
+  }
+
+  @Test
+  void aLotThatNobodyWatchesClosesAfterARollingRestartOfGateways() {
+    open(0);
+    Machine owner = owner();
+    List<String> seeds = ledgers().stream().filter(name -> !name.equals(owner.name)).toList();
+    for (int i = 0; i < 2; i++) {
+      int index = i;
+      Gateway old = cluster.gateways.get(i);
+      long at = -11_000 + 3000 * i;
+      at(
+          at,
+          () ->
+              old.request(
+                  (router, done) -> {
+                    router.stopping();
+                    done.accept(new Outcome.Done<>("told"));
+                  },
+                  _ -> {}));
+      at(at + 100, () -> old.process.kill(true));
+      at(at + 500, () -> cluster.gateways.set(index, gateway(old.process.name, seeds)));
+    }
+
+    world.run(end + 600_000 - world.time());
+    assertThat(Cluster.replicasOn(owner)).allMatch(replica -> replica.getOpenLots() == 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aShortCutMakesNoBidLateWhileItsSaleIsLocated(boolean laneKnowsTheSale) {
+    open(0);
+    Gateway fresh = gateway("gateway-3", ledgers());
+    cluster.gateways.add(fresh);
+    if (laneKnowsTheSale) {
+      fresh.watch(LOT);
+    }
+    var cut = new SimNetwork.Cut(List.of(fresh.process.name), ledgers());
+    at(-520, () -> cluster.network.cut(cut));
+    at(700, () -> cluster.network.mend(cut));
+    List<Result> inTime = bidAt(-500, 2);
+
+    closed();
+    assertThat(inTime).singleElement().matches(Result::hasReceipt);
+  }
+
+  @Test
+  void aBidThatIsTurnedAwayBeforeItsSaleIsLocatedIsInTimeWhenItIsRetried() {
+    open(0);
+    Gateway busy = gateway("gateway-3", ledgers());
+    cluster.gateways.add(busy);
+    at(
+        -500,
+        () ->
+            busy.request(
+                (router, done) -> {
+                  done.accept(new Outcome.Done<>("sent"));
+                  for (int i = 0; i < 1024; i++) {
+                    router.query("no-such-sale-" + i, ByteString.EMPTY, _ -> {});
+                  }
+                },
+                _ -> {}));
+    List<Result> retried = bidAt(-500, 2);
+
+    closed();
+    assertThat(retried).singleElement().matches(Result::hasReceipt);
+  }
+
+  @Test
+  void oneLaneThatTurnsBidsAwayInBurstsCannotKeepALotOpen() {
+    open(0);
+    at(
+        -1500,
+        () ->
+            addLane(
+                mark -> {
+                  if (Math.floorMod(world.time() - end + 1500, 8000) < 5000) {
+                    mark.getShardsBuilderList().forEach(s -> s.setTurnedAwayAt(mark.getBeat()));
+                  }
+                  return mark;
+                }));
+
+    assertThat(lotAt(600_000).getView().getEndsAt() - end).isLessThan(60_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lateBidsCannotKeepALotOpenWhileOneLaneIsBehind(boolean lateBids) {
+    open(0);
+    at(
+        -5000,
+        () -> addLane(mark -> mark.setBeat(mark.getBeat() - 4000).setThrough(mark.getBeat())));
+    if (lateBids) {
+      at(0, this::bidWheneverTheEndHasPassed);
+    }
+
+    LotEntry lot = lotAt(300_000);
+    assertThat(lot.getView().getEndsAt() - end).isLessThan(12_000);
+  }
+
+  /** Sends one bid below the opening price each time that it sees the lot's time is up. */
+  private void bidWheneverTheEndHasPassed() {
+    clients.query(
+        Messages.query(Query.Kind.LOT, LOT),
+        result -> {
+          if (Messages.isClosed(result.getLot().getView().getStatus())) {
+            return;
+          }
+          if (result.getLot().getView().getEndsAt() + 50 < world.time()) {
+            clients.attempt(
+                command(LOT.id(), 1), _ -> world.after(100, this::bidWheneverTheEndHasPassed));
+          } else {
+            world.after(100, this::bidWheneverTheEndHasPassed);
+          }
+        });
+  }
+
+  private static Scenario fourLedgers() {
+    Scenario calm = Scenario.calm(3);
+    return new Scenario(
+        3,
+        ledgers(),
+        calm.replaceAfterMillis(),
+        calm.segmentBytes(),
+        calm.logMemoryBytes(),
+        calm.snapshotChunkBytes(),
+        calm.calm(),
+        false,
+        0,
+        0,
+        0,
+        List.of());
+  }
+
+  private static List<String> ledgers() {
+    return IntStream.rangeClosed(1, 4).mapToObj(i -> "ledger-" + i).toList();
+  }
+
+  private Gateway gateway(String name, List<String> seeds) {
+    return new Gateway(cluster.network, evidence, name, seeds);
+  }
+
+  private void drain(String node) {
+    new Operator(cluster.network, ledgers()).drain(node, true);
+  }
+
+  private void cutGateways(List<String> ledgers, long from, long until) {
+    List<String> gateways = cluster.gateways.stream().map(each -> each.process.name).toList();
+    var cuts =
+        List.of(new SimNetwork.Cut(ledgers, gateways), new SimNetwork.Cut(gateways, ledgers));
+    at(from, () -> cuts.forEach(cluster.network::cut));
+    at(until, () -> cuts.forEach(cluster.network::mend));
+  }
+
+  /** Opens a lot that ends in 15 s, with both gateways in touch with its owner. */
+  private void open(long softClose) {
+    world.run(5000);
+    end = world.time() + 15_000;
+    var terms =
+        SaleTerms.newBuilder()
+            .setTitle("Evening")
+            .setCurrency("GBP")
+            .setRegistration(SaleTerms.Admission.OPEN)
+            .setSoftCloseMs(softClose);
+    terms.addIncrementsBuilder().setStep(100);
+    var lot = Command.newBuilder();
+    lot.getPutLotBuilder().setLot(LOT.id()).setTitle("Vase").setOpening(100).setEndsAt(end);
+    clients.staff(
+        LOT.sale(),
+        Command.newBuilder().setPutSale(terms),
+        _ -> clients.staff(LOT.sale(), lot, _ -> cluster.gateways.forEach(g -> g.watch(LOT))));
+    world.run(2000);
+  }
+
+  /** Bids above all earlier bids through one gateway, and again a second after each failure. */
+  private List<Result> bidAt(long fromEnd, int gateway) {
+    List<Result> answers = new ArrayList<>();
+    amount += 100;
+    ByteString bid = command(LOT.id(), amount).toByteString();
+    at(fromEnd, () -> send(bid, gateway, answers));
+    return answers;
+  }
+
+  private Command command(String lot, long amount) {
+    String key = clients.newKey();
+    var bid = Command.newBuilder().setActor(Messages.actor(key, Actor.Role.BIDDER));
+    bid.setSale(LOT.sale()).setKey(key).getBidBuilder().setLot(lot).setAmount(amount);
+    return bid.build();
+  }
+
+  private void send(ByteString bid, int gateway, List<Result> answers) {
+    cluster
+        .gateways
+        .get(gateway)
+        .<ByteString>request(
+            (router, done) -> router.bid(LOT.sale(), bid, done),
+            outcome -> {
+              if (outcome instanceof Outcome.Done<ByteString>(ByteString bytes)) {
+                answers.add(Messages.parse(Result.parser(), bytes));
+              } else {
+                world.after(1000, () -> send(bid, gateway, answers));
+              }
+            });
+  }
+
+  /** Links a lane to the owner that says, for each beat, whatever it is told to. */
+  private void addLane(UnaryOperator<Watermark.Builder> report) {
+    new SimProcess(world, cluster.network, "odd", Link.Role.GATEWAY, () -> 0)
+        .dial(
+            owner().name,
+            new Link.Listener() {
+              @Override
+              public void opened(Link link) {}
+
+              @Override
+              public void received(Link link, Message message) {
+                long clock = message.getBeat().getClock();
+                var mark = Watermark.newBuilder().setBeat(clock).setThrough(clock);
+                message
+                    .getBeat()
+                    .getOwnedList()
+                    .forEach(o -> mark.addShardsBuilder().setShard(o.getShard()));
+                link.send(Message.newBuilder().setWatermark(report.apply(mark)).build());
+              }
+
+              @Override
+              public void closed(Link link) {}
+            });
+  }
+
+  private void at(long fromEnd, Runnable action) {
+    world.after(end + fromEnd - world.time(), action);
+  }
+
+  private LotEntry closed() {
+    LotEntry lot = lotAt(60_000);
+    assertThat(lot.getView().getStatus()).matches(Messages::isClosed);
+    return lot;
+  }
+
+  private LotEntry lotAt(long fromEnd) {
+    world.run(end + fromEnd - world.time());
+    List<LotEntry> found = new ArrayList<>();
+    clients.query(Messages.query(Query.Kind.LOT, LOT), result -> found.add(result.getLot()));
+    world.run(1000);
+    return found.getFirst();
+  }
+
+  private Machine owner() {
+    return cluster.machines.stream()
+        .filter(
+            machine ->
+                Cluster.replicasOn(machine).stream()
+                    .anyMatch(r -> r.getOwner() && r.getOpenLots() > 0))
+        .findFirst()
+        .orElseThrow();
+  }
+}
