@@ -49,6 +49,12 @@ public final class AuctionMachine implements StateMachine {
    */
   private static final int ANSWER_BYTES_AN_ENTRY = 1 << 20;
 
+  /**
+   * Watermarks are always a little old. That is overlooked if no lot ends meanwhile, so that pauses
+   * and gaps begin when they seem to. A longer silence is kept, for the next owner to give back.
+   */
+  private static final long ROUTINE_UNHEARD_MILLIS = 500;
+
   private final Listener listener;
   private final Books books;
   private final Shard shard;
@@ -160,8 +166,9 @@ public final class AuctionMachine implements StateMachine {
     long outages = shard.state.getOutages();
     long closes = shard.state.getSettlements();
     boolean newEpoch = shard.followToken(token);
-    // Time in which no lot ends need not be waited for.
-    shard.beginEntry(stamp, Math.max(stamp - batch.getUnheardMs(), nextDeadline() - 1));
+    long heard = stamp - batch.getUnheardMs();
+    boolean routine = batch.getUnheardMs() < ROUTINE_UNHEARD_MILLIS;
+    shard.beginEntry(stamp, routine ? Math.max(heard, nextDeadline() - 1) : heard);
     List<ByteString> results = new ArrayList<>(entry.size());
     long answerBytes = 0;
     for (ByteString command : entry) {
@@ -199,9 +206,8 @@ public final class AuctionMachine implements StateMachine {
    * Whether this answers a bid that came after an end which may yet move. Nothing was recorded: log
    * the bid again once {@link #heard} has passed that end, or after a gap.
    */
-  @SuppressWarnings("ReferenceEquality") // There is only one such answer.
   public static boolean isUndecided(ByteString result) {
-    return result == OnlineBids.UNDECIDED;
+    return OnlineBids.UNDECIDED.equals(result);
   }
 
   /** Whether a query may read many records. */

@@ -13,7 +13,9 @@ import gavel.protocol.auction.Result;
 /** A bidder's keyed bid: the hot path. It costs one write, and at most one look-up. */
 final class OnlineBids {
   static final ByteString UNDECIDED =
-      Code.OUTCOME_UNKNOWN.result("the lot's end may yet move").toByteString();
+      Code.OUTCOME_UNKNOWN
+          .result("the lot's end may yet move; retry with the same key")
+          .toByteString();
 
   private final Books books;
   private final Bidding bidding;

@@ -32,8 +32,14 @@ final class Hearing {
   /** Bids that are turned away this soon after a piece belong to the same gap. */
   private static final long RUNS_ON_MILLIS = 2000;
 
-  /** How long a few lanes can keep a gap going, while the owner and the other lanes take bids. */
-  private static final long FEW_LANES_MILLIS = 10_000;
+  /** What a few lanes can be given, while the owner and the other lanes take bids. */
+  private static final int MAX_PIECES_FOR_FEW_LANES = 10;
+
+  /** They can be given as much again after this long, by when their lots have closed. */
+  private static final long FORGIVEN_MILLIS = 60_000;
+
+  /** Lanes go on turning bids away for a while after the owner was full. */
+  private static final long FULL_MILLIS = 10_000;
 
   private static final long REVIEW_MILLIS = 100;
 
@@ -52,6 +58,7 @@ final class Hearing {
   private long runSince;
   private long runUntil = Long.MIN_VALUE;
   private long ownerFullAt = Long.MIN_VALUE;
+  private int piecesForFewLanes;
   private boolean unreachable;
   private boolean gapInFlight;
   private long reviewedAt = Long.MIN_VALUE;
@@ -67,6 +74,7 @@ final class Hearing {
     ownedAt = loop.millis();
     heard = auction.heard();
     lastGapAt = clock.now();
+    unreachable = auction.lastStamp() - heard >= WAIT_MILLIS;
   }
 
   /** Ends up to this time may be made final. */
@@ -108,8 +116,7 @@ final class Hearing {
   private void review(Owner owner, long now, boolean urgent) {
     heard = Math.max(heard, auction.movedThrough());
     ownerFullAt = owner.isFull() ? now : ownerFullAt;
-    if ((!handedOver && roll.awaitsFirstGateway())
-        || (!roll.hasHeardWithin(WAIT_MILLIS) && roll.expectsGateways())) {
+    if (isCutOff()) {
       // Nobody can see a lot, so the whole gap is logged once, when it is over.
       unreachable = true;
       return;
@@ -121,17 +128,24 @@ final class Hearing {
     var survey = new Survey(owner.shard(), now, urgent);
     roll.lanes().forEach(survey::add);
     if (survey.turningAway > 0 && isOwed(survey, now)) {
-      if (now >= runUntil + PIECE_MILLIS) {
+      if (isPieceDue(now)) {
         giveBack(owner, runSince, true);
       }
       return;
     }
-    heard = Math.max(heard, Math.min(survey.through, now) + SLACK_MILLIS);
-    if (now - Math.max(heard - SLACK_MILLIS, lastGapAt) >= WAIT_MILLIS
-        && roll.hasHeardWithin(QUIET_MILLIS)) {
+    long answered = Math.min(survey.through, now);
+    heard = Math.max(heard, Math.min(answered, survey.locating) + SLACK_MILLIS);
+    // Any bidder can name a sale that is slow to locate, so that delays a close but is no gap.
+    if (now - Math.max(answered, lastGapAt) >= WAIT_MILLIS && roll.hasHeardWithin(QUIET_MILLIS)) {
       // However long this goes on, it counts as short gaps, of which a lot has only three.
       giveBack(owner, Long.MAX_VALUE, false);
     }
+  }
+
+  private boolean isCutOff() {
+    return !roll.hasHeardWithin(WAIT_MILLIS)
+        && !roll.hasWaitedLongEnough()
+        && (unreachable || roll.expectsGateways() || (!handedOver && roll.hasNeverHeard()));
   }
 
   /** Whether the bids that have been turned away call for a gap. Notes when that began. */
@@ -139,13 +153,20 @@ final class Hearing {
     if (survey.turnedAwayAt > runUntil + RUNS_ON_MILLIS) {
       runSince = heard;
     }
-    boolean fewLanes =
-        2 * survey.turningAway <= survey.lanes && ownerFullAt < now - HOPELESS_MILLIS;
-    if (fewLanes && runUntil > runSince + FEW_LANES_MILLIS) {
+    if (survey.turnedAwayAt > runUntil + FORGIVEN_MILLIS) {
+      piecesForFewLanes = 0;
+    }
+    boolean fewLanes = 2 * survey.turningAway <= survey.lanes && ownerFullAt < now - FULL_MILLIS;
+    if (fewLanes && piecesForFewLanes == MAX_PIECES_FOR_FEW_LANES) {
       runUntil = Math.max(runUntil, survey.turnedAwayAt);
       return false;
     }
+    piecesForFewLanes += fewLanes && isPieceDue(now) ? 1 : 0;
     return true;
+  }
+
+  private boolean isPieceDue(long now) {
+    return now >= runUntil + PIECE_MILLIS;
   }
 
   private void giveBack(Owner owner, long since, boolean unlimited) {
@@ -172,8 +193,10 @@ final class Hearing {
     private final long now;
     private final long toShardTime;
     private final long wanted;
+    private final boolean anyIsPrompt;
 
     long through = Long.MAX_VALUE;
+    long locating = Long.MAX_VALUE;
     long turnedAwayAt = Long.MIN_VALUE;
     int turningAway;
     int lanes;
@@ -183,6 +206,10 @@ final class Hearing {
       this.now = now;
       toShardTime = now - loop.millis();
       wanted = urgent ? auction.nextDeadline() - SLACK_MILLIS : Long.MIN_VALUE;
+      long lately = loop.millis() - WAIT_MILLIS;
+      anyIsPrompt =
+          roll.lanes().stream()
+              .anyMatch(l -> l.watermark != null && l.watermark.getBeat() > lately);
     }
 
     void add(Roll.Lane lane) {
@@ -192,9 +219,8 @@ final class Hearing {
         return;
       }
       long answered =
-          mark.getBeat() > ownedAt ? mark.getThrough() + toShardTime : heard - SLACK_MILLIS;
-      if (now - Math.max(mark.getBeat(), ownedAt) - toShardTime >= HOPELESS_MILLIS
-          && othersArePrompt()) {
+          mark.getBeat() > ownedAt ? mark.getBeat() + toShardTime : heard - SLACK_MILLIS;
+      if (now - Math.max(mark.getBeat(), ownedAt) - toShardTime >= HOPELESS_MILLIS && anyIsPrompt) {
         return;
       }
       for (Watermark.Shard own : mark.getShardsList()) {
@@ -207,7 +233,10 @@ final class Hearing {
       }
       lanes++;
       through = Math.min(through, answered);
-      if (answered < wanted) {
+      if (mark.hasLocating()) {
+        locating = Math.min(locating, mark.getLocating() + toShardTime);
+      }
+      if (answered < wanted || (mark.hasLocating() && mark.getLocating() + toShardTime < wanted)) {
         publisher.ask(lane);
       }
     }
@@ -217,12 +246,6 @@ final class Hearing {
         turningAway++;
         turnedAwayAt = Math.max(turnedAwayAt, at);
       }
-    }
-
-    private boolean othersArePrompt() {
-      long lately = loop.millis() - WAIT_MILLIS;
-      return roll.lanes().stream()
-          .anyMatch(l -> l.watermark != null && l.watermark.getBeat() > lately);
     }
   }
 }

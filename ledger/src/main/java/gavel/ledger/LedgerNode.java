@@ -3,6 +3,7 @@ package gavel.ledger;
 import gavel.auction.AuctionMachine;
 import gavel.auction.Cache;
 import gavel.directory.Agent;
+import gavel.directory.Shards;
 import gavel.ledger.disk.Database;
 import gavel.ledger.disk.Disk;
 import gavel.ledger.disk.Journal;
@@ -110,7 +111,7 @@ public final class LedgerNode implements Link.Listener {
     loop.every(Pace.PERIOD_MILLIS, publisher::reviewPace);
     loop.every(HOUSEKEEPING_MILLIS, spaces::makeDurableIfWorthwhile);
     loop.every(HOUSEKEEPING_MILLIS, peers::closeIdle);
-    loop.every(HOUSEKEEPING_MILLIS, publisher.roll()::tidy);
+    loop.every(HOUSEKEEPING_MILLIS, this::reviewRoll);
   }
 
   /** This node's part in the control plane. */
@@ -271,6 +272,15 @@ public final class LedgerNode implements Link.Listener {
     fellows.forEach(fellow -> peers.send(fellow, pulse));
   }
 
+  /** Gateways keep links to their seeds, which are the directory's nodes or their fellows. */
+  private void reviewRoll() {
+    publisher.roll().tidy();
+    Replica directory = replicas.get(Shards.DIRECTORY);
+    if (directory != null && !directory.raft().removed() && !peers.anyHearsGateways()) {
+      publisher.roll().noneAnywhere();
+    }
+  }
+
   private Message pulseMessage() {
     Pulse.Builder pulse =
         Pulse.newBuilder()
@@ -278,6 +288,7 @@ public final class LedgerNode implements Link.Listener {
             .setLeaving(agent.isLeaving())
             .setCold(agent.isCold())
             .setFormat(AuctionMachine.FORMAT)
+            .setHearsGateways(publisher.roll().hasHeardWithin(Hearing.WAIT_MILLIS))
             .setGraceMillis(crowding.graceMillis());
     replicas.diskHealth().describe(pulse);
     return Message.newBuilder().setPulse(pulse).build();

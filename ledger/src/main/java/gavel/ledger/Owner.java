@@ -60,7 +60,7 @@ final class Owner {
     waiting = new Backlog(services.loop());
     if (state.machine() instanceof AuctionMachine auction) {
       hearing = new Hearing(auction, replica, services);
-      undecided = new Undecided(auction);
+      undecided = new Undecided(auction, services.loop());
       closer = new Closer(auction, hearing, replica, services.loop());
       settler = new Settler(auction, replica, services);
       replica.watches().serve(auction, token, settler::created);
@@ -144,6 +144,9 @@ final class Owner {
     }
     boolean tickWanted = false;
     upgrade();
+    if (undecided != null) {
+      undecided.expire();
+    }
     if (established) {
       if (hearing != null && closer != null && settler != null) {
         hearing.drive(this);
@@ -232,7 +235,7 @@ final class Owner {
     for (int i = 0; i < results.size(); i++) {
       Backlog.Waiting command = oldest.commands().get(i);
       if (undecided != null && AuctionMachine.isUndecided(results.get(i))) {
-        undecided.add(command);
+        undecided.add(command, results.get(i));
       } else {
         command.answer().give(Status.OK, results.get(i));
       }

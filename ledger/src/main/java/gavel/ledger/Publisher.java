@@ -27,6 +27,8 @@ final class Publisher {
 
   private static final int BURST_WRITES = 32;
   private static final int UPDATES_PER_WRITE = 128;
+
+  /** Between two requests to one lane, or longer if they would take over half of the budget. */
   private static final long ASK_MILLIS = 20;
 
   /** A link to a gateway, and what it is owed. */
@@ -144,7 +146,9 @@ final class Publisher {
     long now = loop.millis();
     if (lane.watermark != null
         && lane.watermark.getBeat() >= lane.askedAt
-        && now >= lane.askedAt + ASK_MILLIS) {
+        && now
+            >= lane.askedAt
+                + Math.max(ASK_MILLIS, 2 * gateways.size() * NANOS_PER_WRITE / 1_000_000)) {
       lane.askedAt = now;
       if (question == null || question.getBeat().getClock() != now) {
         question = beat();

@@ -15,8 +15,8 @@ final class Roll {
   /** Covers the longest that an owner waits for a lane. */
   private static final long FORGET_MILLIS = 10_000;
 
-  /** How long a node that has started waits for its first gateway, which may never need it. */
-  static final long FIRST_GATEWAY_MILLIS = 300_000;
+  /** How long to wait for gateways that may be running, and merely have no need of this node. */
+  private static final long PATIENCE_MILLIS = 300_000;
 
   /** One link from a gateway. It joins the roll with its first watermark. */
   static final class Lane {
@@ -32,9 +32,9 @@ final class Roll {
   }
 
   private final Loop loop;
-  private final long startedAt;
   private final List<Lane> lanes = new ArrayList<>();
   private long heardAt = Long.MIN_VALUE;
+  private long patientFrom;
   private long changes;
 
   /** Whether the last gateway went without ceasing to need this node. */
@@ -42,7 +42,7 @@ final class Roll {
 
   Roll(Loop loop) {
     this.loop = loop;
-    startedAt = loop.millis();
+    patientFrom = loop.millis();
   }
 
   /** Call for each message from a lane. */
@@ -97,8 +97,16 @@ final class Roll {
         || lanes.stream().anyMatch(lane -> lane.watermark != null && !lane.watermark.getSpare());
   }
 
-  /** Whether this node has lately started, and no gateway has spoken to it yet. */
-  boolean awaitsFirstGateway() {
-    return heardAt == Long.MIN_VALUE && loop.millis() - startedAt < FIRST_GATEWAY_MILLIS;
+  boolean hasNeverHeard() {
+    return heardAt == Long.MIN_VALUE;
+  }
+
+  /** Notes that no gateway seems to be running at all, which no wait is too long for. */
+  void noneAnywhere() {
+    patientFrom = loop.millis();
+  }
+
+  boolean hasWaitedLongEnough() {
+    return loop.millis() - Math.max(heardAt, patientFrom) >= PATIENCE_MILLIS;
   }
 }

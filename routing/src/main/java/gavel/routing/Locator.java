@@ -62,7 +62,10 @@ final class Locator {
   }
 
   boolean hasRoomFor(Call call) {
-    return open.size() < MAX_LOOKUPS || open.containsKey(new Question(call.sale, call.house));
+    // A bid that is turned away here has no shard to give its time back.
+    return call.isBid
+        || open.size() < MAX_LOOKUPS
+        || open.containsKey(new Question(call.sale, call.house));
   }
 
   void locate(Call call) {

@@ -15,9 +15,6 @@ import java.util.function.IntFunction;
  * lot closes on a bid that is still on its way.
  */
 final class Watermarks {
-  /** A bid whose sale is still being located holds up every shard, but too briefly to be a gap. */
-  private static final long LOCATING_MILLIS = 1000;
-
   private static final long REPORT_MILLIS = 10_000;
 
   /** A node's clock as this lane knows it: by the quickest recent beat, so never ahead. */
@@ -70,13 +67,11 @@ final class Watermarks {
   private void send(Link link, NodeClock clock, boolean spare) {
     long now = loop.millis();
     Beat beat = clock.last;
-    long through = beat.getClock();
-    Call unlocated =
-        locating.oldest(call -> call.shard != null || now - call.madeAt > LOCATING_MILLIS);
+    var mark = Watermark.newBuilder().setBeat(beat.getClock());
+    Call unlocated = locating.oldest(call -> call.shard != null);
     if (unlocated != null) {
-      through = Math.min(through, clock.at(unlocated.madeAt));
+      mark.setLocating(clock.at(unlocated.madeAt));
     }
-    var mark = Watermark.newBuilder().setBeat(beat.getClock()).setThrough(through);
     for (Beat.Owned owned : beat.getOwnedList()) {
       Shard shard = shards.apply(owned.getShard());
       Call oldest = shard.bids.oldest(_ -> false);

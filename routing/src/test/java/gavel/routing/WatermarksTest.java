@@ -33,7 +33,7 @@ class WatermarksTest extends RouterFixture {
     assertThat(watermark().getShards(0).getOldest()).isEqualTo(6030);
     a.answer(second, "receipt");
     assertThat(watermark().getShardsList()).isEmpty();
-    assertThat(watermark().getThrough()).isEqualTo(6030);
+    assertThat(watermark().getBeat()).isEqualTo(6030);
   }
 
   @Test
@@ -65,13 +65,13 @@ class WatermarksTest extends RouterFixture {
   }
 
   @Test
-  void aBidWhoseSaleIsStillBeingLocatedHoldsEveryShardForASecond() {
+  void aBidWhoseSaleIsStillBeingLocatedIsReportedUntilItFails() {
     List.of(a, b, c).forEach(node -> node.locates = null);
     router.bid("sale", BID, this::hear);
-    cluster.pass(900);
-    assertThat(watermark().getThrough()).isEqualTo(6000);
+    cluster.pass(Calls.PATIENCE_MILLIS - 100);
+    assertThat(watermark().getLocating()).isEqualTo(6000);
     cluster.pass(200);
-    assertThat(watermark().getThrough()).isEqualTo(7100);
+    assertThat(watermark().hasLocating()).isFalse();
   }
 
   @Test

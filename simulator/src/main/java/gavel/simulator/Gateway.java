@@ -1,6 +1,7 @@
 package gavel.simulator;
 
 import com.google.protobuf.ByteString;
+import gavel.auction.AuctionMachine;
 import gavel.ports.Link;
 import gavel.protocol.auction.LotView;
 import gavel.routing.Failure;
@@ -54,7 +55,7 @@ final class Gateway {
                   Check.HONEST_REFUSAL.require(!exchange.answered, () -> "answered twice");
                   exchange.answered = true;
                   if (!exchange.abandoned) {
-                    done.accept(outcome);
+                    done.accept(asClientsSeeIt(outcome));
                   }
                 }));
     world.after(
@@ -68,6 +69,13 @@ final class Gateway {
             done.accept(new Outcome.Failed<>(Failure.OUTCOME_UNKNOWN));
           }
         });
+  }
+
+  /** An owner's "try again" for an undecided bid is a 503 like any other. */
+  private static <T> Outcome<T> asClientsSeeIt(Outcome<T> outcome) {
+    return outcome instanceof Outcome.Done<T>(ByteString bytes) && AuctionMachine.isUndecided(bytes)
+        ? new Outcome.Failed<>(Failure.OUTCOME_UNKNOWN)
+        : outcome;
   }
 
   /**

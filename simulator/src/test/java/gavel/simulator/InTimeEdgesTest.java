@@ -3,34 +3,22 @@ package gavel.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import gavel.ports.Link;
-import gavel.protocol.auction.Actor;
-import gavel.protocol.auction.Command;
 import gavel.protocol.auction.LotEntry;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Result;
-import gavel.protocol.auction.SaleTerms;
-import gavel.protocol.wire.Message;
-import gavel.protocol.wire.Watermark;
 import gavel.routing.Outcome;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Promise 7 where two things meet: a fault and a hand-over, a new lane, or a late bid. */
-class InTimeEdgesTest {
-  private static final Lot LOT = new Lot("evening", "1");
-
-  private final World world = new World(1, null);
-  private final Evidence evidence = new Evidence(world, true);
-  private final Cluster cluster = new Cluster(world, fourLedgers(), evidence);
-  private final Clients clients = new Clients(world, cluster.gateways);
-  private long end;
-  private long amount;
+class InTimeEdgesTest extends ClosingLot {
+  InTimeEdgesTest() {
+    super(fourLedgers());
+  }
 
   @Test
   void aHandOverDoesNotForgetThatGatewaysCouldNotReachTheOwner() {
@@ -180,9 +168,7 @@ class InTimeEdgesTest {
   @ValueSource(booleans = {false, true})
   void lateBidsCannotKeepALotOpenWhileOneLaneIsBehind(boolean lateBids) {
     open(0);
-    at(
-        -5000,
-        () -> addLane(mark -> mark.setBeat(mark.getBeat() - 4000).setThrough(mark.getBeat())));
+    at(-5000, () -> addLane(mark -> mark.setBeat(mark.getBeat() - 4000)));
     if (lateBids) {
       at(0, this::bidWheneverTheEndHasPassed);
     }
@@ -229,123 +215,7 @@ class InTimeEdgesTest {
     return IntStream.rangeClosed(1, 4).mapToObj(i -> "ledger-" + i).toList();
   }
 
-  private Gateway gateway(String name, List<String> seeds) {
-    return new Gateway(cluster.network, evidence, name, seeds);
-  }
-
   private void drain(String node) {
     new Operator(cluster.network, ledgers()).drain(node, true);
-  }
-
-  private void cutGateways(List<String> ledgers, long from, long until) {
-    List<String> gateways = cluster.gateways.stream().map(each -> each.process.name).toList();
-    var cuts =
-        List.of(new SimNetwork.Cut(ledgers, gateways), new SimNetwork.Cut(gateways, ledgers));
-    at(from, () -> cuts.forEach(cluster.network::cut));
-    at(until, () -> cuts.forEach(cluster.network::mend));
-  }
-
-  /** Opens a lot that ends in 15 s, with both gateways in touch with its owner. */
-  private void open(long softClose) {
-    world.run(5000);
-    end = world.time() + 15_000;
-    var terms =
-        SaleTerms.newBuilder()
-            .setTitle("Evening")
-            .setCurrency("GBP")
-            .setRegistration(SaleTerms.Admission.OPEN)
-            .setSoftCloseMs(softClose);
-    terms.addIncrementsBuilder().setStep(100);
-    var lot = Command.newBuilder();
-    lot.getPutLotBuilder().setLot(LOT.id()).setTitle("Vase").setOpening(100).setEndsAt(end);
-    clients.staff(
-        LOT.sale(),
-        Command.newBuilder().setPutSale(terms),
-        _ -> clients.staff(LOT.sale(), lot, _ -> cluster.gateways.forEach(g -> g.watch(LOT))));
-    world.run(2000);
-  }
-
-  /** Bids above all earlier bids through one gateway, and again a second after each failure. */
-  private List<Result> bidAt(long fromEnd, int gateway) {
-    List<Result> answers = new ArrayList<>();
-    amount += 100;
-    ByteString bid = command(LOT.id(), amount).toByteString();
-    at(fromEnd, () -> send(bid, gateway, answers));
-    return answers;
-  }
-
-  private Command command(String lot, long amount) {
-    String key = clients.newKey();
-    var bid = Command.newBuilder().setActor(Messages.actor(key, Actor.Role.BIDDER));
-    bid.setSale(LOT.sale()).setKey(key).getBidBuilder().setLot(lot).setAmount(amount);
-    return bid.build();
-  }
-
-  private void send(ByteString bid, int gateway, List<Result> answers) {
-    cluster
-        .gateways
-        .get(gateway)
-        .<ByteString>request(
-            (router, done) -> router.bid(LOT.sale(), bid, done),
-            outcome -> {
-              if (outcome instanceof Outcome.Done<ByteString>(ByteString bytes)) {
-                answers.add(Messages.parse(Result.parser(), bytes));
-              } else {
-                world.after(1000, () -> send(bid, gateway, answers));
-              }
-            });
-  }
-
-  /** Links a lane to the owner that says, for each beat, whatever it is told to. */
-  private void addLane(UnaryOperator<Watermark.Builder> report) {
-    new SimProcess(world, cluster.network, "odd", Link.Role.GATEWAY, () -> 0)
-        .dial(
-            owner().name,
-            new Link.Listener() {
-              @Override
-              public void opened(Link link) {}
-
-              @Override
-              public void received(Link link, Message message) {
-                long clock = message.getBeat().getClock();
-                var mark = Watermark.newBuilder().setBeat(clock).setThrough(clock);
-                message
-                    .getBeat()
-                    .getOwnedList()
-                    .forEach(o -> mark.addShardsBuilder().setShard(o.getShard()));
-                link.send(Message.newBuilder().setWatermark(report.apply(mark)).build());
-              }
-
-              @Override
-              public void closed(Link link) {}
-            });
-  }
-
-  private void at(long fromEnd, Runnable action) {
-    world.after(end + fromEnd - world.time(), action);
-  }
-
-  private LotEntry closed() {
-    LotEntry lot = lotAt(60_000);
-    assertThat(lot.getView().getStatus()).matches(Messages::isClosed);
-    return lot;
-  }
-
-  private LotEntry lotAt(long fromEnd) {
-    world.run(end + fromEnd - world.time());
-    List<LotEntry> found = new ArrayList<>();
-    clients.query(Messages.query(Query.Kind.LOT, LOT), result -> found.add(result.getLot()));
-    world.run(1000);
-    return found.getFirst();
-  }
-
-  private Machine owner() {
-    return cluster.machines.stream()
-        .filter(
-            machine ->
-                Cluster.replicasOn(machine).stream()
-                    .anyMatch(r -> r.getOwner() && r.getOpenLots() > 0))
-        .findFirst()
-        .orElseThrow();
   }
 }

@@ -3,33 +3,20 @@ package gavel.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import gavel.ports.Link;
-import gavel.protocol.auction.Actor;
-import gavel.protocol.auction.Command;
 import gavel.protocol.auction.LotEntry;
-import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Result;
-import gavel.protocol.auction.SaleTerms;
-import gavel.protocol.wire.Message;
-import gavel.protocol.wire.Watermark;
 import gavel.routing.Outcome;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Promise 7, with faults that are timed against one lot's end. */
-class InTimeTest {
-  private static final Lot LOT = new Lot("evening", "1");
-
-  private final World world = new World(1, null);
-  private final Cluster cluster = new Cluster(world, Scenario.calm(3), new Evidence(world, true));
-  private final Clients clients = new Clients(world, cluster.gateways);
-  private long end;
-  private long amount;
+class InTimeTest extends ClosingLot {
+  InTimeTest() {
+    super(Scenario.calm(3));
+  }
 
   @Test
   void aHealthyCloseWaitsForNothingAndMovesNoEnd() {
@@ -89,11 +76,7 @@ class InTimeTest {
   @Test
   void theTimeInWhichNoGatewayCanReachTheOwnerIsGivenBack() {
     open(0);
-    List<String> owner = List.of(owner().name);
-    List<String> gateways = cluster.gateways.stream().map(each -> each.process.name).toList();
-    var cuts = List.of(new SimNetwork.Cut(owner, gateways), new SimNetwork.Cut(gateways, owner));
-    at(-12_000, () -> cuts.forEach(cluster.network::cut));
-    at(3000, () -> cuts.forEach(cluster.network::mend));
+    cutGateways(List.of(owner().name), -12_000, 3000);
     List<Result> retried = bidAt(-1000, 0);
 
     LotEntry lot = closed();
@@ -182,85 +165,20 @@ class InTimeTest {
   @ValueSource(longs = {3000, 60_000})
   void oneLaneThatIsAlwaysBehindCannotKeepALotOpen(long lag) {
     open(0);
-    at(-500, () -> addLane(mark -> mark.setBeat(mark.getBeat() - lag).setThrough(mark.getBeat())));
+    at(-500, () -> addLane(mark -> mark.setBeat(mark.getBeat() - lag)));
 
     assertThat(closedAt(closed()) - end).isBetween(0L, 12_000L);
   }
 
-  /** Opens a lot that ends in 15 s, with both gateways in touch with its owner. */
-  private void open(long softClose) {
-    world.run(5000);
-    end = world.time() + 15_000;
-    var terms =
-        SaleTerms.newBuilder()
-            .setTitle("Evening")
-            .setCurrency("GBP")
-            .setRegistration(SaleTerms.Admission.OPEN)
-            .setSoftCloseMs(softClose);
-    terms.addIncrementsBuilder().setStep(100);
-    var lot = Command.newBuilder();
-    lot.getPutLotBuilder().setLot(LOT.id()).setTitle("Vase").setOpening(100).setEndsAt(end);
-    clients.staff(
-        LOT.sale(),
-        Command.newBuilder().setPutSale(terms),
-        _ -> clients.staff(LOT.sale(), lot, _ -> cluster.gateways.forEach(g -> g.watch(LOT))));
-    world.run(2000);
-  }
+  @Test
+  void noWaitForGatewaysIsTooLongWhileNoneIsRunning() {
+    open(0);
+    at(-2000, () -> cluster.gateways.forEach(gateway -> gateway.process.kill(true)));
+    at(900_000, () -> cluster.gateways.replaceAll(old -> cluster.newGateway(old.process.name)));
+    List<Result> retried = bidAt(902_000, 0);
 
-  /** Bids above all earlier bids through one gateway, and again a second after each failure. */
-  private List<Result> bidAt(long fromEnd, int gateway) {
-    List<Result> answers = new ArrayList<>();
-    amount += 100;
-    ByteString bid = command(LOT.id(), amount).toByteString();
-    at(fromEnd, () -> send(bid, gateway, answers));
-    return answers;
-  }
-
-  private Command command(String lot, long amount) {
-    String key = clients.newKey();
-    var bid = Command.newBuilder().setActor(Messages.actor(key, Actor.Role.BIDDER));
-    bid.setSale(LOT.sale()).setKey(key).getBidBuilder().setLot(lot).setAmount(amount);
-    return bid.build();
-  }
-
-  private void send(ByteString bid, int gateway, List<Result> answers) {
-    cluster
-        .gateways
-        .get(gateway)
-        .<ByteString>request(
-            (router, done) -> router.bid(LOT.sale(), bid, done),
-            outcome -> {
-              if (outcome instanceof Outcome.Done<ByteString>(ByteString bytes)) {
-                answers.add(Messages.parse(Result.parser(), bytes));
-              } else {
-                world.after(1000, () -> send(bid, gateway, answers));
-              }
-            });
-  }
-
-  /** Links a lane to the owner that says, for each beat, whatever it is told to. */
-  private void addLane(UnaryOperator<Watermark.Builder> report) {
-    new SimProcess(world, cluster.network, "odd", Link.Role.GATEWAY, () -> 0)
-        .dial(
-            owner().name,
-            new Link.Listener() {
-              @Override
-              public void opened(Link link) {}
-
-              @Override
-              public void received(Link link, Message message) {
-                long clock = message.getBeat().getClock();
-                var mark = Watermark.newBuilder().setBeat(clock).setThrough(clock);
-                message
-                    .getBeat()
-                    .getOwnedList()
-                    .forEach(o -> mark.addShardsBuilder().setShard(o.getShard()));
-                link.send(Message.newBuilder().setWatermark(report.apply(mark)).build());
-              }
-
-              @Override
-              public void closed(Link link) {}
-            });
+    assertThat(lotAt(905_000).getView().getPrice()).isEqualTo(amount);
+    assertThat(retried).singleElement().matches(Result::hasReceipt);
   }
 
   private void freeze(List<SimProcess> processes, long from, long until) {
@@ -268,28 +186,8 @@ class InTimeTest {
     at(until, () -> processes.forEach(SimProcess::resume));
   }
 
-  private void at(long fromEnd, Runnable action) {
-    world.after(end + fromEnd - world.time(), action);
-  }
-
-  private LotEntry closed() {
-    world.run(end + 60_000 - world.time());
-    List<LotEntry> found = new ArrayList<>();
-    clients.query(Messages.query(Query.Kind.LOT, LOT), result -> found.add(result.getLot()));
-    world.run(1000);
-    assertThat(found.getFirst().getView().getStatus()).matches(Messages::isClosed);
-    return found.getFirst();
-  }
-
   private static long closedAt(LotEntry lot) {
     return lot.getSettlement().getSettlement().getClosedAt();
-  }
-
-  private Machine owner() {
-    return cluster.machines.stream()
-        .filter(machine -> Cluster.replicasOn(machine).stream().anyMatch(r -> r.getOpenLots() > 0))
-        .findFirst()
-        .orElseThrow();
   }
 
   private static SimProcess process(Machine machine) {

@@ -1,0 +1,151 @@
+package gavel.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import gavel.ports.Link;
+import gavel.protocol.auction.Actor;
+import gavel.protocol.auction.Command;
+import gavel.protocol.auction.LotEntry;
+import gavel.protocol.auction.Query;
+import gavel.protocol.auction.Result;
+import gavel.protocol.auction.SaleTerms;
+import gavel.protocol.wire.Message;
+import gavel.protocol.wire.Watermark;
+import gavel.routing.Outcome;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/** A calm cluster with one timed lot, for faults and bids that are timed against its end. */
+abstract class ClosingLot {
+  static final Lot LOT = new Lot("evening", "1");
+
+  final World world = new World(1, null);
+  final Evidence evidence = new Evidence(world, true);
+  final Cluster cluster;
+  final Clients clients;
+  long end;
+  long amount;
+
+  ClosingLot(Scenario scenario) {
+    cluster = new Cluster(world, scenario, evidence);
+    clients = new Clients(world, cluster.gateways);
+  }
+
+  Gateway gateway(String name, List<String> seeds) {
+    return new Gateway(cluster.network, evidence, name, seeds);
+  }
+
+  void cutGateways(List<String> ledgers, long from, long until) {
+    List<String> gateways = cluster.gateways.stream().map(each -> each.process.name).toList();
+    var cuts =
+        List.of(new SimNetwork.Cut(ledgers, gateways), new SimNetwork.Cut(gateways, ledgers));
+    at(from, () -> cuts.forEach(cluster.network::cut));
+    at(until, () -> cuts.forEach(cluster.network::mend));
+  }
+
+  /** Opens a lot that ends in 15 s, with both gateways in touch with its owner. */
+  void open(long softClose) {
+    world.run(5000);
+    end = world.time() + 15_000;
+    var terms =
+        SaleTerms.newBuilder()
+            .setTitle("Evening")
+            .setCurrency("GBP")
+            .setRegistration(SaleTerms.Admission.OPEN)
+            .setSoftCloseMs(softClose);
+    terms.addIncrementsBuilder().setStep(100);
+    var lot = Command.newBuilder();
+    lot.getPutLotBuilder().setLot(LOT.id()).setTitle("Vase").setOpening(100).setEndsAt(end);
+    clients.staff(
+        LOT.sale(),
+        Command.newBuilder().setPutSale(terms),
+        _ -> clients.staff(LOT.sale(), lot, _ -> cluster.gateways.forEach(g -> g.watch(LOT))));
+    world.run(2000);
+  }
+
+  /** Bids above all earlier bids through one gateway, and again a second after each failure. */
+  List<Result> bidAt(long fromEnd, int gateway) {
+    List<Result> answers = new ArrayList<>();
+    amount += 100;
+    ByteString bid = command(LOT.id(), amount).toByteString();
+    at(fromEnd, () -> send(bid, gateway, answers));
+    return answers;
+  }
+
+  Command command(String lot, long amount) {
+    String key = clients.newKey();
+    var bid = Command.newBuilder().setActor(Messages.actor(key, Actor.Role.BIDDER));
+    bid.setSale(LOT.sale()).setKey(key).getBidBuilder().setLot(lot).setAmount(amount);
+    return bid.build();
+  }
+
+  void send(ByteString bid, int gateway, List<Result> answers) {
+    cluster
+        .gateways
+        .get(gateway)
+        .<ByteString>request(
+            (router, done) -> router.bid(LOT.sale(), bid, done),
+            outcome -> {
+              if (outcome instanceof Outcome.Done<ByteString>(ByteString bytes)) {
+                answers.add(Messages.parse(Result.parser(), bytes));
+              } else {
+                world.after(1000, () -> send(bid, gateway, answers));
+              }
+            });
+  }
+
+  /** Links a lane to the owner that says, for each beat, whatever it is told to. */
+  void addLane(UnaryOperator<Watermark.Builder> report) {
+    new SimProcess(world, cluster.network, "odd", Link.Role.GATEWAY, () -> 0)
+        .dial(
+            owner().name,
+            new Link.Listener() {
+              @Override
+              public void opened(Link link) {}
+
+              @Override
+              public void received(Link link, Message message) {
+                long clock = message.getBeat().getClock();
+                var mark = Watermark.newBuilder().setBeat(clock);
+                message
+                    .getBeat()
+                    .getOwnedList()
+                    .forEach(o -> mark.addShardsBuilder().setShard(o.getShard()));
+                link.send(Message.newBuilder().setWatermark(report.apply(mark)).build());
+              }
+
+              @Override
+              public void closed(Link link) {}
+            });
+  }
+
+  void at(long fromEnd, Runnable action) {
+    world.after(end + fromEnd - world.time(), action);
+  }
+
+  LotEntry closed() {
+    LotEntry lot = lotAt(60_000);
+    assertThat(lot.getView().getStatus()).matches(Messages::isClosed);
+    return lot;
+  }
+
+  LotEntry lotAt(long fromEnd) {
+    world.run(end + fromEnd - world.time());
+    List<LotEntry> found = new ArrayList<>();
+    clients.query(Messages.query(Query.Kind.LOT, LOT), result -> found.add(result.getLot()));
+    world.run(1000);
+    return found.getFirst();
+  }
+
+  Machine owner() {
+    return cluster.machines.stream()
+        .filter(
+            machine ->
+                Cluster.replicasOn(machine).stream()
+                    .anyMatch(r -> r.getOwner() && r.getOpenLots() > 0))
+        .findFirst()
+        .orElseThrow();
+  }
+}
