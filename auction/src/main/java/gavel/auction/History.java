@@ -33,7 +33,8 @@ final class History {
     lot.newEvents.add(
         event
             .setSequence(state.getEvents())
-            .setAt(shard.now())
+            // A delayed bid may yet follow, and a lot's history never goes back in time.
+            .setAt(lot.isEnding(sale, shard) ? state.getEndsAt() - 1 : shard.now())
             .setPrice(state.getPrice())
             .setVersion(shard.version(lot))
             .setEndsAt(state.getEndsAt())

@@ -80,6 +80,11 @@ final class Lot extends Cached {
     return isClosed() || (sale.isTimed() && clock >= state.getEndsAt());
   }
 
+  /** Whether its end has passed, but bids from before it may still be on their way. */
+  boolean isEnding(Sale sale, Shard shard) {
+    return state.getEndsAt() > shard.heard() && !isClosed() && isOver(sale, shard.now());
+  }
+
   boolean hasBids() {
     return state.getPrice() > 0;
   }

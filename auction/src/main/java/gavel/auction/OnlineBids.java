@@ -51,11 +51,10 @@ final class OnlineBids {
     if (lot == null) {
       return Code.noSuchLot(bid.getLot()).toByteString();
     }
-    long end = lot.state.getEndsAt();
-    if (lot.isClosed() || end <= books.shard.heard() || !lot.isOver(sale, books.shard.now())) {
+    if (!lot.isEnding(sale, books.shard)) {
       return record(sale, lot, bidder, command, key, readAt);
     }
-    // The end has passed, but gateways still hold bids from before it.
+    long end = lot.state.getEndsAt();
     return readAt < end
         ? books.shard.asOf(end - 1, () -> record(sale, lot, bidder, command, key, readAt))
         : UNDECIDED;

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import gavel.protocol.auction.BidKind;
+import gavel.protocol.auction.Event;
 import gavel.protocol.auction.Pause;
 import gavel.protocol.auction.Result;
 import gavel.protocol.disk.Batch;
@@ -53,6 +54,15 @@ class DelayedBidsTest {
     apply(END + 200, HEARD, bid("A", 200), END - 150);
 
     assertThat(parse(apply(END + 300, END, late, END + 50)).getReceipt().getLeading()).isTrue();
+  }
+
+  @Test
+  void anEditBeforeADelayedBidLeavesTheHistoryInOrder() {
+    var edit = room.staff().setPutLot(lot("1").setTitle("Corrected"));
+    accepted(parse(apply(END + 100, HEARD, edit.build().toByteString(), END + 100)));
+    accepted(parse(apply(END + 200, HEARD, bid("A", 200), END - 150)));
+
+    assertThat(room.history("1")).hasSize(3).map(Event::getAt).isSorted();
   }
 
   @Test
