@@ -57,9 +57,9 @@ class DelayedBidsTest {
   }
 
   @Test
-  void anEditBeforeADelayedBidLeavesTheHistoryInOrder() {
-    var edit = room.staff().setPutLot(lot("1").setTitle("Corrected"));
-    accepted(parse(apply(END + 100, HEARD, edit.build().toByteString(), END + 100)));
+  void anImportThatIsInstalledAheadOfADelayedBidLeavesTheHistoryInOrder() {
+    var lots = Saleroom.list(lot("1").setTitle("Corrected"), lot("2"), lot("3"));
+    ImportSteps.of(room.staff().setPutLots(lots).build(), 1).forEach(room::entry);
     accepted(parse(apply(END + 200, HEARD, bid("A", 200), END - 150)));
 
     assertThat(room.history("1")).hasSize(3).map(Event::getAt).isSorted();

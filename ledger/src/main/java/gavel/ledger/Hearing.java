@@ -48,7 +48,6 @@ final class Hearing {
   private final Loop loop;
   private final Publisher publisher;
   private final Roll roll;
-  private final boolean handedOver;
 
   /** On the loop's clock. Beats from before this did not name the shard. */
   private final long ownedAt;
@@ -70,7 +69,6 @@ final class Hearing {
     loop = services.loop();
     publisher = services.publisher();
     roll = publisher.roll();
-    handedOver = replica.wasHandedOver();
     ownedAt = loop.millis();
     heard = auction.heard();
     lastGapAt = clock.now();
@@ -145,7 +143,7 @@ final class Hearing {
   private boolean isCutOff() {
     return !roll.hasHeardWithin(WAIT_MILLIS)
         && !roll.hasWaitedLongEnough()
-        && (unreachable || roll.expectsGateways() || (!handedOver && roll.hasNeverHeard()));
+        && (unreachable || roll.expectsGateways() || roll.hasNeverHeard());
   }
 
   /** Whether the bids that have been turned away call for a gap. Notes when that began. */

@@ -9,6 +9,7 @@ import gavel.protocol.auction.Result;
 import gavel.routing.Outcome;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -78,6 +79,25 @@ class InTimeEdgesTest extends ClosingLot {
     List<Result> retried = bidAt(22_000, 0);
 
     world.run(end + 30_000 - world.time());
+    assertThat(retried).singleElement().matches(Result::hasReceipt);
+  }
+
+  @Test
+  void aHandOverToANodeThatHasNeverHeardAGatewayClosesNoLot() {
+    open(0);
+    Machine owner = owner();
+    List<Machine> others = cluster.machines.stream().filter(each -> !each.equals(owner)).toList();
+    cutGateways(others.stream().map(each -> each.name).toList(), -12_000, 4000);
+    for (int i = 0; i < others.size(); i++) {
+      Machine other = others.get(i);
+      at(-11_000 + 2000 * i, () -> other.stop(true));
+      at(-10_800 + 2000 * i, other::start);
+    }
+    at(-3000, () -> Objects.requireNonNull(owner.running()).node().agent().handOver(() -> {}));
+    List<Result> retried = bidAt(-500, 0);
+
+    lotAt(10_000);
+    assertThat(owner()).isNotSameAs(owner);
     assertThat(retried).singleElement().matches(Result::hasReceipt);
   }
 
