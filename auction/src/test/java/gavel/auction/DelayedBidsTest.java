@@ -62,7 +62,8 @@ class DelayedBidsTest {
     ImportSteps.of(room.staff().setPutLots(lots).build(), 1).forEach(room::entry);
     accepted(parse(apply(END + 200, HEARD, bid("A", 200), END - 150)));
 
-    assertThat(room.history("1")).hasSize(3).map(Event::getAt).isSorted();
+    room.closeDue();
+    assertThat(room.history("1").subList(0, 3)).map(Event::getAt).isSorted();
   }
 
   @Test

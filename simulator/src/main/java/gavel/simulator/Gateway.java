@@ -27,6 +27,7 @@ final class Gateway {
   private final Router router;
   private final Map<Lot, Screen> screens = new LinkedHashMap<>();
   private long troubledAt;
+  private boolean hasBeenReady;
 
   Gateway(SimNetwork network, Evidence evidence, String name, List<String> seeds) {
     this.world = network.world;
@@ -41,6 +42,11 @@ final class Gateway {
 
   /** Makes one request. A client whose gateway has died or frozen cannot know what became of it. */
   <T> void request(BiConsumer<Router, Consumer<Outcome<T>>> request, Consumer<Outcome<T>> done) {
+    hasBeenReady |= router.isConnected();
+    if (!hasBeenReady) {
+      // Its seeds are out of reach, so no owner knows of it, and a balancer would not use it.
+      troubledAt = world.time();
+    }
     var exchange =
         new Object() {
           final int pausesBefore = process.isRunning() ? process.pauses() : -1;
