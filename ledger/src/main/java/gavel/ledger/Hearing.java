@@ -213,7 +213,9 @@ final class Hearing {
     void add(Roll.Lane lane) {
       Watermark mark = lane.watermark;
       long heardAt = lane.heardAt + toShardTime;
-      if (mark == null || (now - heardAt >= WAIT_MILLIS && lastGapAt > heardAt)) {
+      // A gap that ended as the lane fell silent gave its bidders no time to go elsewhere.
+      if (mark == null
+          || (now - heardAt >= WAIT_MILLIS && lastGapAt - heardAt >= QUIET_MILLIS * 2)) {
         return;
       }
       long answered =
