@@ -194,6 +194,9 @@ final class SimLink implements Link {
                       peer(),
                       process.name,
                       TextFormat.printer().emittingSingleLine(true).printToString(message)));
+      if (peerRole() == Role.GATEWAY) {
+        network.heard(process, peer());
+      }
       listener.received(this, message);
     }
   }

@@ -12,6 +12,9 @@ import java.util.stream.Stream;
 final class SimNetwork {
   private static final long DIAL_TIMEOUT_MILLIS = 1000;
 
+  /** A gateway that a node has not heard for this long, while it heard another, is not working. */
+  private static final long LOST_MILLIS = 1500;
+
   /**
    * What happens to messages.
    *
@@ -24,11 +27,15 @@ final class SimNetwork {
   /** Nothing passes from any of one list to any of the other. */
   record Cut(List<String> from, List<String> to) {}
 
+  /** A time in which a node has heard a gateway without a long silence. */
+  private record Hearing(long since, long last) {}
+
   final World world;
   Weather weather;
 
   private final Map<String, SimProcess> processes = new LinkedHashMap<>();
   private final List<Cut> cuts = new ArrayList<>();
+  private final Map<SimProcess, Map<String, Hearing>> hearings = new HashMap<>();
   private final Map<String, Long> singledOutUntil = new HashMap<>();
 
   SimNetwork(World world, Weather weather) {
@@ -50,6 +57,21 @@ final class SimNetwork {
         .forEach(name -> singledOutUntil.put(name, world.time()));
     cuts.remove(cut);
     processes.values().forEach(process -> process.links.forEach(SimLink::retransmit));
+  }
+
+  /** Notes a gateway's message, and with it any gateway whose own link to that node has failed. */
+  void heard(SimProcess ledger, String gateway) {
+    long now = world.time();
+    Map<String, Hearing> gateways = hearings.computeIfAbsent(ledger, _ -> new LinkedHashMap<>());
+    Hearing before = gateways.get(gateway);
+    long since = before != null && now - before.last() < LOST_MILLIS ? before.since() : now;
+    gateways.put(gateway, new Hearing(since, now));
+    gateways.forEach(
+        (other, hearing) -> {
+          if (now - Math.max(since, hearing.last()) >= LOST_MILLIS) {
+            singledOutUntil.put(other, now);
+          }
+        });
   }
 
   /** When a gateway was last cut off from a node that some other gateway could reach. */
