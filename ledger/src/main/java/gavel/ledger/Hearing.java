@@ -123,6 +123,9 @@ final class Hearing {
       giveBack(owner, heard, true);
       return;
     }
+    if (roll.isGathering()) {
+      return;
+    }
     var survey = new Survey(owner.shard(), now, urgent);
     roll.lanes().forEach(survey::add);
     if (survey.turningAway > 0 && isOwed(survey, now)) {

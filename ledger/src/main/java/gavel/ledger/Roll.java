@@ -18,6 +18,9 @@ final class Roll {
   /** How long to wait for gateways that may be running, and merely have no need of this node. */
   private static final long PATIENCE_MILLIS = 300_000;
 
+  /** Lanes dial a node that has restarted within this long of each other. */
+  private static final long GATHERING_MILLIS = 1000;
+
   /** One link from a gateway. It joins the roll with its first watermark. */
   static final class Lane {
     final Link link;
@@ -34,6 +37,7 @@ final class Roll {
   private final Loop loop;
   private final List<Lane> lanes = new ArrayList<>();
   private long heardAt = Long.MIN_VALUE;
+  private long gatheredAt = Long.MIN_VALUE;
   private long patientFrom;
   private long changes;
 
@@ -47,6 +51,9 @@ final class Roll {
 
   /** Call for each message from a lane. */
   void heard(Lane lane) {
+    if (hasNeverHeard()) {
+      gatheredAt = loop.millis() + GATHERING_MILLIS;
+    }
     heardAt = loop.millis();
     lane.heardAt = heardAt;
   }
@@ -95,6 +102,11 @@ final class Roll {
   boolean expectsGateways() {
     return missed
         || lanes.stream().anyMatch(lane -> lane.watermark != null && !lane.watermark.getSpare());
+  }
+
+  /** Whether the first lane has only just come, so that others with bids may be yet to. */
+  boolean isGathering() {
+    return loop.millis() < gatheredAt;
   }
 
   boolean hasNeverHeard() {
