@@ -3,8 +3,9 @@ package gavel.ledger;
 import gavel.ports.Link;
 import gavel.ports.Loop;
 import gavel.protocol.wire.Watermark;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +22,7 @@ final class Roll {
   /** Lanes dial a node that has restarted within this long of each other. */
   private static final long GATHERING_MILLIS = 1000;
 
-  /** One link from a gateway. It joins the roll with its first watermark. */
+  /** One link from a gateway. A watermark makes it its lane's entry in the roll. */
   static final class Lane {
     final Link link;
     @Nullable Watermark watermark;
@@ -35,7 +36,7 @@ final class Roll {
   }
 
   private final Loop loop;
-  private final List<Lane> lanes = new ArrayList<>();
+  private final Map<Long, Lane> lanes = new LinkedHashMap<>();
   private long heardAt = Long.MIN_VALUE;
   private long gatheredAt = Long.MIN_VALUE;
   private long patientFrom;
@@ -59,13 +60,15 @@ final class Roll {
   }
 
   void reported(Lane lane, Watermark watermark) {
-    if (lane.watermark == null) {
-      lanes.add(lane);
-      missed = false;
-    } else if (watermark.getBeat() < lane.watermark.getBeat()) {
+    Lane known = lanes.get(watermark.getLane());
+    if (known != null
+        && known.watermark != null
+        && watermark.getBeat() < known.watermark.getBeat()) {
       return;
     }
+    lanes.put(watermark.getLane(), lane);
     lane.watermark = watermark;
+    missed = false;
     changes++;
   }
 
@@ -74,7 +77,7 @@ final class Roll {
     lane.closed = true;
     Watermark last = lane.watermark;
     if (last != null && last.getShardsCount() == 0 && (last.getSpare() || last.getStopping())) {
-      lanes.remove(lane);
+      lanes.remove(last.getLane(), lane);
       missed |= !last.getSpare();
       changes++;
     }
@@ -82,11 +85,11 @@ final class Roll {
 
   /** Drops lanes that are long gone, once others have been heard since. */
   void tidy() {
-    lanes.removeIf(lane -> lane.closed && lane.heardAt + FORGET_MILLIS < heardAt);
+    lanes.values().removeIf(lane -> lane.closed && lane.heardAt + FORGET_MILLIS < heardAt);
   }
 
-  List<Lane> lanes() {
-    return lanes;
+  Collection<Lane> lanes() {
+    return lanes.values();
   }
 
   /** Rises whenever a watermark comes or goes. */
@@ -101,7 +104,7 @@ final class Roll {
   /** Whether silence from all gateways would mean that bidders cannot reach this node. */
   boolean expectsGateways() {
     return missed
-        || lanes.stream().anyMatch(lane -> lane.watermark != null && !lane.watermark.getSpare());
+        || lanes().stream().anyMatch(lane -> lane.watermark != null && !lane.watermark.getSpare());
   }
 
   /** Whether the first lane has only just come, so that others with bids may be yet to. */

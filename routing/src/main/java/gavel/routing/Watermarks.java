@@ -47,11 +47,14 @@ final class Watermarks {
   private final Loop loop;
   private final IntFunction<Shard> shards;
   private final Map<Link, NodeClock> clocks = new LinkedHashMap<>();
+  private final long lane;
   private boolean stopping;
 
   Watermarks(Loop loop, IntFunction<Shard> shards) {
     this.loop = loop;
     this.shards = shards;
+    // No two lanes start in the same nanosecond of both clocks.
+    lane = loop.nanos() ^ Long.reverse(loop.wallMillis());
   }
 
   /** Call before acting on the beat, which may send bids on their way. */
@@ -67,7 +70,7 @@ final class Watermarks {
   private void send(Link link, NodeClock clock, boolean spare) {
     long now = loop.millis();
     Beat beat = clock.last;
-    var mark = Watermark.newBuilder().setBeat(beat.getClock());
+    var mark = Watermark.newBuilder().setLane(lane).setBeat(beat.getClock());
     Call unlocated = locating.oldest(call -> call.shard != null);
     if (unlocated != null) {
       mark.setLocating(clock.at(unlocated.madeAt));

@@ -109,6 +109,16 @@ class InTimeTest extends ClosingLot {
   }
 
   @Test
+  void aLinkThatIsLostAndReplacedMovesNoEnd() {
+    open(0);
+    at(-300, () -> List.copyOf(cluster.gateways.get(1).process.links).forEach(SimLink::sever));
+    List<Result> inTime = bidAt(-200, 1);
+
+    assertThat(closed().getView().getEndsAt()).isEqualTo(end);
+    assertThat(inTime).singleElement().matches(Result::hasReceipt);
+  }
+
+  @Test
   void aGatewayThatStopsInGoodOrderCostsNothing() {
     open(0);
     Gateway leaving = cluster.gateways.remove(1);
