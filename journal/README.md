@@ -16,17 +16,25 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Catching up](catching-up.md)
 - [A slow disk, and bids that queue behind it](slow-disks.md)
 - [The log: segment files or RocksDB](log-storage.md)
+- [A log that can always be read back](log-safety.md)
+- [Logs that an older build left unapplied](old-logs.md)
+- [New rules for an old log](rule-formats.md)
+- [What a vouch may skip, and what it must outrank](vouching.md)
 - [Shard time comes from a quorum of clocks](shard-time.md)
 
 ## The rules
 
 - [Every command has a key, and the answer is the record](keys.md)
 - [Timers in sale time, and outages that fold in lazily](timer-index.md)
+- [Closing on time: wait for the gateways, or give time back](closing-on-time.md)
+- [Maximums of bidders who may no longer bid](barred-bidders.md)
+- [Budgeting memory in bytes, for the whole process](memory-budgets.md)
 - [What one bid costs the rules](bid-hot-path.md)
 - [Delivering a settlement once](settlement-delivery.md)
 - [Reading a house's spreadsheet](reading-spreadsheets.md)
 - [A catalogue is one entry](large-entries.md)
 - [Staging an import, and committing it with one record](staged-imports.md)
+- [Importing again changes only what the file says](importing-again.md)
 - [Invoices in short reads](invoices.md)
 
 ## Gateways and pages
@@ -47,6 +55,10 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Recovering from long outages](long-outages.md)
 - [A lane at the edge of its capacity](busy-lane.md)
 - [What a bidder's screen may claim](bidders-screen.md)
+- [A waiting bid is abandoned, not resent or forgotten](waiting-bids.md)
+- [Telling open pages that a sale has changed](editions.md)
+- [A sign-in link works once](sign-in-links.md)
+- [Server time after a gateway's pause](stale-beats.md)
 
 ## Running a cluster
 
@@ -57,6 +69,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Changes under load: heirs, cold nodes and gentle stops](changes-under-load.md)
 - [Encrypted links with nothing to configure](link-security.md)
 - [HTTP that is protected with nothing to configure](http-security.md)
+- [Private and durable files](private-files.md)
 - [Starting nodes](starting-nodes.md)
 - [A restore makes one node, and reads the books first](restore.md)
 - [Scaling out](scale.md)
@@ -81,3 +94,4 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [A check from outside](independent-check.md)
 - [Reading the code against the promises](review.md)
 - [Taking chance out of the tests](steady-tests.md)
+- [Tests that passed with their own fault planted](tests-that-cannot-fail.md)

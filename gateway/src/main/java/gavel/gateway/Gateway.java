@@ -158,7 +158,12 @@ public final class Gateway implements AutoCloseable {
     while (connections.get() > 0 && System.nanoTime() - deadline < 0) {
       LockSupport.parkNanos(5_000_000);
     }
-    lanes.forEach((executor, lane) -> executor.execute(lane.api().router()::stopping));
+    // A loop that is shutting down closes its links before it runs what is queued.
+    lanes.forEach(
+        (executor, lane) ->
+            executor
+                .submit(lane.api().router()::stopping)
+                .awaitUninterruptibly(1, TimeUnit.SECONDS));
     release();
   }
 

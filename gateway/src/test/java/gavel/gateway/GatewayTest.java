@@ -165,6 +165,17 @@ class GatewayTest extends GatewayFixture {
         .containsExactly("429", "201", "200");
   }
 
+  @Test
+  void aStoppingGatewayTellsItsOwnersFirst() throws Exception {
+    for (int stop = 0; stop < 10; stop++) {
+      try (BlockingStream stream = stream()) {
+        watching(stream, "1");
+      }
+      restart(1, Limits.DEFAULT);
+      owner.farewells.acquire();
+    }
+  }
+
   private static String httpBid(String bidder) {
     String token = TOKENS.issue("h", bidder, Role.BIDDER, Duration.ofHours(1));
     return "POST /v1/sales/s/lots/1/bids HTTP/1.1\r\nIdempotency-Key: k\r\n"

@@ -22,6 +22,9 @@ final class ScriptedOwner extends StandInOwner {
   /** A permit for each request that has been held back. */
   final Semaphore heldRequests = new Semaphore(0);
 
+  /** A permit for each lane that has said that it is stopping. */
+  final Semaphore farewells = new Semaphore(0);
+
   private final List<Runnable> held = new ArrayList<>();
   private boolean holding;
   private boolean quiet;
@@ -30,6 +33,14 @@ final class ScriptedOwner extends StandInOwner {
 
   ScriptedOwner() {
     super(Sockets.loops("owner", 1, Ticker.newMockTicker()));
+  }
+
+  @Override
+  public void received(Link link, Message message) {
+    if (message.getWatermark().getStopping()) {
+      farewells.release();
+    }
+    super.received(link, message);
   }
 
   static Topic topic(String lot) {

@@ -6,13 +6,16 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Connects processes, and holds the conditions that every link obeys. */
 final class SimNetwork {
   private static final long DIAL_TIMEOUT_MILLIS = 1000;
 
-  /** A gateway that a node has not heard for this long, while it heard another, is not working. */
+  /**
+   * A gateway that an owner has not heard for this long, while it heard another, is not working.
+   */
   private static final long LOST_MILLIS = 1500;
 
   /**
@@ -32,6 +35,7 @@ final class SimNetwork {
 
   final World world;
   Weather weather;
+  Predicate<SimProcess> ownsLots = _ -> false;
 
   private final Map<String, SimProcess> processes = new LinkedHashMap<>();
   private final List<Cut> cuts = new ArrayList<>();
@@ -68,7 +72,7 @@ final class SimNetwork {
     gateways.put(gateway, new Hearing(since, now));
     gateways.forEach(
         (other, hearing) -> {
-          if (now - Math.max(since, hearing.last()) >= LOST_MILLIS) {
+          if (now - Math.max(since, hearing.last()) >= LOST_MILLIS && ownsLots.test(ledger)) {
             singledOutUntil.put(other, now);
           }
         });
