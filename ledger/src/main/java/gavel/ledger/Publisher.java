@@ -148,7 +148,7 @@ final class Publisher {
         && lane.watermark.getBeat() >= lane.askedAt
         && now
             >= lane.askedAt
-                + Math.max(ASK_MILLIS, 2 * gateways.size() * NANOS_PER_WRITE / 1_000_000)) {
+                + Math.max(ASK_MILLIS, 2L * gateways.size() * NANOS_PER_WRITE / 1_000_000)) {
       lane.askedAt = now;
       if (question == null || question.getBeat().getClock() != now) {
         question = beat();
