@@ -90,8 +90,8 @@ class InTimeEdgesTest extends ClosingLot {
     cutGateways(others.stream().map(each -> each.name).toList(), -12_000, 4000);
     for (int i = 0; i < others.size(); i++) {
       Machine other = others.get(i);
-      at(-11_000 + 2000 * i, () -> other.stop(true));
-      at(-10_800 + 2000 * i, other::start);
+      at(-11_000 + 2000L * i, () -> other.stop(true));
+      at(-10_800 + 2000L * i, other::start);
     }
     at(-3000, () -> Objects.requireNonNull(owner.running()).node().agent().handOver(() -> {}));
     List<Result> retried = bidAt(-500, 0);
@@ -109,7 +109,7 @@ class InTimeEdgesTest extends ClosingLot {
     for (int i = 0; i < 2; i++) {
       int index = i;
       Gateway old = cluster.gateways.get(i);
-      long at = -11_000 + 3000 * i;
+      long at = -11_000 + 3000L * i;
       at(
           at,
           () ->
