@@ -262,6 +262,11 @@ public final class AuctionMachine implements StateMachine {
     return shard.state.getFormat();
   }
 
+  /** Whether the shard is still in format 1, whose ends are final as soon as they pass. */
+  public boolean hasFirstRules() {
+    return shard.hasFirstRules();
+  }
+
   public long epoch() {
     return shard.state.getEpoch();
   }

@@ -14,7 +14,7 @@ final class Shard {
   static final long MAX_EPOCH = (1L << (53 - REVISION_BITS)) - 1;
 
   /** A shard begins in the first format, and takes on the newest once all its replicas know it. */
-  static final int FORMAT = 2;
+  static final int FORMAT = 3;
 
   private static final int FIRST_FORMAT = 1;
 
@@ -50,10 +50,19 @@ final class Shard {
     return state.getFormat() == FIRST_FORMAT;
   }
 
+  /** Whether entries are applied by the rules that format 3 brought. See {@link #hasFirstRules}. */
+  boolean hasThirdRules() {
+    return state.getFormat() >= 3;
+  }
+
   void upgrade(int format) {
-    if (format == FORMAT && hasFirstRules()) {
-      state.setFormat(format).setFirstRulesOutages(state.getOutages());
+    if (format <= state.getFormat() || format > FORMAT) {
+      return;
     }
+    if (hasFirstRules()) {
+      state.setFirstRulesOutages(state.getOutages());
+    }
+    state.setFormat(format);
   }
 
   /** The stamp of the entry being applied, or between entries, of the last one. */

@@ -84,7 +84,7 @@ final class Hearing {
   }
 
   private boolean isWaiting() {
-    return auction.format() == AuctionMachine.FORMAT && auction.needsTicks();
+    return !auction.hasFirstRules() && auction.needsTicks();
   }
 
   /** Whether the next end is so near that the watermarks are wanted now. */
