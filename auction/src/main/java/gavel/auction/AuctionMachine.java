@@ -107,7 +107,11 @@ public final class AuctionMachine implements StateMachine {
 
   /** Applies later entries by the rules of {@link #FORMAT}. Every replica must know them. */
   public static ByteString upgrade() {
-    return command(OwnerCommand.newBuilder().setUpgrade(FORMAT));
+    return upgrade(FORMAT);
+  }
+
+  public static ByteString upgrade(int format) {
+    return command(OwnerCommand.newBuilder().setUpgrade(format));
   }
 
   /**

@@ -46,6 +46,7 @@ enum Code {
   KEY_REUSED(422),
   TOO_MANY_KEYS(429),
   IMPORTING(503),
+  UPGRADING(503),
   OUTCOME_UNKNOWN(503);
 
   private final int status;

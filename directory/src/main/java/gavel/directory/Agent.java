@@ -10,6 +10,7 @@ import gavel.protocol.directory.FindSale;
 import gavel.protocol.directory.Inspect;
 import gavel.protocol.directory.NodeRecord;
 import gavel.protocol.directory.NodeStatus;
+import gavel.protocol.directory.Orders;
 import gavel.protocol.directory.Policy;
 import gavel.protocol.directory.ReplicaStatus;
 import gavel.protocol.directory.SaleRecord;
@@ -53,6 +54,8 @@ public final class Agent {
   private boolean leaving;
   private boolean cold;
   private boolean suspectDisk;
+  private int format;
+  private int agreedFormat;
   private long ticks;
 
   /**
@@ -71,7 +74,7 @@ public final class Agent {
     client = new DirectoryClient(loop, calls, book);
     copier = new Copier(copy, host, calls, book, random);
     mover = new Mover(settings.name(), host);
-    reporter = new Reporter(loop, copy, client, mover);
+    reporter = new Reporter(loop, copy, client, this::obey);
     self =
         NodeRecord.newBuilder()
             .setName(settings.name())
@@ -96,6 +99,9 @@ public final class Agent {
 
   private void tick() {
     NodeStatus status = status();
+    if (status.getReplicasList().stream().anyMatch(replica -> replica.getFormat() == format)) {
+      agreedFormat = Math.max(agreedFormat, format);
+    }
     ReplicaStatus directory =
         status.getReplicasList().stream()
             .filter(replica -> replica.getShard() == Shards.DIRECTORY)
@@ -117,6 +123,11 @@ public final class Agent {
     }
     Heirs.of(status.getReplicasList()).forEach(host::nominate);
     reporter.tick(status);
+  }
+
+  private void obey(Orders orders) {
+    agreedFormat = Math.max(agreedFormat, orders.getAgreedFormat());
+    mover.obey(orders);
   }
 
   /** Takes a control message from a link of any role, dialled or accepted. */
@@ -262,7 +273,19 @@ public final class Agent {
         .setLeaving(leaving)
         .setCold(cold)
         .setSuspectDisk(suspectDisk)
+        .setFormat(format)
+        .setAgreedFormat(agreedFormat)
         .build();
+  }
+
+  /** Says which is the newest shard format that this node knows. */
+  public void setFormat(int format) {
+    this.format = format;
+  }
+
+  /** The format to which shards may step, or 0. */
+  public int agreedFormat() {
+    return agreedFormat;
   }
 
   public boolean isLeaving() {

@@ -207,6 +207,9 @@ final class Director {
   private Orders orders(NodeStatus status) {
     String name = status.getNode().getName();
     Orders.Builder orders = Orders.newBuilder();
+    if (status.getAgreedFormat() < Math.min(status.getFormat(), roster.agreedFormat())) {
+      orders.setAgreedFormat(roster.agreedFormat());
+    }
     for (ShardRecord shard : records.shardsOn(name)) {
       if (shard.getState() == ShardRecord.State.UNFORMED && shard.getShard() != Shards.DIRECTORY) {
         orders.addFound(wanted(shard));

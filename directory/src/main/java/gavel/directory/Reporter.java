@@ -4,24 +4,26 @@ import gavel.ports.Loop;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.NodeStatus;
+import gavel.protocol.directory.Orders;
 import java.util.List;
+import java.util.function.Consumer;
 
-/** Tells the directory's owner how this node is, and passes the orders it gets to the mover. */
+/** Tells the directory's owner how this node is, and passes on the orders that it gets. */
 final class Reporter {
   private final Loop loop;
   private final Records copy;
   private final DirectoryClient client;
-  private final Mover mover;
+  private final Consumer<Orders> obey;
   private List<?> lastShape = List.of();
   private long due = Long.MIN_VALUE;
   private boolean waiting;
   private long refusedSince = Long.MAX_VALUE;
 
-  Reporter(Loop loop, Records copy, DirectoryClient client, Mover mover) {
+  Reporter(Loop loop, Records copy, DirectoryClient client, Consumer<Orders> obey) {
     this.loop = loop;
     this.copy = copy;
     this.client = client;
-    this.mover = mover;
+    this.obey = obey;
   }
 
   /** Reports when it is due, and early when there is news or work in hand. */
@@ -52,7 +54,7 @@ final class Reporter {
     refusedSince = Long.MAX_VALUE;
     if (answer.getStatus() != Answer.Status.OK || answer.hasOrders()) {
       due = Long.MIN_VALUE;
-      mover.obey(answer.getOrders());
+      obey.accept(answer.getOrders());
     }
   }
 }

@@ -1,5 +1,6 @@
 package gavel.directory;
 
+import gavel.protocol.directory.NodeRecord;
 import gavel.protocol.directory.NodeStatus;
 import gavel.protocol.directory.ReplicaStatus;
 import java.util.HashMap;
@@ -39,6 +40,7 @@ final class Roster {
   private final Map<String, Report> reports = new TreeMap<>();
   private final Map<Integer, Owned> shards = new HashMap<>();
   private long lastArrival;
+  private int agreedFormat;
 
   Roster(Records records, LongSupplier clock, long replaceAfterMillis) {
     this.records = records;
@@ -65,6 +67,10 @@ final class Roster {
       lastArrival = now;
     }
     reports.put(name, new Report(status, now));
+    agreedFormat = Math.max(agreedFormat, status.getAgreedFormat());
+    if (status.getFormat() > agreedFormat && allKnow(status.getFormat())) {
+      agreedFormat = status.getFormat();
+    }
     for (ReplicaStatus replica : status.getReplicasList()) {
       Owned shard = shards.computeIfAbsent(replica.getShard(), id -> new Owned());
       if (replica.getOwner() && replica.getToken() >= shard.status.getToken()) {
@@ -73,6 +79,26 @@ final class Roster {
         shard.owner = "";
       }
     }
+  }
+
+  /**
+   * The newest shard format that all nodes have known at once, the lost apart. Waiting for all, and
+   * not just for a shard's members, lets replicas be rebuilt on any node during an upgrade.
+   */
+  int agreedFormat() {
+    return agreedFormat;
+  }
+
+  private boolean allKnow(int format) {
+    return !records.nodes().isEmpty()
+        && records.nodes().stream()
+            .map(NodeRecord::getName)
+            .allMatch(
+                name -> {
+                  Report report = reports.get(name);
+                  return (report != null && report.status.getFormat() >= format)
+                      || health(name) == Placement.Health.LOST;
+                });
   }
 
   private static void update(Owned shard, String owner, ReplicaStatus status, long now) {
@@ -117,7 +143,8 @@ final class Roster {
   Placement.Health health(String node) {
     Report report = reports.get(node);
     if (report != null && fresh(report.at)) {
-      return report.status.getLeaving() ? Placement.Health.SILENT : Placement.Health.UP;
+      boolean unfit = report.status.getLeaving() || report.status.getFormat() < agreedFormat;
+      return unfit ? Placement.Health.SILENT : Placement.Health.UP;
     }
     long heard = report == null ? since : report.at;
     return fresh(heard) || clock.getAsLong() - heard < replaceAfterMillis

@@ -69,8 +69,11 @@ final class DirectoryHost implements Host {
               .setCold(pulse != null && pulse.getCold())
               .setSuspectDisk(pulse != null && pulse.getSuspectDisk()));
     }
-    if (replica.owner() != null && replica.state().machine() instanceof AuctionMachine auction) {
-      status.setOpenLots(auction.openLots()).setUnsettledLots(auction.unsettledLots());
+    if (replica.state().machine() instanceof AuctionMachine auction) {
+      status.setFormat(auction.format());
+      if (replica.owner() != null) {
+        status.setOpenLots(auction.openLots()).setUnsettledLots(auction.unsettledLots());
+      }
     }
     return status.build();
   }

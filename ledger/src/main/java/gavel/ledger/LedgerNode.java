@@ -1,6 +1,5 @@
 package gavel.ledger;
 
-import gavel.auction.AuctionMachine;
 import gavel.auction.Cache;
 import gavel.directory.Agent;
 import gavel.directory.Shards;
@@ -37,6 +36,7 @@ public final class LedgerNode implements Link.Listener {
   private static final long HOUSEKEEPING_MILLIS = 3000;
 
   private final String name;
+  private final int format;
   private final Loop loop;
   private final Peers peers;
   private final SnapshotSender snapshots;
@@ -65,6 +65,7 @@ public final class LedgerNode implements Link.Listener {
       SettlementSink accounts) {
     this.name = settings.name();
     this.loop = loop;
+    format = settings.format();
     var recovered = new Recovered(name, disk, settings.logMemoryBytes());
     LOG.atInfo()
         .addKeyValue("replicas", recovered.shards().size())
@@ -97,6 +98,7 @@ public final class LedgerNode implements Link.Listener {
             publisher,
             new Allowance(),
             this::expectEntry,
+            () -> agent().agreedFormat(),
             accounts);
     replicas = new Replicas(services, recovered);
     requests = new GatewayRequests(replicas, peers, publisher.roll());
@@ -104,6 +106,7 @@ public final class LedgerNode implements Link.Listener {
     exports = new Exports(replicas, settings.snapshotChunkBytes());
     var host = new DirectoryHost(replicas, peers);
     agent = new Agent(loop, random, settings.place(), spaces.open(Spaces.LOCAL), host);
+    agent.setFormat(format);
     agent.start();
     replicas.start(this::ticked);
     loop.every(PULSE_MILLIS, this::pulse);
@@ -287,7 +290,7 @@ public final class LedgerNode implements Link.Listener {
             .setWallTime(loop.wallMillis())
             .setLeaving(agent.isLeaving())
             .setCold(agent.isCold())
-            .setFormat(AuctionMachine.FORMAT)
+            .setFormat(format)
             .setHearsGateways(publisher.roll().hasHeardWithin(Hearing.WAIT_MILLIS))
             .setGraceMillis(crowding.graceMillis());
     replicas.diskHealth().describe(pulse);

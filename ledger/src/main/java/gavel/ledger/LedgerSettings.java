@@ -1,5 +1,6 @@
 package gavel.ledger;
 
+import gavel.auction.AuctionMachine;
 import gavel.auction.Cache;
 import gavel.directory.Settings;
 
@@ -12,6 +13,7 @@ import gavel.directory.Settings;
  * @param logMemoryBytes how much log is kept in memory for lagging replicas, over all shards
  * @param cacheBytes how much heap decoded sales, lots and bidders may take, over all shards
  * @param snapshotChunkBytes the size of each piece of a streamed snapshot
+ * @param format the newest shard format that it owns to knowing; less stands in for an old release
  */
 public record LedgerSettings(
     Settings place,
@@ -19,12 +21,19 @@ public record LedgerSettings(
     long segmentBytes,
     long logMemoryBytes,
     long cacheBytes,
-    int snapshotChunkBytes) {
+    int snapshotChunkBytes,
+    int format) {
   public static final int DEFAULT_ELECTION_MILLIS = 350;
 
   public static LedgerSettings of(Settings place, int electionMillis) {
     return new LedgerSettings(
-        place, electionMillis, 16L << 20, 64L << 20, Cache.DEFAULT_BYTES, 64 << 10);
+        place,
+        electionMillis,
+        16L << 20,
+        64L << 20,
+        Cache.DEFAULT_BYTES,
+        64 << 10,
+        AuctionMachine.FORMAT);
   }
 
   public String name() {

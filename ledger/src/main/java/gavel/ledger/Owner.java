@@ -2,6 +2,7 @@ package gavel.ledger;
 
 import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
+import gavel.auction.Formats;
 import gavel.consensus.Raft;
 import gavel.consensus.Role;
 import gavel.protocol.disk.Batch;
@@ -48,7 +49,9 @@ final class Owner {
   /** Whether the entry that records this take-over has been applied. */
   private boolean established;
 
-  private boolean upgraded = true;
+  /** The format in which a command that is queued now will be applied. */
+  private int format = AuctionMachine.FORMAT;
+
   private boolean deposed;
 
   Owner(Replica replica, Raft raft, ShardState state, Services services) {
@@ -67,7 +70,7 @@ final class Owner {
       enqueue(
           AuctionMachine.takeOver(replica.wasHandedOver()),
           (status, _) -> established = status == Status.OK);
-      upgraded = auction.format() == AuctionMachine.FORMAT;
+      format = auction.format();
       upgrade();
     } else {
       hearing = null;
@@ -107,6 +110,8 @@ final class Owner {
   void submit(ByteString command, long readAt, Answer answer) {
     if (deposed || services.spaces().isBehind()) {
       answer.fail(deposed ? Status.NOT_OWNER : Status.OVERLOADED);
+    } else if (format < AuctionMachine.FORMAT && Formats.neededBy(command) > format) {
+      answer.give(Status.OK, Formats.TOO_NEW);
     } else {
       waiting.offer(command, readAt, answer);
       replica.wake();
@@ -164,18 +169,21 @@ final class Owner {
     }
   }
 
-  /** Moves the shard to the newest rules, once no member would go on applying the older ones. */
+  /**
+   * Moves the shard to the newest rules, once the cluster has agreed on them. A member that is away
+   * does not hold that up, since {@link FormatGate} shuts it out if it returns on an old release.
+   */
   private void upgrade() {
-    if (upgraded) {
+    int agreed = Math.min(services.agreedFormat().getAsInt(), services.settings().format());
+    if (agreed <= format) {
       return;
     }
     Membership members = raft.membership();
-    upgraded =
-        Stream.concat(members.getVotersList().stream(), members.getLearnersList().stream())
-            .filter(member -> !member.equals(services.settings().name()))
-            .allMatch(member -> services.peers().format(member) >= AuctionMachine.FORMAT);
-    if (upgraded) {
-      enqueue(AuctionMachine.upgrade(), (_, _) -> {});
+    if (Stream.concat(members.getVotersList().stream(), members.getLearnersList().stream())
+        .map(services.peers()::lastPulse)
+        .allMatch(pulse -> pulse == null || pulse.getFormat() >= agreed)) {
+      format = agreed;
+      enqueue(AuctionMachine.upgrade(agreed), (_, _) -> {});
     }
   }
 

@@ -172,10 +172,12 @@ final class Replica {
               });
     }
     for (Ready.Outgoing outgoing : ready.messages()) {
-      var replication = Replication.newBuilder().setShard(shard).setRaft(outgoing.message());
-      services
-          .peers()
-          .send(outgoing.to(), Message.newBuilder().setReplication(replication).build());
+      if (FormatGate.canRead(formatOf(outgoing.to()), state, outgoing.message())) {
+        var replication = Replication.newBuilder().setShard(shard).setRaft(outgoing.message());
+        services
+            .peers()
+            .send(outgoing.to(), Message.newBuilder().setReplication(replication).build());
+      }
     }
     return ready;
   }
@@ -201,8 +203,15 @@ final class Replica {
       owner.confirmed(ready.reads());
     }
     for (String peer : ready.snapshotsWanted()) {
-      services.snapshots().start(shard, peer, state, raft.snapshotMessage(), isRepair(peer));
+      if (FormatGate.canRead(formatOf(peer), state)) {
+        services.snapshots().start(shard, peer, state, raft.snapshotMessage(), isRepair(peer));
+      }
     }
+  }
+
+  /** Every release knows the first format, though the oldest do not say so. */
+  private int formatOf(String peer) {
+    return Math.max(1, services.peers().format(peer));
   }
 
   /** Whether a peer's snapshot makes up for a voter that does not count, which may be itself. */

@@ -6,6 +6,7 @@ import gavel.ledger.disk.Spaces;
 import gavel.ports.Loop;
 import gavel.ports.SettlementSink;
 import java.util.function.IntConsumer;
+import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 
 /** What all the replicas on a node share. */
@@ -24,4 +25,5 @@ record Services(
     Publisher publisher,
     Allowance allowance,
     IntConsumer expectEntry,
+    IntSupplier agreedFormat,
     SettlementSink accounts) {}

@@ -63,7 +63,7 @@ final class ShardState {
     return results;
   }
 
-  private static Batch batchOf(Entry entry) {
+  static Batch batchOf(Entry entry) {
     try {
       return Batch.parseFrom(entry.getCommand());
     } catch (InvalidProtocolBufferException e) {

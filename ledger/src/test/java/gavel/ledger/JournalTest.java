@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import gavel.ledger.disk.Journal;
 import gavel.ledger.disk.Recovered;
 import gavel.ledger.disk.Spaces;
+import gavel.protocol.disk.Checkpoint;
 import gavel.protocol.disk.ShardSave;
 import gavel.protocol.disk.WalBatch;
 import java.util.List;
@@ -47,6 +48,18 @@ class JournalTest {
     assertThat(synced).isEqualTo(added);
     assertThat(disk.batches.getLast().hasCheckpoint()).isTrue();
     assertThat(spaces.isBehind()).isFalse();
+  }
+
+  @Test
+  void anOlderFolderTakesOnThisFormatWithItsFirstSync() {
+    var older = Checkpoint.newBuilder().setNode(NODE).setFormat(Recovered.FORMAT - 1);
+    disk.batches.add(WalBatch.newBuilder().setCheckpoint(older).build());
+    var recovered = new Recovered(NODE, disk.disk(), 0);
+    var reopened =
+        new Journal(NODE, disk.disk(), recovered, spaces, new SplittableRandom(1), 16 * MEBIBYTE);
+    reopened.probe();
+    reopened.sync(List::of);
+    assertThat(disk.batches.getLast().getCheckpoint().getFormat()).isEqualTo(Recovered.FORMAT);
   }
 
   @Test

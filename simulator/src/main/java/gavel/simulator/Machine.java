@@ -1,5 +1,6 @@
 package gavel.simulator;
 
+import gavel.auction.AuctionMachine;
 import gavel.directory.Settings;
 import gavel.ledger.LedgerNode;
 import gavel.ledger.LedgerSettings;
@@ -15,6 +16,9 @@ final class Machine {
 
   /** How far its wall clock has been stepped from its usual small error. */
   long clockStep;
+
+  /** The newest shard format that the release which it starts next knows. */
+  int format = AuctionMachine.FORMAT;
 
   private final SimNetwork network;
   private final World world;
@@ -103,6 +107,7 @@ final class Machine {
         scenario.segmentBytes(),
         scenario.logMemoryBytes(),
         /* cacheBytes= */ 32 << 10,
-        scenario.snapshotChunkBytes());
+        scenario.snapshotChunkBytes(),
+        format);
   }
 }

@@ -2,6 +2,7 @@ package gavel.storage;
 
 import static gavel.storage.LedgerProcess.REHEARSAL_THREADS;
 
+import gavel.auction.AuctionMachine;
 import gavel.directory.Settings;
 import gavel.ledger.LedgerSettings;
 import gavel.ports.Link;
@@ -148,7 +149,9 @@ final class Rehearsal {
   private LedgerServer start(Node self, InetSocketAddress listen, List<Node> all)
       throws IOException {
     var place = new Settings(self.getName(), self.getAddress(), "", all, all, NODES, 1, 3_600_000);
-    var settings = new LedgerSettings(place, 1000, 1 << 20, 8 << 20, 16 << 20, 64 << 10);
+    var settings =
+        new LedgerSettings(
+            place, 1000, 1 << 20, 8 << 20, 16 << 20, 64 << 10, AuctionMachine.FORMAT);
     var config =
         new LedgerConfig(settings, listen, scratch.resolve(self.getName()), scratch, secrets);
     return new LedgerServer(REHEARSAL_THREADS, config, NO_ACCOUNTS, failed::completeExceptionally);

@@ -10,8 +10,11 @@ import java.util.TreeMap;
 
 /** What a node finds in its write-ahead log when it starts, and whether it may believe it. */
 public final class Recovered {
-  /** The data folder's format. */
-  public static final int FORMAT = 1;
+  /**
+   * The data folder's format. It rises with the shards' too, so that an older release refuses the
+   * folder instead of replaying its log by the wrong rules.
+   */
+  public static final int FORMAT = 2;
 
   /** One replica's log, and the space that holds what it has applied. */
   public record Shard(SavedState state, long space) {}
@@ -24,6 +27,7 @@ public final class Recovered {
   private long lastMark;
   private boolean trusted;
   private boolean checkpointed;
+  private int format;
   private long bytesSinceCheckpoint;
 
   /**
@@ -58,8 +62,9 @@ public final class Recovered {
     return trusted;
   }
 
+  /** Whether the log has a checkpoint in this release's format. */
   boolean checkpointed() {
-    return checkpointed;
+    return format == FORMAT;
   }
 
   long bytesSinceCheckpoint() {
@@ -90,6 +95,7 @@ public final class Recovered {
     }
     checkpoint.getReplicasList().forEach(this::fold);
     checkpointed = true;
+    format = checkpoint.getFormat();
     bytesSinceCheckpoint = 0;
   }
 

@@ -1,0 +1,65 @@
+package gavel.auction;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.EnumValueDescriptor;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
+import gavel.protocol.auction.Command;
+import java.util.List;
+
+/**
+ * Says which format a command needs. A replica skips a field that it does not know, and would then
+ * differ from the others for good. A field's or enum value's number tells when it came: 50 to 299
+ * with format 2, and 300 or more with format 3.
+ */
+public final class Formats {
+  /** The answer to a command that its shard's format cannot hold yet. Nothing was recorded. */
+  public static final ByteString TOO_NEW =
+      Code.UPGRADING
+          .result("this request must wait until every ledger node has been upgraded")
+          .toByteString();
+
+  private static final int FIRST_OF_SECOND = 50;
+  private static final int FIRST_OF_THIRD = 300;
+
+  private Formats() {}
+
+  /** The oldest format whose every replica understands all of a client's command. */
+  public static int neededBy(ByteString command) {
+    return neededByValue(parse(command));
+  }
+
+  /** The format to which a command moves its shard, or 0. */
+  public static int stepOf(ByteString command) {
+    return parse(command).getOwner().getUpgrade();
+  }
+
+  /** Every format refuses what cannot be decoded. */
+  private static Command parse(ByteString command) {
+    try {
+      return Command.parseFrom(command);
+    } catch (InvalidProtocolBufferException _) {
+      return Command.getDefaultInstance();
+    }
+  }
+
+  private static int neededByValue(Object value) {
+    return switch (value) {
+      case Message message ->
+          message.getAllFields().entrySet().stream()
+              .mapToInt(
+                  field ->
+                      Math.max(
+                          ofNumber(field.getKey().getNumber()), neededByValue(field.getValue())))
+              .max()
+              .orElse(1);
+      case List<?> list -> list.stream().mapToInt(Formats::neededByValue).max().orElse(1);
+      case EnumValueDescriptor constant -> ofNumber(constant.getNumber());
+      default -> 1;
+    };
+  }
+
+  private static int ofNumber(int number) {
+    return number >= FIRST_OF_THIRD ? 3 : number >= FIRST_OF_SECOND ? 2 : 1;
+  }
+}

@@ -1,0 +1,41 @@
+package gavel.auction;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.protocol.auction.Bid;
+import gavel.protocol.auction.BidderSpec;
+import gavel.protocol.auction.CatalogueFile;
+import gavel.protocol.auction.Command;
+import gavel.protocol.auction.ImportStep;
+import gavel.protocol.auction.PutBidders;
+import gavel.protocol.auction.PutLots;
+import org.junit.jupiter.api.Test;
+
+class FormatsTest {
+  @Test
+  void aPlainBidFitsTheFirstFormat() {
+    assertThat(needed(Command.newBuilder().setBid(Bid.newBuilder().setLot("1").setAmount(5))))
+        .isEqualTo(1);
+  }
+
+  @Test
+  void aNewerFieldCountsAtAnyDepth() {
+    var file = PutLots.newBuilder().setFile(CatalogueFile.getDefaultInstance());
+    var seller = PutBidders.newBuilder().addBidders(BidderSpec.newBuilder().setConsignor(""));
+    assertThat(needed(Command.newBuilder().setImportStep(ImportStep.newBuilder().setLots(file))))
+        .isEqualTo(2);
+    assertThat(needed(Command.newBuilder().setPutBidders(seller))).isEqualTo(2);
+    assertThat(needed(Command.newBuilder().setUseLink("phone"))).isEqualTo(2);
+    assertThat(needed(Command.newBuilder().setBid(Bid.newBuilder().setAbandon(true)))).isEqualTo(2);
+  }
+
+  @Test
+  void onlyAnUpgradeIsAStep() {
+    assertThat(Formats.stepOf(AuctionMachine.upgrade())).isEqualTo(AuctionMachine.FORMAT);
+    assertThat(Formats.stepOf(AuctionMachine.takeOver(true))).isZero();
+  }
+
+  private static int needed(Command.Builder command) {
+    return Formats.neededBy(command.build().toByteString());
+  }
+}

@@ -1,0 +1,84 @@
+package gavel.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.auction.AuctionMachine;
+import gavel.directory.Shards;
+import gavel.protocol.directory.ReplicaStatus;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A cluster that began on a release which knows only format 2 is upgraded node by node. */
+class UpgradeTest {
+  private static final int OLD = 2;
+
+  private World world = new World(0, null);
+  private Cluster cluster = new Cluster(world, Scenario.calm(3), new Evidence(world, true));
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void noShardStepsWhileAnyNodeIsOldSoReplicasCanBeRebuiltOnIt(int seed) {
+    cluster = begin(seed, 4);
+    cluster.machines.subList(0, 3).forEach(this::upgrade);
+    cluster.machines.getFirst().stop(false);
+    world.run(90_000);
+
+    Machine old = cluster.machines.getLast();
+    assertThat(formats()).containsOnly(OLD);
+    assertThat(sales(old)).hasSameSizeAs(sales(cluster.machines.get(1)));
+    assertThat(sales(old)).allMatch(replica -> replica.getProven() && replica.getApplied() > 0);
+
+    upgrade(old);
+    assertThat(formats()).containsOnly(AuctionMachine.FORMAT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aLostNodeHoldsNothingUpAndIsSentNothingUntilItIsUpgraded(int seed) {
+    cluster = begin(seed, 3);
+    Machine late = cluster.machines.getLast();
+    late.stop(true);
+    cluster.machines.subList(0, 2).forEach(this::upgrade);
+    assertThat(formats()).containsOnly(OLD);
+    world.run(70_000);
+    assertThat(formats()).containsOnly(AuctionMachine.FORMAT);
+
+    late.start();
+    world.run(10_000);
+    assertThat(sales(late)).isNotEmpty().allMatch(replica -> replica.getFormat() == OLD);
+
+    upgrade(late);
+    assertThat(formats()).containsOnly(AuctionMachine.FORMAT);
+    assertThat(world.poll(cluster::isWhole, 10_000)).isTrue();
+    cluster.requireEqualReplicas();
+  }
+
+  private Cluster begin(int seed, int nodes) {
+    world = new World(seed, null);
+    var begun = new Cluster(world, Scenario.calm(3, nodes), new Evidence(world, true));
+    begun.machines.forEach(machine -> machine.format = OLD);
+    world.run(15_000);
+    return begun;
+  }
+
+  private void upgrade(Machine machine) {
+    machine.stop(true);
+    machine.format = AuctionMachine.FORMAT;
+    machine.start();
+    world.run(5000);
+  }
+
+  private List<Integer> formats() {
+    return cluster.machines.stream()
+        .flatMap(machine -> sales(machine).stream())
+        .map(ReplicaStatus::getFormat)
+        .toList();
+  }
+
+  private static List<ReplicaStatus> sales(Machine machine) {
+    return Cluster.replicasOn(machine).stream()
+        .filter(replica -> replica.getShard() != Shards.DIRECTORY)
+        .toList();
+  }
+}
