@@ -215,15 +215,11 @@ public final class AuctionMachine implements StateMachine {
   }
 
   /** Whether a query may read many records. */
-  public static boolean isList(ByteString query) {
-    try {
-      return switch (Query.parseFrom(query).getKind()) {
-        case LOTS, RESULTS, HISTORY, INVOICE, INVOICES, REGISTRATIONS, MY_BIDS -> true;
-        case SALE, LOT, SETTLEMENT, REGISTRATION, SUMMARY, IMPORT, UNRECOGNIZED -> false;
-      };
-    } catch (InvalidProtocolBufferException _) {
-      return false;
-    }
+  public static boolean isList(Query query) {
+    return switch (query.getKind()) {
+      case LOTS, RESULTS, HISTORY, INVOICE, INVOICES, REGISTRATIONS, MY_BIDS -> true;
+      case SALE, LOT, SETTLEMENT, REGISTRATION, SUMMARY, IMPORT, UNRECOGNIZED -> false;
+    };
   }
 
   /** A topic's LotView, with its leader, or null if there is no such lot. */

@@ -1,12 +1,15 @@
 package gavel.auction;
 
 import gavel.protocol.auction.Query;
-import java.util.Locale;
 
 /** Which lots or bidders a query wants in its list. */
 final class Filter {
+  /** Characters folded or compared, after which a search leaves the rest for its next page. */
+  private static final long MAX_WORK = 200_000;
+
   private final Query query;
   private final String words;
+  private long work;
 
   Filter(Query query) {
     this.query = query;
@@ -36,11 +39,24 @@ final class Filter {
             || Integer.toString(state.getPaddle()).equals(words));
   }
 
-  private boolean isIn(String text) {
-    return words.isEmpty() || fold(text).contains(words);
+  /** Whether it has searched enough text for one page. */
+  boolean isSpent() {
+    return work >= MAX_WORK;
   }
 
+  private boolean isIn(String text) {
+    if (words.isEmpty()) {
+      return true;
+    }
+    work += (long) text.length() * (1 + words.length() / 32);
+    return fold(text).contains(words);
+  }
+
+  /** Letter by letter, since lowering a whole word depends on its context, and can be very slow. */
   private static String fold(String text) {
-    return text.toLowerCase(Locale.ROOT);
+    var folded = new StringBuilder(text.length());
+    text.codePoints()
+        .forEach(c -> folded.appendCodePoint(Character.toLowerCase(Character.toUpperCase(c))));
+    return folded.toString();
   }
 }

@@ -39,8 +39,8 @@ final class Page<T extends MessageLite> {
   }
 
   /** Passes over an item that is not wanted. Returns false if the page must end before it. */
-  boolean skip(String cursor) {
-    if (skipped++ == MAX_SKIPPED) {
+  boolean skip(String cursor, boolean searchedEnough) {
+    if (skipped++ == MAX_SKIPPED || (searchedEnough && !last.isEmpty())) {
       leaveTheRest();
       return false;
     }

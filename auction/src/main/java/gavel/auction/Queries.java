@@ -125,7 +125,7 @@ final class Queries {
           filter.onlyOpen(),
           lot -> {
             if (!filter.wants(lot)) {
-              return page.skip(lot.id());
+              return page.skip(lot.id(), filter.isSpent());
             }
             books.clocks.fold(sale, lot);
             return page.add(lot.id(), Views.adjusted(entry.apply(lot), lot).build());
@@ -193,7 +193,7 @@ final class Queries {
           String paddle = Integer.toString(bidder.state.getPaddle());
           return filter.wants(bidder)
               ? page.add(paddle, Views.registration(sale, bidder))
-              : page.skip(paddle);
+              : page.skip(paddle, filter.isSpent());
         });
     return Result.newBuilder()
         .setRegistrations(

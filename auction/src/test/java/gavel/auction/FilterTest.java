@@ -54,6 +54,24 @@ class FilterTest {
   }
 
   @Test
+  void letterCaseMattersInNoScript() {
+    var titles = list(lot("2").setTitle("ΧΡΥΣΟ Κωνσταντίνος"), lot("3").setTitle("İznik Yılmaz"));
+    accepted(room.send(room.staff().setPutLots(titles)));
+    assertThat(List.of("ΧΡΥΣ", "ΚΩΝΣ", "iznik", "YILMAZ"))
+        .map(words -> ids(pages(query(Query.Kind.LOTS).setSearch(words))))
+        .containsExactly(List.of("2"), List.of("2"), List.of("3"), List.of("3"));
+  }
+
+  @Test
+  void aSearchThroughLongTitlesEndsItsPagesEarlyAndMissesNothing() {
+    var lots = IntStream.range(2, 1000).mapToObj(n -> lot("" + n).setTitle("Σ".repeat(990) + n));
+    accepted(room.send(room.staff().setPutLots(list(lots.toArray(LotSpec.Builder[]::new)))));
+    List<LotPage> found = pages(query(Query.Kind.LOTS).setSearch("σ999"));
+    assertThat(found).hasSize(5);
+    assertThat(ids(found)).containsExactly("999");
+  }
+
+  @Test
   void oneQueryPassesOverALimitedNumberOfLotsAndRemembersTheClosedOnes() {
     int last = 2 * Page.MAX_SKIPPED + 10;
     var lots = IntStream.rangeClosed(2, last).mapToObj(n -> lot("" + n));

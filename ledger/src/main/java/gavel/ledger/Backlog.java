@@ -19,7 +19,6 @@ final class Backlog {
 
   private static final int BATCH_BYTES = 128 << 10;
   private static final int MAX_COMMANDS = 50_000;
-  private static final long MAX_BYTES = 64L << 20;
 
   /** A command that has waited this long is refused, with a second of its gateway's wait left. */
   static final long LONGEST_MILLIS = 1300;
@@ -41,13 +40,15 @@ final class Backlog {
   record Waiting(ByteString command, Answer answer, long since, long readAt, boolean own) {}
 
   private final Loop loop;
+  private final QueueRoom room;
   private final Deque<Waiting> queue = new ArrayDeque<>();
   private long bytes;
   private long heldUntil = Long.MIN_VALUE;
   private long overloadedUntil = Long.MIN_VALUE;
 
-  Backlog(Loop loop) {
+  Backlog(Loop loop, QueueRoom room) {
     this.loop = loop;
+    this.room = room;
   }
 
   /** Queues a client's command, or refuses it. */
@@ -55,11 +56,15 @@ final class Backlog {
     long now = loop.millis();
     boolean overloaded = now < overloadedUntil || queue.size() >= HICCUP_COMMANDS;
     if (queue.size() >= MAX_COMMANDS
-        || bytes >= MAX_BYTES
+        || room.bytes >= QueueRoom.MAX_BYTES
         || (overloaded && oldestWaited(FULL_MILLIS, now))) {
       refuse(answer, now);
-    } else {
+    } else if (!QueueRoom.isBulk(command)) {
       add(new Waiting(command, answer, now, Math.min(readAt, now), false));
+    } else if (room.hasRoomForBulk()) {
+      add(new Waiting(command, room.holdBulk(command, answer), now, Math.min(readAt, now), false));
+    } else {
+      answer.fail(Status.OVERLOADED);
     }
   }
 
@@ -94,7 +99,7 @@ final class Backlog {
     while (!queue.isEmpty() && batch.size() < BATCH_COMMANDS && taken < BATCH_BYTES) {
       boolean late = oldestWaited(LONGEST_MILLIS, now);
       Waiting next = queue.remove();
-      bytes -= next.command().size();
+      count(-next.command().size());
       if (late && !next.own()) {
         refuse(next.answer(), now);
       } else {
@@ -107,6 +112,8 @@ final class Backlog {
 
   void abandon() {
     queue.forEach(unlogged -> unlogged.answer().fail(Status.NOT_OWNER));
+    queue.clear();
+    count(-bytes);
   }
 
   private void refuse(Answer answer, long now) {
@@ -116,7 +123,12 @@ final class Backlog {
 
   private void add(Waiting waiting) {
     queue.add(waiting);
-    bytes += waiting.command().size();
+    count(waiting.command().size());
+  }
+
+  private void count(long more) {
+    bytes += more;
+    room.bytes += more;
   }
 
   /** Less than a batch waits only for the log, and so for a quorum, however long that takes. */

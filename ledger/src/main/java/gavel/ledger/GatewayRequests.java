@@ -1,12 +1,15 @@
 package gavel.ledger;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.auction.AuctionMachine;
 import gavel.directory.Shards;
+import gavel.protocol.auction.Query;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Reply;
 import gavel.protocol.wire.Reply.Status;
 import gavel.protocol.wire.Request;
+import gavel.protocol.wire.Topic;
 import gavel.protocol.wire.Unwatch;
 import gavel.protocol.wire.Watermark;
 
@@ -48,19 +51,46 @@ final class GatewayRequests {
       case QUERY, BODY_NOT_SET -> {
         ByteString query = request.getQuery();
         owner.read(
+            readerOf(query),
+            query.size(),
             () -> query.isEmpty() ? query : replica.state().machine().query(query),
-            answer,
-            AuctionMachine.isList(query));
+            answer);
       }
-      case WATCH -> {
-        if (gateway.mayWatchMore()) {
-          replica.watches().add(request.getWatch(), gateway);
-          owner.read(() -> replica.watches().view(request.getWatch()), answer);
-        } else {
-          answer.fail(Status.OVERLOADED);
-        }
-      }
+      case WATCH -> watch(replica.watches(), owner, request.getWatch(), gateway, answer);
     }
+  }
+
+  private static Reads.Reader readerOf(ByteString bytes) {
+    try {
+      Query query = Query.parseFrom(bytes);
+      return new Reads.Reader(
+          query.getSale(), query.getActor().getSubject(), AuctionMachine.isList(query));
+    } catch (InvalidProtocolBufferException _) {
+      return Reads.Reader.NODE;
+    }
+  }
+
+  /** Only a watch that is confirmed takes up room. That a lot is missing is said even with none. */
+  private static void watch(
+      Watches watches, Owner owner, Topic topic, Publisher.Gateway gateway, Answer answer) {
+    owner.read(
+        new Reads.Reader(topic.getSale(), "", false),
+        topic.getSerializedSize(),
+        () -> watches.view(topic),
+        (status, view) -> {
+          if (status != Status.OK) {
+            answer.fail(status);
+          } else if (watches.add(topic, gateway, isMissing(topic, view))
+              || isMissing(topic, view)) {
+            answer.give(status, view);
+          } else {
+            answer.fail(Status.OVERLOADED);
+          }
+        });
+  }
+
+  private static boolean isMissing(Topic topic, ByteString view) {
+    return view.isEmpty() && !topic.getLot().isEmpty();
   }
 
   void handle(Publisher.Gateway gateway, Unwatch unwatch) {

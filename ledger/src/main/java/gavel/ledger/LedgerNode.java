@@ -97,6 +97,8 @@ public final class LedgerNode implements Link.Listener {
             crowding,
             publisher,
             new Allowance(),
+            new QueueRoom(),
+            new ReadTurns(loop),
             this::expectEntry,
             () -> agent().agreedFormat(),
             accounts);

@@ -59,8 +59,8 @@ final class Owner {
     this.raft = raft;
     this.services = services;
     token = raft.term();
-    reads = new Reads(services.loop());
-    waiting = new Backlog(services.loop());
+    reads = new Reads(services.readTurns());
+    waiting = new Backlog(services.loop(), services.queueRoom());
     if (state.machine() instanceof AuctionMachine auction) {
       hearing = new Hearing(auction, replica, services);
       undecided = new Undecided(auction, services.loop());
@@ -130,14 +130,14 @@ final class Owner {
 
   /** Looks at the state once a quorum has confirmed that nothing newer can exist. */
   void read(Supplier<ByteString> look, Answer answer) {
-    read(look, answer, false);
+    read(Reads.Reader.NODE, 0, look, answer);
   }
 
-  void read(Supplier<ByteString> look, Answer answer, boolean isList) {
+  void read(Reads.Reader reader, int requestBytes, Supplier<ByteString> look, Answer answer) {
     if (deposed) {
       answer.fail(Status.NOT_OWNER);
     } else {
-      reads.add(look, answer, isList);
+      reads.add(reader, requestBytes, look, answer);
       replica.wake();
     }
   }
@@ -251,7 +251,6 @@ final class Owner {
     replica.wake();
   }
 
-  /** The last round stands for all, so that a turn gets only one round's share of slow reads. */
   void confirmed(List<Long> rounds) {
     if (!rounds.isEmpty()) {
       reads.confirmed(rounds.getLast());

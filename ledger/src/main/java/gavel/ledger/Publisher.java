@@ -31,15 +31,22 @@ final class Publisher {
   /** Between two requests to one lane, or longer if they would take over half of the budget. */
   private static final long ASK_MILLIS = 20;
 
+  /** The heap for all of a node's watches. One sale may have three quarters. */
+  private static final long WATCH_BYTES = 160L << 20;
+
+  /** Updates that stay encoded, for the gateways whose turn is still to come. */
+  private static final int ENCODED_UPDATES = 4096;
+
+  private static final int OWED_A_TURN = 8192;
+
   /** A link to a gateway, and what it is owed. */
   static final class Gateway {
-    private static final int MAX_WATCHES = 1_000_000;
-
     final Roll.Lane lane;
     private final Link link;
     private final Set<Watch> watches = new LinkedHashSet<>();
     private final SequencedSet<Watch> owed = new LinkedHashSet<>();
     private boolean queued;
+    private boolean closed;
     private int gapMicros;
 
     private Gateway(Link link) {
@@ -47,8 +54,8 @@ final class Publisher {
       lane = new Roll.Lane(link);
     }
 
-    boolean mayWatchMore() {
-      return watches.size() < MAX_WATCHES;
+    boolean isClosed() {
+      return closed;
     }
 
     void remember(Watch watch) {
@@ -82,6 +89,9 @@ final class Publisher {
   private final Pace pace = new Pace();
   private final Map<Link, Gateway> gateways = new LinkedHashMap<>();
   private final Deque<Gateway> turns = new ArrayDeque<>();
+  private final Deque<Watch> encoded = new ArrayDeque<>();
+  private final SequencedSet<Watch> changing = new LinkedHashSet<>();
+  private long watchBytes;
 
   /** When the writes made so far will have been paid for. */
   private long budgetSpentUntil;
@@ -104,6 +114,7 @@ final class Publisher {
   void closed(Link link) {
     Gateway gateway = gateways.remove(link);
     if (gateway != null) {
+      gateway.closed = true;
       roll.closed(gateway.lane);
       List.copyOf(gateway.watches).forEach(watch -> watch.remove(gateway));
     }
@@ -174,6 +185,44 @@ final class Publisher {
   private Message beat() {
     Beat.Builder next = beat.get().setWriteGapMicros(pace.gapMicros()).setClock(loop.millis());
     return Message.newBuilder().setBeat(next).build();
+  }
+
+  /**
+   * Whether a sale whose watches take this much may have another. Anyone can name lots that do not
+   * exist, so those are followed only while there is plenty of room.
+   */
+  boolean hasRoomForWatches(long saleBytes, boolean lotIsMissing) {
+    return watchBytes < (lotIsMissing ? WATCH_BYTES / 16 : WATCH_BYTES)
+        && saleBytes < WATCH_BYTES / 4 * 3;
+  }
+
+  void chargeWatches(long bytes) {
+    watchBytes += bytes;
+  }
+
+  void encoded(Watch watch) {
+    encoded.add(watch);
+    if (encoded.size() > ENCODED_UPDATES) {
+      encoded.remove().forgetUpdate();
+    }
+  }
+
+  /** Takes a change to one of many topics, whose gateways need not all be told in this turn. */
+  void changeSoon(Watch watch) {
+    watch.forgetUpdate();
+    if (changing.isEmpty()) {
+      loop.schedule(0, this::changeSome);
+    }
+    changing.add(watch);
+  }
+
+  private void changeSome() {
+    for (int owed = 0; owed < OWED_A_TURN && !changing.isEmpty(); owed++) {
+      owed += changing.removeFirst().changed();
+    }
+    if (!changing.isEmpty()) {
+      loop.schedule(0, this::changeSome);
+    }
   }
 
   /** Notes that a gateway lacks a topic's newest state. */

@@ -24,6 +24,8 @@ record Services(
     Crowding crowding,
     Publisher publisher,
     Allowance allowance,
+    QueueRoom queueRoom,
+    ReadTurns readTurns,
     IntConsumer expectEntry,
     IntSupplier agreedFormat,
     SettlementSink accounts) {}

@@ -5,6 +5,7 @@ import gavel.auction.AuctionMachine;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Topic;
 import gavel.protocol.wire.Update;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -13,9 +14,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Which gateways watch which of a shard's lots. It is empty except on the owner. */
 final class Watches implements AuctionMachine.Listener {
+  /** The heap that a topic takes beside its names, and that each of its gateways adds. */
+  private static final int TOPIC_BYTES = 500;
+
+  private static final int GATEWAY_BYTES = 140;
+
+  /** More topics than this that change together are passed to their gateways over several turns. */
+  private static final int TOPICS_AT_ONCE = 256;
+
   private final int shard;
   private final Publisher publisher;
   private final Map<String, Map<String, Watch>> bySale = new LinkedHashMap<>();
+  private final Map<String, Long> bytesBySale = new HashMap<>();
   private @Nullable AuctionMachine auction;
   private Runnable onSettlement = () -> {};
   private long token;
@@ -37,19 +47,32 @@ final class Watches implements AuctionMachine.Listener {
         if (!view.isEmpty()) {
           var body = Update.newBuilder().setShard(shard).setToken(token).setTopic(topic);
           update = Message.newBuilder().setUpdate(body.setView(view)).build();
+          publisher.encoded(this);
         }
       }
       return update;
     }
 
-    private void changed() {
+    void forgetUpdate() {
+      update = null;
+    }
+
+    /** Returns how many gateways are now owed it. */
+    int changed() {
       update = null;
       gateways.forEach(gateway -> publisher.owe(gateway, this));
+      return gateways.size();
+    }
+
+    private int ownBytes() {
+      return TOPIC_BYTES + topic.getSerializedSize();
     }
 
     void remove(Publisher.Gateway gateway) {
       gateway.forget(this);
-      gateways.remove(gateway);
+      if (gateways.remove(gateway)) {
+        charge(topic.getSale(), -GATEWAY_BYTES - (gateways.isEmpty() ? ownBytes() : 0));
+      }
       Map<String, Watch> lots = bySale.get(topic.getSale());
       if (gateways.isEmpty() && lots != null && lots.remove(topic.getLot(), this)) {
         bySale.remove(topic.getSale(), Map.of());
@@ -74,20 +97,41 @@ final class Watches implements AuctionMachine.Listener {
     for (Map<String, Watch> lots : bySale.values()) {
       for (Watch watch : lots.values()) {
         watch.gateways.forEach(gateway -> gateway.forget(watch));
+        watch.gateways.clear();
       }
     }
     bySale.clear();
+    bytesBySale.values().forEach(bytes -> publisher.chargeWatches(-bytes));
+    bytesBySale.clear();
     auction = null;
     onSettlement = () -> {};
   }
 
-  void add(Topic topic, Publisher.Gateway gateway) {
-    Watch watch =
-        bySale
-            .computeIfAbsent(topic.getSale(), _ -> new LinkedHashMap<>())
-            .computeIfAbsent(topic.getLot(), _ -> new Watch(topic));
+  /** Returns false if the node, or the sale's share of it, has no room for another watch. */
+  boolean add(Topic topic, Publisher.Gateway gateway, boolean missing) {
+    Watch watch = lotsOf(topic.getSale()).get(topic.getLot());
+    if (gateway.isClosed() || (watch != null && watch.gateways.contains(gateway))) {
+      return true;
+    }
+    if (!publisher.hasRoomForWatches(bytesBySale.getOrDefault(topic.getSale(), 0L), missing)) {
+      return false;
+    }
+    if (watch == null) {
+      watch = new Watch(topic);
+      bySale
+          .computeIfAbsent(topic.getSale(), _ -> new LinkedHashMap<>())
+          .put(topic.getLot(), watch);
+      charge(topic.getSale(), watch.ownBytes());
+    }
     watch.gateways.add(gateway);
     gateway.remember(watch);
+    charge(topic.getSale(), GATEWAY_BYTES);
+    return true;
+  }
+
+  private void charge(String sale, long bytes) {
+    bytesBySale.merge(sale, bytes, (held, more) -> held + more == 0 ? null : held + more);
+    publisher.chargeWatches(bytes);
   }
 
   void remove(Topic topic, Publisher.Gateway gateway) {
@@ -113,7 +157,8 @@ final class Watches implements AuctionMachine.Listener {
 
   @Override
   public void saleChanged(String sale) {
-    lotsOf(sale).values().forEach(Watch::changed);
+    Map<String, Watch> lots = lotsOf(sale);
+    lots.values().forEach(lots.size() > TOPICS_AT_ONCE ? publisher::changeSoon : Watch::changed);
   }
 
   @Override

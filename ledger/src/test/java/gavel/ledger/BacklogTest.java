@@ -14,7 +14,8 @@ class BacklogTest {
   private static final ByteString BID = ByteString.copyFrom(new byte[100]);
 
   private final StillLoop loop = new StillLoop();
-  private final Backlog backlog = new Backlog(loop);
+  private final QueueRoom room = new QueueRoom();
+  private final Backlog backlog = new Backlog(loop, room);
   private final List<Long> refusedAfter = new ArrayList<>();
 
   /** An owner that logs 10,240 commands a second would take 5 s to work off a full queue. */
@@ -54,6 +55,30 @@ class BacklogTest {
       backlog.takeBatch();
     }
     assertThat(refusedAfter).isEmpty();
+  }
+
+  @Test
+  void longCommandsShareOneSmallRoomOnTheNodeAndLeaveBidsTheirs() {
+    ByteString save = ByteString.copyFrom(new byte[256 << 10]);
+    Backlog other = new Backlog(loop, room);
+    List<Status> answers = new ArrayList<>();
+    for (int i = 0; i < 100; i++) {
+      (i % 2 == 0 ? backlog : other).offer(save, 0, (status, _) -> answers.add(status));
+    }
+    assertThat(answers).hasSize(100 - 32).containsOnly(Status.OVERLOADED);
+    offer(1000);
+    assertThat(refusedAfter).isEmpty();
+    assertThat(backlog.isRefusing()).isFalse();
+
+    Backlog.Waiting logged = other.takeBatch().getFirst();
+    assertThat(room.hasRoomForBulk()).as("until it is applied").isFalse();
+    logged.answer().give(Status.OK, ByteString.EMPTY);
+    assertThat(room.hasRoomForBulk()).isTrue();
+    while (!backlog.isEmpty()) {
+      backlog.takeBatch();
+    }
+    other.abandon();
+    assertThat(room.bytes).isZero();
   }
 
   @Test

@@ -3,74 +3,123 @@ package gavel.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import gavel.ledger.Reads.Reader;
 import gavel.protocol.wire.Reply.Status;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ReadsTest {
+  private static final Reader CROWD = new Reader("big", "", true);
+
   private final StillLoop loop = new StillLoop();
-  private final Reads reads = new Reads(loop);
+  private final ReadTurns turns = new ReadTurns(loop);
+  private final Reads reads = new Reads(turns);
   private final List<Status> answers = new ArrayList<>();
 
-  private void add(int count, int bytes) {
+  private void add(Reads shard, int count, int bytes, int millis) {
     ByteString result = ByteString.copyFrom(new byte[bytes]);
     for (int i = 0; i < count; i++) {
-      reads.add(() -> result, (status, _) -> answers.add(status), true);
-    }
-  }
-
-  @Test
-  void shortAnswersAllShareOneRound() {
-    add(10_000, 200);
-    reads.confirmed(1);
-    assertThat(answers).hasSize(10_000);
-    assertThat(reads.needsRound()).isFalse();
-  }
-
-  @Test
-  void slowReadsAreSpreadOverRoundsHoweverShortTheirAnswers() {
-    for (int i = 0; i < 10; i++) {
-      reads.add(
+      shard.add(
+          CROWD,
+          0,
           () -> {
-            loop.millis += 3;
-            return ByteString.EMPTY;
+            loop.millis += millis;
+            return result;
           },
-          (status, _) -> answers.add(status),
-          true);
+          (status, _) -> answers.add(status));
     }
-    for (int round = 1; round <= 5; round++) {
-      assertThat(reads.needsRound()).isTrue();
-      reads.confirmed(round);
-      assertThat(answers).hasSize(2 * round).containsOnly(Status.OK);
+  }
+
+  private List<Status> addOne(Reader reader) {
+    List<Status> own = new ArrayList<>();
+    reads.add(reader, 0, () -> ByteString.EMPTY, (status, _) -> own.add(status));
+    return own;
+  }
+
+  @Test
+  void shortAnswersAllShareOneTurn() {
+    add(reads, 2000, 200, 0);
+    reads.confirmed(1);
+    turns.turn();
+    assertThat(answers).hasSize(2000);
+  }
+
+  @Test
+  void slowReadsAreSpreadOverTurnsWhateverTheirShards() {
+    for (int shard = 0; shard < 10; shard++) {
+      Reads own = new Reads(turns);
+      add(own, 1, 0, 2);
+      own.confirmed(1);
     }
-    assertThat(reads.needsRound()).isFalse();
+    for (int turn = 1; turn <= 5; turn++) {
+      turns.turn();
+      assertThat(answers).hasSize(2 * turn).containsOnly(Status.OK);
+    }
+  }
+
+  @Test
+  void longAnswersAreSpreadOverTurns() {
+    add(reads, 10, 300 << 10, 0);
+    reads.confirmed(1);
+    for (int turn = 1; turn <= 5; turn++) {
+      turns.turn();
+      assertThat(answers).hasSize(2 * turn).containsOnly(Status.OK);
+    }
   }
 
   @Test
   void aSingleReadDoesNotWaitForLists() {
-    add(100, 300 << 10);
-    List<Status> single = new ArrayList<>();
-    reads.add(() -> ByteString.EMPTY, (status, _) -> single.add(status), false);
+    add(reads, 100, 300 << 10, 0);
+    List<Status> single = addOne(new Reader("big", "", false));
     reads.confirmed(0);
+    turns.turn();
     assertThat(single).isEmpty();
 
     reads.confirmed(1);
+    turns.turn();
     assertThat(single).containsExactly(Status.OK);
     assertThat(answers).hasSize(2);
 
     reads.abandon();
+    turns.turn();
     assertThat(answers).hasSize(100).endsWith(Status.NOT_OWNER);
   }
 
   @Test
-  void longAnswersAreSpreadOverRounds() {
-    add(10, 300 << 10);
-    for (int round = 1; round <= 5; round++) {
-      assertThat(reads.needsRound()).isTrue();
-      reads.confirmed(round);
-      assertThat(answers).hasSize(2 * round).containsOnly(Status.OK);
+  void aCrowdDelaysNeitherAnotherSaleNorStaff() {
+    add(reads, 1000, 0, 1);
+    List<Status> otherSale = addOne(new Reader("small", "", true));
+    List<Status> staff = addOne(new Reader("big", "clerk", true));
+    reads.confirmed(1);
+    turns.turn();
+    assertThat(otherSale).containsExactly(Status.OK);
+    assertThat(staff).containsExactly(Status.OK);
+  }
+
+  @Test
+  void readsThatNobodyWaitsForAnyMoreAreNotWorkedThrough() {
+    add(reads, 1000, 0, 50);
+    reads.confirmed(1);
+    for (int turn = 0; turn < 21; turn++) {
+      turns.turn();
     }
-    assertThat(reads.needsRound()).isFalse();
+    assertThat(answers).hasSize(1000).filteredOn(Status.OK::equals).hasSize(20);
+  }
+
+  @Test
+  void strangersCannotTakeAllTheRoom() {
+    int megabytes = (int) (ReadTurns.MAX_BYTES >> 20);
+    for (int i = 0; i < megabytes; i++) {
+      reads.add(CROWD, 1 << 20, () -> ByteString.EMPTY, (status, _) -> answers.add(status));
+    }
+    assertThat(answers).hasSize(megabytes / 2 + 1).containsOnly(Status.OVERLOADED);
+    List<Status> staff = new ArrayList<>();
+    reads.add(
+        new Reader("big", "clerk", true),
+        1 << 20,
+        () -> ByteString.EMPTY,
+        (status, _) -> staff.add(status));
+    assertThat(staff).isEmpty();
   }
 }

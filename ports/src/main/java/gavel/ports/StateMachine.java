@@ -8,6 +8,9 @@ import java.util.List;
  * store behaves the same, and replicas that applied the same entries hold the same bytes.
  */
 public interface StateMachine {
+  /** No bid is this long. Such commands have their own, smaller room in an owner's queue. */
+  int BULK_COMMAND_BYTES = 4 << 10;
+
   /**
    * Applies one committed entry, and has written all its changes to the store when it returns. A
    * command that makes no sense gets a refusal; an exception stops the node.

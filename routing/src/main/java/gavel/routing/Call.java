@@ -2,6 +2,7 @@ package gavel.routing;
 
 import com.google.protobuf.ByteString;
 import gavel.ports.Link;
+import gavel.ports.StateMachine;
 import gavel.protocol.wire.Request;
 import gavel.protocol.wire.Topic;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +73,11 @@ final class Call {
 
   int size() {
     return bytes.size();
+  }
+
+  /** Whether its refusal says nothing of the owner's room for bids. */
+  boolean isBulk() {
+    return size() >= StateMachine.BULK_COMMAND_BYTES;
   }
 
   Request.Builder request() {

@@ -143,7 +143,7 @@ final class Calls implements Locator.Listener {
         }
       }
       case OVERLOADED -> {
-        if (call.kind == Call.Kind.COMMAND && link.equals(shard.owner)) {
+        if (call.kind == Call.Kind.COMMAND && link.equals(shard.owner) && !call.isBulk()) {
           shard.window.refused(loop.millis());
         }
         call.link = null;

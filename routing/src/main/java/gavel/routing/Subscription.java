@@ -38,6 +38,10 @@ final class Subscription {
   /** A round is about to start, or is in flight. */
   boolean asking;
 
+  /** Whether the present owner sends its updates, as far as this lane knows. */
+  boolean subscribed;
+
+  long updatedAt = Long.MIN_VALUE;
   @Nullable Shard shard;
 
   /** The link on which an owner was last asked. */
@@ -45,6 +49,13 @@ final class Subscription {
 
   Subscription(Topic topic) {
     this.topic = topic;
+  }
+
+  /** Its round has been queued for long. */
+  void overdue() {
+    if (!subscribed) {
+      goStale();
+    }
   }
 
   void goStale() {

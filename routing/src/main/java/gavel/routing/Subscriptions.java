@@ -26,6 +26,7 @@ final class Subscriptions {
   private final Loop loop;
   private final Shards shards;
   private final Calls calls;
+  private final Rounds rounds;
   private final Map<Topic, Subscription> byTopic = new HashMap<>();
 
   /** In the order of their deadlines. */
@@ -38,6 +39,7 @@ final class Subscriptions {
     this.loop = loop;
     this.shards = shards;
     this.calls = calls;
+    rounds = new Rounds(loop, this::start);
   }
 
   void watch(Topic topic, Watcher watcher) {
@@ -75,13 +77,17 @@ final class Subscriptions {
     if (subscription == null) {
       sendUnwatch(link, update.getShard(), update.getTopic());
     } else {
+      subscription.updatedAt = loop.millis();
       show(subscription, update.getView());
     }
   }
 
   /** A subscription ends with its link or its owner's token, so each is made again. */
   void owned(Shard shard) {
-    shard.subscriptions.forEach(this::ask);
+    for (Subscription subscription : shard.subscriptions) {
+      subscription.subscribed = false;
+      ask(subscription);
+    }
   }
 
   void silent(Shard shard) {
@@ -89,8 +95,11 @@ final class Subscriptions {
   }
 
   void tick() {
+    rounds.tick();
     while (!waiters.isEmpty() && waiters.getFirst().deadline <= loop.millis()) {
-      answerFirst(waiters.getFirst().subscription, new Outcome.Failed<>(Failure.NO_QUORUM));
+      Subscription subscription = waiters.getFirst().subscription;
+      answerFirst(subscription, new Outcome.Failed<>(Failure.NO_QUORUM));
+      endIfUnwanted(subscription);
     }
   }
 
@@ -99,26 +108,26 @@ final class Subscriptions {
     toRetry.clear();
   }
 
-  /** Starts a round at the end of this turn, so that it serves all who come in the turn. */
   private void ask(Subscription subscription) {
-    if (subscription.asking) {
-      return;
+    if (!subscription.asking) {
+      subscription.asking = true;
+      rounds.add(subscription);
     }
-    subscription.asking = true;
-    loop.execute(
-        () -> {
-          subscription.rounds++;
-          calls.start(
-              new Call(
-                  subscription.topic, (call, outcome) -> answered(subscription, call, outcome)));
-        });
+  }
+
+  private void start(Subscription subscription) {
+    subscription.rounds++;
+    calls.start(
+        new Call(subscription.topic, (call, outcome) -> answered(subscription, call, outcome)));
   }
 
   private void answered(Subscription subscription, Call call, Outcome<ByteString> outcome) {
+    rounds.ended(subscription, outcome.equals(new Outcome.Failed<>(Failure.OVERLOADED)));
+    subscription.subscribed = outcome instanceof Outcome.Done;
     Shard shard = call.shard;
     if (shard != null) {
       subscription.shard = shard;
-      subscription.link = call.link;
+      subscription.link = call.link == null ? subscription.link : call.link;
       shard.subscriptions.add(subscription);
     }
     switch (outcome) {
@@ -163,8 +172,11 @@ final class Subscriptions {
   }
 
   private void endIfUnwanted(Subscription subscription) {
-    // Whoever waits has a round coming, and that round's end leads back here.
-    if (subscription.watcher != null || subscription.asking) {
+    if (subscription.watcher != null || !subscription.waiters.isEmpty()) {
+      return;
+    }
+    // The end of a round in flight leads back here.
+    if (subscription.asking && !rounds.cancel(subscription)) {
       return;
     }
     byTopic.remove(subscription.topic);

@@ -8,6 +8,7 @@ import gavel.protocol.wire.Reply;
 import gavel.protocol.wire.Request;
 import gavel.protocol.wire.Topic;
 import gavel.protocol.wire.Update;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class WatchRoutingTest extends RouterFixture implements Watcher {
@@ -71,6 +72,30 @@ class WatchRoutingTest extends RouterFixture implements Watcher {
     a.answer(theRequestAt(a), "v2");
     cluster.pass(2000);
     assertThat(heard).containsExactly("v1", "v2");
+  }
+
+  @Test
+  void aNewOwnerGetsManyWatchesAFewAtATimeAndLivelyOnesFirst() {
+    for (int lot = 2; lot <= 1000; lot++) {
+      router.watch(LOT.toBuilder().setLot("" + lot).build(), this);
+      a.answer(theRequestAt(a), "");
+    }
+    watch();
+    update(a, "v2");
+    b.own(2);
+
+    List<Request> first = b.requests();
+    assertThat(first).hasSize(Rounds.IN_FLIGHT);
+    assertThat(first.getFirst().getWatch()).isEqualTo(LOT);
+    first.subList(0, 10).forEach(request -> b.answer(request, ""));
+    assertThat(b.requests()).hasSize(10);
+
+    heard.clear();
+    cluster.pass(1100);
+    assertThat(heard)
+        .as("those that still wait are not passed off as current")
+        .hasSize(1000 - Rounds.IN_FLIGHT - 10)
+        .containsOnly("stale");
   }
 
   @Test
