@@ -209,5 +209,8 @@ public final class Swarm implements Host, Link.Listener {
   public void nominate(int shard, String node) {}
 
   @Override
+  public void raiseToken(int shard, long token) {}
+
+  @Override
   public void vouch(int shard, Waiver waiver) {}
 }

@@ -151,6 +151,11 @@ public final class Raft {
     return false;
   }
 
+  /** Moves on to a later term, as if a member had named it. A leader steps down. */
+  public void raiseTerm(long term) {
+    replica.observeTerm(term);
+  }
+
   /** The members that a survey is waiting for, other than those vouched to be lost. */
   public List<String> awaited() {
     return replica.conduct() instanceof Recovering recovering ? recovering.awaited() : List.of();

@@ -221,13 +221,30 @@ final class Director {
         continue;
       }
       String heir = planner.transfer(shard.getShard(), replica.getToken());
-      if (Shards.moving(shard)) {
+      if (needsLifting(replica)) {
+        orders.addLift(shard.getShard());
+      } else if (Shards.moving(shard)) {
         orders.addMove(wanted(shard));
       } else if (heir != null && Heirs.best(replica, List.of(heir), Map.of()).isPresent()) {
         orders.addTransfer(Orders.Transfer.newBuilder().setShard(shard.getShard()).setTo(heir));
       }
     }
+    if (orders.getFoundCount() + orders.getLiftCount() > 0) {
+      orders.setEpoch(Epochs.of(records.revision()));
+    }
     return orders.build();
+  }
+
+  /**
+   * A shard of an earlier epoch could repeat the counts of a lost one, or of a lost sale. An owner
+   * that another has outranked is left alone, since it may be a stray from before a restore.
+   */
+  private boolean needsLifting(ReplicaStatus owner) {
+    Roster.Owned owned = roster.owned(owner.getShard());
+    return Epochs.of(owner.getToken()) < Epochs.of(records.revision())
+        && !owner.getChanging()
+        && owned != null
+        && owned.status.getToken() == owner.getToken();
   }
 
   private static Change.Assign.Builder wanted(ShardRecord shard) {
@@ -239,6 +256,11 @@ final class Director {
   private void find(FindSale find, Consumer<Answer> reply) {
     if (!find.getPlace()) {
       confirm(answer(reply, () -> Answers.of(records.route(find.getSale()))));
+      return;
+    }
+    if (!find.getBooked() && records.sale(find.getSale()) == null && roster.awaitsBooks()) {
+      // It may be a lost sale, whose bookings must reach its shard first.
+      reply.accept(Answers.unavailable("an operator has yet to finish a recovery"));
       return;
     }
     Optional<Integer> shard = planner.placeSale();

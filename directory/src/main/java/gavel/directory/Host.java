@@ -41,6 +41,12 @@ public interface Host {
    */
   void found(int shard, List<String> voters);
 
+  /**
+   * Has the shard's next owner take a token above this one. It is for a shard that this node owns,
+   * which then holds an election, or whose replica here is new.
+   */
+  void raiseToken(int shard, long token);
+
   /** On a shard that this node owns. */
   void addLearner(int shard, String node);
 

@@ -24,6 +24,11 @@ final class Mover {
 
   void obey(Orders orders) {
     orders.getFoundList().forEach(found -> host.found(found.getShard(), found.getWantedList()));
+    if (orders.getEpoch() > 0) {
+      long token = Epochs.start(orders.getEpoch());
+      orders.getFoundList().forEach(found -> host.raiseToken(found.getShard(), token));
+      orders.getLiftList().forEach(shard -> host.raiseToken(shard, token));
+    }
     orders.getTransferList().stream()
         .filter(order -> !hasSuspectDisk(order.getTo()))
         .forEach(order -> transfer(order.getShard(), order.getTo()));

@@ -96,6 +96,8 @@ public final class Overview {
         .setLag(owner.getPeersList().stream().mapToLong(ReplicaStatus.Peer::getLag).max().orElse(0))
         .setOpenLots(owner.getOpenLots())
         .setUnsettledLots(owner.getUnsettledLots())
+        .setAwaitsBooks(owner.getAwaitsBooks())
+        .setSettlementTrouble(owner.getSettlementTrouble())
         .build();
   }
 }

@@ -147,7 +147,8 @@ final class Planner {
     List<Homes.Shard> shards = new ArrayList<>();
     for (ShardRecord shard : records.shards()) {
       Roster.Owned owned = serving(shard);
-      if (owned != null) {
+      // The sale may be a lost one, whose versions and receipts it must not repeat.
+      if (owned != null && Epochs.of(owned.status.getToken()) >= Epochs.of(records.revision())) {
         int id = shard.getShard();
         long live =
             Math.max(

@@ -140,6 +140,11 @@ final class Roster {
     return owned != null && !owned.owner.isEmpty() && fresh(owned.at) ? owned : null;
   }
 
+  /** Whether any shard was vouched for, and had not been given the bookings when last heard of. */
+  boolean awaitsBooks() {
+    return shards.values().stream().anyMatch(shard -> shard.status.getAwaitsBooks());
+  }
+
   Placement.Health health(String node) {
     Report report = reports.get(node);
     if (report != null && fresh(report.at)) {

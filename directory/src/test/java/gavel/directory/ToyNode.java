@@ -227,6 +227,11 @@ final class ToyNode implements Host {
   }
 
   @Override
+  public void raiseToken(int shard, long token) {
+    throw new AssertionError("only a restore or a vouch starts an epoch");
+  }
+
+  @Override
   public void vouch(int shard, Waiver waiver) {
     throw new AssertionError("only an operator vouches");
   }

@@ -119,6 +119,15 @@ final class DirectoryHost implements Host {
   }
 
   @Override
+  public void raiseToken(int shard, long token) {
+    Replica replica = replicas.get(shard);
+    // A disk from before a restore may hold a shard of this number, and must stay behind.
+    if (replica != null && (replica.owner() != null || replica.raft().term() == 0)) {
+      replica.drive(raft -> raft.raiseTerm(token));
+    }
+  }
+
+  @Override
   public void addLearner(int shard, String node) {
     drive(shard, raft -> raft.addLearner(node));
   }
