@@ -16,6 +16,8 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.AbstractEventListener;
+import org.rocksdb.BackgroundErrorReason;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompressionType;
@@ -40,6 +42,7 @@ import org.rocksdb.WriteOptions;
 public final class RocksDatabase implements Database, AutoCloseable {
   private static final long MEBIBYTE = 1 << 20;
 
+  private final BackgroundErrors errors;
   private final Options options;
   private final WriteOptions unlogged;
   private final RocksDB db;
@@ -56,7 +59,8 @@ public final class RocksDatabase implements Database, AutoCloseable {
   public RocksDatabase(Path folder, Executor loop, Consumer<Throwable> onFailure)
       throws IOException {
     this.loop = loop;
-    this.options = options();
+    this.errors = new BackgroundErrors(onFailure);
+    this.options = options().setListeners(List.of(errors));
     this.unlogged = new WriteOptions().setDisableWAL(true);
     try {
       this.db = RocksDB.open(options, Folders.create(folder).toString());
@@ -243,6 +247,7 @@ public final class RocksDatabase implements Database, AutoCloseable {
     db.close();
     unlogged.close();
     options.close();
+    errors.close();
   }
 
   private static byte[] startOf(long space) {
@@ -258,6 +263,21 @@ public final class RocksDatabase implements Database, AutoCloseable {
     return e.getStatus() != null && e.getStatus().getCode() == Status.Code.Corruption
         ? new DamagedDiskException(message, e)
         : new IllegalStateException(message, e);
+  }
+
+  /** RocksDB only notes a compaction that has failed for lack of room, and later stops writing. */
+  private static final class BackgroundErrors extends AbstractEventListener {
+    private final Consumer<Throwable> onFailure;
+
+    BackgroundErrors(Consumer<Throwable> onFailure) {
+      super(EnabledEventCallback.ON_BACKGROUND_ERROR);
+      this.onFailure = onFailure;
+    }
+
+    @Override
+    public void onBackgroundError(BackgroundErrorReason reason, Status status) {
+      onFailure.accept(failure(new RocksDBException(status)));
+    }
   }
 
   private final class RocksCursor implements Cursor {

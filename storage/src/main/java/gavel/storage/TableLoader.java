@@ -3,6 +3,7 @@ package gavel.storage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +16,8 @@ import org.rocksdb.SstFileWriter;
 
 /**
  * Writes sorted pairs as finished table files and hands those to RocksDB, which spares them the
- * memtable, a flush and a compaction. For one thread.
+ * memtable, a flush and a compaction. All of a space's files go in as one record of RocksDB's
+ * manifest, so even a manifest that loses its end cannot leave a part of them. For one thread.
  */
 final class TableLoader implements AutoCloseable {
   private final RocksDB db;
@@ -25,6 +27,7 @@ final class TableLoader implements AutoCloseable {
   private final IngestExternalFileOptions moved =
       new IngestExternalFileOptions().setMoveFiles(true);
   private final Map<Long, SstFileWriter> bySpace = new HashMap<>();
+  private final Map<Long, List<Path>> files = new HashMap<>();
 
   /** Empties {@code folder} of what a crash left unfinished. */
   TableLoader(RocksDB db, Options options, Path folder) throws IOException {
@@ -41,32 +44,37 @@ final class TableLoader implements AutoCloseable {
     if (table == null) {
       table = new SstFileWriter(trickled, options);
       bySpace.put(space, table);
-      table.open(fileOf(space).toString());
+      List<Path> begun = files.computeIfAbsent(space, _ -> new ArrayList<>());
+      begun.add(folder.resolve(space + "-" + begun.size() + ".sst"));
+      table.open(begun.getLast().toString());
     }
     table.put(key, value);
   }
 
-  /** Makes what has been put readable and durable, if it fills a file or is the {@code last}. */
+  /** Ends a file that is full. After the {@code last} pairs, makes all readable and durable. */
   void commit(long space, boolean last) throws RocksDBException, IOException {
     SstFileWriter table = bySpace.get(space);
     if (table != null && (last || table.fileSize() >= options.targetFileSizeBase())) {
       table.finish();
-      db.ingestExternalFile(List.of(fileOf(space).toString()), moved);
+      table.close();
+      bySpace.remove(space);
+    }
+    if (last && files.containsKey(space)) {
+      db.ingestExternalFile(files.get(space).stream().map(Path::toString).toList(), moved);
       drop(space);
     }
   }
 
-  /** Forgets what has been put since the last file. */
+  /** Forgets what has been put in a space and is not readable yet. */
   void drop(long space) throws IOException {
     SstFileWriter table = bySpace.remove(space);
     if (table != null) {
       table.close();
-      Files.deleteIfExists(fileOf(space));
     }
-  }
-
-  private Path fileOf(long space) {
-    return folder.resolve(space + ".sst");
+    for (Path file : files.getOrDefault(space, List.of())) {
+      Files.deleteIfExists(file);
+    }
+    files.remove(space);
   }
 
   @Override

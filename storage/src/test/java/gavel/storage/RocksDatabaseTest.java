@@ -2,10 +2,16 @@ package gavel.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.ledger.disk.DamagedDiskException;
 import gavel.ledger.disk.Database;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -16,6 +22,8 @@ import org.rocksdb.Priority;
 class RocksDatabaseTest {
   /** RocksDB slows its writes at 20 uncompacted files, and stops them at 36. */
   private static final int FLUSHES = 25;
+
+  private static final int FILES_FOR_A_COMPACTION = 4;
 
   @TempDir Path folder;
 
@@ -36,6 +44,31 @@ class RocksDatabaseTest {
       } finally {
         Env.getDefault().setBackgroundThreads(compactors, Priority.LOW);
       }
+    }
+  }
+
+  /** No write or flush fails here: only the compaction reads the tables. */
+  @Test
+  void aCompactionThatFailsIsReported() throws Exception {
+    RocksDatabase.loadLibrary();
+    // With one key, the files would only be moved.
+    var pairs = List.of(Map.entry(new byte[1], new byte[1]), Map.entry(new byte[2], new byte[1]));
+    var changes = List.of(new Database.Changes(1, pairs));
+    var durable = new Semaphore(0);
+    var failure = new CompletableFuture<Throwable>();
+    try (var database = new RocksDatabase(folder, Runnable::run, failure::complete)) {
+      for (int flush = 1; flush <= FILES_FOR_A_COMPACTION; flush++) {
+        database.write(changes, true, durable::release);
+        assertThat(durable.tryAcquire(1, TimeUnit.MINUTES)).isTrue();
+        if (flush == 1) {
+          try (var tables = Files.newDirectoryStream(folder, "*.sst");
+              var table = FileChannel.open(tables.iterator().next(), StandardOpenOption.WRITE)) {
+            table.write(ByteBuffer.wrap(new byte[] {1, 2, 3, 4}), 4);
+          }
+        }
+      }
+
+      assertThat(failure.get(1, TimeUnit.MINUTES)).isInstanceOf(DamagedDiskException.class);
     }
   }
 }

@@ -9,7 +9,10 @@ import gavel.ports.Loop;
 import gavel.ports.MemoryStore;
 import gavel.ports.Store;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -134,7 +137,7 @@ class SpacesOnRocksTest {
         load(spaces, kept, from, from + 10, 1 << 20, false);
         load(spaces, abandoned, from, from + 10, 1 << 20, false);
       }
-      assertThat(database.spaces()).containsExactly(1L, 2L);
+      assertThat(database.spaces()).isEmpty();
       spaces.discard(abandoned);
       load(spaces, kept, 50, 51, 1 << 20, true);
       assertThat(database.spaces()).containsExactly(1L);
@@ -142,6 +145,23 @@ class SpacesOnRocksTest {
       for (int key = 0; key < 51; key++) {
         assertThat(kept.get(new byte[] {(byte) key})).isEqualTo(noise(key, 1 << 20));
       }
+    }
+  }
+
+  @Test
+  void aManifestThatLosesItsEndLeavesNoPartOfALoad() throws Exception {
+    try (var database = open()) {
+      var spaces = new Spaces(loop, database, List.of());
+      load(spaces, spaces.open(1), 0, 40, 1 << 20, false);
+      load(spaces, spaces.open(1), 40, 41, 1 << 20, true);
+    }
+    Path manifest = folder.resolve(Files.readString(folder.resolve("CURRENT")).strip());
+    try (var file = FileChannel.open(manifest, StandardOpenOption.WRITE)) {
+      file.truncate(file.size() - 1);
+    }
+
+    try (var database = open()) {
+      assertThat(database.spaces()).isEmpty();
     }
   }
 

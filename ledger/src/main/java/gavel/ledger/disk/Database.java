@@ -38,8 +38,8 @@ public interface Database {
 
   /**
    * Adds pairs, in key order, to a space that is new and gets no other writes, and then runs {@code
-   * done} on the node's loop. They are read off the loop. Only after the {@code last} is the space
-   * sure to be readable and durable.
+   * done} on the node's loop. They are read off the loop. With the {@code last} the whole space
+   * becomes readable and durable in one step.
    */
   void load(Changes sorted, boolean last, Runnable done);
 
