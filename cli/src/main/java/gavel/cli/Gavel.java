@@ -61,6 +61,13 @@ public final class Gavel {
   }
 
   static int run(String... args) {
+    for (String argument : args) {
+      // Any bytes that are not in the locale's encoding arrive as this, so two names could be one.
+      if (argument.contains("\uFFFD")) {
+        System.err.printf("gavel: '%s' is not written in the encoding of your locale%n", argument);
+        return CommandLine.ExitCode.USAGE;
+      }
+    }
     if (args.length > 0 && args[0].equals("import")) {
       ImportCommand.PRELOAD.start();
     }

@@ -2,6 +2,8 @@ package gavel.cli;
 
 import gavel.gateway.auth.Role;
 import gavel.gateway.auth.Tokens;
+import gavel.gateway.json.Fields;
+import gavel.gateway.json.Problem;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -34,6 +36,15 @@ final class TokenCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     if (hours < 1) {
       throw new Failure("--hours must be at least 1");
+    }
+    try {
+      Fields.checkId("NAME", name);
+      Fields.checkId("--house", house);
+      if (sale != null) {
+        Fields.checkId("--sale", sale);
+      }
+    } catch (Problem notAnId) {
+      throw new Failure(notAnId.detail());
     }
     System.out.println(
         new Tokens(secrets.read().token()).issue(house, name, role, sale, Duration.ofHours(hours)));

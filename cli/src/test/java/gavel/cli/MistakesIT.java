@@ -1,11 +1,13 @@
 package gavel.cli;
 
 import static gavel.cli.Run.gavel;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Base64;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -27,6 +29,25 @@ class MistakesIT {
     gavel("up", "--dir", temp, "--ledgers", 51).failedWithOneLine("from 1 to 50");
     gavel("up", "--dir", temp, "--colour").failedWithOneLine("--colour");
     assertThat(temp).isEmptyDirectory();
+  }
+
+  @Test
+  void aLocaleThatIsNotInstalledGarblesNoNameAndStrayBytesAreRefused() throws Exception {
+    Path secrets = temp.resolve("secrets");
+    gavel("secrets", secrets).succeeded();
+    String token = tokenForHouse("M\\303\\274ller", secrets).succeeded();
+    assertThat(new String(Base64.getUrlDecoder().decode(token.split("\\.", 3)[1]), UTF_8))
+        .contains("Müller");
+    tokenForHouse("M\\374ller", secrets).failedWithOneLine("encoding");
+    tokenForHouse("", secrets).failedWithOneLine("--house");
+  }
+
+  private static Run tokenForHouse(String escaped, Path secrets) throws Exception {
+    String script = "\"$0\" token a --role admin --house \"$(printf \"$1\")\" --secrets \"$2\"";
+    ProcessBuilder shell = Run.command(Path.of("bash"), "-c", script, Run.GAVEL, escaped, secrets);
+    shell.environment().keySet().removeIf(name -> name.startsWith("LC_"));
+    shell.environment().put("LANG", "xx_XX.UTF-8");
+    return Run.of(shell);
   }
 
   @Test

@@ -1,7 +1,12 @@
 package gavel.gateway.api;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import gavel.gateway.json.Problem;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.util.List;
 import java.util.Map;
 
@@ -32,13 +37,10 @@ record Target(List<String> segments, Map<String, List<String>> query) {
       return raw;
     }
     try {
-      String decoded = new QueryStringDecoder(raw).path();
-      // Bytes that are not UTF-8 all decode to this character, and would name one another's ids.
-      if (decoded.indexOf('\uFFFD') >= 0) {
-        throw badEscape();
-      }
-      return decoded;
-    } catch (IllegalArgumentException e) {
+      // Decoding leniently would give one id for different bytes that are not UTF-8.
+      byte[] bytes = new QueryStringDecoder(raw, ISO_8859_1).path().getBytes(ISO_8859_1);
+      return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+    } catch (IllegalArgumentException | CharacterCodingException e) {
       throw badEscape();
     }
   }

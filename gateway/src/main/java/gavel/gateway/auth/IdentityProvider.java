@@ -27,6 +27,21 @@ public record IdentityProvider(
     }
   }
 
+  /** Refuses a list in which one token would be good in two houses. */
+  static void requireDistinct(List<IdentityProvider> all) {
+    for (IdentityProvider one : all) {
+      for (IdentityProvider other : all) {
+        if (one.issuer.equals(other.issuer)
+            && one.audience.equals(other.audience)
+            && !one.house.equals(other.house)) {
+          throw new IllegalArgumentException(
+              "the houses %s and %s have the same issuer and audience, so their tokens cannot be told apart: give each an audience of its own"
+                  .formatted(one.house, other.house));
+        }
+      }
+    }
+  }
+
   /** Reads {@link #SYNTAX}. */
   public static IdentityProvider parse(String text) {
     String[] halves = text.split(",ids=", 2);

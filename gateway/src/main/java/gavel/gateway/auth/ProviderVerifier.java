@@ -8,23 +8,30 @@ import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.proc.BadJOSEException;
 import com.nimbusds.jose.proc.BadJWSException;
 import com.nimbusds.jose.proc.DefaultJOSEObjectTypeVerifier;
 import com.nimbusds.jose.proc.JWSVerificationKeySelector;
 import com.nimbusds.jose.proc.SecurityContext;
+import com.nimbusds.jose.util.DefaultResourceRetriever;
+import com.nimbusds.jose.util.JSONObjectUtils;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
+import com.nimbusds.jwt.proc.ExpiredJWTException;
 import gavel.gateway.json.Problem;
 import java.io.IOException;
 import java.text.ParseException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.Date;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -54,7 +61,7 @@ final class ProviderVerifier {
   private static final int REMEMBERED_DOUBTS = 10_000;
 
   /** What one fetch brought, and the keys before the last withdrawal. Fetches count from 1. */
-  private record Keys(JWKSet set, JWKSet former, long fetch, Instant askedAt)
+  private record Keys(JWKSet set, JWKSet former, long withdrawals, long fetch, Instant askedAt)
       implements SecurityContext {}
 
   private final IdentityProvider provider;
@@ -67,7 +74,7 @@ final class ProviderVerifier {
   private final Cache<Integer, Long> doubts =
       Caffeine.newBuilder().maximumSize(REMEMBERED_DOUBTS).executor(Runnable::run).build();
 
-  private volatile Keys keys = new Keys(new JWKSet(), new JWKSet(), 0, Instant.EPOCH);
+  private volatile Keys keys = new Keys(new JWKSet(), new JWKSet(), 0, 0, Instant.EPOCH);
   private Instant lastAsked = Instant.EPOCH;
   private long fetches;
   private boolean fetching;
@@ -83,7 +90,11 @@ final class ProviderVerifier {
             ASYMMETRIC, (selector, held) -> selector.select(held.set())));
     processor.setJWSTypeVerifier(
         new DefaultJOSEObjectTypeVerifier<>(
-            JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), null));
+            JOSEObjectType.JWT,
+            new JOSEObjectType("application/jwt"),
+            new JOSEObjectType("at+jwt"),
+            new JOSEObjectType("application/at+jwt"),
+            null));
     processor.setJWTClaimsSetVerifier(
         new DefaultJWTClaimsVerifier<>(
             provider.audience(),
@@ -106,9 +117,10 @@ final class ProviderVerifier {
   String verify(SignedJWT jwt) throws JOSEException, ParseException {
     Keys held = keys;
     try {
-      String subject = processor.process(jwt, held).getSubject();
-      fetchUnlessWithin(REFRESH);
-      return ids.of(subject);
+      processor.process(jwt, held);
+      return ids.of(subjectOf(jwt));
+    } catch (ExpiredJWTException _) {
+      throw Caller.expired();
     } catch (BadJOSEException e) {
       JWSHeader header = jwt.getHeader();
       boolean noKeyFits =
@@ -119,6 +131,28 @@ final class ProviderVerifier {
         throw new Problem(503, "keys_unavailable", "the identity provider's keys are not here yet");
       }
       throw Problem.unauthorized("the token was refused: " + e.getMessage());
+    }
+  }
+
+  /** Nimbus would turn a null into "null", and round a long number into another person's. */
+  private static String subjectOf(SignedJWT jwt) {
+    return switch (jwt.getPayload().toJSONObject().get("sub")) {
+      case String text when !text.isEmpty() -> text;
+      case Long number -> number.toString();
+      case null, default ->
+          throw Problem.unauthorized("the token's subject must be text, or a 64-bit whole number");
+    };
+  }
+
+  /** How often the provider has withdrawn keys. */
+  long withdrawals() {
+    return keys.withdrawals();
+  }
+
+  /** Fetches the keys if those held are old, and again soon if that fails. */
+  void refresh() {
+    if (Duration.between(keys.askedAt(), clock.instant()).abs().compareTo(REFRESH) >= 0) {
+      fetchUnlessWithin(LEAST_GAP);
     }
   }
 
@@ -155,18 +189,38 @@ final class ProviderVerifier {
   private void fetch() {
     JWKSet fetched = null;
     try {
-      fetched = JWKSet.load(provider.keys().toURL(), timeoutMillis, timeoutMillis, MAX_BYTES);
+      var retriever = new DefaultResourceRetriever(timeoutMillis, timeoutMillis, MAX_BYTES);
+      fetched = readableKeys(retriever.retrieveResource(provider.keys().toURL()).getContent());
     } catch (IOException | ParseException | RuntimeException e) {
       log.warn("Cannot fetch keys from {}: {}", provider.keys(), e.toString());
     } finally {
       synchronized (this) {
         if (fetched != null) {
-          JWKSet former =
-              fetched.getKeys().containsAll(keys.set().getKeys()) ? keys.former() : keys.set();
-          keys = new Keys(fetched, former, fetches, lastAsked);
+          keys =
+              fetched.getKeys().containsAll(keys.set().getKeys())
+                  ? new Keys(fetched, keys.former(), keys.withdrawals(), fetches, lastAsked)
+                  : new Keys(fetched, keys.set(), keys.withdrawals() + 1, fetches, lastAsked);
         }
         fetching = false;
       }
     }
+  }
+
+  /** RFC 7517 has a key that cannot be understood ignored, not the whole set. */
+  private JWKSet readableKeys(String json) throws ParseException {
+    Map<String, Object>[] listed =
+        JSONObjectUtils.getJSONObjectArray(JSONObjectUtils.parse(json), "keys");
+    if (listed == null) {
+      throw new ParseException("the answer has no \"keys\"", 0);
+    }
+    List<JWK> readable = new ArrayList<>();
+    for (Map<String, Object> key : listed) {
+      try {
+        readable.add(JWK.parse(key));
+      } catch (ParseException | RuntimeException e) {
+        log.warn("Ignoring a key from {}: {}", provider.keys(), e.toString());
+      }
+    }
+    return new JWKSet(readable);
   }
 }

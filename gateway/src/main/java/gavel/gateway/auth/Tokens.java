@@ -7,6 +7,7 @@ import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.crypto.MACSigner;
 import com.nimbusds.jose.crypto.MACVerifier;
+import com.nimbusds.jose.util.Base64URL;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import gavel.gateway.json.Problem;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Date;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +29,9 @@ public final class Tokens {
   private static final String ISSUER = "gavel";
   private static final String BEARER = "Bearer ";
   private static final int MAX_TOKEN_CHARS = 8192;
-  private static final int REMEMBERED_TOKENS = 50_000;
+  private static final Pattern COMPACT = Pattern.compile("[\\w-]+\\.[\\w-]+\\.[\\w-]+");
+  private static final long REMEMBERED_BYTES = 48L << 20;
+  private static final int BYTES_AN_ENTRY = 400;
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(5);
 
   private final MACSigner signer;
@@ -35,11 +39,18 @@ public final class Tokens {
   private final List<ProviderVerifier> providers;
   private final InstantSource clock;
 
-  // Parsing and checking a token costs more than reading a bid. Entries lapse, so that a key
-  // that a provider has withdrawn stops working.
-  private final Cache<String, Caller> verified =
+  /** A token's verdict, which lapses once its provider, if it has one, withdraws any key. */
+  private record Verified(Caller caller, @Nullable ProviderVerifier provider, long withdrawals) {
+    boolean holds() {
+      return provider == null || provider.withdrawals() == withdrawals;
+    }
+  }
+
+  // Parsing and checking a token costs more than reading a bid.
+  private final Cache<String, Verified> verified =
       Caffeine.newBuilder()
-          .maximumSize(REMEMBERED_TOKENS)
+          .maximumWeight(REMEMBERED_BYTES)
+          .weigher((String token, Verified _) -> token.length() + BYTES_AN_ENTRY)
           .expireAfterWrite(Duration.ofMinutes(5))
           .executor(Runnable::run)
           .build();
@@ -59,6 +70,7 @@ public final class Tokens {
       InstantSource clock,
       Duration fetchTimeout) {
     this.clock = clock;
+    IdentityProvider.requireDistinct(providers);
     this.providers =
         providers.stream()
             .map(
@@ -114,47 +126,72 @@ public final class Tokens {
    * @throws Problem 401 if the token is malformed, forged or expired
    */
   public Caller verify(String token) {
-    Caller caller = verified.getIfPresent(token);
-    if (caller == null) {
-      caller = check(token);
-      verified.put(token, caller);
+    Verified known = verified.getIfPresent(token);
+    if (known == null || !known.holds()) {
+      known = check(token);
+      verified.put(token, known);
     }
-    caller.requireCurrent(clock.millis());
-    return caller;
+    refreshKeys();
+    known.caller().requireCurrent(clock.millis());
+    return known.caller();
   }
 
-  private Caller check(String token) {
+  /** Starts to fetch any provider's keys that are due. Call it now and then while idle, too. */
+  public void refreshKeys() {
+    providers.forEach(ProviderVerifier::refresh);
+  }
+
+  private Verified check(String token) {
     if (token.length() > MAX_TOKEN_CHARS) {
       throw Problem.unauthorized("the token is longer than " + MAX_TOKEN_CHARS + " characters");
     }
     try {
       SignedJWT jwt = parse(token);
       JWTClaimsSet claims = jwt.getJWTClaimsSet();
-      for (ProviderVerifier provider : providers) {
-        if (provider.isNamedBy(claims)) {
-          String id = provider.verify(jwt);
-          // A provider's plain "role" claim was not written with auctions in mind.
-          String role = Objects.requireNonNullElse(claims.getStringClaim("gavel_role"), "bidder");
-          return caller(claims, id, provider.house(), role, claims.getStringClaim("gavel_sale"));
-        }
+      ProviderVerifier provider = providerNamedBy(claims);
+      if (provider != null) {
+        long withdrawals = provider.withdrawals();
+        String id = provider.verify(jwt);
+        // A provider's plain "role" claim was not written with auctions in mind.
+        String role = Objects.requireNonNullElse(claims.getStringClaim("gavel_role"), "bidder");
+        String sale = claims.getStringClaim("gavel_sale");
+        return new Verified(
+            caller(claims, id, provider.house(), role, sale), provider, withdrawals);
       }
       if (!isSignedHere(jwt)) {
         throw Problem.unauthorized("neither this cluster nor a known provider signed the token");
       }
-      return caller(
-          claims,
-          claims.getSubject(),
-          claims.getStringClaim("house"),
-          claims.getStringClaim("role"),
-          claims.getStringClaim("sale"));
+      Caller caller =
+          caller(
+              claims,
+              claims.getSubject(),
+              claims.getStringClaim("house"),
+              claims.getStringClaim("role"),
+              claims.getStringClaim("sale"));
+      return new Verified(caller, null, 0);
     } catch (ParseException | JOSEException e) {
       throw Problem.unauthorized("the token is not a signed JWT that this cluster can read");
     }
   }
 
+  private @Nullable ProviderVerifier providerNamedBy(JWTClaimsSet claims) {
+    List<ProviderVerifier> named =
+        providers.stream().filter(provider -> provider.isNamedBy(claims)).toList();
+    if (named.stream().map(ProviderVerifier::house).distinct().count() > 1) {
+      throw Problem.unauthorized("the token's audiences are those of more than one house");
+    }
+    return named.isEmpty() ? null : named.getFirst();
+  }
+
+  /** Nimbus skips what is not Base64, so one signature would have any number of spellings. */
   private static SignedJWT parse(String token) throws ParseException {
     try {
       SignedJWT jwt = SignedJWT.parse(token);
+      Base64URL signature = jwt.getSignature();
+      if (!COMPACT.matcher(token).matches()
+          || !Base64URL.encode(signature.decode()).equals(signature)) {
+        throw new ParseException("not three parts in plain Base64url", 0);
+      }
       jwt.getJWTClaimsSet();
       return jwt;
     } catch (RuntimeException e) {

@@ -58,7 +58,7 @@ public final class Fields {
 
   /** Checks a text's length, and that it survives the trip to UTF-8 and back. */
   public static String checkText(String name, String text, int mostChars) {
-    if (text.isEmpty() || text.length() > mostChars) {
+    if (text.isEmpty() || text.codePointCount(0, text.length()) > mostChars) {
       throw Problem.invalid(name + " must have 1 to " + mostChars + " characters");
     }
     for (int i = 0; i < text.length(); ) {

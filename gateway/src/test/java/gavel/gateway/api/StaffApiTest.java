@@ -77,6 +77,9 @@ class StaffApiTest extends ApiFixture {
     put(SALE, admin, LIVE).is(201);
     put(SALE + "/lots/27%2F%C3%A9+1", admin, "{'title':'T','opening':100}").is(201, "lot=27/é+1");
     get(SALE + "/lots/27%2F%C3%A9%2B1", NOBODY).is(200);
+    for (String id : List.of("%EF%BF%BD", "%F0%9F%94%A8".repeat(128))) {
+      put(SALE + "/lots/" + id, admin, "{'title':'T','opening':100}").is(201);
+    }
     get(SALE + "/lots/27", NOBODY).is(404, "code=no_such_lot");
     get("/v1/sales/other/lots/1", NOBODY).is(404, "code=no_such_sale");
     for (String id : List.of("%ff", "%", "%00", "..", "", "x".repeat(129))) {

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.JWSObject;
+import com.nimbusds.jose.Payload;
 import com.nimbusds.jose.crypto.ECDSASigner;
 import com.nimbusds.jose.crypto.MACSigner;
 import com.nimbusds.jose.jwk.Curve;
@@ -43,7 +46,7 @@ class TokensTest {
   private final Semaphore mayAnswer = new Semaphore(0);
   private final AtomicInteger fetches = new AtomicInteger();
   private volatile Instant now = Instant.now();
-  private volatile JWKSet published;
+  private volatile Object published;
   private ECKey key;
   private HttpServer provider;
   private Tokens tokens;
@@ -231,6 +234,66 @@ class TokensTest {
     assertThat(statusAfterFetch(rotated)).isEqualTo(200);
     assertThat(status(forged)).isEqualTo(401);
     assertThat(status(signed(key, claims().subject("bob")))).as("withdrawn").isEqualTo(401);
+  }
+
+  @Test
+  void aTokenHasOneSpelling() {
+    String token = tokens.issue("h", "a", Role.BIDDER, Duration.ofHours(1));
+    String lastBitSet =
+        token.substring(0, token.length() - 1) + (char) (token.charAt(token.length() - 1) + 1);
+    assertThat(status(token)).isEqualTo(200);
+    assertThat(List.of(token + "!", token + "=", " " + token, lastBitSet))
+        .allSatisfy(respelt -> assertThat(status(respelt)).isEqualTo(401));
+  }
+
+  @Test
+  void aRememberedTokenLapsesWithItsKeyWhateverTokensAreInUse() throws Exception {
+    String leaked = signed(key, claims());
+    assertThat(statusAfterFetch(leaked)).isEqualTo(200);
+    ECKey next = newKey("two");
+    published = new JWKSet(next);
+    now = now.plusSeconds(300);
+    assertThat(status(tokens.issue("h", "a", Role.BIDDER, Duration.ofHours(1)))).isEqualTo(200);
+    mayAnswer.release();
+    while (status(leaked) == 200) {
+      Thread.sleep(5);
+    }
+    assertThat(status(leaked)).isEqualTo(401);
+    assertThat(fetches).hasValue(2);
+  }
+
+  @Test
+  void oneTokenIsNeverGoodInTwoHouses() throws Exception {
+    assertThatThrownBy(() -> trust("north,a,gavel,URL", "south,a,gavel,URL"))
+        .hasMessageContaining("north and south");
+    trust("north,a,n,URL", "south,a,s,URL");
+    assertThat(name("a", "s", "sam")).isEqualTo("sam");
+    assertThat(status(signed(key, claims().issuer("a").audience(List.of("s", "n")))))
+        .isEqualTo(401);
+  }
+
+  @Test
+  void aKeyThatCannotBeReadSpoilsNoOther() throws Exception {
+    published = "{\"keys\":[{\"kty\":\"EC\",\"crv\":\"BP-256\"}," + key.toPublicJWK() + "]}";
+    assertThat(statusAfterFetch(signed(key, claims()))).isEqualTo(200);
+  }
+
+  @Test
+  void theLongNameOfATokensTypeIsAsGood() throws Exception {
+    var header =
+        new JWSHeader.Builder(JWSAlgorithm.ES256).type(new JOSEObjectType("application/at+jwt"));
+    var jwt = new SignedJWT(header.keyID("one").build(), claims().build());
+    jwt.sign(new ECDSASigner(key));
+    assertThat(statusAfterFetch(jwt.serialize())).isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1001, 200", "108234567890123456781, 401", "null, 401", "'\"\"', 401"})
+  void aSubjectIsExactOrRefused(String subject, int expected) throws Exception {
+    String json = claims().subject("SUB").build().toString().replace("\"SUB\"", subject);
+    var jws = new JWSObject(new JWSHeader(JWSAlgorithm.ES256), new Payload(json));
+    jws.sign(new ECDSASigner(key));
+    assertThat(statusAfterFetch(jws.serialize())).isEqualTo(expected);
   }
 
   @Test
