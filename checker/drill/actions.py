@@ -145,8 +145,10 @@ class Actions:
         return _run([self._site.gavel, "restore", self._backup, *where, "--bookings", books])
 
     def vouch(self, lost: str, expected: str) -> str:
+        books = str(self._site.disk / ACCOUNTS)
         try:
-            outcome, said = "accepted", _run(self._site.operator("vouch", "--lost", lost))
+            command = self._site.operator("vouch", "--lost", lost, "--bookings", books)
+            outcome, said = "accepted", _run(command)
         except RuntimeError as error:
             outcome, said = "refused", str(error)
         if outcome != expected:
@@ -169,6 +171,9 @@ class Actions:
 
     def resume_sales(self) -> None:
         self.await_health()
+        self.resume_at_once()
+
+    def resume_at_once(self) -> None:
         for sale in self._site.record.iterdir():
             asyncio.run(self._as_staff("POST", f"/v1/sales/{sale.name}/resume", {}))
 

@@ -41,6 +41,7 @@ Action = Literal[
     "back_up",
     "restore",
     "resume_sales",
+    "resume_at_once",
     "vouch",
     "status",
     "storm",

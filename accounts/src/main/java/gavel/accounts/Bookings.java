@@ -15,7 +15,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 
-/** What an accounts system has booked, for reconciling a restored cluster with it. */
+/** What an accounts system has booked, for reconciling a cluster that has lost history with it. */
 public final class Bookings {
   private Bookings() {}
 
@@ -29,12 +29,24 @@ public final class Bookings {
     return bookings;
   }
 
+  /** The highest fencing token that the bundled receiver has seen. A file has none, and gives 0. */
+  public static long highestToken(Path source) throws IOException {
+    return Files.isDirectory(source)
+        ? rows(source, "SELECT max(token) FROM fences", row -> row.getLong(1)).getFirst()
+        : 0;
+  }
+
   private static List<Settlement> fromFolder(Path folder) throws IOException {
+    return rows(folder, "SELECT body FROM bookings", row -> parse(row.getString(1)));
+  }
+
+  private static <T> List<T> rows(Path folder, String sql, Database.RowReader<T> reader)
+      throws IOException {
     if (!Files.exists(folder.resolve(Database.FILE))) {
       throw new NoSuchFileException(folder.resolve(Database.FILE).toString());
     }
     try (Database database = Database.open(folder)) {
-      return database.rows("SELECT body FROM bookings", row -> parse(row.getString(1)));
+      return database.rows(sql, reader);
     } catch (SQLException | IllegalArgumentException e) {
       throw new IOException("cannot read the bookings in " + folder + ": " + e.getMessage(), e);
     }

@@ -26,6 +26,9 @@ public final class AuctionMachine implements StateMachine {
   /** The newest format of a shard's records and rules. */
   public static final int FORMAT = Shard.FORMAT;
 
+  /** The answer to staff while {@link #awaitsBooks}. */
+  public static final ByteString AWAITING_BOOKS = Reconciliation.AWAITING_BOOKS.toByteString();
+
   /** Told what an entry changed, at the end of {@link #apply}. It may read from the machine. */
   public interface Listener {
     Listener NONE = new Listener() {};
@@ -81,9 +84,9 @@ public final class AuctionMachine implements StateMachine {
     outbox = new Outbox(books);
     settlements = new Settlements(books, timers, registry, outbox);
     views = new Views(books, settlements);
-    var catalogue = new Catalogue(books, timers, views);
+    reconciliation = new Reconciliation(books, timers, registry, settlements, outbox);
+    var catalogue = new Catalogue(books, timers, views, reconciliation);
     installer = new Installer(books, catalogue, registry);
-    reconciliation = new Reconciliation(books, timers, registry, settlements, outbox, installer);
     commands = new Commands(books, timers, registry, settlements, views, catalogue, installer);
     queries = new Queries(books, settlements, views);
   }
@@ -143,10 +146,9 @@ public final class AuctionMachine implements StateMachine {
   }
 
   /**
-   * After {@link #restored}: the accounts system had booked this settlement or adjustment before
-   * the cluster was lost. The lot closes, or is adjusted, exactly as booked, and it is not
-   * delivered again. Give a lot's settlement before its adjustments. The Result is empty, or a
-   * refusal.
+   * After {@link #restored} or a vouch: the accounts system had booked this settlement or
+   * adjustment. The lot closes, or is adjusted, exactly as booked, and it is not delivered again.
+   * Give a lot's settlement before its adjustments. The Result is empty, or a refusal.
    */
   public static ByteString booked(Settlement settlement) {
     return command(OwnerCommand.newBuilder().setBooked(settlement));
@@ -155,6 +157,11 @@ public final class AuctionMachine implements StateMachine {
   /** After the last of a sale's bookings: ends the restore's pause if no lot is left to sell. */
   public static ByteString reconciled(String sale) {
     return command(OwnerCommand.newBuilder().setReconciled(sale));
+  }
+
+  /** After the last of all bookings: lets staff go on after a vouch in this epoch or before it. */
+  public static ByteString booksRead(long epoch) {
+    return command(OwnerCommand.newBuilder().setBooksRead(epoch));
   }
 
   /** Applies an entry for which nothing was delayed. */
@@ -271,6 +278,16 @@ public final class AuctionMachine implements StateMachine {
     return shard.state.getEpoch();
   }
 
+  /** Whether the first entry under this token will pause every sale, and await the bookings. */
+  public boolean isNewVouch(long token) {
+    return shard.isNewVouch(token);
+  }
+
+  /** Whether staff's commands are refused until {@link #booksRead}. */
+  public boolean awaitsBooks() {
+    return shard.state.getAwaitsBooks();
+  }
+
   public long openLots() {
     return shard.state.getOpenLots();
   }
@@ -313,7 +330,8 @@ public final class AuctionMachine implements StateMachine {
           .toByteString();
     }
     if (!command.hasOwner()) {
-      return commands.apply(command, readAt);
+      Result refusal = reconciliation.check(command);
+      return refusal == null ? commands.apply(command, readAt) : refusal.toByteString();
     }
     if (command.hasActor()) {
       return Code.FORBIDDEN.result("only the shard's owner may send this").toByteString();
@@ -338,10 +356,11 @@ public final class AuctionMachine implements StateMachine {
         }
       }
       case BOOKED -> {
-        return reconciliation.booked(command.getBooked());
+        return reconciliation.booked(command.getBooked(), installer);
       }
       case GAP -> shard.recordGap(command.getGap());
       case RECONCILED -> reconciliation.reconciled(command.getReconciled());
+      case BOOKS_READ -> shard.booksRead(command.getBooksRead());
       case UPGRADE -> shard.upgrade(command.getUpgrade());
       case BODY_NOT_SET -> {}
     }

@@ -25,8 +25,10 @@ final class Catalogue {
   private final Books books;
   private final Timers timers;
   private final Views views;
+  private final Reconciliation reconciliation;
 
-  Catalogue(Books books, Timers timers, Views views) {
+  Catalogue(Books books, Timers timers, Views views, Reconciliation reconciliation) {
+    this.reconciliation = reconciliation;
     this.books = books;
     this.timers = timers;
     this.views = views;
@@ -141,6 +143,7 @@ final class Catalogue {
     }
     books.history.add(
         sale, lot, History.byStaff(Event.Type.LOT_CREATED, command).setAmount(spec.getOpening()));
+    reconciliation.created(sale, lot);
   }
 
   private void update(Sale sale, LotSpec spec, Command command) {

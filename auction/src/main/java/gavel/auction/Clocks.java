@@ -102,7 +102,7 @@ final class Clocks {
     long to = outage.getTo();
     long length = to - outage.getSince();
     if (outage.getRestore()) {
-      pause(sale, to);
+      pause(sale, Shard.pausesAt(outage));
     } else if (length < Shard.LONG_GAP_MS) {
       long until = to + Shard.LONG_GAP_MS;
       if (Ends.earliest(sale) < until) {

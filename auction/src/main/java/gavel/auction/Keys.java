@@ -43,6 +43,11 @@ final class Keys {
     return new Keys('P');
   }
 
+  /** By lot, sequence and id: a booked Settlement of a lot that the sale does not have. */
+  static Keys keptBookings(String sale) {
+    return new Keys('b').text(sale);
+  }
+
   /** A SaleRecord. */
   static Keys sale(String sale) {
     return new Keys('S').text(sale);

@@ -57,12 +57,17 @@ final class Registry {
     }
   }
 
-  /** A buyer whose registration a restore may have lost. Staff must approve them again. */
+  /**
+   * A buyer whose registration a restore may have lost. Unless it is open, staff must approve them.
+   */
   Bidder recover(Sale sale, String id, int paddle) {
     Bidder bidder = books.bidder(sale, id);
     if (!bidder.isRegistered()) {
       boolean free = isPaddle(paddle) && holder(sale, paddle).isEmpty();
-      enrol(sale, bidder, RegistrationStatus.PENDING, free ? paddle : 0);
+      boolean open =
+          books.shard.hasThirdRules() && sale.terms().getRegistration() == SaleTerms.Admission.OPEN;
+      var status = open ? RegistrationStatus.APPROVED : RegistrationStatus.PENDING;
+      enrol(sale, bidder, status, free ? paddle : 0);
     }
     return bidder;
   }

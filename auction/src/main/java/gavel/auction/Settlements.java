@@ -11,6 +11,9 @@ import gavel.protocol.auction.Settlement;
 import gavel.protocol.auction.SettlementView;
 import gavel.protocol.auction.store.ChargeTerms;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Closes lots and adjusts sold ones, and keeps each buyer's invoice in step. */
 final class Settlements {
@@ -43,7 +46,7 @@ final class Settlements {
     }
     var settlement =
         Settlement.newBuilder()
-            .setId(id(sale, lot))
+            .setId(id(sale.id, lot.id()))
             .setHouse(sale.record().getHouse())
             .setSale(sale.id)
             .setLot(lot.id())
@@ -105,7 +108,7 @@ final class Settlements {
     if (!lot.is(LotStatus.SOLD)) {
       return Code.NOT_SOLD.result("only a sold lot can be adjusted");
     }
-    int number = lastAdjustment(lot) + 1;
+    int number = (int) lastAdjustment(lot) + 1;
     if (number > MAX_ADJUSTMENTS) {
       return Code.TOO_LARGE.result("a lot may have " + MAX_ADJUSTMENTS + " adjustments");
     }
@@ -126,12 +129,40 @@ final class Settlements {
       return Code.OVER_LIMIT.result("the buyer's invoice would be too large");
     }
     Settlement original = before.getSettlement();
-    var correction =
-        original.toBuilder().setId(original.getId() + "_" + number).setAdjusts(original.getId());
-    charge(correction, buyer, Money.charge(lot.state.getCharges(), hammer));
+    Amounts amounts = adjustedAmounts(sale, lot, before, hammer);
+    if (amounts == null) {
+      return Code.TERMS_UNKNOWN.result(
+          "the terms of this close were lost; first give the sale the premium and tax that it had");
+    }
+    // An adjustment that was lost with an earlier epoch may have had this number.
+    long epoch = books.shard.hasThirdRules() ? books.shard.state.getEpoch() : 0;
+    String id = original.getId() + (epoch == 0 ? "_" : "_" + epoch + "_") + number;
+    var correction = original.toBuilder().setId(id).setAdjusts(original.getId());
+    charge(correction, buyer, amounts);
     recordAdjustment(
         sale, lot, outbox.add(sale, correction), History.byStaff(Event.Type.ADJUSTED, command));
     return Result.newBuilder().setSettlement(view(lot)).build();
+  }
+
+  /**
+   * What the close's terms charge for this hammer price. A close that was recovered from the books
+   * comes without its terms, so only such terms are used as give the amounts that were booked.
+   */
+  private @Nullable Amounts adjustedAmounts(
+      Sale sale, Lot lot, SettlementView before, long hammer) {
+    if (!books.shard.hasThirdRules() || before.getSettlement().getSequence() != 0) {
+      return Money.charge(lot.state.getCharges(), hammer);
+    }
+    if (hammer == before.getAmounts().getHammer()) {
+      return before.getAmounts();
+    }
+    List<Amounts> booked = List.of(amounts(before.getSettlement()), before.getAmounts());
+    return Stream.of(chargeTerms(sale, lot), lot.state.getCharges())
+        .filter(
+            terms -> booked.stream().allMatch(it -> Money.charge(terms, it.getHammer()).equals(it)))
+        .findFirst()
+        .map(terms -> Money.charge(terms, hammer))
+        .orElse(null);
   }
 
   void recordAdjustment(Sale sale, Lot lot, Settlement correction, Event.Builder event) {
@@ -154,19 +185,22 @@ final class Settlements {
     books.history.add(sale, lot, event.setAmount(correction.getHammer()));
   }
 
-  /** The number that ends the id of a lot's last adjustment, or 0. */
-  static int lastAdjustment(Lot lot) {
+  /** The {@link #adjustmentRank} of a lot's last adjustment, or 0. */
+  static long lastAdjustment(Lot lot) {
     var adjustments = lot.state.getAdjustmentsList();
-    return adjustments.isEmpty() ? 0 : adjustmentNumber(adjustments.getLast().getId());
+    return adjustments.isEmpty() ? 0 : adjustmentRank(adjustments.getLast().getId());
   }
 
-  static int adjustmentNumber(String id) {
-    return Integer.parseInt(id.substring(id.lastIndexOf('_') + 1));
+  /** The number that ends an adjustment's id, with the id's epoch, if any, in the high half. */
+  static long adjustmentRank(String id) {
+    String[] parts = id.split("_", 0);
+    long epoch = parts.length > 3 ? Long.parseLong(parts[2]) : 0;
+    return (epoch << Shard.REVISION_BITS) + Integer.parseInt(parts[parts.length - 1]);
   }
 
   /** The same even if a restored backup closes the lot again, so it cannot be booked twice. */
-  static String id(Sale sale, Lot lot) {
-    byte[] digest = Records.sha256(Keys.sale(sale.id).text(lot.id()).bytes());
+  static String id(String sale, String lot) {
+    byte[] digest = Records.sha256(Keys.sale(sale).text(lot).bytes());
     return "stl_" + HexFormat.of().formatHex(digest, 0, ID_BYTES);
   }
 

@@ -13,6 +13,9 @@ final class Shard {
   static final int REVISION_BITS = 32;
   static final long MAX_EPOCH = (1L << (53 - REVISION_BITS)) - 1;
 
+  /** Set in the tokens that follow a vouch. No release before format 3 gave out such a token. */
+  private static final long VOUCHED = 1L << (REVISION_BITS - 1);
+
   /** A shard begins in the first format, and takes on the newest once all its replicas know it. */
   static final int FORMAT = 3;
 
@@ -160,20 +163,55 @@ final class Shard {
   }
 
   void recordRestore(long epoch) {
-    var restore = Outage.newBuilder().setTo(now()).setRestore(true);
-    record(restore.setPreviousRestore(state.getLastRestore()).build());
-    state.setLastRestore(state.getOutages());
+    pauseAll(0);
     enterEpoch(epoch);
   }
 
-  /** A vouch that may have lost entries gives the owners after it tokens of a later epoch. */
+  /**
+   * Enters the epoch of an entry's token, and returns whether that is a later one. After a vouch
+   * the shard may have forgotten closes, so nothing is sold until it has been given the bookings.
+   */
   boolean followToken(long token) {
     long epoch = token >>> REVISION_BITS;
-    boolean later = !hasFirstRules() && epoch > state.getEpoch() && epoch <= MAX_EPOCH;
+    if (epoch > MAX_EPOCH) {
+      return false;
+    }
+    if (isNewVouch(token)) {
+      upgrade(3);
+      pauseAll(heard());
+      state.setVouched(epoch).setAwaitsBooks(true);
+    }
+    boolean later = !hasFirstRules() && epoch > state.getEpoch();
     if (later) {
       enterEpoch(epoch);
     }
     return later;
+  }
+
+  boolean isNewVouch(long token) {
+    return (token & VOUCHED) != 0 && token >>> REVISION_BITS > state.getVouched();
+  }
+
+  /** Bookings that were gathered before the last vouch do not count. */
+  void booksRead(long epoch) {
+    if (epoch >= state.getVouched()) {
+      state.clearAwaitsBooks();
+    }
+  }
+
+  /** When the last restore or vouch paused the sales. */
+  long pausedAllAt() {
+    return state.getLastRestore() == 0 ? 0 : pausesAt(outage(state.getLastRestore()));
+  }
+
+  static long pausesAt(Outage restore) {
+    return restore.getFrom() == 0 ? restore.getTo() : restore.getFrom();
+  }
+
+  private void pauseAll(long from) {
+    var restore = Outage.newBuilder().setFrom(from).setTo(now()).setRestore(true);
+    record(restore.setPreviousRestore(state.getLastRestore()).build());
+    state.setLastRestore(state.getOutages());
   }
 
   private void enterEpoch(long epoch) {

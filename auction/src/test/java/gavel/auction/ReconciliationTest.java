@@ -78,7 +78,7 @@ class ReconciliationTest {
     accepted(restored.send(adjust(restored, 260)));
 
     Settlement next = restored.machine.pendingSettlements(0, 10).getFirst();
-    assertThat(next.getId()).isEqualTo(booked.get(1).getId() + "_2");
+    assertThat(next.getId()).isEqualTo(booked.get(1).getId() + "_1_2");
     assertThat(next.getSequence()).isGreaterThan(booked.getLast().getSequence());
   }
 
@@ -98,7 +98,7 @@ class ReconciliationTest {
     accepted(restored.send(adjust(restored, 260)));
     assertThat(restored.machine.pendingSettlements(0, 10))
         .extracting(Settlement::getId)
-        .containsExactly(overtaken.getId() + "_2");
+        .containsExactly(overtaken.getId() + "_1_2");
   }
 
   @Test
@@ -153,7 +153,8 @@ class ReconciliationTest {
     accepted(book(passed));
     assertThat(
             Stream.of(
-                    first.toBuilder().setLot("9"),
+                    first.toBuilder().setLot("9").setId(Settlements.id(Saleroom.SALE, "9")),
+                    first.toBuilder().setLot("8"),
                     first.toBuilder().setLot("2"),
                     first.toBuilder().setTotal(1),
                     first.toBuilder().setBuyer("B"),
@@ -162,7 +163,8 @@ class ReconciliationTest {
                         .setId(passed.getId() + "_1")
                         .setLot("3"))
                 .map(booking -> code(book(booking.build()))))
-        .containsExactly("no_such_lot", "invalid", "invalid", "booking_differs", "not_sold");
+        .containsExactly(
+            "no_such_lot", "invalid", "invalid", "invalid", "booking_differs", "not_sold");
     assertThat(restored.machine.unsettledLots()).isOne();
   }
 

@@ -149,6 +149,9 @@ class OperationsIT {
     gavel("vouch", "--lost", "ledger-9", "--dir", dir).failedWithOneLine("no answer from ledger-3");
     gavel("vouch", "--lost", "ledger-3", "--dir", dir).succeeded();
     assertThat(bid("di", "1", 4000, 201)).isEqualTo(receipt);
+    assertThat(get(SALE).get("paused").asBoolean()).isTrue();
+    assertThat(get(SHORT_SALE).get("paused").asBoolean()).isFalse();
+    send(cluster.staffToken(), SALE + "/resume", "vouched", "{\"reason\": \"x\"}", 200);
     assertThat(get(SALE + "/owner").get("fencing_token").asLong()).isGreaterThan(token + 1000);
     assertThat(monitor("/metrics").body().lines().filter(l -> l.startsWith("gavel_shard_proven{")))
         .isNotEmpty()

@@ -11,8 +11,9 @@ import java.util.TreeMap;
 
 /**
  * A restore from backup starts a new epoch. Tokens, log indexes, revisions and lots' versions all
- * carry it in their high bits, so each outranks any that the lost cluster reached. A vouch for a
- * shard that has lost its quorum of disks starts one too, for all of those but its log indexes.
+ * carry it in their high bits, so each outranks any that the lost cluster reached. A vouch starts
+ * one too, for all of those but its log indexes. Every shard's tokens rise to the directory's
+ * epoch.
  */
 public final class Epochs {
   private static final int SHIFT = 32;
@@ -21,8 +22,11 @@ public final class Epochs {
   /** Twenty years of these fit in the bits that JSON's numbers leave. */
   private static final Duration STEP = Duration.ofMinutes(5);
 
-  /** Over a cluster's life, owners change far less often. Thirty years of these fit in an epoch. */
-  private static final Duration ELECTION = Duration.ofMillis(250);
+  /** Over a cluster's life, owners change far less often. Twenty years of these fit in an epoch. */
+  private static final Duration ELECTION = Duration.ofMillis(500);
+
+  /** By this bit of its tokens, a shard knows that it was vouched for. */
+  private static final long VOUCHED = 1L << (SHIFT - 1);
 
   private Epochs() {}
 
@@ -51,10 +55,10 @@ public final class Epochs {
     return next(known, now.plus(STEP));
   }
 
-  /** A token that no owner in this epoch has reached by now, whatever the disks remember. */
-  static long unreachedToken(long epoch, Instant now) {
+  /** A vouch's token, which no owner has reached by now, whatever the disks remember. */
+  static long vouchedToken(long epoch, Instant now) {
     long elections = Duration.between(ORIGIN, now).dividedBy(ELECTION);
-    return start(epoch) + Math.clamp(elections, 0, start(1) - 1);
+    return start(epoch) + VOUCHED + Math.clamp(elections, 0, VOUCHED * 3 / 4);
   }
 
   /** The changes that give an empty directory these sales and shards, all on one node. */

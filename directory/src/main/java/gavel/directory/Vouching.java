@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -21,19 +22,26 @@ import java.util.stream.LongStream;
  * statuses} holds the nodes that answer the operator at that moment, by name.
  */
 public final class Vouching {
+  private static final int HOLDING_FORMAT = 3;
+
   private final Set<String> lost;
   private final Map<Integer, Waiver> waivers = new TreeMap<>();
   private final Set<Integer> outvoted = new TreeSet<>();
   private final long epoch;
 
-  /** Plans from the nodes' statuses and the shards in the newest copy of the directory. */
+  /**
+   * Plans from the nodes' statuses and the shards in the newest copy of the directory.
+   *
+   * @param afterEpoch the last epoch that is known from elsewhere, such as the books
+   */
   public Vouching(
       Collection<String> lost,
       Map<String, NodeStatus> statuses,
       Collection<ShardRecord> records,
+      long afterEpoch,
       Instant now) {
     this.lost = new TreeSet<>(lost);
-    epoch = Epochs.next(lastEpoch(statuses), now);
+    epoch = Epochs.next(Math.max(afterEpoch, lastEpoch(statuses)), now);
     Map<Integer, ShardRecord> recorded = new TreeMap<>();
     records.forEach(record -> recorded.put(record.getShard(), record));
     byShard(statuses)
@@ -51,13 +59,32 @@ public final class Vouching {
     return waivers.keySet();
   }
 
-  /** Those of them with no quorum left. They may lose commits, so they start {@link #epoch}. */
+  /** Those of them with no quorum left, which are likely to have lost commits. */
   public Set<Integer> outvoted() {
     return outvoted;
   }
 
+  /** Every shard that is vouched for starts it, since a disk that is left may be an old copy. */
   public long epoch() {
     return epoch;
+  }
+
+  /** Says who would not know to hold its sales until it has been given the bookings. */
+  public static Optional<String> outdated(Map<String, NodeStatus> statuses) {
+    Set<String> nodes = new TreeSet<>(statuses.keySet());
+    nodes.removeIf(
+        node -> Objects.requireNonNull(statuses.get(node)).getFormat() >= HOLDING_FORMAT);
+    return naming(nodes, "first upgrade %s to this version of gavel");
+  }
+
+  /** The shards that were vouched for, and hold their sales until they are given the bookings. */
+  public static Set<Integer> awaitingBooks(Map<String, NodeStatus> statuses) {
+    Set<Integer> shards = new TreeSet<>();
+    statuses.values().stream()
+        .flatMap(status -> status.getReplicasList().stream())
+        .filter(ReplicaStatus::getAwaitsBooks)
+        .forEach(replica -> shards.add(replica.getShard()));
+    return shards;
   }
 
   /** Says who neither answers nor is named as lost. It may hold the one copy of a receipt. */
@@ -116,23 +143,19 @@ public final class Vouching {
     List<List<String>> electorates = new ArrayList<>(List.of(record.getVotersList()));
     Set<String> holders = new TreeSet<>(replicas.keySet());
     holders.addAll(record.getLearnersList());
-    long known = 0;
     for (ReplicaStatus replica : replicas.values()) {
       electorates.add(replica.getVotersList());
       holders.addAll(replica.getLearnersList());
-      known = Math.max(known, replica.getToken());
     }
     electorates.forEach(holders::addAll);
     holders.removeAll(lost);
     if (electorates.stream().anyMatch(this::hasLostQuorum)) {
       outvoted.add(shard);
     }
-    long unreached =
-        Epochs.unreachedToken(outvoted.contains(shard) ? epoch : Epochs.of(known), now);
     return Waiver.newBuilder()
         .addAllLost(lost)
         .addAllHolders(holders)
-        .setTerm(Math.max(known + 1, unreached))
+        .setTerm(Epochs.vouchedToken(epoch, now))
         .build();
   }
 
@@ -156,7 +179,7 @@ public final class Vouching {
     Set<Integer> shards = new TreeSet<>(waivers.keySet());
     statuses.values().stream()
         .flatMap(status -> status.getReplicasList().stream())
-        .filter(ReplicaStatus::getOwner)
+        .filter(replica -> replica.getOwner() && !replica.getStarting())
         .forEach(owner -> shards.remove(owner.getShard()));
     return shards;
   }
@@ -167,7 +190,8 @@ public final class Vouching {
         && replicas.stream().anyMatch(replica -> replica.getToken() > 0);
   }
 
-  private static long lastEpoch(Map<String, NodeStatus> statuses) {
+  /** The latest epoch that any of these nodes has reached. */
+  public static long lastEpoch(Map<String, NodeStatus> statuses) {
     return statuses.values().stream()
         .flatMapToLong(
             status ->

@@ -73,6 +73,7 @@ final class DirectoryHost implements Host {
       status.setFormat(auction.format());
       if (replica.owner() != null) {
         status.setOpenLots(auction.openLots()).setUnsettledLots(auction.unsettledLots());
+        status.setAwaitsBooks(auction.awaitsBooks()).setStarting(auction.isNewVouch(raft.term()));
       }
     }
     return status.build();

@@ -200,6 +200,8 @@ public final class LedgerNode implements Link.Listener {
       agent.locate(link, message.getLocate());
     } else if (link.peerRole() == Link.Role.TOOL && message.getControl().getAsk().hasExport()) {
       exports.received(link, message.getControl());
+    } else if (link.peerRole() == Link.Role.TOOL && message.getControl().getAsk().hasReconcile()) {
+      Reconciler.serve(replicas, link, message.getControl());
     } else if (message.hasControl()) {
       peers.heardFrom(link.peer());
       agent.received(link, message.getControl());

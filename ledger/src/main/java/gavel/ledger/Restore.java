@@ -1,7 +1,6 @@
 package gavel.ledger;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.auction.AuctionMachine;
 import gavel.auction.Cache;
 import gavel.consensus.SavedState;
@@ -10,11 +9,11 @@ import gavel.directory.Shards;
 import gavel.ledger.disk.Recovered;
 import gavel.ledger.disk.Space;
 import gavel.ledger.disk.Spaces;
-import gavel.protocol.auction.Result;
 import gavel.protocol.auction.Settlement;
 import gavel.protocol.directory.Change;
 import gavel.protocol.directory.Fact;
 import gavel.protocol.directory.Pairs;
+import gavel.protocol.directory.SaleRecord;
 import gavel.protocol.directory.ShardRecord;
 import gavel.protocol.disk.Applied;
 import gavel.protocol.disk.Batch;
@@ -22,9 +21,12 @@ import gavel.protocol.disk.Checkpoint;
 import gavel.protocol.disk.ShardSave;
 import gavel.protocol.disk.WalBatch;
 import gavel.protocol.raft.Entry;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 
@@ -39,6 +41,10 @@ public final class Restore {
   private final Map<Integer, Space> loaded = new HashMap<>();
   private final Map<Integer, ShardState> states = new TreeMap<>();
   private final Map<String, ShardState> bySale = new HashMap<>();
+
+  /** The shards that can take a sale, the next to do so first. */
+  private final Deque<Integer> homes = new ArrayDeque<>();
+
   private long epoch;
 
   public Restore(String node, Spaces spaces) {
@@ -73,7 +79,10 @@ public final class Restore {
     }
     for (ShardRecord shard : Epochs.shards(facts)) {
       if (shard.getShard() != Shards.DIRECTORY && shard.getState() != ShardRecord.State.ABANDONED) {
-        apply(open(shard.getShard()), AuctionMachine.restored(epoch));
+        ShardState state = open(shard.getShard());
+        apply(state, AuctionMachine.upgrade());
+        apply(state, AuctionMachine.restored(epoch));
+        homes.add(shard.getShard());
       }
     }
     for (Fact fact : facts) {
@@ -84,14 +93,27 @@ public final class Restore {
     }
   }
 
-  /** Closes a lot as the accounts system booked it, or says why that cannot be done. */
-  public Optional<String> reconcile(Settlement booked) throws InvalidProtocolBufferException {
-    ShardState state = bySale.get(booked.getSale());
-    if (state == null) {
-      return Optional.of("the sale is not in the backup");
-    }
-    Result result = Result.parseFrom(apply(state, AuctionMachine.booked(booked)));
-    return result.hasRefusal() ? Optional.of(result.getRefusal().getDetail()) : Optional.empty();
+  /** Closes a lot as the accounts system booked it, or says why that cannot be done now. */
+  public Optional<String> reconcile(Settlement booked) {
+    ShardState state = bySale.computeIfAbsent(booked.getSale(), _ -> place(booked));
+    return Reconciler.remark(booked, apply(state, AuctionMachine.booked(booked)));
+  }
+
+  /** Gives a sale that the backup lacks the shard in which staff will find its bookings. */
+  private ShardState place(Settlement booked) {
+    int shard = homes.remove();
+    homes.add(shard);
+    var sale =
+        SaleRecord.newBuilder()
+            .setSale(booked.getSale())
+            .setHouse(booked.getHouse())
+            .setShard(shard);
+    apply(state(Shards.DIRECTORY), Change.newBuilder().setPlace(sale).build().toByteString());
+    return state(shard);
+  }
+
+  private ShardState state(int shard) {
+    return Objects.requireNonNull(states.get(shard));
   }
 
   /**
@@ -103,6 +125,7 @@ public final class Restore {
           apply(state, AuctionMachine.reconciled(sale));
           breathe.run();
         });
+    homes.forEach(shard -> apply(state(shard), AuctionMachine.booksRead(epoch)));
   }
 
   /** The log's first batch. Write it once the spaces are durable: until then the disk is empty. */

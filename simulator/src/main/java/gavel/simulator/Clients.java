@@ -1,6 +1,7 @@
 package gavel.simulator;
 
 import com.google.protobuf.ByteString;
+import gavel.auction.AuctionMachine;
 import gavel.auction.ImportSteps;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Query;
@@ -119,7 +120,8 @@ final class Clients {
             request,
             outcome -> {
               if (outcome instanceof Outcome.Done<ByteString>(ByteString bytes)
-                  && !bytes.equals(ImportSteps.WAIT)) {
+                  && !bytes.equals(ImportSteps.WAIT)
+                  && !bytes.equals(AuctionMachine.AWAITING_BOOKS)) {
                 done.accept(bytes);
                 unanswered--;
               } else {

@@ -1,5 +1,6 @@
 package gavel.simulator;
 
+import gavel.directory.Epochs;
 import gavel.protocol.auction.LotView;
 import gavel.protocol.auction.Receipt;
 import gavel.protocol.auction.Refusal;
@@ -161,8 +162,12 @@ final class Evidence {
   }
 
   private static void requireOrder(LotView older, LotView newer) {
+    // A new epoch lifts every version, and must change nothing else of a closed lot.
+    long lift = Epochs.start(Epochs.of(newer.getVersion()) - Epochs.of(older.getVersion()));
+    boolean lifted = older.toBuilder().setVersion(older.getVersion() + lift).build().equals(newer);
     Check.ONE_CLOSE.require(
-        !Messages.isClosed(older.getStatus()), () -> newer + " follows the close " + older);
+        lifted || !Messages.isClosed(older.getStatus()),
+        () -> newer + " follows the close " + older);
     Check.FORWARD_ONLY.require(
         older.getPrice() <= newer.getPrice()
             && older.getBids() <= newer.getBids()

@@ -65,7 +65,7 @@ final class Faults {
   private final Scenario scenario;
   private final Cluster cluster;
   private final Bidders bidders;
-  private final Operator operator;
+  final Operator operator;
   private final Machine scapegoat;
   private final List<Machine> badClocks;
   private final Map<Machine, List<SimDisk.Image>> backups = new LinkedHashMap<>();

@@ -5,6 +5,7 @@ import gavel.ports.SettlementSink.Outcome;
 import gavel.protocol.auction.Settlement;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,10 @@ final class Receiver {
 
   @Nullable Settlement bookingFor(Lot lot) {
     return byLot.get(lot);
+  }
+
+  List<Settlement> export() {
+    return List.copyOf(byLot.values());
   }
 
   int bookings() {

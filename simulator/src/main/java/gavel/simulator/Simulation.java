@@ -49,6 +49,7 @@ final class Simulation {
     staff = new Staff(world, clients, evidence);
     bidders = new Bidders(world, clients, evidence, !scenario.oneBadMachine());
     faults = new Faults(world, scenario, cluster, bidders);
+    Recovery.watch(cluster, faults.operator, staff);
   }
 
   /** Runs a seed, and tells {@code trace} of every message and fault. */

@@ -87,6 +87,15 @@ final class Staff {
         paused -> world.after(millis, () -> demand(sale, resume, resumed -> working--)));
   }
 
+  /** As after a vouch. A sale that is still being set up may have been paused too. */
+  void resumeAll() {
+    for (Lot first : firstLots) {
+      working++;
+      var resume = Command.newBuilder().setResume(Resume.getDefaultInstance());
+      clients.staff(first.sale(), resume, _ -> working--);
+    }
+  }
+
   private void stock(String sale, boolean live, int lengthMillis) {
     PutLots.Builder put = PutLots.newBuilder();
     List<Lot> made = new ArrayList<>();

@@ -43,6 +43,7 @@ final class Evening {
     bidders = new Bidders(world, clients, evidence, true);
     staff = new Staff(world, clients, evidence);
     operator = new Operator(cluster.network, scenario.ledgers());
+    Recovery.watch(cluster, operator, staff);
     world.run(10_000);
     staff.openSale(false, 100_000_000);
     await(() -> !staff.lots().isEmpty() && cluster.isWhole());
@@ -117,6 +118,13 @@ final class Evening {
   /** Adds a lot that is about to end, and waits until the receiver has booked it. */
   Settlement settleOne() {
     var lot = new Lot(lot().sale(), clients.newKey());
+    add(lot);
+    await(() -> cluster.receiver.bookingFor(lot) != null);
+    return Objects.requireNonNull(cluster.receiver.bookingFor(lot));
+  }
+
+  /** Adds a lot that is about to end. */
+  void add(Lot lot) {
     var put = PutLots.newBuilder();
     put.addLotsBuilder()
         .setLot(lot.id())
@@ -124,8 +132,6 @@ final class Evening {
         .setOpening(Staff.INCREMENT)
         .setEndsAt(world.time() + 3000);
     clients.list(lot.sale(), Command.newBuilder().setPutLots(put), _ -> {});
-    await(() -> cluster.receiver.bookingFor(lot) != null);
-    return Objects.requireNonNull(cluster.receiver.bookingFor(lot));
   }
 
   void openSale(String sale) {

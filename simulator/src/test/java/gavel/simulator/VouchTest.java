@@ -41,7 +41,7 @@ class VouchTest {
     evening.world.run(500 + 200L * seed);
     evening.reboot(evening.b);
 
-    assertThat(evening.version()).isEqualTo(version);
+    assertThat(evening.version()).isGreaterThan(version);
     evening.assertNothingIsLost();
   }
 
@@ -75,6 +75,24 @@ class VouchTest {
     evening.assertWhole();
   }
 
+  /** The receiver fails the test if it is sent a second body for the lot. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aLotThatWasBookedAndLostIsNotSoldAgain(int seed) {
+    var evening = new Evening(seed, 3);
+    Settlement lost = evening.settleOne();
+    List.of(evening.a, evening.b).forEach(evening::empty);
+    evening.reconnect();
+
+    evening.vouch(evening.a, evening.b);
+    evening.assertWhole();
+    evening.settleOne();
+    evening.add(new Lot(lost.getSale(), lost.getLot()));
+    evening.settleOne();
+
+    assertThat(evening.cluster.receiver.export()).hasSize(3).startsWith(lost);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void aDirectoryThatLostItsQuorumTakesItsRecordsBackFromACopy(int seed) {
@@ -95,5 +113,9 @@ class VouchTest {
     assertThat(evening.survey().statuses.values())
         .hasSize(5)
         .allMatch(status -> Epochs.of(status.getRevision()) > 0);
+    assertThat(evening.cluster.machines)
+        .as("shards that kept their quorum are lifted too")
+        .flatMap(Cluster::replicasOn)
+        .allMatch(replica -> Epochs.of(replica.getToken()) > 0);
   }
 }

@@ -1,7 +1,6 @@
 package gavel.cli.operator;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import gavel.accounts.Bookings;
 import gavel.cli.ClusterFile;
 import gavel.cli.ClusterFolder;
 import gavel.cli.Failure;
@@ -61,9 +60,7 @@ public final class RestoreCommand implements Callable<Integer> {
   @Option(
       names = "--bookings",
       paramLabel = "PATH",
-      description =
-          "With --data: what the accounts system has booked. The bundled receiver's data folder,"
-              + " or a file with one webhook body a line.")
+      description = Books.HELP + " Required with --data.")
   @Nullable Path bookings;
 
   @Option(
@@ -92,37 +89,62 @@ public final class RestoreCommand implements Callable<Integer> {
         }
       }
       String first = ledgers.getFirst().name();
-      String accounts = cluster.nodes(ClusterFile.Role.ACCOUNTS).getFirst().name();
-      restore(folder.dataDir(first), first, folder.dataDir(accounts));
+      restore(folder.dataDir(first), first, Books.in(folder));
     }
     return 0;
   }
 
   private void restore(Path into, String node, Path bookedAt) throws IOException {
-    List<Settlement> booked = Bookings.read(bookedAt);
+    Books books = Books.read(bookedAt);
+    List<Settlement> booked = books.bookings();
+    long known = Math.max(afterEpoch, Math.max(books.lastEpoch(), notedEpoch()));
     PrintWriter out = spec.commandLine().getOut();
     try (var disk = new RestoredFolder(into, node)) {
       Contents backup = load(disk);
       long last = digest(() -> disk.restore().lastEpoch(backup.facts));
-      long epoch = Epochs.forRestore(Math.max(afterEpoch, last), Instant.now());
+      long epoch = Epochs.forRestore(Math.max(known, last), Instant.now());
       digest(() -> disk.restore().begin(epoch, backup.facts, disk::breathe));
       int unknown = 0;
       for (Settlement booking : booked) {
         Optional<String> obstacle = disk.restore().reconcile(booking);
         if (obstacle.isPresent()) {
           unknown++;
-          out.printf(
-              "Booked but not restored: lot %s of sale %s (%s)%n",
-              booking.getLot(), booking.getSale(), obstacle.get());
+          out.println(Books.NOT_RESTORED + obstacle.get());
         }
         disk.breathe();
       }
       digest(() -> disk.restore().releaseFinishedSales(disk::breathe));
+      note(epoch, out);
       disk.finish();
       out.printf(
           "Restored the backup of %s into %s as epoch %d. Bookings reconciled: %d.%n"
               + "Start the nodes, wait until 'gavel status' says healthy, then resume each paused sale.%n",
           backup.takenAt, node, epoch, booked.size() - unknown);
+    }
+  }
+
+  /**
+   * Beside the backup. A restored cluster that books nothing leaves no other trace of its epoch.
+   */
+  private Path notePath() {
+    return file.resolveSibling(file.getFileName() + ".epoch");
+  }
+
+  private long notedEpoch() throws IOException {
+    try {
+      return Files.exists(notePath()) ? Long.parseLong(Files.readString(notePath()).strip()) : 0;
+    } catch (NumberFormatException e) {
+      throw new Failure(notePath() + " should hold the epoch of this backup's last restore", e);
+    }
+  }
+
+  private void note(long epoch, PrintWriter out) {
+    try {
+      Files.writeString(notePath(), epoch + "\n");
+    } catch (IOException e) {
+      out.printf(
+          "Could not write %s. To restore again within an hour, give --after-epoch %d.%n",
+          notePath(), epoch);
     }
   }
 

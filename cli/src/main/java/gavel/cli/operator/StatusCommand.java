@@ -63,7 +63,9 @@ public final class StatusCommand implements Callable<Integer> {
       List<String> behind,
       int sales,
       long openLots,
-      long unsettledLots) {}
+      long unsettledLots,
+      boolean awaitsBookings,
+      @Nullable String settlementTrouble) {}
 
   record Status(boolean serving, boolean healthy, List<Node> nodes, List<Shard> shards) {}
 
@@ -165,7 +167,9 @@ public final class StatusCommand implements Callable<Integer> {
         view.getBehindList(),
         record.getSales(),
         view.getOpenLots(),
-        view.getUnsettledLots());
+        view.getUnsettledLots(),
+        view.getAwaitsBooks(),
+        view.getSettlementTrouble().isEmpty() ? null : view.getSettlementTrouble());
   }
 
   private static void print(Status status, PrintWriter out) {
@@ -192,12 +196,24 @@ public final class StatusCommand implements Callable<Integer> {
                   members(s)));
     }
     out.println();
-    out.println(
-        status.healthy
-            ? "Healthy: every shard has all its replicas, and they are current."
-            : status.serving
-                ? "Serving, but some replicas are missing, behind or moving."
-                : "NOT SERVING: some shard has no owner.");
+    for (Shard shard : status.shards) {
+      if (shard.settlementTrouble != null) {
+        out.printf("Shard %d is not settling: %s.%n", shard.shard, shard.settlementTrouble);
+      }
+    }
+    out.println(verdict(status));
+  }
+
+  private static String verdict(Status status) {
+    if (!status.serving) {
+      return "NOT SERVING: some shard has no owner.";
+    }
+    if (status.shards.stream().anyMatch(Shard::awaitsBookings)) {
+      return "SALES ARE HELD: a vouch was not finished. Run it again.";
+    }
+    return status.healthy
+        ? "Healthy: every shard has all its replicas, and they are current."
+        : "Serving, but some replicas are missing, behind or moving.";
   }
 
   private static String state(Node node) {

@@ -47,6 +47,7 @@ public final class Survey {
   /** Whether every shard has all the replicas that it can have, and they are all current. */
   public boolean healthy() {
     return serving()
+        && cluster.getShardsList().stream().noneMatch(ClusterStatus.ShardView::getAwaitsBooks)
         && cluster.getShardsList().stream()
             .allMatch(
                 shard ->

@@ -7,6 +7,7 @@ import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.NodeStatus;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -23,8 +25,10 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "vouch",
     description = {
-      "Lets shards that wait for a lost node or disk go on from the disks that are left.",
-      "It waits for every node that is not named. What only the lost disks held is gone."
+      "Lets shards that wait for a lost node or disk go on from the disks that are left, with their"
+          + " unfinished sales paused.",
+      "It waits for every node that is not named. What only the lost disks held is gone, except"
+          + " closes that the accounts system booked. If it is interrupted, run it again."
     })
 public final class VouchCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
@@ -32,33 +36,79 @@ public final class VouchCommand implements Callable<Integer> {
 
   @Option(
       names = "--lost",
-      required = true,
       paramLabel = "NODE",
       split = ",",
       description =
-          "The ledger nodes whose data will never come back. Empty their folders before they run again.")
+          "The ledger nodes whose data will never come back, if any. Empty their folders before they run again.")
   List<String> lost = new ArrayList<>();
+
+  @Option(
+      names = "--bookings",
+      paramLabel = "PATH",
+      description = Books.HELP + " Required with --ledger.")
+  @Nullable Path bookings;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (bookings == null && !target.ledgers.isEmpty()) {
+      throw new Failure(
+          "give --bookings, so that no lot that the accounts system has booked is sold again");
+    }
+    Books books = Books.read(bookings == null ? Books.in(target.folder) : bookings);
+    PrintWriter out = spec.commandLine().getOut();
     try (Ledgers ledgers = target.connect()) {
       Survey survey = ledgers.survey();
-      var vouching = new Vouching(lost, survey.statuses(), survey.shards(), Instant.now());
-      if (vouching.shards().isEmpty()) {
+      Map<String, NodeStatus> statuses = survey.statuses();
+      var vouching =
+          new Vouching(lost, statuses, survey.shards(), books.lastEpoch(), Instant.now());
+      if (vouching.shards().isEmpty() && Vouching.awaitingBooks(statuses).isEmpty()) {
         throw new Failure("no shard on the nodes that answer is waiting to be vouched for");
       }
-      Optional<String> absentees = vouching.absentees(survey.statuses());
-      if (absentees.isPresent()) {
-        throw new Failure(absentees.get());
+      Optional<String> obstacle =
+          Vouching.outdated(statuses).or(() -> vouching.absentees(statuses));
+      if (obstacle.isPresent()) {
+        throw new Failure(obstacle.get());
       }
-      if (!Poll.until(Ledgers.OWNER_WAIT, () -> repeat(vouching, ledgers))) {
-        throw new Failure(
-            "a shard still has no owner: %s. Then vouch again"
-                .formatted(vouching.obstacle(ledgers.survey().statuses())));
+      if (!vouching.shards().isEmpty()) {
+        vouch(vouching, ledgers, out);
       }
-      report(vouching, spec.commandLine().getOut());
+      reconcile(books, ledgers, out);
       return 0;
     }
+  }
+
+  private void vouch(Vouching vouching, Ledgers ledgers, PrintWriter out)
+      throws InterruptedException {
+    out.printf("Vouching for shards %s as epoch %d.%n", vouching.shards(), vouching.epoch());
+    if (!Poll.until(Ledgers.OWNER_WAIT, () -> repeat(vouching, ledgers))) {
+      throw new Failure(
+          "a shard still has no owner: %s. Then vouch again"
+              .formatted(vouching.obstacle(ledgers.survey().statuses())));
+    }
+    out.println("They have owners again.");
+    if (!vouching.outvoted().isEmpty()) {
+      out.printf(
+          "Shards %s lost their quorum of disks, and perhaps receipts and closes.%n",
+          vouching.outvoted());
+    }
+    if (!lost.isEmpty()) {
+      out.printf(
+          "Empty the data folder of %s before it runs again: its old disk may contradict what these shards decide from now on.%n",
+          String.join(" and of ", lost));
+    }
+  }
+
+  private static void reconcile(Books books, Ledgers ledgers, PrintWriter out)
+      throws InterruptedException {
+    try {
+      new Reconciling(ledgers, out).give(books.bookings());
+    } catch (Failure failure) {
+      throw new Failure(
+          "sales are held until their shards have the bookings, but %s. Vouch again"
+              .formatted(failure.getMessage()),
+          failure);
+    }
+    out.printf("Bookings read: %d. Now resume each paused sale.%n", books.bookings().size());
   }
 
   /** Tells the nodes again, unless it is done. One that fails to answer may yet come back. */
@@ -73,17 +123,5 @@ public final class VouchCommand implements Callable<Integer> {
           .forEach(CompletableFuture::join);
     }
     return vouching.isDone(statuses);
-  }
-
-  private void report(Vouching vouching, PrintWriter out) {
-    out.println("Vouched for shards " + vouching.shards() + ". They have owners again.");
-    if (!vouching.outvoted().isEmpty()) {
-      out.printf(
-          "Shards %s lost their quorum of disks, and perhaps receipts and closes. They go on as epoch %d.%n",
-          vouching.outvoted(), vouching.epoch());
-    }
-    out.printf(
-        "Empty the data folder of %s before it runs again: its old disk may contradict what these shards decide from now on.%n",
-        String.join(" and of ", lost));
   }
 }

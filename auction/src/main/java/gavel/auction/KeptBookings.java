@@ -1,0 +1,64 @@
+package gavel.auction;
+
+import com.google.protobuf.ByteString;
+import gavel.protocol.auction.Settlement;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bookings of lots that were lost with some history. Each waits until staff enter its lot again.
+ */
+final class KeptBookings {
+  private final Records records;
+  private final Shard shard;
+
+  KeptBookings(Books books) {
+    records = books.records;
+    shard = books.shard;
+  }
+
+  void keep(Settlement booking) {
+    if (records.find(key(booking), Settlement.parser()) == null) {
+      records.put(key(booking), booking);
+      count(1);
+    }
+  }
+
+  /** Any one of the sale's, or null if it has none. */
+  @Nullable Settlement any(String sale) {
+    if (shard.state.getKeptBookings() == 0 || !Limits.isId(sale)) {
+      return null;
+    }
+    Keys prefix = Keys.keptBookings(sale);
+    var first = records.first(prefix, ByteString.copyFrom(prefix.bytes()));
+    return first == null ? null : Records.parse(first.getValue(), Settlement.parser());
+  }
+
+  /** Removes a lot's, and returns them oldest first. */
+  List<Settlement> take(Sale sale, Lot lot) {
+    if (shard.state.getKeptBookings() == 0) {
+      return List.of();
+    }
+    List<Settlement> bookings = new ArrayList<>();
+    Keys prefix = Keys.keptBookings(sale.id).text(lot.id());
+    records.scan(
+        prefix,
+        ByteString.copyFrom(prefix.bytes()),
+        (_, value) -> bookings.add(Records.parse(value, Settlement.parser())));
+    bookings.forEach(booking -> records.delete(key(booking)));
+    count(-bookings.size());
+    return bookings;
+  }
+
+  private void count(int more) {
+    shard.state.setKeptBookings(shard.state.getKeptBookings() + more);
+  }
+
+  private static Keys key(Settlement booking) {
+    return Keys.keptBookings(booking.getSale())
+        .text(booking.getLot())
+        .number(booking.getSequence())
+        .text(booking.getId());
+  }
+}

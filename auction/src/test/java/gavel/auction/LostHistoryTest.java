@@ -1,0 +1,187 @@
+package gavel.auction;
+
+import static gavel.auction.Saleroom.accepted;
+import static gavel.auction.Saleroom.at;
+import static gavel.auction.Saleroom.code;
+import static gavel.auction.Saleroom.list;
+import static gavel.auction.Saleroom.lot;
+import static gavel.auction.Saleroom.parse;
+import static gavel.auction.Saleroom.pounds;
+import static gavel.auction.Saleroom.query;
+import static gavel.auction.Saleroom.terms;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import gavel.ports.MemoryStore;
+import gavel.protocol.auction.Adjust;
+import gavel.protocol.auction.BidKind;
+import gavel.protocol.auction.Command;
+import gavel.protocol.auction.LotStatus;
+import gavel.protocol.auction.LotView;
+import gavel.protocol.auction.Query;
+import gavel.protocol.auction.Result;
+import gavel.protocol.auction.Resume;
+import gavel.protocol.auction.SaleTerms;
+import gavel.protocol.auction.Settlement;
+import gavel.protocol.auction.Withdraw;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A copy of a shard has lots 1 and 9. In the history that it lacks, the sale gets a premium and lot
+ * 2, and Ann wins lots 1 and 2.
+ */
+class LostHistoryTest {
+  private static final long EPOCH = 7;
+  private static final long VOUCHED_TOKEN = (EPOCH << 32) + (1L << 31);
+
+  private final Saleroom copy;
+  private final List<Settlement> booked;
+  private int keys;
+
+  LostHistoryTest() {
+    var store = new MemoryStore();
+    var lost =
+        new Saleroom(store, AuctionMachine.Listener.NONE)
+            .open(terms(), lot("1"), lot("9").setEndsAt(at("23:00:00")));
+    copy = new Saleroom(store.copy(), AuctionMachine.Listener.NONE);
+    lost.open(withPremium(), lot("2"));
+    lost.max("ann", "1", 200);
+    lost.max("ann", "2", 200);
+    lost.runUntil(at("20:00:00"));
+    booked = lost.machine.pendingSettlements(0, 10);
+  }
+
+  @Test
+  void afterAVouchNothingClosesUntilTheBooksHaveBeenRead() {
+    vouch(copy);
+    var resume = staff(copy).setResume(Resume.getDefaultInstance());
+    assertThat(code(copy.send(resume))).isEqualTo("recovering");
+    assertThat(code(copy.send(staff(copy).setWithdraw(Withdraw.newBuilder().setLot("1")))))
+        .isEqualTo("recovering");
+    assertThat(code(copy.max("bob", "1", 300))).isEqualTo("paused");
+    copy.runUntil(at("21:00:00"));
+    copy.entry(AuctionMachine.booksRead(EPOCH - 1));
+    assertThat(code(copy.send(resume))).isEqualTo("recovering");
+
+    readBooks(copy);
+    accepted(copy.send(resume));
+
+    assertIsAnns(copy, "1");
+    assertThat(copy.end("9")).isEqualTo(at("23:00:00") + 120 * Saleroom.MINUTE);
+    accepted(copy.send(copy.bid("ann", "9", pounds(100), BidKind.MAX).setKey("again")));
+  }
+
+  @Test
+  void aVouchHoldsAShardThatIsStillInTheFirstFormat() {
+    var room = Saleroom.withFirstRules().open(terms(), lot("1"));
+
+    vouch(room);
+
+    assertThat(room.view("1").getVersion()).isGreaterThan(EPOCH << 32);
+    assertThat(code(room.resume())).isEqualTo("recovering");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBookedLotThatIsEnteredAgainClosesAsBooked(boolean inSteps) {
+    restore(copy);
+    Command put =
+        staff(copy).setPutLots(list(lot("2").setEndsAt(at("22:00:00")), lot("3"))).build();
+
+    for (ByteString step : inSteps ? ImportSteps.of(put, 1) : List.of(put.toByteString())) {
+      accepted(parse(copy.entry(step).getFirst()));
+    }
+    copy.closeDue();
+
+    assertIsAnns(copy, "2");
+    assertThat(copy.machine.openLots()).isEqualTo(2);
+  }
+
+  @Test
+  void aLostSaleIsEnteredAgainOnlyByItsHouseAndInItsCurrency() {
+    var empty = new Saleroom();
+    restore(empty);
+
+    var stranger = Saleroom.ADMIN.toBuilder().setHouse("south");
+    assertThat(code(empty.send(empty.staff().setActor(stranger).setPutSale(terms()))))
+        .isEqualTo("sale_id_taken");
+    assertThat(code(empty.send(empty.staff().setPutSale(terms().setCurrency("EUR")))))
+        .isEqualTo("terms_fixed");
+    empty.open(terms(), lot("1"), lot("2"));
+
+    assertIsAnns(empty, "1");
+    assertIsAnns(empty, "2");
+  }
+
+  @Test
+  void aRecoveredCloseIsDatedAsItWasBooked() {
+    restore(copy);
+
+    assertThat(copy.history("1").getLast().getAt()).isEqualTo(booked.getFirst().getClosedAt());
+  }
+
+  @Test
+  void anAdjustmentNeverChargesByTermsThatDoNotGiveTheBooking() {
+    restore(copy);
+    copy.now = at("21:00:00");
+    accepted(copy.send(staff(copy).setResume(Resume.getDefaultInstance())));
+    accepted(copy.send(copy.bid("bob", "9", pounds(100), BidKind.MAX).setKey("bob")));
+
+    Result moved = accepted(adjust(Adjust.newBuilder().setBidder("bob")));
+    assertThat(moved.getSettlement().getAmounts().getTotal()).isEqualTo(pounds(125));
+    assertThat(code(adjust(Adjust.newBuilder().setHammer(pounds(80))))).isEqualTo("terms_unknown");
+
+    accepted(copy.send(staff(copy).setPutSale(withPremium())));
+    Result lowered = accepted(adjust(Adjust.newBuilder().setHammer(pounds(80))));
+    assertThat(lowered.getSettlement().getAmounts().getTotal()).isEqualTo(pounds(100));
+  }
+
+  @Test
+  void aVouchLeavesAFinishedSaleUnpaused() {
+    var room = Saleroom.of(terms(), lot("1"));
+    vouch(room);
+    room.runUntil(at("20:30:00"));
+
+    readBooks(room);
+
+    assertThat(room.ask(query(Query.Kind.SALE)).getSale().getPaused()).isFalse();
+  }
+
+  private static SaleTerms.Builder withPremium() {
+    return terms().addPremium(SaleTerms.PremiumTier.newBuilder().setBps(2500));
+  }
+
+  private static void vouch(Saleroom room) {
+    room.now = at("20:10:00");
+    room.machine.apply(VOUCHED_TOKEN, room.now, List.of(AuctionMachine.takeOver(false)));
+  }
+
+  private void restore(Saleroom room) {
+    room.entry(AuctionMachine.restored(EPOCH));
+    readBooks(room);
+  }
+
+  private void readBooks(Saleroom room) {
+    booked.forEach(booking -> room.entry(AuctionMachine.booked(booking)));
+    room.entry(AuctionMachine.reconciled(Saleroom.SALE), AuctionMachine.booksRead(EPOCH));
+  }
+
+  /** Under a key that the copy has not met. */
+  private Command.Builder staff(Saleroom room) {
+    return room.staff().setKey("new " + ++keys);
+  }
+
+  private Result adjust(Adjust.Builder adjust) {
+    return copy.send(staff(copy).setAdjust(adjust.setLot("1")));
+  }
+
+  private static void assertIsAnns(Saleroom room, String lot) {
+    assertThat(room.view(lot))
+        .extracting(LotView::getStatus, LotView::getLeader)
+        .containsExactly(LotStatus.SOLD, "ann");
+    assertThat(room.machine.pendingSettlements(0, 10)).isEmpty();
+  }
+}

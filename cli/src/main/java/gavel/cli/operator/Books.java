@@ -1,0 +1,36 @@
+package gavel.cli.operator;
+
+import gavel.accounts.Bookings;
+import gavel.cli.ClusterFile;
+import gavel.cli.ClusterFolder;
+import gavel.directory.Epochs;
+import gavel.protocol.auction.Settlement;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * What the accounts system knows, for a restore or a vouch.
+ *
+ * @param bookings oldest first
+ * @param lastEpoch the latest from which it has heard
+ */
+record Books(List<Settlement> bookings, long lastEpoch) {
+  static final String HELP =
+      "What the accounts system has booked: the bundled receiver's data folder, or a file with one"
+          + " webhook body a line.";
+
+  /** Begins each line about a booking that could not be applied. */
+  static final String NOT_RESTORED = "Booked but not restored: ";
+
+  static Books read(Path source) throws IOException {
+    List<Settlement> bookings = Bookings.read(source);
+    long sequence = bookings.isEmpty() ? 0 : bookings.getLast().getSequence();
+    return new Books(bookings, Epochs.of(Math.max(sequence, Bookings.highestToken(source))));
+  }
+
+  /** Where a local cluster's receiver keeps them. */
+  static Path in(ClusterFolder folder) throws IOException {
+    return folder.dataDir(folder.read().nodes(ClusterFile.Role.ACCOUNTS).getFirst().name());
+  }
+}

@@ -1,0 +1,95 @@
+package gavel.ledger;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import gavel.auction.AuctionMachine;
+import gavel.ports.Link;
+import gavel.protocol.auction.Result;
+import gavel.protocol.auction.Settlement;
+import gavel.protocol.directory.Answer;
+import gavel.protocol.directory.Control;
+import gavel.protocol.directory.Reconcile;
+import gavel.protocol.wire.Message;
+import gavel.protocol.wire.Reply.Status;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** Logs the bookings that an operator gives a shard's owner after a vouch. */
+final class Reconciler {
+  private final Reconcile request;
+  private final Consumer<Answer> reply;
+  private final Answer.Builder answer = Answer.newBuilder();
+  private int unanswered;
+
+  private Reconciler(Reconcile request, Consumer<Answer> reply) {
+    this.request = request;
+    this.reply = reply;
+  }
+
+  static void serve(Replicas replicas, Link link, Control control) {
+    Reconcile request = control.getAsk().getReconcile();
+    Control.Builder back = Control.newBuilder().setId(control.getId());
+    Consumer<Answer> reply =
+        answer -> link.send(Message.newBuilder().setControl(back.setAnswer(answer)).build());
+    Replica replica = replicas.get(request.getShard());
+    Owner owner = replica == null ? null : replica.owner();
+    if (replica == null
+        || owner == null
+        || !(replica.state().machine() instanceof AuctionMachine auction)) {
+      reply.accept(unavailable(request, "has no owner"));
+    } else if (auction.format() < 3) {
+      reply.accept(unavailable(request, "waits until every ledger node has been upgraded"));
+    } else {
+      new Reconciler(request, reply).log(owner);
+    }
+  }
+
+  /** What an operator is told of a booking that was given to its shard, if anything. */
+  static Optional<String> remark(Settlement booking, ByteString result) {
+    try {
+      return Optional.of(Result.parseFrom(result))
+          .filter(Result::hasRefusal)
+          .map(
+              refused ->
+                  "lot %s of sale %s (%s)"
+                      .formatted(
+                          booking.getLot(), booking.getSale(), refused.getRefusal().getDetail()));
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("a result is unreadable", e);
+    }
+  }
+
+  private void log(Owner owner) {
+    List<Settlement> bookings = request.getBookingsList();
+    List<ByteString> commands = new ArrayList<>();
+    bookings.forEach(booking -> commands.add(AuctionMachine.booked(booking)));
+    request.getSalesList().forEach(sale -> commands.add(AuctionMachine.reconciled(sale)));
+    commands.add(AuctionMachine.booksRead(request.getEpoch()));
+    unanswered = commands.size();
+    for (int i = 0; i < commands.size(); i++) {
+      Optional<Settlement> booking =
+          i < bookings.size() ? Optional.of(bookings.get(i)) : Optional.empty();
+      owner.enqueue(commands.get(i), (status, result) -> applied(booking, status, result));
+    }
+  }
+
+  private void applied(Optional<Settlement> booking, Status status, ByteString result) {
+    if (status == Status.OK) {
+      booking.flatMap(it -> remark(it, result)).ifPresent(answer::addRemarks);
+    } else {
+      answer.mergeFrom(unavailable(request, "changed its owner"));
+    }
+    if (--unanswered == 0) {
+      reply.accept(answer.build());
+    }
+  }
+
+  private static Answer unavailable(Reconcile request, String why) {
+    return Answer.newBuilder()
+        .setStatus(Answer.Status.UNAVAILABLE)
+        .setDetail("shard " + request.getShard() + " " + why)
+        .build();
+  }
+}
