@@ -166,6 +166,18 @@ class GatewayTest extends GatewayFixture {
   }
 
   @Test
+  void aBiddersRegistrationsAreChargedToTheirBidRate() throws IOException {
+    restart(1, Limits.DEFAULT.withBidRate(1));
+    String body = "{\"name\":\"" + "n".repeat(1000) + "\"}";
+    String register =
+        "PUT /v1/sales/s/my/registration HTTP/1.1\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
+            .formatted(
+                TOKENS.issue("h", "a", Role.BIDDER, Duration.ofHours(1)), body.length(), body);
+    assertThat(statuses(exchange(register.repeat(3) + httpBid("a") + LAST)))
+        .endsWith("429", "429", "200");
+  }
+
+  @Test
   void aStoppingGatewayTellsItsOwnersFirst() throws Exception {
     for (int stop = 0; stop < 10; stop++) {
       try (BlockingStream stream = stream()) {

@@ -21,7 +21,9 @@ final class BidderRoutes {
         Register.newBuilder()
             .setName(fields.optionalText("name", Fields.MAX_LINE_CHARS))
             .setEmail(fields.optionalText("email", Fields.MAX_LINE_CHARS));
-    call.command(call.request().command().setRegister(register).build(), BidderRoutes::saved);
+    Command command = call.request().command().setRegister(register).build();
+    call.lane().bidRates().admit(call.request().caller(), command.getSerializedSize());
+    call.command(command, BidderRoutes::saved);
   }
 
   static void put(Call call) {

@@ -19,6 +19,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVFormat;
 
 /**
@@ -31,6 +32,13 @@ final class ResultsExport {
   private static final String HEADER =
       "lot,title,status,buyer,paddle,hammer,premium,tax,total,currency,"
           + "price,bids,opening,reserve,closed_at,settlement,settlement_status\r\n";
+
+  /** A spreadsheet drops these, and runs what follows. */
+  private static final Pattern UNSEEN = Pattern.compile("[\\p{Cc}&&[^\\t\\r\\n]]");
+
+  /** Where a cell could begin, whichever separator a spreadsheet splits at, with a formula next. */
+  private static final Pattern FORMULA =
+      Pattern.compile("(^|[;\\t\\r\\n])(?=[\\p{Z}\\s\"]*+[-=+@＝＋－＠])");
 
   private final Call call;
   private final SaleView sale;
@@ -123,7 +131,6 @@ final class ResultsExport {
 
   /** Stops a spreadsheet from running someone's text as a formula. */
   private static String inert(String text) {
-    String start = text.stripLeading();
-    return !start.isEmpty() && "=+-@＝＋－＠".indexOf(start.charAt(0)) >= 0 ? "'" + text : text;
+    return FORMULA.matcher(UNSEEN.matcher(text).replaceAll("")).replaceAll("$1'");
   }
 }

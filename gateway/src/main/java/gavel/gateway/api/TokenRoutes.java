@@ -91,6 +91,9 @@ final class TokenRoutes {
             .setSale(link.sale())
             .setKey("link " + link.id())
             .setUseLink(fields.id("device"));
+    var bidder =
+        new Caller(link.house(), link.bidder(), Role.BIDDER, link.sale(), link.expiresAt());
+    call.lane().bidRates().admit(bidder);
     call.send(
         command.build().toByteString(),
         call.then(

@@ -47,7 +47,9 @@ final class ProviderVerifier {
   private static final Duration REFRESH = Duration.ofMinutes(5);
 
   /** Anyone can send a token with an unknown key, so that must not set the pace of fetching. */
-  private static final Duration LEAST_GAP = Duration.ofSeconds(10);
+  private static final Duration LEAST_GAP = Duration.ofSeconds(1);
+
+  private static final Duration RETRY = Duration.ofSeconds(10);
 
   /** How far the provider's clock may be behind ours. */
   private static final Duration SKEW = Duration.ofSeconds(5);
@@ -152,7 +154,7 @@ final class ProviderVerifier {
   /** Fetches the keys if those held are old, and again soon if that fails. */
   void refresh() {
     if (Duration.between(keys.askedAt(), clock.instant()).abs().compareTo(REFRESH) >= 0) {
-      fetchUnlessWithin(LEAST_GAP);
+      fetchUnlessWithin(RETRY);
     }
   }
 

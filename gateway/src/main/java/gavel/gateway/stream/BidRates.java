@@ -20,6 +20,8 @@ public final class BidRates {
   /** A flood is always among the most used, and to forget anyone else only renews their burst. */
   private static final int REMEMBERED_BIDDERS = 65_536;
 
+  private static final int BYTES_A_BID = 256;
+
   private final int perSecond;
   private final LongSupplier nanos;
   private final Cache<Bidders.Id, Allowance> allowances =
@@ -32,15 +34,20 @@ public final class BidRates {
 
   /** Pays for a bid over HTTP, or throws a {@link Problem}. */
   public void admit(Caller bidder) {
-    spend(bidder, 0);
+    spend(bidder, 0, 1);
+  }
+
+  /** Likewise for a bidder's other commands, which are logged just as bids are, by their size. */
+  public void admit(Caller bidder, int commandBytes) {
+    spend(bidder, 0, Math.ceilDiv(commandBytes, BYTES_A_BID));
   }
 
   /** Likewise for a bid on a stream. Returns the nanoseconds for which not to read that stream. */
   long admitFromStream(Caller bidder) {
-    return spend(bidder, STREAM_OVERDRAFT);
+    return spend(bidder, STREAM_OVERDRAFT, 1);
   }
 
-  private long spend(Caller bidder, int overdraft) {
+  private long spend(Caller bidder, int overdraft, int bids) {
     long now = nanos.getAsLong();
     Allowance allowance =
         allowances.get(
@@ -53,7 +60,7 @@ public final class BidRates {
             "rate_limited",
             "over the limit of " + perSecond + " bids a second; this attempt was not recorded");
       }
-      return allowance.spend(1, now);
+      return allowance.spend(bids, now);
     }
   }
 }

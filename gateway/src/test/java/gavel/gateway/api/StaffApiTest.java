@@ -101,6 +101,15 @@ class StaffApiTest extends ApiFixture {
   }
 
   @Test
+  void noTextBecomesAFormulaBehindAControlCharacterOrAnotherSeparator() {
+    timedSale("");
+    String lot = "{'title':'%s','opening':100,'ends_at':'2031-01-01T00:00:00Z'}";
+    put(SALE + "/lots/2", admin, lot.formatted("\\u0000=1+2")).is(201);
+    put(SALE + "/lots/3", admin, lot.formatted("a;=1+3;b\\t+4")).is(201);
+    assertThat(get(SALE + "/results.csv", admin).text()).contains("2,'=1+2,", "3,a;'=1+3;b\t'+4,");
+  }
+
+  @Test
   void theExportListsEveryLotAndKeepsTextInert() {
     timedSale(",'soft_close_ms':0,'premium':[{'from':0,'bps':1225}]");
     String unsold = "{'title':' =cmd(\\'a,b\\')','opening':100,'reserve':500,'ends_at':'%s'}";
