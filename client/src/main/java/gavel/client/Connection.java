@@ -73,6 +73,10 @@ final class Connection implements WebSocket.Listener {
     send(Map.of("type", "ping", "id", nextPing));
   }
 
+  boolean awaitsPong() {
+    return !pings.isEmpty();
+  }
+
   /** When the ping that a pong answers was sent, if it was. */
   @Nullable Instant takePing(long id) {
     return pings.remove(id);

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a stream connected. While its connection is lost or silent, gateways are tried in turn, and
- * the first connection to open or speak is kept. Used on the stream's thread.
+ * the first connection to open or speak is kept. While its gateway answers but has lost touch with
+ * a lot, scouts try the others. Used on the stream's thread.
  */
 final class Dialler implements Connection.Events {
   interface Listener {
@@ -29,7 +31,16 @@ final class Dialler implements Connection.Events {
     void doubted();
 
     void received(Connection connection, String json, Instant at);
+
+    /** Called at every check of a connection that is not in doubt. */
+    void check(Connection connection);
+
+    /** A {@code watch} of a lot that the gateway cannot keep current, if there is one. */
+    @Nullable Map<String, Object> outOfTouch();
   }
+
+  /** The wait before each scout. It is longer than a failover, and grows in a real outage. */
+  static final Backoff SCOUTING = new Backoff(Duration.ofSeconds(4), Duration.ofSeconds(16));
 
   private final HttpClient http;
   private final List<URI> gateways;
@@ -43,6 +54,12 @@ final class Dialler implements Connection.Events {
   private int failures;
   private @Nullable Connection connection;
   private @Nullable Future<?> nextAttempt;
+
+  /** Asks another gateway for one lot, and becomes the connection only if it gets the state. */
+  private @Nullable Connection scout;
+
+  private int scouts;
+  private long checksToScout;
 
   Dialler(HttpClient http, List<URI> gateways, ScheduledExecutorService thread, Listener listener) {
     this.http = http;
@@ -72,14 +89,13 @@ final class Dialler implements Connection.Events {
       connection.abort();
     }
     opening.forEach(Connection::abort);
+    recallScout();
   }
 
   @Override
   public void opened(Connection fresh) {
     if (opening.contains(fresh)) {
-      listener.greet(fresh);
-      settleOn(fresh);
-      fresh.ping();
+      adopt(fresh);
     }
   }
 
@@ -90,6 +106,10 @@ final class Dialler implements Connection.Events {
         settleOn(from);
       }
       listener.received(from, json, at);
+    } else if (from.equals(scout)
+        && Json.MAPPER.readTree(json).path("type").asString().equals("lot")) {
+      scout = null;
+      adopt(from);
     }
   }
 
@@ -132,9 +152,16 @@ final class Dialler implements Connection.Events {
     }
   }
 
+  private void adopt(Connection fresh) {
+    listener.greet(fresh);
+    settleOn(fresh);
+    fresh.ping();
+  }
+
   /** Keeps this connection, and gives up every other. */
   private void settleOn(Connection chosen) {
     cancelNextAttempt();
+    stopScouting();
     if (connection != null && !connection.equals(chosen)) {
       connection.abort();
     }
@@ -147,8 +174,43 @@ final class Dialler implements Connection.Events {
   }
 
   private void checkPulse() {
-    if (connection != null && nextAttempt == null && connection.isSilent()) {
+    if (connection == null || nextAttempt != null) {
+      return;
+    }
+    if (connection.isSilent()) {
       lookElsewhere();
+      return;
+    }
+    listener.check(connection);
+    Map<String, Object> watch = listener.outOfTouch();
+    if (watch == null) {
+      stopScouting();
+    } else if (--checksToScout <= 0) {
+      recallScout();
+      // A lone address may be a balancer's, with other gateways behind it.
+      int other = (gateway + 1 + scouts++ % Math.max(1, gateways.size() - 1)) % gateways.size();
+      scout = new Connection(other, thread, this);
+      scout.open(http, gateways.get(other));
+      scout.send(watch);
+      planScout();
+    }
+  }
+
+  private void planScout() {
+    checksToScout =
+        SCOUTING.after(scouts + 1, ThreadLocalRandom.current()).dividedBy(Connection.CHECK_EVERY);
+  }
+
+  private void stopScouting() {
+    recallScout();
+    scouts = 0;
+    planScout();
+  }
+
+  private void recallScout() {
+    if (scout != null) {
+      scout.abort();
+      scout = null;
     }
   }
 

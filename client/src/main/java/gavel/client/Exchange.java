@@ -25,7 +25,11 @@ final class Exchange {
 
   /** Either an answer, with the seconds in its {@code Retry-After}, or a failure. */
   record Ending(
-      int gateway, @Nullable Answer answer, long retryAfter, @Nullable Throwable failure) {}
+      int gateway, @Nullable Answer answer, long retryAfter, @Nullable Throwable failure) {
+    boolean isFinal() {
+      return answer != null && !Answer.isTemporary(answer.status());
+    }
+  }
 
   private final int gateway;
   private final Stopwatch stopwatch;

@@ -10,13 +10,12 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,10 +102,19 @@ public final class GavelClient implements AutoCloseable {
     return Json.MAPPER.readValue(answer.body(), LotState.class);
   }
 
-  /** Any other request that is safe to repeat. The body, if any, is sent as JSON. */
+  /**
+   * Any other request. All its attempts carry one key, so a command takes effect at most once. The
+   * body, if any, is sent as JSON.
+   */
   public Answer call(String token, String method, String path, @Nullable Object body)
       throws IOException, InterruptedException {
-    return send(method, path, Map.of("Authorization", "Bearer " + token), body, null);
+    String key = UUID.randomUUID().toString();
+    return send(
+        method,
+        path,
+        Map.of("Authorization", "Bearer " + token, "Idempotency-Key", key),
+        body,
+        null);
   }
 
   /** Opens a stream, which reconnects by itself until it is closed. */
@@ -130,53 +138,50 @@ public final class GavelClient implements AutoCloseable {
       request.header("Content-Type", "application/json");
       request.method(method, BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(body)));
     }
-    long began = stopwatch.nanos();
-    for (int attempt = 1; ; attempt++) {
-      boolean last = stopwatch.nanos() - began >= patience.toNanos();
-      int first = preferred.get();
-      Duration wait = Backoff.DEFAULT.after(attempt, ThreadLocalRandom.current());
-      Ending ending = race(request, path, first, ticket == null ? 0 : MOST_COPIES);
+    try (var attempts =
+        new Attempts(http, gateways, stopwatch, to -> request.uri(to.resolve(path)).build())) {
+      Ending ending = persist(attempts, ticket);
       Answer answer = ending.answer();
       if (answer == null) {
-        if (last) {
-          URI uri = gateways.get(ending.gateway()).resolve(path);
-          throw new IOException(
-              "no answer to " + method + " " + uri + ": " + ending.failure(), ending.failure());
-        }
-      } else if (last || !Answer.isTemporary(answer.status())) {
-        preferred.compareAndSet(first, ending.gateway());
-        return answer;
-      } else if (answer.status() == 429) {
-        wait = wait.plusSeconds(ending.retryAfter());
+        URI uri = gateways.get(ending.gateway()).resolve(path);
+        throw new IOException(
+            "no answer to " + method + " " + uri + ": " + ending.failure(), ending.failure());
       }
-      preferred.compareAndSet(first, (ending.gateway() + 1) % gateways.size());
-      stopwatch.sleep(wait);
-      if (ticket != null) {
-        ticket.awaitTurn(patience.toNanos() - (stopwatch.nanos() - began));
-      }
+      return answer;
     }
   }
 
-  /** The first response to a request or its copies, or else the last of their failures. */
-  private Ending race(HttpRequest.Builder request, String path, int first, int copies)
+  /** Makes rounds of attempts until one has a final answer. None begins once patience is out. */
+  private Ending persist(Attempts attempts, RetryTurns.@Nullable Ticket ticket)
       throws InterruptedException {
-    BlockingQueue<Ending> endings = new LinkedBlockingQueue<>();
-    List<Exchange> sent = new ArrayList<>();
-    try {
-      for (int failures = 0; ; ) {
-        if (sent.size() <= copies) {
-          int gateway = (first + sent.size()) % gateways.size();
-          request.uri(gateways.get(gateway).resolve(path));
-          sent.add(new Exchange(http, request.build(), gateway, stopwatch, endings::add));
-        }
-        sent.forEach(Exchange::endIfStalled);
-        Ending ending = stopwatch.poll(endings, COPY_AFTER);
-        if (ending != null && (ending.answer() != null || ++failures == sent.size())) {
-          return ending;
-        }
+    long began = stopwatch.nanos();
+    LongSupplier left = () -> patience.toNanos() - (stopwatch.nanos() - began);
+    for (int round = 1; ; round++) {
+      int first = preferred.get();
+      int copies = ticket == null ? 0 : MOST_COPIES;
+      if (round > 1) {
+        copies = Math.clamp(left.getAsLong() / COPY_AFTER.toNanos(), 0, copies);
       }
-    } finally {
-      sent.forEach(Exchange::cancel);
+      Ending ending = attempts.race(first, copies);
+      if (ending.isFinal()) {
+        preferred.compareAndSet(first, ending.gateway());
+        return ending;
+      }
+      preferred.compareAndSet(first, (ending.gateway() + 1) % gateways.size());
+      Duration wait = Backoff.DEFAULT.after(round, ThreadLocalRandom.current());
+      if (ending.answer() != null && ending.answer().status() == 429) {
+        wait = wait.plusSeconds(ending.retryAfter());
+      }
+      if (wait.toNanos() >= left.getAsLong()) {
+        return attempts.lastWord(ending);
+      }
+      stopwatch.sleep(wait);
+      if (ticket != null) {
+        ticket.awaitTurn(left.getAsLong());
+      }
+      if (left.getAsLong() <= 0) {
+        return attempts.lastWord(ending);
+      }
     }
   }
 

@@ -9,15 +9,19 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Live lots over a WebSocket that reconnects through the next gateway when it fails. One that falls
@@ -57,11 +61,23 @@ public final class LotStream implements AutoCloseable {
   /** After a gateway says that it lacks the identity provider's keys. */
   private static final Duration SIGN_IN_AGAIN = Duration.ofSeconds(1);
 
+  /** After a gateway has had no room for a watch. */
+  static final Backoff WATCH_AGAIN = new Backoff(Duration.ofSeconds(2), Duration.ofSeconds(16));
+
   private record LotId(String sale, String lot) {}
 
   private static final class Watch {
     long version = -1;
     boolean stale;
+
+    /** How often in a row this connection has had no room for it. */
+    int refusals;
+
+    /** The bidder who was last said to lead, until the listener is told of their being outbid. */
+    @Nullable String leader;
+
+    /** Whether this connection said so, and will therefore send {@code outbid} itself. */
+    boolean leadsHere;
   }
 
   // All state below belongs to this thread.
@@ -69,6 +85,10 @@ public final class LotStream implements AutoCloseable {
   private final Listener listener;
   private final ServerClock clock = new ServerClock();
   private final Map<LotId, Watch> watches = new LinkedHashMap<>();
+
+  /** The stale lots that another gateway may be in touch with. */
+  private final SequencedSet<LotId> unheard = new LinkedHashSet<>();
+
   private final List<CompletableFuture<Void>> waitingPings = new ArrayList<>();
   private final Dialler dialler;
   private @Nullable String token;
@@ -114,11 +134,14 @@ public final class LotStream implements AutoCloseable {
     thread.execute(
         () -> {
           token = newToken;
-          send(auth(newToken));
+          Connection connection = dialler.connection();
+          if (connection != null) {
+            sendToken(connection);
+          }
         });
   }
 
-  /** Follows a lot, now and after every reconnect. */
+  /** Follows a lot, now and after every reconnect, unless an error says that there is none. */
   public void watch(String sale, String lot) {
     thread.execute(
         () -> {
@@ -133,7 +156,7 @@ public final class LotStream implements AutoCloseable {
   public void unwatch(String sale, String lot) {
     thread.execute(
         () -> {
-          if (watches.remove(new LotId(sale, lot)) != null) {
+          if (forget(new LotId(sale, lot))) {
             send(Map.of("type", "unwatch", "sale", sale, "lot", lot));
           }
         });
@@ -162,8 +185,11 @@ public final class LotStream implements AutoCloseable {
     }
   }
 
-  private static Map<String, Object> auth(String token) {
-    return Map.of("type", "auth", "token", token);
+  private void sendToken(Connection connection) {
+    if (token != null) {
+      connection.send(Map.of("type", "auth", "token", token));
+      connection.send(Map.of("type", "explicit"));
+    }
   }
 
   private static Map<String, Object> watchMessage(LotId id, long since) {
@@ -176,11 +202,14 @@ public final class LotStream implements AutoCloseable {
   }
 
   private void show(LotState state) {
-    Watch watch = watches.get(new LotId(state.sale(), state.lot()));
+    LotId id = new LotId(state.sale(), state.lot());
+    Watch watch = watches.get(id);
     if (watch != null
         && (state.version() > watch.version || (watch.stale && state.version() == watch.version))) {
       watch.version = state.version();
       watch.stale = false;
+      watch.refusals = 0;
+      unheard.remove(id);
       listener.lot(state);
     }
   }
@@ -189,8 +218,61 @@ public final class LotStream implements AutoCloseable {
     Watch watch = watches.get(id);
     if (watch != null && !watch.stale) {
       watch.stale = true;
+      unheard.add(id);
       listener.stale(id.sale(), id.lot());
     }
+  }
+
+  private boolean forget(LotId id) {
+    unheard.remove(id);
+    return watches.remove(id) != null;
+  }
+
+  /** A new connection sends no {@code outbid} for a lead that was lost before it opened. */
+  private void takeStanding(LotId id, ObjectNode standing) {
+    Watch watch = watches.get(id);
+    if (watch == null) {
+      return;
+    }
+    String bidder = standing.path("bidder").asString();
+    if (standing.path("leads").asBoolean()) {
+      watch.leader = bidder;
+      watch.leadsHere = true;
+    } else if (!bidder.equals(watch.leader)) {
+      watch.leader = null;
+    } else if (!watch.leadsHere) {
+      takeOutbid(id, standing.retain("sale", "lot", "version", "price").put("type", "outbid"));
+    }
+  }
+
+  private void takeOutbid(LotId id, JsonNode notice) {
+    Watch watch = watches.get(id);
+    if (watch != null) {
+      watch.leader = null;
+    }
+    listener.notice(notice);
+  }
+
+  /** Only a watch that can never work is given up. Any other is stale, and is asked for again. */
+  private void refused(Connection connection, LotId id, int status) {
+    Watch watch = watches.get(id);
+    if (watch == null) {
+      return;
+    }
+    if (!Answer.isTemporary(status)) {
+      forget(id);
+      return;
+    }
+    markStale(id);
+    unheard.remove(id);
+    Runnable again =
+        () -> {
+          if (watch.equals(watches.get(id)) && connection.equals(dialler.connection())) {
+            connection.send(watchMessage(id, watch.version));
+          }
+        };
+    Duration wait = WATCH_AGAIN.after(++watch.refusals, ThreadLocalRandom.current());
+    var _ = thread.schedule(again, wait.toMillis(), MILLISECONDS);
   }
 
   @Override
@@ -205,9 +287,20 @@ public final class LotStream implements AutoCloseable {
   private final class Conversation implements Dialler.Listener {
     @Override
     public void greet(Connection fresh) {
-      if (token != null) {
-        fresh.send(auth(token));
+      watches.values().forEach(watch -> watch.leadsHere = false);
+      sendToken(fresh);
+    }
+
+    @Override
+    public void check(Connection connection) {
+      if (clock.hasJumped() && !connection.awaitsPong()) {
+        connection.ping();
       }
+    }
+
+    @Override
+    public @Nullable Map<String, Object> outOfTouch() {
+      return unheard.isEmpty() ? null : watchMessage(unheard.getFirst(), -1);
     }
 
     @Override
@@ -223,10 +316,12 @@ public final class LotStream implements AutoCloseable {
     @Override
     public void received(Connection connection, String json, Instant at) {
       JsonNode message = Json.MAPPER.readTree(json);
+      var id = new LotId(message.path("sale").asString(""), message.path("lot").asString(""));
       switch (message.path("type").asString()) {
         case "lot" -> show(Json.MAPPER.treeToValue(message, LotState.class));
-        case "stale" ->
-            markStale(new LotId(message.path("sale").asString(), message.path("lot").asString()));
+        case "stale" -> markStale(id);
+        case "standing" -> takeStanding(id, (ObjectNode) message);
+        case "outbid" -> takeOutbid(id, message);
         case "reconnect" -> dialler.lost(connection);
         case "pong" -> {
           dialler.succeeded();
@@ -239,7 +334,11 @@ public final class LotStream implements AutoCloseable {
         default -> {
           if (message.path("code").asString("").equals("keys_unavailable")) {
             var _ =
-                thread.schedule(() -> greet(connection), SIGN_IN_AGAIN.toMillis(), MILLISECONDS);
+                thread.schedule(
+                    () -> sendToken(connection), SIGN_IN_AGAIN.toMillis(), MILLISECONDS);
+          }
+          if (message.has("status")) {
+            refused(connection, id, message.path("status").asInt());
           }
           if (message.path("status").asInt(0) == 401) {
             listener.signedOut(message);

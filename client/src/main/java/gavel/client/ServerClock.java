@@ -2,6 +2,7 @@ package gavel.client;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.function.Supplier;
 
 /**
  * Server time, worked out from pings.
@@ -13,16 +14,34 @@ public final class ServerClock {
   /** The server rounds its time down to a millisecond. */
   private static final Duration RESOLUTION = Duration.ofMillis(1);
 
+  /** The local clock and the stopwatch are not read at one instant, and may differ this much. */
+  private static final Duration READING = Duration.ofMillis(50);
+
+  private static final Duration UNBOUNDED = Duration.ofNanos(Long.MAX_VALUE);
+
+  /** Where the local clock puts the stopwatch's zero. It moves with a step or a sleep. */
+  private final Supplier<Instant> origin;
+
+  private Instant originAtPong = Instant.EPOCH;
   private Duration least = Duration.ZERO;
   private Duration most = Duration.ZERO;
   private boolean measured;
+
+  public ServerClock() {
+    this(() -> Instant.now().minusNanos(System.nanoTime()));
+  }
+
+  ServerClock(Supplier<Instant> origin) {
+    this.origin = origin;
+  }
 
   /** Takes in one round trip. {@code sent} and {@code received} are by the local clock. */
   public synchronized void observe(Instant sent, Instant serverTime, Instant received) {
     Duration low = Duration.between(received, serverTime);
     Duration high = Duration.between(sent, serverTime).plus(RESOLUTION);
     // Bounds that exclude each other mean that a clock has moved, so the old ones are void.
-    boolean fresh = !measured || low.compareTo(most) > 0 || high.compareTo(least) < 0;
+    boolean fresh =
+        !measured || hasJumped() || low.compareTo(most) > 0 || high.compareTo(least) < 0;
     if (fresh || low.compareTo(least) > 0) {
       least = low;
     }
@@ -30,6 +49,7 @@ public final class ServerClock {
       most = high;
     }
     measured = true;
+    originAtPong = origin.get();
   }
 
   /** What to add to the local clock to get the server's; zero before the first pong. */
@@ -37,9 +57,19 @@ public final class ServerClock {
     return least.plus(most).dividedBy(2);
   }
 
-  /** How far {@link #offset} may be wrong, either way. */
+  /** How far {@link #offset} may be wrong, either way; centuries before the first pong. */
   public synchronized Duration uncertainty() {
-    return most.minus(least).dividedBy(2);
+    return measured ? most.minus(least).dividedBy(2).plus(jump()) : UNBOUNDED;
+  }
+
+  /** Whether the local clock has been set, or the device has slept, since the last pong. */
+  synchronized boolean hasJumped() {
+    return measured && !jump().isZero();
+  }
+
+  private Duration jump() {
+    Duration moved = Duration.between(originAtPong, origin.get()).abs();
+    return moved.compareTo(READING) > 0 ? moved : Duration.ZERO;
   }
 
   /** The time to count down against. */

@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -18,11 +19,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -34,12 +37,14 @@ class GavelClientTest {
   private static final int HANG_UP = 0;
   private static final int SAY_NOTHING = 1;
   private static final int STALL_IN_BODY = 2;
+  private static final int WITHHOLD = 3;
   private static final Bid BID = Bid.of("spring sale", "27/A", 12_000, Bid.Kind.MAX);
 
   private record Received(int port, String path, String key, String body) {}
 
   private final Queue<Integer> script = new ConcurrentLinkedQueue<>();
   private final List<Received> received = new CopyOnWriteArrayList<>();
+  private final BlockingQueue<HttpExchange> withheld = new LinkedBlockingQueue<>();
   private final Semaphore stalled = new Semaphore(0);
   private final List<HttpServer> gateways = List.of(gateway(), gateway());
   private final ManualStopwatch stopwatch = new ManualStopwatch();
@@ -65,6 +70,10 @@ class GavelClientTest {
                   String.valueOf(exchange.getRequestHeaders().getFirst("Idempotency-Key")),
                   new String(exchange.getRequestBody().readAllBytes(), UTF_8)));
           if (status == SAY_NOTHING) {
+            return;
+          }
+          if (status == WITHHOLD) {
+            withheld.add(exchange);
             return;
           }
           if (status == STALL_IN_BODY) {
@@ -205,6 +214,49 @@ class GavelClientTest {
   private void passPollsUntil(Duration time) throws InterruptedException {
     while (stopwatch.nanos() < time.toNanos()) {
       stopwatch.passPoll();
+    }
+  }
+
+  @Test
+  void everyAttemptAtACallHasOneKeyAndTheNextCallAnother() throws Exception {
+    script.addAll(List.of(HANG_UP, 200, 200));
+    GavelClient client = client(Duration.ofMinutes(1));
+    Future<Answer> answer = threads.submit(() -> client.call("token", "POST", "/pause", null));
+    stopwatch.passSleeps(1);
+    answer.get();
+    client.call("token", "POST", "/pause", null);
+    assertThat(received.get(1).key()).isEqualTo(received.get(0).key());
+    assertThat(received.get(2).key()).isNotEqualTo(received.get(0).key());
+  }
+
+  @Test
+  void aCopysRefusalDoesNotCancelTheAttemptThatIsWorking() throws Exception {
+    otherwise = 503;
+    Future<Answer> answer = bid(Duration.ofMinutes(1), WITHHOLD);
+    HttpExchange slow = withheld.take();
+    stopwatch.passPoll();
+    stopwatch.awaitSleeps(1);
+    otherwise = SAY_NOTHING;
+    stopwatch.passSleeps(1);
+    slow.sendResponseHeaders(201, -1);
+    assertThat(answer.get().status()).isEqualTo(201);
+  }
+
+  @Test
+  void sendsNothingOncePatienceHasRunOut() throws Exception {
+    otherwise = 201;
+    Future<Answer> answer = bid(Duration.ofSeconds(2), 503);
+    stopwatch.awaitSleeps(1);
+    stopwatch.pass(Duration.ofSeconds(3));
+    assertThat(answer.get().status()).isEqualTo(503);
+    assertThat(received).hasSize(1);
+  }
+
+  @Test
+  void refusesAKeyThatWouldArriveAsAnother() {
+    for (String key : List.of("Köhler-1", " a", "a ", "\"a\"", "")) {
+      assertThatThrownBy(() -> new Bid("s", "1", key, 1, Bid.Kind.MAX))
+          .hasMessageContaining("printable ASCII");
     }
   }
 

@@ -60,6 +60,11 @@ class LotStreamTest implements LotStream.Listener {
     stream.signIn("renewed after " + error.get("code").asString());
   }
 
+  @Override
+  public void notice(JsonNode message) {
+    heard.add(message.path(message.has("code") ? "code" : "type").asString());
+  }
+
   @BeforeEach
   @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void fallSilent() throws Exception {
@@ -111,8 +116,75 @@ class LotStreamTest implements LotStream.Listener {
     }
   }
 
-  /** Reads the client's short, masked frames as far as an {@code auth}. */
+  @Test
+  void reportsALeadThatWasLostBetweenConnections() throws Exception {
+    String standing = "{'type':'standing','sale':'s','lot':'1','bidder':'a','leads':%b}";
+    send(first, json(standing.formatted(true)));
+    send(first, json("{'type':'reconnect'}"));
+    first.getInputStream().readAllBytes();
+    try (Socket second = upgrade(acceptAfter(Backoff.DEFAULT.first()))) {
+      send(second, json(standing.formatted(false)));
+      send(second, 2);
+      assertThat(List.of(heard.take(), heard.take())).containsExactly("outbid", "version 2");
+    }
+  }
+
+  @Test
+  void leavesAGatewayThatHasLostTheLotOnlyForOneThatHasIt() throws Exception {
+    // Each state of lot 2 shows that the gateway is alive, and ends no warning about lot 1.
+    stream.watch("s", "2");
+    for (int version = 1; version <= Dialler.SCOUTING.first().toSeconds(); version++) {
+      send(first, state("2", version));
+      assertThat(heard.take()).isEqualTo("version " + version);
+      thread.advance(Duration.ofSeconds(1));
+    }
+    try (Socket scout = upgrade(gateway.accept())) {
+      assertThat(next(scout, "lot")).isEqualTo("1");
+      send(first, state("2", 9));
+      assertThat(heard.take()).isEqualTo("version 9");
+      send(scout, 7);
+      assertThat(List.of(next(scout, "lot"), next(scout, "lot"))).containsExactly("1", "2");
+      send(scout, 7);
+      assertThat(heard.take()).isEqualTo("version 7");
+    }
+  }
+
+  @Test
+  void aWatchWithNoRoomIsStaleAndIsAskedForAgain() throws Exception {
+    refuseWatchOfLot2(503, "overloaded");
+    assertThat(List.of(heard.take(), heard.take())).containsExactly("stale", "overloaded");
+    thread.advance(LotStream.WATCH_AGAIN.first());
+    assertThat(next(first, "lot")).isEqualTo("2");
+  }
+
+  @Test
+  void aLotThatWasMissingCanBeWatchedAgain() throws Exception {
+    refuseWatchOfLot2(404, "no_such_lot");
+    assertThat(heard.take()).isEqualTo("no_such_lot");
+    stream.watch("s", "2");
+    assertThat(next(first, "lot")).isEqualTo("2");
+  }
+
+  private void refuseWatchOfLot2(int status, String code) throws Exception {
+    send(first, 2);
+    assertThat(heard.take()).isEqualTo("version 2");
+    stream.watch("s", "2");
+    assertThat(List.of(next(first, "lot"), next(first, "lot"), next(first, "lot")))
+        .containsExactly("1", "1", "2");
+    String error = "{'type':'error','sale':'s','lot':'2','status':%d,'code':'%s'}";
+    send(first, json(error.formatted(status, code)));
+  }
+
+  private static String json(String withSingleQuotes) {
+    return withSingleQuotes.replace('\'', '"');
+  }
+
   private static String nextToken(Socket socket) throws IOException {
+    return next(socket, "token");
+  }
+
+  /** Reads the client's short, masked frames as far as one with this field, and gives its value. */
+  private static String next(Socket socket, String field) throws IOException {
     var in = new DataInputStream(socket.getInputStream());
     while (true) {
       int length = in.readShort() & 0x7F;
@@ -122,8 +194,8 @@ class LotStreamTest implements LotStream.Listener {
         text[i] ^= mask[i % 4];
       }
       JsonNode message = Json.MAPPER.readTree(text);
-      if (message.has("token")) {
-        return message.get("token").asString();
+      if (message.has(field)) {
+        return message.get(field).asString();
       }
     }
   }
@@ -152,13 +224,15 @@ class LotStreamTest implements LotStream.Listener {
   }
 
   private static void send(Socket socket, int version) throws IOException {
-    send(
-        socket,
-        """
-        {"type":"lot","sale":"s","lot":"1","title":"A clock","version":%d,"status":"open",\
+    send(socket, state("1", version));
+  }
+
+  private static String state(String lot, int version) {
+    return """
+        {"type":"lot","sale":"s","lot":"%s","title":"A clock","version":%d,"status":"open",\
         "price":null,"ask":10000,"bids":0,"reserve_met":true,"ends_at":"2030-01-01T00:00:00.000Z"}\
         """
-            .formatted(version));
+        .formatted(lot, version);
   }
 
   private static void send(Socket socket, String json) throws IOException {

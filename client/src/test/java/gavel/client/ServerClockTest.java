@@ -4,10 +4,22 @@ import static java.time.Instant.ofEpochMilli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.time.Instant;
 import org.junit.jupiter.api.Test;
 
 class ServerClockTest {
-  private final ServerClock clock = new ServerClock();
+  private Instant origin = Instant.EPOCH;
+  private final ServerClock clock = new ServerClock(() -> origin);
+
+  @Test
+  void claimsNoPrecisionBeforeAPongOrAfterTheLocalClockJumps() {
+    assertThat(clock.uncertainty()).isGreaterThan(Duration.ofDays(365));
+    clock.observe(ofEpochMilli(0), ofEpochMilli(10_001), ofEpochMilli(3));
+    origin = origin.plusSeconds(600);
+    assertThat(clock.uncertainty()).isGreaterThan(Duration.ofSeconds(600));
+    clock.observe(ofEpochMilli(600_000), ofEpochMilli(10_001), ofEpochMilli(600_003));
+    assertThat(clock.uncertainty()).isEqualTo(Duration.ofMillis(2));
+  }
 
   @Test
   void twoLopsidedRoundTripsPinTheOffsetDown() {

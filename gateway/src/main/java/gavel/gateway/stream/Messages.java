@@ -40,15 +40,31 @@ final class Messages {
   }
 
   static byte[] notice(String type, LotView view) {
-    long price = view.getAdjustments() > 0 ? view.getAdjustedHammer() : view.getPrice();
+    return Frames.text(Json.object(out -> about(out.text("type", type), view)));
+  }
+
+  static byte[] standing(LotView view, String bidder, boolean leads) {
     return Frames.text(
         Json.object(
             out ->
-                out.text("type", type)
-                    .text("sale", view.getSale())
-                    .text("lot", view.getLot())
-                    .number("version", view.getVersion())
-                    .numberOrNull("price", price)));
+                about(out.text("type", "standing"), view)
+                    .text("bidder", bidder)
+                    .flag("leads", leads)
+                    .number("adjustments", view.getAdjustments())
+                    .numberIfAny("turn", view.getTurn())));
+  }
+
+  private static Json about(Json out, LotView view) {
+    long price = view.getAdjustments() > 0 ? view.getAdjustedHammer() : view.getPrice();
+    return out.text("sale", view.getSale())
+        .text("lot", view.getLot())
+        .number("version", view.getVersion())
+        .numberOrNull("price", price);
+  }
+
+  static byte[] noLot(Topic topic) {
+    return Frames.text(
+        Json.object(out -> out.text("type", "no_lot").text("sale", topic.getSale())));
   }
 
   static byte[] stale(Topic topic) {

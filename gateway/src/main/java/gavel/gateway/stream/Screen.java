@@ -1,6 +1,5 @@
 package gavel.gateway.stream;
 
-import gavel.gateway.auth.Caller;
 import gavel.gateway.json.Problem;
 import gavel.gateway.stream.Sweeper.Turn;
 import gavel.protocol.auction.LotStatus;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +29,9 @@ final class Screen {
   /** What a screen may watch even when others have filled the lane. */
   private static final int ASSURED_WATCHES = 16;
 
+  /** In place of a count of states, for a watch that has been told that there is no current lot. */
+  private static final long SHOWN_NO_LOT = -1;
+
   private final Streams lane;
   private final Outbox outbox;
   private final Map<Topic, Watch> watches = new HashMap<>(2);
@@ -44,8 +47,9 @@ final class Screen {
   private int visible;
   private Bidders.@Nullable Id bidder;
   private int bidderHash;
-  private @Nullable Caller caller;
-  private boolean toldExpired;
+  private @Nullable Pass pass;
+  private boolean toldLapse;
+  private boolean explicit;
 
   boolean queuedFirst;
   boolean queuedInOrder;
@@ -74,29 +78,42 @@ final class Screen {
   }
 
   /** Sets whose notices this screen gets, and under what token. */
-  void signIn(Bidders.@Nullable Id id, @Nullable Caller token) {
+  void signIn(Bidders.@Nullable Id id, @Nullable Pass token) {
     boolean same = id != null && id.equals(bidder);
     bidder = id;
     bidderHash = Objects.hashCode(id);
-    caller = token;
-    toldExpired = false;
+    pass = token;
+    toldLapse = false;
     for (Watch watch : watches.values()) {
       if (!same) {
-        watch.leading = false;
-        watch.standingVersion = 0;
+        watch.forgetBidder();
       }
+      watch.stated = null;
       wake(watch, Turn.IN_ORDER);
     }
   }
 
-  /** Whether the token has expired, which the client is told once. */
-  boolean reportExpiry() {
-    boolean expired = caller != null && lane.loop.wallMillis() >= caller.expiresAt();
-    if (expired && !toldExpired) {
-      toldExpired = true;
-      send(Messages.error(Caller.expired()), Turn.FIRST);
+  /** From now on the client is told what it would otherwise have to infer from silence. */
+  void beExplicit() {
+    if (!explicit) {
+      explicit = true;
+      watches.values().forEach(watch -> wake(watch, Turn.IN_ORDER));
     }
-    return expired;
+  }
+
+  /** Tells the client, once, if its token no longer works. */
+  void checkPass() {
+    hasLapsed(error -> send(error, Turn.FIRST));
+  }
+
+  /** A client that has been told so gets nothing private until it signs in again. */
+  private boolean hasLapsed(Consumer<byte[]> tell) {
+    Problem lapse = pass == null || toldLapse ? null : pass.lapse();
+    if (lapse != null) {
+      toldLapse = true;
+      tell.accept(Messages.error(lapse));
+    }
+    return toldLapse;
   }
 
   void watch(Topic topic, long since) {
@@ -107,7 +124,7 @@ final class Screen {
             429, "too_many_watches", "a stream may watch " + visible + " lots at once");
       }
       if (!hasRoom()) {
-        throw new Problem(503, "overloaded", "this gateway has no room for more watches");
+        throw noRoom();
       }
       visible++;
     }
@@ -116,6 +133,7 @@ final class Screen {
     }
     watch.visible = true;
     watch.shown = 0;
+    watch.stated = null;
     watch.floor = Math.max(watch.floor, since);
     watch.confirmation = watch.feed.confirmAfresh();
     wake(watch, Turn.FIRST);
@@ -126,7 +144,7 @@ final class Screen {
     if (watch != null && watch.visible) {
       visible--;
       watch.visible = false;
-      if (!watch.leading) {
+      if (!watch.awaitsOutcome()) {
         end(watch);
       }
     }
@@ -149,6 +167,7 @@ final class Screen {
   void stands(Topic lot, Receipt receipt) {
     Watch watch = receipt.getLeading() ? follow(lot, receipt.getVersion()) : watches.get(lot);
     if (watch != null && receipt.getVersion() >= watch.standingVersion) {
+      watch.bidOn |= receipt.getLeading();
       watch.leading = receipt.getLeading();
       watch.standingVersion = receipt.getVersion();
     }
@@ -173,6 +192,29 @@ final class Screen {
     lane.sweeper.add(this, turn);
   }
 
+  private Watch nextDue() {
+    Watch watch = Objects.requireNonNull(firstDue);
+    if (--dueCount > 0) {
+      firstDue = watch.nextDue;
+      watch.nextDue = null;
+    }
+    return watch;
+  }
+
+  /** A client that does not read is never written, so nothing else would let go of these. */
+  private void dropEndedDue() {
+    for (int left = dueCount; left > 0; left--) {
+      Watch watch = nextDue();
+      if (!watch.ended) {
+        due(watch, Turn.IN_ORDER);
+      }
+    }
+  }
+
+  int dueCount() {
+    return dueCount;
+  }
+
   /** Brings the client up to date in one write, unless its socket is full. */
   boolean write() {
     if (outbox.isBlocked()) {
@@ -181,11 +223,7 @@ final class Screen {
     outbox.begin(lane.batch);
     int room = lane.batch.size() + BYTES_A_WRITE;
     while (dueCount > 0 && lane.batch.size() < room) {
-      Watch watch = Objects.requireNonNull(firstDue);
-      if (--dueCount > 0) {
-        firstDue = watch.nextDue;
-        watch.nextDue = null;
-      }
+      Watch watch = nextDue();
       if (!watch.ended) {
         catchUp(watch);
       }
@@ -211,7 +249,7 @@ final class Screen {
     Problem absence = feed.absenceFor(watch);
     if (absence != null) {
       lane.batch.add(Messages.error(absence, feed.topic));
-      watch.leading = false;
+      watch.forgetBidder();
       unwatch(feed.topic);
       return;
     }
@@ -223,19 +261,27 @@ final class Screen {
     LotView view = feed.view();
     if (view != null && feed.isConfirmedFor(watch) && view.getVersion() >= floor(watch, view)) {
       watch.expectant = false;
+      boolean leads = bidder != null && feed.isLedBy(bidder, bidderHash);
+      if (explicit && watch.visible && !feed.followsEditions()) {
+        stateStanding(watch, view, leads);
+      }
       if (watch.visible && watch.shown != feed.states()) {
         show(watch, view);
       }
-      boolean leads = bidder != null && feed.isLedBy(bidder, bidderHash);
-      if (leads || watch.leading) {
+      if (leads || watch.leading || watch.won) {
         notice(watch, view, leads);
       }
+      if (watch.bidOn && isClosed(view.getStatus()) && !toldLapse) {
+        watch.bidOn = false;
+      }
+    } else if (view == null && feed.followsSale() && feed.isConfirmedFor(watch) && !stale) {
+      showNoLot(watch);
     }
     if (stale && watch.visible && !watch.toldStale && !feed.followsEditions()) {
       lane.batch.add(Messages.stale(feed.topic));
       watch.toldStale = true;
     }
-    if (watch.visible || watch.leading || watch.expectant) {
+    if (watch.visible || watch.awaitsOutcome() || watch.expectant) {
       feed.park(watch);
     } else {
       end(watch);
@@ -260,13 +306,32 @@ final class Screen {
     }
   }
 
+  private void showNoLot(Watch watch) {
+    if (explicit && watch.shown != SHOWN_NO_LOT) {
+      lane.batch.add(Messages.noLot(watch.feed.topic));
+      watch.shown = SHOWN_NO_LOT;
+    }
+  }
+
+  /** Goes ahead of the state, so that a client never holds a state with an outdated standing. */
+  private void stateStanding(Watch watch, LotView view, boolean leads) {
+    if (bidder == null || pass == null || !pass.caller.covers(view.getSale())) {
+      return;
+    }
+    var standing = new Watch.Standing(leads, view.getTurn(), view.getAdjustments());
+    if (!standing.equals(watch.stated) && !hasLapsed(lane.batch::add)) {
+      lane.batch.add(Messages.standing(view, bidder.name(), leads));
+      watch.stated = standing;
+    }
+  }
+
   private void notice(Watch watch, LotView view, boolean leads) {
-    if (reportExpiry()) {
+    if (hasLapsed(lane.batch::add)) {
       // The watch keeps its standing, so that a renewed token is told what has become of it.
       return;
     }
-    if (caller == null || (caller.sale() != null && !caller.sale().equals(view.getSale()))) {
-      watch.leading = false;
+    if (pass == null || !pass.caller.covers(view.getSale())) {
+      watch.forgetBidder();
       return;
     }
     if (watch.feed.followsSale()) {
@@ -280,18 +345,22 @@ final class Screen {
     boolean closed = isClosed(view.getStatus());
     if (!leads) {
       tell(watch, "outbid", view);
-    } else if (closed && view.getVersion() > watch.standingVersion) {
+    } else if (closed
+        && (view.getVersion() > watch.standingVersion
+            || view.getAdjustments() > watch.standingAdjustments)) {
       LotStatus status = view.getStatus();
       tell(watch, status == LotStatus.SOLD ? "won" : status.name().toLowerCase(Locale.ROOT), view);
     } else if (!closed && !watch.leading) {
       tell(watch, "leading", view);
     }
     watch.leading = leads && !closed;
+    watch.won = leads && view.getStatus() == LotStatus.SOLD;
   }
 
   private void tell(Watch watch, String type, LotView view) {
     lane.batch.add(Messages.notice(type, view));
     watch.standingVersion = view.getVersion();
+    watch.standingAdjustments = view.getAdjustments();
   }
 
   static boolean isClosed(LotStatus status) {
@@ -322,14 +391,22 @@ final class Screen {
     return current;
   }
 
-  /** The lot's watch, started unseen if need be; null if too many lots are followed already. */
+  /**
+   * The lot's watch, started unseen if need be; null if there is no room, as the client is told.
+   */
   private @Nullable Watch follow(Topic lot, long version) {
     Watch watch = watches.get(lot);
-    if (watch == null && hasRoom() && watches.size() - visible < lane.limits.watches()) {
+    if (watch == null && hasRoom()) {
       watch = start(lot);
       watch.floor = version;
+    } else if (watch == null) {
+      send(Messages.error(noRoom(), lot), Turn.FIRST);
     }
     return watch;
+  }
+
+  private static Problem noRoom() {
+    return new Problem(503, "overloaded", "this gateway has no room for more watches");
   }
 
   private boolean hasRoom() {
@@ -337,6 +414,9 @@ final class Screen {
   }
 
   private Watch start(Topic topic) {
+    if (dueCount > 2 * watches.size()) {
+      dropEndedDue();
+    }
     var watch = new Watch(this, lane.feeds.acquire(topic));
     watches.put(topic, watch);
     if (watch.feed.followsSale()) {

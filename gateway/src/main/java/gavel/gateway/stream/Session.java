@@ -28,7 +28,7 @@ final class Session {
   private final Screen screen;
   private final Allowance anonymous;
 
-  private @Nullable Caller caller;
+  private @Nullable Pass pass;
   private Bidders.@Nullable Bidder bidder;
 
   /** Why the last token could not be checked. Bids get this in place of a 401. */
@@ -98,13 +98,18 @@ final class Session {
       case "unwatch_sale" ->
           screen.unwatch(Messages.editions(message.only("type", "sale").id("sale")));
       case "auth" -> authenticate(message.only("type", "token"));
+      case "explicit" -> {
+        message.only("type");
+        screen.beExplicit();
+      }
       case "ping" -> {
-        screen.reportExpiry();
+        screen.checkPass();
         socket.send(Messages.pong(message.only("type", "id").raw("id"), lane.router.serverTime()));
       }
       default ->
           throw Problem.invalid(
-              "type must be one of auth, watch, unwatch, watch_sale, unwatch_sale, bid and ping");
+              "type must be one of auth, explicit, watch, unwatch, watch_sale, unwatch_sale, bid"
+                  + " and ping");
     }
   }
 
@@ -116,7 +121,7 @@ final class Session {
     socket.charge(AUTH_UNITS);
     undecided = null;
     try {
-      signIn(lane.tokens.verify(message.text("token", lane.limits.messageBytes())));
+      signIn(new Pass(lane, message.text("token", lane.limits.messageBytes())));
     } catch (Problem problem) {
       // Either way, bids must not go on under the token before.
       if (problem.status() == 503) {
@@ -128,16 +133,17 @@ final class Session {
     }
   }
 
-  private void signIn(@Nullable Caller who) {
+  private void signIn(@Nullable Pass next) {
     Bidders.Bidder before = bidder;
-    caller = who;
+    pass = next;
+    Caller who = next == null ? null : next.caller;
     if (who != null && who.role() == Role.BIDDER) {
       bidder =
           lane.bidders.signIn(new Bidders.Id(who.house(), who.name()), screen, lane.loop.nanos());
     } else {
       bidder = null;
     }
-    screen.signIn(bidder == null ? null : bidder.id(), who);
+    screen.signIn(bidder == null ? null : bidder.id(), next);
     if (before != null) {
       lane.bidders.signOut(before, screen);
     }
@@ -147,10 +153,14 @@ final class Session {
     if (undecided != null) {
       throw undecided;
     }
-    if (caller == null) {
+    if (pass == null) {
       throw Problem.unauthorized("send auth with a bidder's token before bidding");
     }
-    caller.requireCurrent(lane.loop.wallMillis());
+    Problem lapse = pass.lapse();
+    if (lapse != null) {
+      throw lapse;
+    }
+    Caller caller = pass.caller;
     Topic lot = lane.lot(message.id("sale"), message.id("lot"));
     String key = message.text("key", Bids.MAX_KEY_CHARS);
     ByteString command =

@@ -9,12 +9,15 @@ import org.jspecify.annotations.Nullable;
  * parked with its feed until there is news, or due on its screen until that is next written.
  */
 final class Watch {
+  /** All that makes one {@code standing} message differ from the one before. */
+  record Standing(boolean leads, long turn, int adjustments) {}
+
   private static final int UNPARKED = -1;
 
   final Screen screen;
   final Feed feed;
 
-  /** False when the lot is followed only to tell its leader of the outcome. */
+  /** False when the lot is followed only to tell a bidder of the outcome. */
   boolean visible;
 
   /** The feed's confirmation that must be answered before anything is shown. */
@@ -31,8 +34,20 @@ final class Watch {
   /** Whether the client last heard that it leads. */
   boolean leading;
 
+  /** Whether the client last heard that it has won. */
+  boolean won;
+
+  /** Whether a receipt has said that the client leads, and the lot has yet to close. */
+  boolean bidOn;
+
   /** The version of the last receipt or notice that gave the client's standing. */
   long standingVersion;
+
+  /** How often the lot had been adjusted at the last notice. An adjustment keeps the version. */
+  int standingAdjustments;
+
+  /** What the last {@code standing} message said; null to send one again. */
+  @Nullable Standing stated;
 
   /** Whether the next state should go ahead of the sweep, because it follows a bid. */
   boolean expectant;
@@ -48,6 +63,20 @@ final class Watch {
   Watch(Screen screen, Feed feed) {
     this.screen = screen;
     this.feed = feed;
+  }
+
+  /** Whether the bidder is owed news of this lot, watching or not. */
+  boolean awaitsOutcome() {
+    return leading || bidOn;
+  }
+
+  /** Forgets what a bidder was told, and owed. */
+  void forgetBidder() {
+    leading = false;
+    won = false;
+    bidOn = false;
+    standingVersion = 0;
+    standingAdjustments = 0;
   }
 
   /** Returns false if it was not parked, and so is due already. */

@@ -1,0 +1,44 @@
+package gavel.gateway.stream;
+
+import gavel.gateway.auth.Caller;
+import gavel.gateway.json.Problem;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The token under which a stream is signed in. It is verified again while it is in use, since its
+ * key may be withdrawn long before the expiry that the key's holder chose.
+ */
+final class Pass {
+  private static final long TRUSTED_MILLIS = 1_000;
+
+  final Caller caller;
+
+  private final Streams lane;
+  private final String token;
+  private long verifiedAt;
+
+  /** Throws the problem if the token is not good. */
+  Pass(Streams lane, String token) {
+    this.lane = lane;
+    this.token = token;
+    caller = lane.tokens.verify(token);
+    verifiedAt = lane.loop.wallMillis();
+  }
+
+  /** Why the token cannot be used now, if it cannot. */
+  @Nullable Problem lapse() {
+    long now = lane.loop.wallMillis();
+    if (now >= caller.expiresAt()) {
+      return Caller.expired();
+    }
+    if (Math.abs(now - verifiedAt) >= TRUSTED_MILLIS) {
+      try {
+        lane.tokens.verify(token);
+      } catch (Problem refused) {
+        return refused;
+      }
+      verifiedAt = now;
+    }
+    return null;
+  }
+}
