@@ -109,7 +109,8 @@ final class Director {
             .setPolicy(
                 Policy.newBuilder()
                     .setReplicas(settings.replicas())
-                    .setShardsPerNode(settings.shardsPerNode()))
+                    .setShardsPerNode(settings.shardsPerNode())
+                    .setFoundedAt(loop.wallMillis()))
             .build(),
         Change.newBuilder()
             .setCreate(
