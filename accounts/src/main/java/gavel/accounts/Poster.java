@@ -1,32 +1,28 @@
 package gavel.accounts;
 
+import java.nio.channels.ClosedChannelException;
+import java.util.Queue;
+import java.util.Deque;
+import java.util.ArrayDeque;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelFuture;
+import io.netty.util.AttributeKey;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
-import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.pool.AbstractChannelPoolHandler;
-import io.netty.channel.pool.ChannelPool;
-import io.netty.channel.pool.SimpleChannelPool;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
-import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpObjectAggregator;
-import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
-import java.io.IOException;
 import java.net.URI;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
@@ -47,17 +43,27 @@ import org.jspecify.annotations.Nullable;
  * Posts to one URL over kept-alive connections, one request at a time on each. Used on its loop.
  */
 final class Poster {
-  private static final int MAX_ANSWER_BYTES = 64 << 10;
+  /** Each costs the receiver memory and a handshake, however many shards this node owns. */
+  static final int MAX_CONNECTIONS = 256;
+
+  /** A firewall may forget an idle connection without a word, and servers often allow 5 s. */
+  private static final long IDLE_SECONDS = 4;
+
   private static final long LOOK_MILLIS = 100;
-  private static final AttributeKey<Promise<Integer>> STATUS = AttributeKey.valueOf("status");
+  private static final AttributeKey<Future<?>> EXPIRY = AttributeKey.valueOf("expiry");
+
+  private record Call(FullHttpRequest request, Promise<Integer> status) {}
 
   private final URI url;
   private final int port;
   private final EventLoop loop;
   private final Duration timeout;
   private final @Nullable Future<SslContext> tls;
-  private final ChannelPool pool;
+  private final Bootstrap bootstrap;
+  private final Queue<Call> waiting = new ArrayDeque<>();
+  private final Deque<Channel> idle = new ArrayDeque<>();
   private final OpenCalls<Promise<Integer>> calls = new OpenCalls<>();
+  private int connections;
   private boolean looking;
 
   Poster(URI url, Supplier<List<X509Certificate>> authorities, EventLoop loop, Duration timeout) {
@@ -68,13 +74,13 @@ final class Poster {
     this.timeout = timeout;
     // On the loop, ahead of the first post, since a restarting node has bids to serve first.
     this.tls = secure ? loop.submit(() -> trusting(authorities.get())) : null;
-    var bootstrap =
+    this.bootstrap =
         new Bootstrap()
             .group(loop)
             .channel(NioSocketChannel.class)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) timeout.toMillis())
-            .remoteAddress(url.getHost(), port);
-    this.pool = new SimpleChannelPool(bootstrap, new Pipeline());
+            .remoteAddress(url.getHost(), port)
+            .handler(new Pipeline());
   }
 
   private static SslContext trusting(List<X509Certificate> authorities)
@@ -100,9 +106,32 @@ final class Poster {
     return request;
   }
 
-  /** The answer's status, or a failure within the timeout. */
+  /** The answer's status, or a failure within the timeout, which runs once the call has its turn. */
   Future<Integer> post(FullHttpRequest request) {
-    Promise<Integer> status = loop.newPromise();
+    var call = new Call(request, loop.newPromise());
+    waiting.add(call);
+    startWaiting();
+    return call.status;
+  }
+
+  private void startWaiting() {
+    while (!waiting.isEmpty()) {
+      if (loop.isShuttingDown()) {
+        waiting.remove().status.tryFailure(new ClosedChannelException());
+      } else if (!idle.isEmpty()) {
+        Channel kept = idle.removeLast();
+        kept.attr(EXPIRY).get().cancel(false);
+        send(kept, start(waiting.remove()));
+      } else if (connections < MAX_CONNECTIONS) {
+        connect(start(waiting.remove()));
+      } else {
+        return;
+      }
+    }
+  }
+
+  private Call start(Call call) {
+    Promise<Integer> status = call.status;
     Future<?> deadline =
         loop.schedule(
             () -> status.tryFailure(new TimeoutException("no answer within " + timeout)),
@@ -119,16 +148,29 @@ final class Poster {
             calls.failed(status);
           }
         });
-    Future<Channel> connecting = pool.acquire();
+    return call;
+  }
+
+  private void connect(Call call) {
+    connections++;
+    ChannelFuture connecting = bootstrap.connect();
+    Channel channel = connecting.channel();
     connecting.addListener(
         _ -> {
           if (connecting.isSuccess()) {
-            send(connecting.getNow(), request, status);
+            send(channel, call);
+            channel.closeFuture().addListener(_ -> gone(channel));
           } else {
-            status.tryFailure(connecting.cause());
+            call.status.tryFailure(connecting.cause());
+            loop.execute(() -> gone(channel));
           }
         });
-    return status;
+  }
+
+  private void gone(Channel channel) {
+    connections--;
+    idle.remove(channel);
+    startWaiting();
   }
 
   /** Otherwise calls that will never be answered would fill their owners' windows. */
@@ -153,62 +195,40 @@ final class Poster {
     return TimeUnit.NANOSECONDS.toMillis(loop.ticker().nanoTime());
   }
 
-  private void send(Channel channel, FullHttpRequest request, Promise<Integer> status) {
-    channel.attr(STATUS).set(status);
-    status.addListener(
+  /** The connection is closed if the call fails, or if its next call does not come soon. */
+  private void send(Channel channel, Call call) {
+    call.status.addListener(
         _ -> {
-          // A late answer on this connection would be taken for the next request's.
-          if (!status.isSuccess()) {
+          if (call.status.isSuccess()) {
+            Future<?> expiry = loop.schedule(() -> channel.close(), IDLE_SECONDS, TimeUnit.SECONDS);
+            channel.attr(EXPIRY).set(expiry);
+          } else {
+            // A late answer would be taken for the next request's.
             channel.close();
           }
-          pool.release(channel);
         });
-    channel.writeAndFlush(request).addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
+    Exchanges exchanges = channel.pipeline().get(Exchanges.class);
+    if (exchanges == null) {
+      call.status.tryFailure(new ClosedChannelException());
+    } else {
+      exchanges.send(channel, call.request, call.status);
+    }
   }
 
-  private final class Pipeline extends AbstractChannelPoolHandler {
+  private void free(Channel channel) {
+    if (channel.isActive()) {
+      idle.addLast(channel);
+      startWaiting();
+    }
+  }
+
+  private final class Pipeline extends ChannelInitializer<Channel> {
     @Override
-    public void channelCreated(Channel channel) throws ExecutionException, InterruptedException {
+    protected void initChannel(Channel channel) throws ExecutionException, InterruptedException {
       if (tls != null) {
         channel.pipeline().addLast(tls.get().newHandler(channel.alloc(), url.getHost(), port));
       }
-      channel
-          .pipeline()
-          .addLast(
-              new HttpClientCodec(), new HttpObjectAggregator(MAX_ANSWER_BYTES), new Answers());
-    }
-  }
-
-  private static final class Answers extends SimpleChannelInboundHandler<FullHttpResponse> {
-    @Override
-    protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response) {
-      if (response.decoderResult().isFailure()) {
-        exceptionCaught(context, response.decoderResult().cause());
-      } else if (response.status().code() >= 200) {
-        Promise<Integer> status = context.channel().attr(STATUS).getAndSet(null);
-        // The connection returns to the pool only after this read, so that a second answer in the
-        // same read finds nobody waiting, and closes it.
-        if (status != null) {
-          context.executor().execute(() -> status.trySuccess(response.status().code()));
-        }
-        if (status == null || !HttpUtil.isKeepAlive(response)) {
-          context.close();
-        }
-      }
-    }
-
-    @Override
-    public void channelInactive(ChannelHandlerContext context) {
-      exceptionCaught(context, new IOException("the connection closed"));
-    }
-
-    @Override
-    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      Promise<Integer> status = context.channel().attr(STATUS).getAndSet(null);
-      if (status != null) {
-        status.tryFailure(cause);
-      }
-      context.close();
+      channel.pipeline().addLast(new HttpClientCodec(), new Exchanges(Poster.this::free));
     }
   }
 }

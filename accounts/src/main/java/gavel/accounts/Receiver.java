@@ -25,12 +25,19 @@ import org.slf4j.LoggerFactory;
 /** The bundled accounts system: an HTTP server in front of double-entry books. */
 public final class Receiver implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Receiver.class);
-  private static final int MAX_CONNECTIONS = 16_384;
+
+  /** Twice what one takes with TLS and the longest request, so that all of them fit in the heap. */
+  private static final long HEAP_A_CONNECTION = 256 << 10;
+
+  private static final int MAX_CONNECTIONS =
+      (int) Math.min(16_384, Runtime.getRuntime().maxMemory() / HEAP_A_CONNECTION);
 
   static {
     // The JDK's server takes these only as system properties.
     System.setProperty("sun.net.httpserver.nodelay", "true");
-    System.setProperty("sun.net.httpserver.maxReqTime", "30");
+    System.setProperty("sun.net.httpserver.maxReqTime", "15");
+    System.setProperty("sun.net.httpserver.maxRspTime", "60");
+    System.setProperty("sun.net.httpserver.maxReqHeaderSize", Integer.toString(16 << 10));
     System.setProperty("sun.net.httpserver.maxIdleConnections", Integer.toString(MAX_CONNECTIONS));
     System.setProperty("jdk.httpserver.maxConnections", Integer.toString(MAX_CONNECTIONS));
   }

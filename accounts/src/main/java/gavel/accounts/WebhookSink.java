@@ -35,6 +35,7 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
   private final Semaphore room = new Semaphore(MAX_IN_FLIGHT);
   private final EventLoop loop;
   private final Poster poster;
+  private volatile String lastFailure = "too many calls are open";
   private boolean failing;
   private long nextWarningAt = System.nanoTime();
 
@@ -118,12 +119,18 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
 
   /** Logs once for each outage, and seldom for a receiver that fails only now and then. */
   private Outcome failed(Object cause) {
+    lastFailure = cause instanceof Throwable it && it.getMessage() != null ? it.getMessage() : cause.toString();
     if (!failing && System.nanoTime() - nextWarningAt >= 0) {
       failing = true;
       nextWarningAt = System.nanoTime() + WARNING_GAP.toNanos();
       LOG.atWarn().addKeyValue("cause", cause).log("the accounts system is not taking settlements");
     }
     return Outcome.FAILED;
+  }
+
+  @Override
+  public String lastFailure() {
+    return lastFailure;
   }
 
   /** Attempts that are under way fail. There must be no later ones. */

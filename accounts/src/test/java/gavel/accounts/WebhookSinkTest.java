@@ -155,6 +155,63 @@ class WebhookSinkTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 1000000", "100000, 1"})
+  void aLongAnswerCountsByItsStatus(int headerBytes, int bodyBytes) throws Exception {
+    URI url =
+        serve(
+            exchange -> {
+              exchange.getResponseHeaders().set("X-Long", "x".repeat(headerBytes));
+              exchange.sendResponseHeaders(200, bodyBytes);
+              exchange.getResponseBody().write(new byte[bodyBytes]);
+              exchange.close();
+            });
+    try (var sink = patientSink(url, SECRET)) {
+      assertThat(deliver(sink, 1, 1, sold(1)).get()).isEqualTo(Outcome.BOOKED);
+      assertThat(deliver(sink, 1, 1, sold(2)).get()).isEqualTo(Outcome.BOOKED);
+    }
+  }
+
+  @Test
+  void closesAConnectionThatStaysIdle() throws Exception {
+    try (var listener = new ServerSocket(0, 5, ANY_PORT.getAddress());
+        var sink = patientSink(URI.create("http://127.0.0.1:" + listener.getLocalPort()), SECRET)) {
+      var outcome = deliver(sink, 1, 1, sold(1));
+      try (Socket kept = listener.accept()) {
+        assertThat(kept.getInputStream().read()).isEqualTo('P');
+        kept.getOutputStream().write("HTTP/1.1 204 No Content\r\n\r\n".getBytes(UTF_8));
+        assertThat(outcome.get()).isEqualTo(Outcome.BOOKED);
+        kept.setSoTimeout(50_000);
+        assertThat(kept.getInputStream().readAllBytes()).endsWith('}');
+      }
+    }
+  }
+
+  @Test
+  void aBacklogOfManyShardsWaitsForAConnection() throws Exception {
+    try (var listener = new ServerSocket(0, 1024, ANY_PORT.getAddress());
+        var sink = patientSink(URI.create("http://127.0.0.1:" + listener.getLocalPort()), SECRET)) {
+      List<Socket> busy = new ArrayList<>();
+      for (int number = 1; number <= Poster.MAX_CONNECTIONS; number++) {
+        var _ = deliver(sink, number, 1, sold(number));
+        busy.add(listener.accept());
+      }
+      var last = deliver(sink, 1, 1, sold(0));
+
+      Socket first = busy.getFirst();
+      for (int request = 0; request < 2; request++) {
+        for (int next; (next = first.getInputStream().read()) != '}'; ) {
+          assertThat(next).as("the connection is used again").isNotNegative();
+        }
+        first.getOutputStream().write("HTTP/1.1 204 No Content\r\n\r\n".getBytes(UTF_8));
+      }
+      assertThat(last.get()).isEqualTo(Outcome.BOOKED);
+      for (Socket socket : busy) {
+        socket.close();
+      }
+    }
+  }
+
   private static void assertTimesOut(URI url) throws Exception {
     try (var sink = new WebhookSink(url, List.of(SECRET), List::of, Duration.ofMillis(300))) {
       assertThat(deliver(sink, 1, 1, sold(1)).get()).isEqualTo(Outcome.FAILED);

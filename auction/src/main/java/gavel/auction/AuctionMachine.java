@@ -255,6 +255,10 @@ public final class AuctionMachine implements StateMachine {
     return outbox.pending(afterSequence, max);
   }
 
+  public boolean isDelivered(Settlement settlement) {
+    return outbox.isDelivered(settlement.getSequence());
+  }
+
   /** Whether this is an adjustment to a settlement that is still to be delivered. */
   public boolean awaitsItsSettlement(Settlement pending) {
     if (pending.getAdjusts().isEmpty()) {

@@ -1,5 +1,9 @@
 package gavel.cli;
 
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import gavel.gateway.auth.IdentityProvider;
 import gavel.accounts.Receiver;
 import gavel.accounts.Refused;
 import gavel.gateway.auth.Caller;
@@ -29,13 +33,23 @@ final class AccountsCommand implements Callable<Integer> {
       description = "Where ledgers and staff connect.")
   InetSocketAddress listen;
 
+  @Option(
+      names = "--identity-provider",
+      paramLabel = IdentityProvider.SYNTAX,
+      description = "Also accept staff's tokens from this provider. Give those that gateways have.")
+  List<String> providers = new ArrayList<>();
+
   @Mixin NodeOptions node;
   @Mixin HttpOptions http;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     Secrets secrets = node.secrets();
-    var tokens = new Tokens(secrets.token());
+    var tokens = 
+        new Tokens(
+            secrets.token(),
+            providers.stream().map(IdentityProvider::parse).toList(),
+            InstantSource.system());
     Ports.requireFree(listen);
     return NodeOptions.serve(
         "accounts",

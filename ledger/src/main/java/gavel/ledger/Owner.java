@@ -89,6 +89,11 @@ final class Owner {
     return replica.shard();
   }
 
+  /** Why settlements are not being booked, or "". */
+  String settlementTrouble() {
+    return settler == null ? "" : settler.trouble();
+  }
+
   boolean awaitsWatermarks() {
     return hearing != null && hearing.isUrgent();
   }

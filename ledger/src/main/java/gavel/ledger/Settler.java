@@ -14,14 +14,17 @@ import org.slf4j.LoggerFactory;
 final class Settler {
   private static final Logger LOG = LoggerFactory.getLogger(Settler.class);
 
+  private final AuctionMachine auction;
   private final Replica replica;
   private final Services services;
   private final DeliveryWindow window;
+  private final Troubles troubles = new Troubles();
   private List<Long> booked = new ArrayList<>();
   private boolean confirming;
   private boolean logging;
 
   Settler(AuctionMachine auction, Replica replica, Services services) {
+    this.auction = auction;
     this.replica = replica;
     this.services = services;
     window = new DeliveryWindow(auction::pendingSettlements, auction::awaitsItsSettlement);
@@ -51,19 +54,36 @@ final class Settler {
           (status, _) -> {
             confirming = false;
             if (status == Status.OK) {
-              window.take().forEach(settlement -> deliver(settlement, owner.token()));
+              long time = wallTime();
+              window.take().forEach(settlement -> deliver(settlement, owner.token(), time));
             }
           });
     }
   }
 
-  private void deliver(Settlement settlement, long token) {
+  /** Why settlements are not being booked, or "". */
+  String trouble() {
+    return troubles.describe(auction::isDelivered, services.accounts().lastFailure());
+  }
+
+  /** The median of the voters' clocks. The shard's own time may stay ahead of them for hours. */
+  private long wallTime() {
+    long[] offsets = services.wallClocks().offsets(replica.raft().membership().getVotersList());
+    long time = replica.clock().now();
+    long now = services.loop().millis();
+    int count = offsets.length;
+    return count == 0
+        ? time
+        : Math.clamp(time, now + offsets[(count - 1) / 2], now + offsets[count / 2]);
+  }
+
+  private void deliver(Settlement settlement, long token, long time) {
     services
         .accounts()
         .deliver(
             replica.shard(),
             token,
-            replica.clock().now(),
+            time,
             settlement.toByteString(),
             outcome -> services.loop().execute(() -> delivered(settlement, outcome)));
   }
@@ -71,6 +91,11 @@ final class Settler {
   private void delivered(Settlement settlement, Outcome outcome) {
     long sequence = settlement.getSequence();
     long now = services.loop().millis();
+    if (troubles.note(settlement, outcome) && outcome == Outcome.FENCED) {
+      LOG.atWarn()
+          .addKeyValue("shard", replica.shard())
+          .log("the receiver has seen a higher token for this shard, and takes nothing from it");
+    }
     switch (outcome) {
       case BOOKED -> {
         booked.add(sequence);

@@ -19,9 +19,14 @@ public interface SettlementSink {
   /**
    * Makes one attempt without blocking.
    *
-   * @param time the shard's time in Unix milliseconds, since this machine's clock may be wrong
+   * @param time the time in Unix milliseconds by the shard's voters, since this machine's clock may be wrong
    * @param settlement an auction Settlement
    * @param done called once, on any thread
    */
   void deliver(int shard, long token, long time, ByteString settlement, Consumer<Outcome> done);
+
+  /** Why the last attempt that {@link Outcome#FAILED} did so. Called on any thread. */
+  default String lastFailure() {
+    return "no answer";
+  }
 }

@@ -31,6 +31,15 @@ import org.jspecify.annotations.Nullable;
 public final class LedgerMonitor implements AutoCloseable {
   private static final long PATIENCE_SECONDS = 2;
 
+  static {
+    // Anyone may connect, and each connection takes up to 120 KB of the ledger's heap. The JDK's
+    // server takes its limits only as system properties.
+    System.setProperty("jdk.httpserver.maxConnections", "256");
+    System.setProperty("sun.net.httpserver.maxReqHeaderSize", Integer.toString(16 << 10));
+    System.setProperty("sun.net.httpserver.maxReqTime", "5");
+    System.setProperty("sun.net.httpserver.maxRspTime", "30");
+  }
+
   /** One look at the node. */
   public record Sample(NodeStatus status, boolean ready) {}
 
