@@ -1,15 +1,10 @@
 package gavel.accounts;
 
-import java.nio.channels.ClosedChannelException;
-import java.util.Queue;
-import java.util.Deque;
-import java.util.ArrayDeque;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelFuture;
-import io.netty.util.AttributeKey;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
@@ -21,15 +16,20 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
 import java.net.URI;
+import java.nio.channels.ClosedChannelException;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -106,7 +106,9 @@ final class Poster {
     return request;
   }
 
-  /** The answer's status, or a failure within the timeout, which runs once the call has its turn. */
+  /**
+   * The answer's status, or a failure within the timeout, which runs once the call has its turn.
+   */
   Future<Integer> post(FullHttpRequest request) {
     var call = new Call(request, loop.newPromise());
     waiting.add(call);

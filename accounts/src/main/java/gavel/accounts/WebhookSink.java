@@ -119,7 +119,10 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
 
   /** Logs once for each outage, and seldom for a receiver that fails only now and then. */
   private Outcome failed(Object cause) {
-    lastFailure = cause instanceof Throwable it && it.getMessage() != null ? it.getMessage() : cause.toString();
+    lastFailure =
+        cause instanceof Throwable it && it.getMessage() != null
+            ? it.getMessage()
+            : cause.toString();
     if (!failing && System.nanoTime() - nextWarningAt >= 0) {
       failing = true;
       nextWarningAt = System.nanoTime() + WARNING_GAP.toNanos();

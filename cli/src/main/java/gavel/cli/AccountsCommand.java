@@ -1,18 +1,18 @@
 package gavel.cli;
 
-import java.time.InstantSource;
-import java.util.ArrayList;
-import java.util.List;
-import gavel.gateway.auth.IdentityProvider;
 import gavel.accounts.Receiver;
 import gavel.accounts.Refused;
 import gavel.gateway.auth.Caller;
+import gavel.gateway.auth.IdentityProvider;
 import gavel.gateway.auth.Role;
 import gavel.gateway.auth.Tokens;
 import gavel.gateway.json.Problem;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -45,7 +45,7 @@ final class AccountsCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Secrets secrets = node.secrets();
-    var tokens = 
+    var tokens =
         new Tokens(
             secrets.token(),
             providers.stream().map(IdentityProvider::parse).toList(),

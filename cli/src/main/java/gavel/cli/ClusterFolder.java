@@ -97,9 +97,13 @@ public final class ClusterFolder {
     return path().resolve("data").resolve(node);
   }
 
-  /** Outside the folder, so that copying or restoring the folder leaves it behind. */
+  /**
+   * Outside the folder, so that copying or restoring the folder leaves it behind. It outlives the
+   * folder too, so each user has their own.
+   */
   Path witnessDir(String node) {
-    UUID id = UUID.nameUUIDFromBytes(path().toString().getBytes(StandardCharsets.UTF_8));
+    String name = System.getProperty("user.name") + ":" + path();
+    UUID id = UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8));
     return Path.of("/dev/shm", "gavel-" + id, node);
   }
 

@@ -11,6 +11,7 @@ import java.util.List;
 public final class LocalCluster {
   private final ClusterFolder folder;
   private final NodeProcesses processes;
+  private final List<Node> launched = new ArrayList<>();
   private ClusterFile file;
 
   LocalCluster(ClusterFolder folder, ClusterFile file) {
@@ -65,12 +66,13 @@ public final class LocalCluster {
   }
 
   /** Launches the nodes without waiting for any of them, and returns them with their pids. */
-  List<Node> launch(List<Node> nodes) throws IOException {
+  synchronized List<Node> launch(List<Node> nodes) throws IOException {
+    // An interrupted command must not exit between starting a process and recording it.
+    Runtime.getRuntime().addShutdownHook(new Thread(this::launched));
     // Founding stays out of the options file: a ledger that later loses its disk must not do it.
     List<String> founding =
         file.formed() ? List.of() : List.of("--found", NodeConfig.named(file.nodes(Role.LEDGER)));
     folder.write(file);
-    var launched = new ArrayList<Node>();
     try {
       for (Node node : nodes) {
         Node here = node.in(folder);
@@ -84,7 +86,12 @@ public final class LocalCluster {
     } finally {
       folder.write(file);
     }
-    return launched;
+    return launched();
+  }
+
+  /** The nodes that were launched, once any launch that is under way has ended. */
+  synchronized List<Node> launched() {
+    return List.copyOf(launched);
   }
 
   void markFormed() throws IOException {

@@ -58,8 +58,8 @@ final class NodeConfig {
     add("--lanes", Math.clamp(cores / cluster.gateways().size(), 1, MAX_LANES));
     if (cluster.demo()) {
       text.append("--demo\n");
-      add("--peer", String.join(",", cluster.gateways()));
     }
+    add("--peer", String.join(",", cluster.gateways()));
   }
 
   private static List<Node> seeds(ClusterFile cluster) {

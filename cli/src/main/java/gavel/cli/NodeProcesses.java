@@ -20,8 +20,9 @@ final class NodeProcesses {
 
   // Job control gives the node a process group of its own, out of reach of the terminal's signals.
   // SIGHUP is ignored before the fork, since nohup would leave a moment in which it could kill.
+  // The shell outlasts Ctrl-C, so as to report the pid.
   private static final String DETACH =
-      "log=$1; shift; trap '' HUP; set -m; \"$@\" >>\"$log\" 2>&1 </dev/null & echo $!";
+      "log=$1; shift; trap '' HUP; trap : INT; set -m; \"$@\" >>\"$log\" 2>&1 </dev/null & echo $!";
 
   private final ClusterFolder folder;
 
@@ -51,9 +52,14 @@ final class NodeProcesses {
 
   /** Waits until the launcher has become the node's JVM. */
   void awaitLaunched(Node node) throws InterruptedException {
+    awaitLauncher(node);
+    requireRunning(node);
+  }
+
+  /** Until the launcher has become a JVM or has ended, {@link #stop} may overlook it. */
+  void awaitLauncher(Node node) throws InterruptedException {
     // A process has no command line for a moment while it changes program, so that is read last.
     Poll.until(LONGEST_LAUNCH, () -> withPid(node).isEmpty() || (isJvm(node) && isRunning(node)));
-    requireRunning(node);
   }
 
   private static boolean isJvm(Node node) {

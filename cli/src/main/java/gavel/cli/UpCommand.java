@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -28,6 +29,8 @@ final class UpCommand implements Callable<Integer> {
 
   /** What to stop if this command is interrupted or fails. */
   private volatile List<Node> owned = List.of();
+
+  private volatile @Nullable LocalCluster launching;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -59,6 +62,13 @@ final class UpCommand implements Callable<Integer> {
   private ClusterFile start(NodeProcesses processes) throws IOException, InterruptedException {
     ClusterFile existing = folder.exists() ? folder.read() : null;
     ClusterFile planned = plan.applyTo(folder, existing);
+    if (existing != null
+        && existing.demo() != planned.demo()
+        && existing.nodes(Role.GATEWAY).stream().anyMatch(processes::isRunning)) {
+      throw new Failure(
+          "the running gateways would go on signing guests in; before --no-demo, run: "
+              + folder.command("down"));
+    }
     if (existing == null && !Files.exists(folder.secretsFile())) {
       Secrets.generate(folder.secretsFile());
     }
@@ -72,10 +82,12 @@ final class UpCommand implements Callable<Integer> {
     }
     LocalCluster.requireFreePorts(stopped);
     boolean isNew = !planned.formed();
+    launching = cluster;
     owned = cluster.launch(stopped);
     for (Node node : owned) {
       processes.awaitLaunched(node);
     }
+    launching = null;
 
     try (var readiness = new Readiness(folder, owned)) {
       await(processes, "the ledgers to serve", readiness::ledgersServe);
@@ -111,6 +123,13 @@ final class UpCommand implements Callable<Integer> {
 
   private void stopOwned(NodeProcesses processes) {
     try {
+      LocalCluster cluster = launching;
+      if (cluster != null) {
+        owned = cluster.launched();
+        for (Node node : owned) {
+          processes.awaitLauncher(node);
+        }
+      }
       processes.stop(owned);
     } catch (IOException | InterruptedException e) {
       System.err.println("gavel: could not stop the nodes: " + e.getMessage());

@@ -19,7 +19,8 @@ public interface SettlementSink {
   /**
    * Makes one attempt without blocking.
    *
-   * @param time the time in Unix milliseconds by the shard's voters, since this machine's clock may be wrong
+   * @param time the time in Unix milliseconds by the shard's voters, since this machine's clock may
+   *     be wrong
    * @param settlement an auction Settlement
    * @param done called once, on any thread
    */
