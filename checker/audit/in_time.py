@@ -10,12 +10,11 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from .clerk import CLERK
-from .lost_time import LONG_MS, SLACK_MS, extensions
+from .lost_time import LONG_MS, SLACK_MS
 from .record import Attempt, SaleRecord, millis
 
 MARGIN_MS = 100
 PROMPT_S = 1.0
-MOST_SHORT_GAPS = 3
 
 
 class Frozen(NamedTuple):
@@ -91,15 +90,9 @@ def _read_in_time(bid: Refused, copy: Attempt) -> bool:
 
 
 def bids_in_time_are_heard(record: SaleRecord, frozen: list[Frozen]) -> Iterator[str]:
-    moves = extensions(record)
-    spent = {
-        lot
-        for lot in record.lots
-        if sum(move.short_gaps for move in moves if move.lot == lot) >= MOST_SHORT_GAPS
-    }
     for bid in _refused(record, frozen):
         copy = next((copy for copy in bid.working if _read_in_time(bid, copy)), None)
-        if copy and copy.lot not in spent:
+        if copy:
             early = (bid.end - copy.sent) * 1000
             yield f"a bid sent {early:.0f} ms before the end was refused as closed: {copy}"
 

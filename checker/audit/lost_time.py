@@ -39,11 +39,6 @@ class Move(NamedTuple):
     unaided: int
     versions: int  # Those that the second event did not make.
 
-    @property
-    def short_gaps(self) -> int:
-        """How many may be behind it. Each makes a version, and moves the end by under 4 s."""
-        return self.versions if self.new - self.old < 2 * LONG_MS * self.versions else 0
-
 
 def silences(record: SaleRecord, *unheard: str) -> list[Silence]:
     """Events of the `unheard` types do not end one."""

@@ -96,11 +96,11 @@ class InTime(unittest.TestCase):
     def test_a_clock_that_jumped_ahead(self) -> None:
         self.assertFalse(self.accused(closed(0.5, done=0.51)))
 
-    def test_only_a_fourth_short_gap_may_close_a_lot(self) -> None:
-        for gaps, moved, accused in (2, 6, True), (3, 6, False), (3, 60, True):
+    def test_no_number_of_gaps_excuses_a_refusal(self) -> None:
+        for gaps, moved in (2, 6), (3, 6), (3, 60):
             for event in self.history[3:]:
                 event.update(version=4 + gaps, ends_at=rfc3339(T + 1 + moved))
-            self.assertEqual(accused, self.accused(closed(0.7, 0.7)))
+            self.assertTrue(self.accused(closed(0.7, 0.7)))
 
     def test_every_copy_gets_the_same_time_of_reading(self) -> None:
         self.record.attempts[2:] = closed(1.19, 1.2), closed(2, 2, 2.01)

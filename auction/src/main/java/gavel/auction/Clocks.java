@@ -58,6 +58,11 @@ final class Clocks {
     }
   }
 
+  /** Whether one of the sale's running lots ends after the first time, and by the second. */
+  boolean hasEndBetween(Sale sale, long after, long by) {
+    return after < by && ends.first(sale, after, by + 1, false) <= by;
+  }
+
   /** Returns how far the lots move. */
   long resume(Sale sale) {
     long from = sale.state.getPausedAt();

@@ -22,6 +22,7 @@ final class Commands {
   private final Installer installer;
   private final Clerk clerk;
   private final Corrections corrections;
+  private final OpenEnds openEnds;
 
   Commands(
       Books books,
@@ -38,6 +39,7 @@ final class Commands {
     var bidding = new Bidding(books);
     onlineBids = new OnlineBids(books, bidding, registry);
     sales = new Sales(books);
+    openEnds = new OpenEnds(books);
     this.catalogue = catalogue;
     this.installer = installer;
     staging = new Staging(books, catalogue, registry);
@@ -61,7 +63,7 @@ final class Commands {
           .toByteString();
     }
     if (!command.hasBid()) {
-      return once(sale, command);
+      return once(sale, command, readAt);
     }
     installer.prepareForBid(sale, command.getBid().getLot(), command.getActor().getSubject());
     if (sale.isInstalling() && !books.shard.hasFirstRules()) {
@@ -119,7 +121,7 @@ final class Commands {
   }
 
   /** Refusals are remembered too, or a late copy could succeed after its sender gave up. */
-  private ByteString once(Sale sale, Command command) {
+  private ByteString once(Sale sale, Command command, long readAt) {
     boolean dryList = command.getPutLots().getDryRun() || command.getPutBidders().getDryRun();
     boolean dryRun = dryList || Staging.isDryRun(command.getImportStep());
     CommandRecord known = dryRun ? null : books.records.find(key(command), CommandRecord.parser());
@@ -130,6 +132,9 @@ final class Commands {
     }
     if (sale.isInstalling() || (command.hasImportStep() && staging.mustWait(sale, command))) {
       return ImportSteps.WAIT;
+    }
+    if (openEnds.holdUp(sale, command, readAt)) {
+      return OnlineBids.UNDECIDED;
     }
     if (dryList) {
       return run(sale, command).toByteString();

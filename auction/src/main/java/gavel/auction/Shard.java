@@ -138,7 +138,8 @@ final class Shard {
             && last.getTo() - last.getSince() < LONG_GAP_MS
             && previousStamp - last.getTo() < FLEETING_OWNER_MS;
     long since = runsOn ? Math.min(last.getSince(), previousHeard) : previousHeard;
-    state.setLastGap(Outage.newBuilder().setFrom(previousHeard).setTo(now()).setSince(since));
+    var gap = Outage.newBuilder().setFrom(previousHeard).setTo(now()).setSince(since);
+    state.setLastGap(gap.setUnlimited(hasThirdRules()));
     recordGap(state.getLastGap());
   }
 

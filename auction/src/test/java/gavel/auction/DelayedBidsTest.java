@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.Event;
+import gavel.protocol.auction.LowerReserve;
 import gavel.protocol.auction.Pause;
 import gavel.protocol.auction.Result;
 import gavel.protocol.disk.Batch;
@@ -90,9 +91,9 @@ class DelayedBidsTest {
   }
 
   @Test
-  void aPauseCatchesALotWhoseEndWasNotFinal() {
+  void aPauseThatCameBeforeAnEndCatchesTheLot() {
     var pause = room.staff().setPause(Pause.getDefaultInstance());
-    apply(END + 100, HEARD, pause.build().toByteString(), END);
+    apply(END + 100, HEARD, pause.build().toByteString(), END - 1);
     room.runUntil(END + 10 * SECOND);
     room.resume();
 
@@ -100,18 +101,43 @@ class DelayedBidsTest {
   }
 
   @Test
-  void aGapInWhichBidsWereTurnedAwayExtendsALotThatHasHadItsThree() {
-    for (int gap = 0; gap < 4; gap++) {
+  void everyFailoverGivesTimeBackHoweverManyCameBefore() {
+    for (int gap = 0; gap < 5; gap++) {
       room.tickUntil(room.end("1") - 500);
       room.failOver(300);
+      assertThat(room.end("1")).isEqualTo(room.now + 2 * SECOND);
     }
-    long end = room.end("1");
-    assertThat(end).isEqualTo(room.now + 200);
+  }
 
-    room.entry(AuctionMachine.gap(room.now, room.now, false));
-    assertThat(room.end("1")).isEqualTo(end);
+  @Test
+  void aLimitedGapThatAnEarlierReleaseLoggedExtendsALotOnlyThreeTimes() {
+    for (int gap = 0; gap < 4; gap++) {
+      room.tickUntil(room.end("1") - 500);
+      room.entry(AuctionMachine.gap(room.now, room.now, false));
+    }
+    assertThat(room.end("1")).isEqualTo(room.now + 500);
+
     room.entry(AuctionMachine.gap(room.now, room.now, true));
     assertThat(room.end("1")).isEqualTo(room.now + 2 * SECOND);
+  }
+
+  @Test
+  void staffAreToldThatALotHasClosedOnlyOnceItsEndIsFinal() {
+    var lower = LowerReserve.newBuilder().setLot("1");
+    ByteString command = room.staff().setLowerReserve(lower).build().toByteString();
+    assertThat(AuctionMachine.isUndecided(apply(END + 100, HEARD, command, END + 100))).isTrue();
+    assertThat(code(parse(apply(END + 200, END, command, END + 100)))).isEqualTo("closed");
+  }
+
+  @Test
+  void aPauseThatCameAfterAnEndWaitsUntilThatIsFinal() {
+    ByteString pause = room.staff().setPause(Pause.getDefaultInstance()).build().toByteString();
+    assertThat(AuctionMachine.isUndecided(apply(END + 100, HEARD, pause, END + 100))).isTrue();
+    assertThat(parse(apply(END + 200, END, pause, END + 100)).hasSale()).isTrue();
+    room.runUntil(END + 10 * SECOND);
+    room.resume();
+
+    assertThat(room.end("1")).isEqualTo(END);
   }
 
   @Test

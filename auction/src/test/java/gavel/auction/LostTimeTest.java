@@ -120,7 +120,7 @@ class LostTimeTest {
   }
 
   @Test
-  void onlyThreeFailoversExtendALot() {
+  void aFourthFailoverExtendsALotLikeTheFirst() {
     room.tickUntil(at("19:59:59"));
     List<Long> ends = new ArrayList<>();
     for (int failover = 0; failover < 4; failover++) {
@@ -130,7 +130,7 @@ class LostTimeTest {
     }
     assertThat(ends)
         .containsExactly(
-            at("20:00:01.500"), at("20:00:02.500"), at("20:00:03.500"), at("20:00:03.500"));
+            at("20:00:01.500"), at("20:00:02.500"), at("20:00:03.500"), at("20:00:04.500"));
   }
 
   @Test

@@ -25,7 +25,6 @@ final class Twin {
     long maximum;
     long bids;
     long version = 1;
-    int holds;
     String leader = "";
     String consignor = "";
     LotStatus status = LotStatus.OPEN;
@@ -223,9 +222,8 @@ final class Twin {
     long grace = Math.min(length, 120_000);
     if (length < 2_000) {
       for (Item lot : runningAt(from)) {
-        if (lot.end < to + 2_000 && lot.holds < 3) {
+        if (lot.end < to + 2_000) {
           lot.end = to + 2_000;
-          lot.holds++;
           lot.version++;
         }
       }

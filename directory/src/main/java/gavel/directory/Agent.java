@@ -255,6 +255,11 @@ public final class Agent {
     return node == null ? null : node.getAddress();
   }
 
+  /** Every ledger node in this node's copy of the directory. */
+  public List<Node> nodes() {
+    return copy.nodes().stream().map(AddressBook::node).toList();
+  }
+
   public @Nullable Node node(String name) {
     return book.node(name);
   }

@@ -33,6 +33,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Callable;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -47,6 +48,7 @@ public final class Gateway implements AutoCloseable {
 
   private static final int TURNS_A_ROUND = 4;
   private static final int BACKLOG = 16_384;
+  private static final Duration LONGEST_LINKING = Duration.ofSeconds(3);
   private static final Duration SHED_GAP = Duration.ofMillis(5);
   private static final Duration LONGEST_SHED = Duration.ofSeconds(15);
 
@@ -100,6 +102,7 @@ public final class Gateway implements AutoCloseable {
       }
       lanes.put(executor, lane.getNow());
     }
+    awaitLinks();
     ChannelFuture bound = bootstrap().bind(config.listen()).awaitUninterruptibly();
     if (!bound.isSuccess()) {
       release();
@@ -124,6 +127,19 @@ public final class Gateway implements AutoCloseable {
       Thread.ofPlatform().name("warm-up").daemon().start(gateway::warmUp);
     }
     return gateway;
+  }
+
+  /** An owner waits only for lanes that it knows of, so no bid is read before they have met. */
+  private void awaitLinks() {
+    long deadline = System.nanoTime() + LONGEST_LINKING.toNanos();
+    lanes.forEach(
+        (executor, lane) -> {
+          Callable<Boolean> linking = lane.api().router()::isLinking;
+          while (executor.submit(linking).syncUninterruptibly().getNow()
+              && System.nanoTime() - deadline < 0) {
+            LockSupport.parkNanos(5_000_000);
+          }
+        });
   }
 
   private void warmUp() {
@@ -193,6 +209,11 @@ public final class Gateway implements AutoCloseable {
   }
 
   private void admit(SocketChannel channel) {
+    Lane lane = Objects.requireNonNull(lanes.get(channel.eventLoop()));
+    if (lane.isStandingDown()) {
+      channel.close();
+      return;
+    }
     connections.incrementAndGet();
     boolean admitted = places.tryAcquire();
     channel
@@ -207,7 +228,6 @@ public final class Gateway implements AutoCloseable {
     if (tls != null) {
       channel.pipeline().addLast("tls", tls.get().newHandler(channel.alloc()));
     }
-    Lane lane = Objects.requireNonNull(lanes.get(channel.eventLoop()));
     channel
         .pipeline()
         .addLast("codec", new HttpServerCodec(new HttpDecoderConfig().setMaxHeaderSize(16 << 10)))

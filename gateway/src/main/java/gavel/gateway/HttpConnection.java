@@ -3,6 +3,7 @@ package gavel.gateway;
 import gavel.gateway.api.Api;
 import gavel.gateway.json.Problem;
 import gavel.gateway.stream.Faults;
+import gavel.routing.Intake;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -47,15 +48,26 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private static final Set<String> CHECKS = Set.of("/healthz", "/readyz", "/metrics");
 
+  /** A part that waits its turn. The last part of a bid keeps the bid's date. */
+  private record Early(HttpObject part, Intake.@Nullable Hold bid) {
+    void drop() {
+      ReferenceCountUtil.release(part);
+      if (bid != null) {
+        bid.release();
+      }
+    }
+  }
+
   private final Lane lane;
   private final SocketChannel channel;
   private final boolean admitted;
-  private final ArrayDeque<HttpObject> early = new ArrayDeque<>(1);
+  private final ArrayDeque<Early> early = new ArrayDeque<>(1);
 
   private @Nullable HttpRequest head;
   private ByteBuf body = Unpooled.EMPTY_BUFFER;
   private int heldBytes;
   private boolean answering;
+  private boolean earlyBid;
   private boolean closing;
   private boolean lastRequest;
   private long usedAt;
@@ -80,7 +92,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     closing = true;
     hold(0);
     cancelDeadline();
-    early.forEach(ReferenceCountUtil::release);
+    early.forEach(Early::drop);
     early.clear();
   }
 
@@ -89,7 +101,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (closing || !(message instanceof HttpObject part)) {
       ReferenceCountUtil.release(message);
     } else if (answering) {
-      early.add(part);
+      if (part instanceof HttpRequest request) {
+        earlyBid = lane.api().isBiddersBid(request);
+      }
+      boolean endsBid = earlyBid && part instanceof LastHttpContent;
+      early.add(new Early(part, endsBid ? lane.api().router().intake().hold() : null));
       channel.config().setAutoRead(false);
       if (early.size() > MAX_EARLY_PARTS) {
         closing = true;
@@ -144,7 +160,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void begin(HttpRequest request) {
-    if (!admitted && !isCheck(request)) {
+    if (!admitted && !isCheck(request) && !isSmallBid(request)) {
       throw new Problem(503, "overloaded", "this gateway has no room for another connection");
     }
     lane.api().requireFit(request, HttpUtil.getContentLength(request, 0L));
@@ -161,6 +177,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     return CHECKS.contains(new QueryStringDecoder(request.uri()).rawPath())
         && HttpUtil.getContentLength(request, 0L) == 0
         && !HttpUtil.isTransferEncodingChunked(request);
+  }
+
+  /** It takes one of these too, since no owner would hear of the refusal and give time back. */
+  private static boolean isSmallBid(HttpRequest request) {
+    return Api.isBid(request) && HttpUtil.getContentLength(request, 0L) <= SMALL_BYTES;
   }
 
   private void gather(HttpRequest request, HttpContent content) {
@@ -248,7 +269,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private void resume() {
     answering = false;
     while (!answering && !early.isEmpty()) {
-      take(early.remove());
+      Early next = early.remove();
+      if (next.bid() == null) {
+        take(next.part());
+      } else {
+        next.bid().resume(() -> take(next.part()));
+      }
     }
     if (early.isEmpty()) {
       channel.config().setAutoRead(true);

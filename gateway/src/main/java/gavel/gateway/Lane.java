@@ -32,6 +32,7 @@ final class Lane {
     this.streams = streams;
     this.metrics = metrics;
     rates = new RequestRates(limits.requestsPerSecond(), api.tokens());
+    api.router().onStandDown(() -> sendAway(0));
   }
 
   Api.Lane api() {
@@ -51,8 +52,8 @@ final class Lane {
   void handle(SocketChannel channel, FullHttpRequest request, Consumer<FullHttpResponse> reply) {
     switch (new QueryStringDecoder(request.uri()).rawPath()) {
       case Streams.PATH -> {
-        if (stopping) {
-          throw new Problem(503, "overloaded", "this gateway is stopping; use another");
+        if (api.router().isLeaving()) {
+          throw new Problem(503, "overloaded", "this gateway takes no new streams; use another");
         }
         streams.upgrade(channel, request);
       }
@@ -92,6 +93,16 @@ final class Lane {
 
   void shed(long overNanos) {
     stopping = true;
+    api.router().leaving();
+    sendAway(overNanos);
+  }
+
+  /** Whether it must close new connections unread, so that their clients try another lane. */
+  boolean isStandingDown() {
+    return !stopping && api.router().isLeaving();
+  }
+
+  private void sendAway(long overNanos) {
     List.copyOf(connections).forEach(HttpConnection::finish);
     streams.shed(overNanos);
   }

@@ -9,6 +9,7 @@ import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.crypto.ECDSASigner;
 import com.nimbusds.jose.jwk.Curve;
+import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
@@ -270,9 +271,92 @@ class GatewayTest extends GatewayFixture {
     stream.send(bid("1", 20));
     expect(stream, "receipt 1 v2");
     stream.send(auth(renewed.serialize()), bid("1", 30));
-    expect(stream, "keys_unavailable", "keys_unavailable 1");
+    expect(stream, "keys_unavailable");
+    expectNothing(stream);
+    time.passForRequests(Duration.ofSeconds(3));
+    expect(stream, "keys_unavailable 1");
     owner.change(ScriptedOwner.lot("1", 3).setLeader("b"));
     expect(stream, "outbid 1 v3");
+  }
+
+  @Test
+  void bidsWaitForTheKeysThatCanCheckTheirToken() throws Exception {
+    var keys = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"));
+    opened.add(keys);
+    var provider = IdentityProvider.parse("h,i,a,http://127.0.0.1:" + keys.getLocalPort());
+    restart(config(ANY_PORT, null, false, provider));
+    var key = new ECKeyGenerator(Curve.P_256).generate();
+    var claims = new JWTClaimsSet.Builder().issuer("i").audience("a").subject("a");
+    claims.claim("exp", time.now().getEpochSecond() + 3600);
+    var token = new SignedJWT(new JWSHeader(JWSAlgorithm.ES256), claims.build());
+    token.sign(new ECDSASigner(key));
+
+    Socket http = socket();
+    String request = httpBid("a").replaceFirst("Bearer .*", "Bearer " + token.serialize());
+    http.getOutputStream().write((request + LAST).getBytes(UTF_8));
+    BlockingStream stream = stream();
+    stream.send(auth(token.serialize()), bid("2", 30));
+    expect(stream, "keys_unavailable");
+    expectNothing(stream);
+    try (Socket fetch = keys.accept()) {
+      String answer = "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n" + new JWKSet(key);
+      fetch.getOutputStream().write(answer.getBytes(UTF_8));
+      fetch.shutdownOutput();
+      expect(stream, "receipt 2 v2");
+    }
+    assertThat(statuses(new String(http.getInputStream().readAllBytes(), UTF_8)))
+        .containsExactly("201", "200");
+  }
+
+  @Test
+  void aFullGatewayTakesOneBidOnEachNewConnection() throws IOException {
+    restart(1, Limits.DEFAULT.withCapacity(1, 99, 99));
+    watching(stream(), "1");
+    assertThat(statuses(exchange(httpBid("a").repeat(2)))).containsExactly("201");
+  }
+
+  @Test
+  void aPipelinedBidIsDatedWhenItWasRead() throws Exception {
+    watching(stream(), "1");
+    owner.hold();
+    Socket socket = socket();
+    socket.getOutputStream().write((httpBid("a") + httpBid("b") + LAST).getBytes(UTF_8));
+    owner.heldRequests.acquire();
+    time.passForRequests(Duration.ofMillis(400));
+    owner.resume();
+
+    assertThat(statuses(new String(socket.getInputStream().readAllBytes(), UTF_8))).hasSize(3);
+    assertThat(owner.readTimes).hasSize(2);
+    assertThat(owner.readTimes.getLast()).isEqualTo(owner.readTimes.getFirst());
+  }
+
+  @Test
+  void aDrainingStreamAnswersEveryBidThatItReads() throws Exception {
+    BlockingStream bidder = bidder("a");
+    owner.hold();
+    bidder.send(bid("1", 20));
+    owner.heldRequests.acquire();
+    Thread stopping = Thread.ofVirtual().start(gateway::close);
+    expect(bidder, "reconnect");
+    time.passForStreams(Duration.ofSeconds(5));
+    bidder.send(bid("1", 30));
+    owner.heldRequests.acquire();
+    owner.resume();
+
+    expect(bidder, "receipt 1 v2", "receipt 1 v3", "close 1012");
+    bidder.close();
+    stopping.join();
+  }
+
+  @Test
+  void aLaneThatMustStandDownSendsItsClientsAwayForAMinute() throws IOException {
+    BlockingStream watcher = watching(stream(), "1");
+    owner.standDown();
+    expect(watcher, "close 1012");
+    assertThat(socket().getInputStream().read()).isEqualTo(-1);
+
+    time.passForRequests(Duration.ofMinutes(1));
+    assertThat(statuses(exchange(LAST))).containsExactly("200");
   }
 
   @Test

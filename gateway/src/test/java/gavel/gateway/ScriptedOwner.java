@@ -11,6 +11,8 @@ import io.netty.util.concurrent.Ticker;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +27,11 @@ final class ScriptedOwner extends StandInOwner {
   /** A permit for each lane that has said that it is stopping. */
   final Semaphore farewells = new Semaphore(0);
 
+  /** When each bid says that it was read. */
+  final List<Long> readTimes = new CopyOnWriteArrayList<>();
+
   private final List<Runnable> held = new ArrayList<>();
+  private @Nullable Link lastHeard;
   private boolean holding;
   private boolean quiet;
   private boolean publishing = true;
@@ -40,6 +46,10 @@ final class ScriptedOwner extends StandInOwner {
     if (message.getWatermark().getStopping()) {
       farewells.release();
     }
+    if (message.getRequest().hasReadAt()) {
+      readTimes.add(message.getRequest().getReadAt());
+    }
+    lastHeard = link;
     super.received(link, message);
   }
 
@@ -73,6 +83,11 @@ final class ScriptedOwner extends StandInOwner {
 
   void withholdUpdates() {
     run(() -> publishing = false);
+  }
+
+  void standDown() {
+    var order = Message.newBuilder().setStandDown(true).build();
+    run(() -> Objects.requireNonNull(lastHeard).send(order));
   }
 
   void hold() {

@@ -32,6 +32,9 @@ final class Call {
   /** Whether it is a command that must not lose by being delayed. */
   boolean isBid;
 
+  /** For a bid, when it reached the lane. */
+  Reading reading = Reading.NONE;
+
   long serial;
   long madeAt;
   boolean finished;

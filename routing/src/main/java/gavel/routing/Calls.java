@@ -234,13 +234,17 @@ final class Calls implements Locator.Listener {
 
   private void fail(Call call, Failure ifUnrecorded) {
     remove(call);
-    turnedAway(call, call.shard);
+    if (ifUnrecorded != Failure.NO_SUCH_SALE) {
+      turnedAway(call, call.shard);
+    }
     call.end(new Outcome.Failed<>(call.inDoubt() ? Failure.OUTCOME_UNKNOWN : ifUnrecorded));
   }
 
   private void turnedAway(Call call, @Nullable Shard shard) {
     if (call.isBid && shard != null) {
       shard.turnedAwayAt = loop.millis();
+    } else if (call.isBid) {
+      watermarks.turnedAway(call.sale);
     }
   }
 

@@ -3,19 +3,22 @@ package gavel.routing;
 import gavel.ports.Link;
 import gavel.ports.Loop;
 import gavel.ports.Network;
+import gavel.ports.RelayedLink;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Node;
+import gavel.protocol.wire.Relayed;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps links open to the seeds, and to whichever other ledger nodes are wanted. */
+/**
+ * Keeps links open to the seeds and to every ledger node that they name, since an owner waits only
+ * for lanes that it knows of. A node that stays silent is also tried by way of the others.
+ */
 final class Ledgers {
   /** Enough nodes to outlive one and to outvote its clock. */
   private static final int ENOUGH = 3;
@@ -32,23 +35,30 @@ final class Ledgers {
   /** TCP would take a second to repeat a lost request for a connection. */
   private static final long DIAL_AFRESH_MILLIS = 600;
 
+  /** By now a second link has had its chance. An owner gives a lane up after 1.5 s. */
+  private static final long RELAY_MILLIS = 1000;
+
   private final Loop loop;
   private final Network network;
   private final List<String> seeds;
   private final BiConsumer<Link, Message> onMessage;
   private final Consumer<Link> onClosed;
   private final Map<String, Ledger> byAddress = new LinkedHashMap<>();
-  private final Set<Link> spare = new HashSet<>();
+  private final Map<Long, RelayedLink> relayed = new LinkedHashMap<>();
+  private long lastRelayed;
   private int turn;
 
   Ledgers(
       Loop loop,
       Network network,
+      long lane,
       List<String> seeds,
       BiConsumer<Link, Message> onMessage,
       Consumer<Link> onClosed) {
     this.loop = loop;
     this.network = network;
+    // Other lanes' numbers lie far off.
+    lastRelayed = Long.reverse(lane) ^ lane;
     this.seeds = List.copyOf(seeds);
     this.onMessage = onMessage;
     this.onClosed = onClosed;
@@ -61,7 +71,9 @@ final class Ledgers {
   /** Links to these nodes, until a minute passes in which nobody wants them. */
   void want(List<Node> nodes) {
     for (Node node : nodes) {
-      want(node.getAddress());
+      if (!node.getAddress().isEmpty()) {
+        want(node.getAddress()).name = node.getName();
+      }
     }
   }
 
@@ -102,21 +114,20 @@ final class Ledgers {
         ledger.second = network.dial(ledger.address, ledger);
         ledger.secondDueAt = now + DIAL_AFRESH_MILLIS;
       }
+      if (now > ledger.relayDueAt) {
+        ledger.relay();
+      }
     }
   }
 
-  /** Whether {@link #prune} may soon close this link. */
-  boolean isSpare(Link link) {
-    return spare.contains(link);
+  boolean isLinking() {
+    return byAddress.isEmpty() || byAddress.values().stream().anyMatch(ledger -> !ledger.tried);
   }
 
   /** Lets go of nodes that nobody wants, unless they are among the last that answer. */
   void prune() {
-    spare.clear();
+    List.copyOf(byAddress.values()).forEach(ledger -> want(ledger.roster));
     for (Ledger ledger : List.copyOf(byAddress.values())) {
-      if (ledger.link != null && ledger.isUnwantedFor(LINGER_MILLIS / 2)) {
-        spare.add(ledger.link);
-      }
       if (ledger.isUnwantedFor(LINGER_MILLIS)
           && responsive().stream().filter(link -> !link.equals(ledger.link)).count() >= ENOUGH) {
         ledger.drop();
@@ -124,10 +135,7 @@ final class Ledgers {
     }
   }
 
-  private void want(String address) {
-    if (address.isEmpty()) {
-      return;
-    }
+  private Ledger want(String address) {
     Ledger ledger = byAddress.get(address);
     if (ledger == null) {
       ledger = new Ledger(address);
@@ -135,19 +143,30 @@ final class Ledgers {
       ledger.dial();
     }
     ledger.wantedAt = loop.millis();
+    return ledger;
   }
 
   private final class Ledger implements Link.Listener {
     final String address;
+    String name = "";
     @Nullable Link link;
+
+    /** The cluster's nodes, as this one last named them on its present link. */
+    List<Node> roster = List.of();
 
     /** An attempt to replace {@link #link} while that is silent. */
     @Nullable Link second;
 
+    /** Another, by way of a node that answers. */
+    @Nullable Link detour;
+
+    int detours;
+    long relayDueAt = loop.millis() + RELAY_MILLIS;
     long wantedAt;
     long secondDueAt;
     long beatAt = Long.MIN_VALUE;
     boolean everHeard;
+    boolean tried;
     boolean dropped;
 
     Ledger(String address) {
@@ -163,7 +182,7 @@ final class Ledgers {
     }
 
     void dial() {
-      if (!dropped) {
+      if (!dropped && link == null) {
         link = network.dial(address, this);
         secondDueAt = loop.millis() + DIAL_AFRESH_MILLIS;
       }
@@ -173,8 +192,36 @@ final class Ledgers {
       dropped = true;
       byAddress.remove(address);
       closeSecond();
+      closeDetour();
       if (link != null) {
         link.close();
+      }
+    }
+
+    /** Tries each other node twice, since the first try may only make it dial this one. */
+    void relay() {
+      relayDueAt = loop.millis() + DIAL_AFRESH_MILLIS;
+      closeDetour();
+      List<Link> answering = responsive();
+      List<Link> carriers = answering.stream().filter(l -> !(l instanceof RelayedLink)).toList();
+      if (name.isEmpty()
+          || carriers.isEmpty()
+          || answering.stream().anyMatch(other -> other.peer().equals(name))) {
+        return;
+      }
+      var heading = Relayed.newBuilder().setLink(++lastRelayed);
+      heading.getNodeBuilder().setName(name).setAddress(address);
+      Link carrier = carriers.get(Math.floorMod(detours++ / 2, carriers.size()));
+      var attempt = new RelayedLink(loop, carrier, heading.build(), this);
+      relayed.put(heading.getLink(), attempt);
+      attempt.send(Message.getDefaultInstance());
+      detour = attempt;
+    }
+
+    void closeDetour() {
+      if (detour != null) {
+        detour.close();
+        detour = null;
       }
     }
 
@@ -192,29 +239,58 @@ final class Ledgers {
 
     @Override
     public void received(Link from, Message message) {
-      if (link != null && from.equals(second)) {
-        // The silent link takes the loser's place, and is closed below.
-        second = link;
-        link = from;
-        onClosed.accept(second);
+      if (!from.equals(link)) {
+        adopt(from);
       }
-      closeSecond();
       long now = loop.millis();
-      secondDueAt = now + SECOND_LINK_MILLIS;
+      closeDetour();
+      relayDueAt = now + RELAY_MILLIS;
+      // A link that is relayed gives way to a direct one as soon as that can be had.
+      if (!(from instanceof RelayedLink)) {
+        closeSecond();
+        secondDueAt = now + SECOND_LINK_MILLIS;
+      }
       if (message.hasBeat()) {
         beatAt = now;
         everHeard = true;
+        tried = true;
       }
-      onMessage.accept(from, message);
+      if (message.hasRoster()) {
+        roster = message.getRoster().getNodesList();
+        want(roster);
+      } else if (message.hasRelayed()) {
+        RelayedLink inner = relayed.get(message.getRelayed().getLink());
+        if (inner != null) {
+          inner.received(message.getRelayed());
+        }
+      } else {
+        onMessage.accept(from, message);
+      }
+    }
+
+    /** Puts an attempt that has spoken in the place of the link. */
+    private void adopt(Link attempt) {
+      Link old = link;
+      link = attempt;
+      second = attempt.equals(second) ? null : second;
+      detour = attempt.equals(detour) ? null : detour;
+      if (old != null) {
+        onClosed.accept(old);
+        old.close();
+      }
     }
 
     @Override
     public void closed(Link closed) {
+      relayed.values().removeIf(closed::equals);
+      relayed.values().stream().filter(inner -> inner.isCarriedBy(closed)).forEach(Link::close);
       if (!closed.equals(link)) {
         return;
       }
       loop.schedule(worked() ? 0 : REDIAL_MILLIS * 1_000_000, this::dial);
       link = null;
+      tried = true;
+      roster = List.of();
       beatAt = Long.MIN_VALUE;
       closeSecond();
       onClosed.accept(closed);

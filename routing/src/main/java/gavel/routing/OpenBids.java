@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** Bids that have no outcome yet. One that has finished is dropped when it becomes the oldest. */
 final class OpenBids {
   private final PriorityQueue<Call> calls =
-      new PriorityQueue<>(Comparator.comparingLong(call -> call.serial));
+      new PriorityQueue<>(Comparator.comparingLong(call -> call.reading.from()));
 
   void add(Call bid) {
     oldest(_ -> false);

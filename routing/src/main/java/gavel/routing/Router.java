@@ -21,6 +21,10 @@ public final class Router {
   private static final long TICK_MILLIS = 50;
   private static final long SWEEP_MILLIS = 500;
 
+  /** Long enough for the lots that a lane has held open to close. */
+  private static final long STAND_DOWN_MILLIS = 60_000;
+
+  private final Loop loop;
   private final Ledgers ledgers;
   private final Shards shards;
   private final Watermarks watermarks;
@@ -28,15 +32,19 @@ public final class Router {
   private final Subscriptions subscriptions;
   private final Questions questions;
   private final ServerClock clock;
+  private Runnable onStandDown = () -> {};
 
   /**
    * Starts linking to {@code seeds}, the host:port of one or more ledger nodes. Any thread may
    * construct it.
    */
   public Router(Loop loop, Network network, List<String> seeds) {
-    ledgers = new Ledgers(loop, network, seeds, this::received, this::closed);
+    this.loop = loop;
+    // No two lanes start in the same nanosecond of both clocks.
+    long lane = loop.nanos() ^ Long.reverse(loop.wallMillis());
+    ledgers = new Ledgers(loop, network, lane, seeds, this::received, this::closed);
     shards = new Shards(loop, ledgers, new Ownership());
-    watermarks = new Watermarks(loop, shards::get);
+    watermarks = new Watermarks(loop, lane, shards::get);
     calls = new Calls(loop, ledgers, shards, watermarks);
     subscriptions = new Subscriptions(loop, shards, calls);
     questions = new Questions(loop, ledgers);
@@ -60,7 +68,30 @@ public final class Router {
   public void bid(String sale, ByteString command, Consumer<Outcome<ByteString>> done) {
     Call call = new Call(Call.Kind.COMMAND, sale, command, to(done));
     call.isBid = true;
+    call.reading = watermarks.intake.reading();
     calls.start(call);
+  }
+
+  /** For bids that the lane has read and cannot pass to {@link #bid} at once. */
+  public Intake intake() {
+    return watermarks.intake;
+  }
+
+  /** Tells owners that this lane takes no more clients, so that it is no way in for bidders. */
+  public void leaving() {
+    watermarks.leaving(Long.MAX_VALUE);
+  }
+
+  /** Whether the lane must take no new client, because it is leaving or has had to stand down. */
+  public boolean isLeaving() {
+    return watermarks.isLeaving();
+  }
+
+  /**
+   * Sets what sends the lane's clients away, when an owner finds that it alone fails their bids.
+   */
+  public void onStandDown(Runnable sendAway) {
+    onStandDown = sendAway;
   }
 
   /** Tells owners that this lane is about to stop, so that they do not take that for a fault. */
@@ -127,6 +158,11 @@ public final class Router {
     return !ledgers.responsive().isEmpty();
   }
 
+  /** Whether some node has yet to answer or refuse this lane's first attempt to link to it. */
+  public boolean isLinking() {
+    return ledgers.isLinking();
+  }
+
   private static Call.Ending to(Consumer<Outcome<ByteString>> done) {
     return (call, outcome) -> done.accept(outcome);
   }
@@ -149,12 +185,21 @@ public final class Router {
       case BEAT -> {
         clock.heard(link.peer(), message.getBeat().getTime());
         link.pace(message.getBeat().getWriteGapMicros());
-        watermarks.answer(link, message.getBeat(), ledgers.isSpare(link));
+        watermarks.answer(link, message.getBeat());
         shards.beat(link, message.getBeat());
       }
+      case ECHO -> watermarks.echoed(link, message.getEcho());
+      case STAND_DOWN -> standDown();
       default -> {
         // A newer ledger node may say things that this gateway has no use for.
       }
+    }
+  }
+
+  private void standDown() {
+    if (!isLeaving()) {
+      watermarks.leaving(loop.millis() + STAND_DOWN_MILLIS);
+      onStandDown.run();
     }
   }
 
@@ -164,6 +209,7 @@ public final class Router {
   }
 
   private void tick() {
+    watermarks.intake.tick();
     ledgers.tick();
     shards.tick();
     calls.tick();

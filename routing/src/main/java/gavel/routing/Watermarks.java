@@ -3,11 +3,13 @@ package gavel.routing;
 import gavel.ports.Link;
 import gavel.ports.Loop;
 import gavel.protocol.wire.Beat;
+import gavel.protocol.wire.Echo;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Request;
 import gavel.protocol.wire.Watermark;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.function.IntFunction;
 
 /**
@@ -17,100 +19,135 @@ import java.util.function.IntFunction;
 final class Watermarks {
   private static final long REPORT_MILLIS = 10_000;
 
-  /** A node's clock as this lane knows it: by the quickest recent beat, so never ahead. */
-  private static final class NodeClock {
-    private static final long PERIOD_MILLIS = 2000;
+  /** A date that is known this well is given in the bidder's favour, and a vaguer one as a span. */
+  private static final long DOUBT_MILLIS = 100;
 
-    Beat last = Beat.getDefaultInstance();
-    private long best = Long.MIN_VALUE;
-    private long bestBefore = Long.MIN_VALUE;
-    private long periodEnds = Long.MIN_VALUE;
+  private static final int MAX_UNLOCATED_SALES = 64;
 
-    void heard(Beat beat, long now) {
-      last = beat;
-      if (now >= periodEnds) {
-        periodEnds = now + PERIOD_MILLIS;
-        bestBefore = best;
-        best = Long.MIN_VALUE;
-      }
-      best = Math.max(best, beat.getClock() - now);
-    }
+  private static final class Listener {
+    final NodeClock clock;
+    Beat beat = Beat.getDefaultInstance();
 
-    long at(long local) {
-      return local + Math.max(best, bestBefore);
+    Listener(long now) {
+      clock = new NodeClock(now);
     }
   }
 
   /** The bids whose shard is not known yet. */
   final OpenBids locating = new OpenBids();
 
+  final Intake intake;
+
   private final Loop loop;
   private final IntFunction<Shard> shards;
-  private final Map<Link, NodeClock> clocks = new LinkedHashMap<>();
+  private final Map<Link, Listener> nodes = new LinkedHashMap<>();
+
+  /** When a bid was last turned away, for sales whose shard was not known. The oldest is first. */
+  private final SequencedMap<String, Long> unlocated = new LinkedHashMap<>();
+
   private final long lane;
+  private long leavingUntil = Long.MIN_VALUE;
   private boolean stopping;
 
-  Watermarks(Loop loop, IntFunction<Shard> shards) {
+  Watermarks(Loop loop, long lane, IntFunction<Shard> shards) {
     this.loop = loop;
+    this.lane = lane;
     this.shards = shards;
-    // No two lanes start in the same nanosecond of both clocks.
-    lane = loop.nanos() ^ Long.reverse(loop.wallMillis());
+    intake = new Intake(loop);
   }
 
   /** Call before acting on the beat, which may send bids on their way. */
-  void answer(Link link, Beat beat, boolean spare) {
+  void answer(Link link, Beat beat) {
     if (!beat.hasClock()) {
       return;
     }
-    NodeClock clock = clocks.computeIfAbsent(link, _ -> new NodeClock());
-    clock.heard(beat, loop.millis());
-    send(link, clock, spare);
+    Listener node = nodes.computeIfAbsent(link, _ -> new Listener(loop.millis()));
+    node.beat = beat;
+    node.clock.beat(beat.getClock(), loop.millis());
+    send(link, node);
   }
 
-  private void send(Link link, NodeClock clock, boolean spare) {
-    long now = loop.millis();
-    Beat beat = clock.last;
-    var mark = Watermark.newBuilder().setLane(lane).setBeat(beat.getClock());
-    Call unlocated = locating.oldest(call -> call.shard != null);
-    if (unlocated != null) {
-      mark.setLocating(clock.at(unlocated.madeAt));
+  void echoed(Link link, Echo echo) {
+    Listener node = nodes.get(link);
+    if (node != null) {
+      node.clock.echo(echo, loop.millis());
     }
-    for (Beat.Owned owned : beat.getOwnedList()) {
+  }
+
+  private void send(Link link, Listener node) {
+    long now = loop.millis();
+    NodeClock clock = node.clock;
+    var mark = Watermark.newBuilder().setLane(lane).setBeat(node.beat.getClock()).setSentAt(now);
+    Call unrouted = locating.oldest(call -> call.shard != null);
+    long waiting =
+        Math.min(intake.oldest(), unrouted == null ? Long.MAX_VALUE : unrouted.reading.from());
+    if (waiting != Long.MAX_VALUE) {
+      mark.setLocating(clock.earliest(waiting));
+    }
+    unlocated.values().removeIf(at -> at <= now - REPORT_MILLIS);
+    unlocated.forEach(
+        (sale, at) -> mark.addSalesBuilder().setSale(sale).setTurnedAwayAt(clock.earliest(at)));
+    for (Beat.Owned owned : node.beat.getOwnedList()) {
       Shard shard = shards.apply(owned.getShard());
       Call oldest = shard.bids.oldest(_ -> false);
       boolean turnedAway = shard.turnedAwayAt > now - REPORT_MILLIS;
       if (oldest != null || turnedAway) {
         Watermark.Shard.Builder report = mark.addShardsBuilder().setShard(shard.id);
         if (oldest != null) {
-          report.setOldest(clock.at(oldest.madeAt));
+          report.setOldest(clock.earliest(oldest.reading.from()));
         }
         if (turnedAway) {
-          report.setTurnedAwayAt(clock.at(shard.turnedAwayAt));
+          report.setTurnedAwayAt(clock.earliest(shard.turnedAwayAt));
         }
       }
     }
-    link.send(
-        Message.newBuilder().setWatermark(mark.setSpare(spare).setStopping(stopping)).build());
+    mark.setLeaving(isLeaving()).setStopping(stopping);
+    link.send(Message.newBuilder().setWatermark(mark).build());
   }
 
   /** Says in a bid's request when it was read. */
   void date(Request.Builder request, Call bid, Link owner) {
-    NodeClock clock = clocks.get(owner);
-    if (clock != null) {
-      request.setReadAt(clock.at(bid.madeAt));
+    Listener node = nodes.get(owner);
+    if (node == null) {
+      return;
+    }
+    long earliest = node.clock.earliest(bid.reading.from());
+    long latest = node.clock.latest(bid.reading.at());
+    if (latest - earliest <= DOUBT_MILLIS) {
+      request.setReadAt(earliest);
+    } else {
+      request.setReadAt(latest).setPerhapsFrom(earliest);
     }
   }
 
-  void stopping() {
-    stopping = true;
-    clocks.forEach(
-        (link, clock) -> {
-          send(link, clock, false);
+  /** Notes that a bid was turned away before its sale's shard was known. */
+  void turnedAway(String sale) {
+    unlocated.putLast(sale, loop.millis());
+    if (unlocated.size() > MAX_UNLOCATED_SALES) {
+      unlocated.pollFirstEntry();
+    }
+  }
+
+  boolean isLeaving() {
+    return loop.millis() < leavingUntil;
+  }
+
+  /** Says that the lane takes no new clients before this time. */
+  void leaving(long until) {
+    leavingUntil = Math.max(leavingUntil, until);
+    nodes.forEach(
+        (link, node) -> {
+          send(link, node);
           link.flush();
         });
   }
 
+  void stopping() {
+    stopping = true;
+    leaving(Long.MAX_VALUE);
+  }
+
   void closed(Link link) {
-    clocks.remove(link);
+    nodes.remove(link);
   }
 }

@@ -72,6 +72,28 @@ class WatermarksTest extends RouterFixture {
     assertThat(watermark().getLocating()).isEqualTo(6000);
     cluster.pass(200);
     assertThat(watermark().hasLocating()).isFalse();
+    assertThat(watermark().getSales(0).getSale()).isEqualTo("sale");
+  }
+
+  @Test
+  void aBidThatWasPutAsideKeepsItsDateAndHoldsTheWatermark() {
+    Intake.Hold hold = router.intake().hold();
+    cluster.pass(400);
+    assertThat(watermark().getLocating()).isEqualTo(6000);
+
+    hold.resume(() -> router.bid("sale", BID, this::hear));
+    assertThat(theRequestAt(a).getReadAt()).isEqualTo(6000);
+    assertThat(watermark().hasLocating()).isFalse();
+    assertThat(watermark().getShards(0).getOldest()).isEqualTo(6000);
+  }
+
+  @Test
+  void aBidThatIsNeverTakenUpDelaysClosesOnlyForAWhileAndIsNoGap() {
+    router.intake().hold();
+    cluster.pass(Calls.PATIENCE_MILLIS + 100);
+    assertThat(watermark().hasLocating()).isFalse();
+    assertThat(watermark().getShardsList()).isEmpty();
+    assertThat(watermark().getSalesList()).isEmpty();
   }
 
   @Test

@@ -1,6 +1,7 @@
 package gavel.gateway.api;
 
 import gavel.gateway.GatewayConfig;
+import gavel.gateway.auth.KeyWait;
 import gavel.gateway.auth.Tokens;
 import gavel.gateway.json.Answer;
 import gavel.gateway.json.Problem;
@@ -47,6 +48,15 @@ public final class Api implements AutoCloseable {
     return Responses.of(Answer.of(problem));
   }
 
+  /** Whether a request is addressed as a bid, whoever sent it. */
+  public static boolean isBid(HttpRequest head) {
+    try {
+      return Routes.find(head.method(), Target.parse(head.uri())).path().endsWith("/{lot}/bids");
+    } catch (Problem _) {
+      return false;
+    }
+  }
+
   public Lane lane(Router router, Loop loop) {
     return new Lane(config, tokens, bidRates, workers, uploads, router, loop);
   }
@@ -76,6 +86,19 @@ public final class Api implements AutoCloseable {
           throw Problem.tooLarge("the body is over this request's " + most + " bytes");
         }
         var _ = new Request(head, new byte[0], tokens);
+      }
+    }
+
+    /** Whether a request is a bid, from someone who may place it or whose keys are on their way. */
+    public boolean isBiddersBid(HttpRequest head) {
+      if (!isBid(head)) {
+        return false;
+      }
+      try {
+        var _ = new Request(head, new byte[0], tokens);
+        return true;
+      } catch (Problem problem) {
+        return KeyWait.helps(problem);
       }
     }
 

@@ -1,6 +1,7 @@
 package gavel.gateway.api;
 
 import com.google.protobuf.ByteString;
+import gavel.gateway.auth.KeyWait;
 import gavel.gateway.json.Answer;
 import gavel.gateway.json.Bids;
 import gavel.gateway.json.Problem;
@@ -16,6 +17,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -48,14 +50,31 @@ final class Call {
       reply.accept(Responses.preflight());
       return;
     }
+    start(lane, http, ByteBufUtil.getBytes(http.content()), reply, true);
+  }
+
+  private static void start(
+      Api.Lane lane,
+      HttpRequest http,
+      byte[] body,
+      Consumer<FullHttpResponse> reply,
+      boolean mayWait) {
     try {
-      var request = new Request(http, ByteBufUtil.getBytes(http.content()), lane.tokens());
+      var request = new Request(http, body, lane.tokens());
       if (request.route().maxBody() == Route.LARGE_BODY) {
         startInTurn(lane, request, reply);
       } else {
         request.route().handler().accept(new Call(lane, request, reply));
       }
     } catch (Problem problem) {
+      if (mayWait && KeyWait.helps(problem) && Api.isBid(http)) {
+        KeyWait.outlast(
+            lane.loop(),
+            lane.router().intake().hold(),
+            () -> new Request(http, body, lane.tokens()),
+            () -> start(lane, http, body, reply, false));
+        return;
+      }
       FullHttpResponse response = Api.response(problem);
       if (problem.status() == 405) {
         response.headers().set("allow", Routes.methods(Target.parse(http.uri())));

@@ -2,6 +2,7 @@ package gavel.gateway.stream;
 
 import com.google.protobuf.ByteString;
 import gavel.gateway.auth.Caller;
+import gavel.gateway.auth.KeyWait;
 import gavel.gateway.auth.Role;
 import gavel.gateway.json.Answer;
 import gavel.gateway.json.Bids;
@@ -31,8 +32,8 @@ final class Session {
   private @Nullable Pass pass;
   private Bidders.@Nullable Bidder bidder;
 
-  /** Why the last token could not be checked. Bids get this in place of a 401. */
-  private @Nullable Problem undecided;
+  /** The last token, if it could not be checked. Bids wait until it can be. */
+  private @Nullable String unchecked;
 
   private int bidsInFlight;
   private int unreadable;
@@ -78,6 +79,7 @@ final class Session {
   }
 
   void end() {
+    unchecked = null;
     screen.clear();
     signIn(null);
   }
@@ -119,18 +121,22 @@ final class Session {
 
   private void authenticate(Fields message) {
     socket.charge(AUTH_UNITS);
-    undecided = null;
+    unchecked = null;
     try {
-      signIn(new Pass(lane, message.text("token", lane.limits.messageBytes())));
+      signIn(new Pass(lane, token(message)));
     } catch (Problem problem) {
       // Either way, bids must not go on under the token before.
       if (problem.status() == 503) {
-        undecided = problem;
+        unchecked = token(message);
       } else {
         signIn(null);
       }
       throw problem;
     }
+  }
+
+  private String token(Fields message) {
+    return message.text("token", lane.limits.messageBytes());
   }
 
   private void signIn(@Nullable Pass next) {
@@ -150,12 +156,41 @@ final class Session {
   }
 
   private void bid(Fields message) {
-    if (undecided != null) {
-      throw undecided;
-    }
-    if (pass == null) {
+    if (unchecked != null) {
+      awaitKeys(unchecked, message);
+    } else if (pass == null) {
       throw Problem.unauthorized("send auth with a bidder's token before bidding");
+    } else {
+      place(pass, bidder, message);
     }
+  }
+
+  /** The bid goes under the token that it followed, whatever the client sends meanwhile. */
+  private void awaitKeys(String token, Fields message) {
+    socket.charge(AUTH_UNITS);
+    bidsInFlight++;
+    KeyWait.outlast(
+        lane.loop,
+        lane.router.intake().hold(),
+        () -> lane.tokens.verify(token),
+        () -> {
+          bidsInFlight--;
+          try {
+            var checked = new Pass(lane, token);
+            if (token.equals(unchecked)) {
+              unchecked = null;
+              signIn(checked);
+            }
+            boolean signedIn = pass != null && pass.caller.equals(checked.caller);
+            place(checked, signedIn ? bidder : null, message);
+          } catch (Problem problem) {
+            socket.send(Messages.error(problem, message));
+            socket.pace();
+          }
+        });
+  }
+
+  private void place(Pass pass, Bidders.@Nullable Bidder by, Fields message) {
     Problem lapse = pass.lapse();
     if (lapse != null) {
       throw lapse;
@@ -165,7 +200,6 @@ final class Session {
     String key = message.text("key", Bids.MAX_KEY_CHARS);
     ByteString command =
         Bids.command(caller, lot.getSale(), lot.getLot(), key, message).toByteString();
-    Bidders.Bidder by = bidder;
     long start = lane.loop.nanos();
     socket.throttle(lane.bidRates.admitFromStream(caller));
     bidsInFlight++;

@@ -36,12 +36,12 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> {
   private static final int BYTES_A_UNIT = 256;
   private static final long CLOSE_WAIT_NANOS = 2_000_000_000L;
 
-  /** Time for a bidder to open another stream before this one stops taking bids. */
+  /** Time for a bidder to open another stream before this one is closed. */
   private static final long NOTICE_NANOS = 5_000_000_000L;
 
   private enum State {
     OPEN,
-    /** Taking no more messages, and waiting for the answers to bids. */
+    /** To be closed as soon as every bid that it has read is answered. */
     DRAINING,
     /** The close frame has been queued. */
     CLOSING
@@ -88,7 +88,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> {
     }
     silentChecks = 0;
     charge(1 + frame.content().readableBytes() / BYTES_A_UNIT);
-    if (state != State.OPEN) {
+    if (state == State.CLOSING) {
       return;
     }
     switch (frame) {

@@ -31,8 +31,6 @@ final class InTimeCheck {
   /** A 503 this near the end must move it: the 2 s of the rules, less time for it to come back. */
   private static final long NEAR = 1_500_000;
 
-  private static final int MOST_SHORT_GAPS = 3;
-
   /**
    * Bounds on how far the server's clock was ahead of the run's. A stamp lies between a bid's first
    * sending and its answer, so the quickest bids give both. They cross if a clock jumped.
@@ -95,18 +93,16 @@ final class InTimeCheck {
     long ahead = Math.max(offset.atLeast(), offset.atMost()) + 2 * recording.clockUncertainty();
     Refused bid = new Refused(copies, end, end - ahead);
     lateRefusals += copies.stream().anyMatch(bid::writtenInTime) ? 1 : 0;
-    if (replay.shortGaps() < MOST_SHORT_GAPS) {
-      copies.stream()
-          .filter(copy -> readInTime(bid, copy))
-          .findFirst()
-          .ifPresent(
-              copy ->
-                  findings.add(
-                      IN_TIME,
-                      "%s refused key %s as closed, though it was sent %d ms before the end: %s"
-                          .formatted(
-                              replay.lot(), placed.bid().key(), (end - copy.sent()) / 1000, copy)));
-    }
+    copies.stream()
+        .filter(copy -> readInTime(bid, copy))
+        .findFirst()
+        .ifPresent(
+            copy ->
+                findings.add(
+                    IN_TIME,
+                    "%s refused key %s as closed, though it was sent %d ms before the end: %s"
+                        .formatted(
+                            replay.lot(), placed.bid().key(), (end - copy.sent()) / 1000, copy)));
   }
 
   /** A bid that was refused as closed, with its lot's last end by each clock. */

@@ -19,9 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Works through one lot's history by the checker's own rules, noting where the two part. */
 public final class Replay {
-  /** Such a gap lasts under 2 s, and leaves a lot 2 s. */
-  private static final long MOST_FOR_A_SHORT_GAP_MILLIS = 4_000;
-
   /**
    * A bid that changed the lot.
    *
@@ -46,7 +43,6 @@ public final class Replay {
   private String leadingKey = "";
   private int extensions;
   private int timesGivenBack;
-  private long shortGaps;
   private @Nullable Event close;
 
   /** {@code start} is the run's start, in microseconds since 1970. */
@@ -142,8 +138,6 @@ public final class Replay {
   private void catchUp(Event event, int ownVersions) {
     if (event.version() - ownVersions > version && event.endsAt() > endsAt && close == null) {
       timesGivenBack++;
-      long gaps = event.version() - ownVersions - version;
-      shortGaps += event.endsAt() - endsAt < gaps * MOST_FOR_A_SHORT_GAP_MILLIS ? gaps : 0;
       version = event.version() - ownVersions;
       endsAt = event.endsAt();
     }
@@ -191,11 +185,6 @@ public final class Replay {
 
   long version() {
     return version;
-  }
-
-  /** How many short gaps may have extended the lot. */
-  long shortGaps() {
-    return shortGaps;
   }
 
   /** Who bought the lot; empty if nobody did. */

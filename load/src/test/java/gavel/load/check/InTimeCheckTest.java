@@ -124,11 +124,11 @@ class InTimeCheckTest {
   }
 
   @Test
-  void allowsOnlyAFourthShortGapToCloseALot() {
+  void takesNoNumberOfGapsAsAnExcuse() {
     endAfterShortGaps(2);
     assertCaught(closed(8_850, 8_850, 9_020));
     endAfterShortGaps(3);
-    assertAllowed(closed(8_850, 8_850, 9_020));
+    assertCaught(closed(8_850, 8_850, 9_020));
   }
 
   private void endAfterShortGaps(int gaps) {

@@ -1,0 +1,51 @@
+package gavel.auction;
+
+import gavel.protocol.auction.Command;
+import gavel.protocol.auction.LotSpec;
+import java.util.List;
+
+/** Finds the staff commands whose answer depends on an end that has passed but may yet move. */
+final class OpenEnds {
+  private final Books books;
+
+  OpenEnds(Books books) {
+    this.books = books;
+  }
+
+  /**
+   * Whether the command must wait until such an end is final or has moved.
+   *
+   * @param readAt when the owner first had the command
+   */
+  boolean holdUp(Sale sale, Command command, long readAt) {
+    Shard shard = books.shard;
+    if (!shard.hasThirdRules() || shard.heard() >= shard.now() || !sale.isTimed()) {
+      return false;
+    }
+    if (command.hasPause()) {
+      // A pause stops the clock at the last final time, and so would revive a lot that ended since.
+      // Ends after its arrival do not count, or a run of them could put it off for ever.
+      return !sale.isPaused() && books.clocks.hasEndBetween(sale, shard.heard(), readAt);
+    }
+    return lotsOf(command).stream()
+        .map(id -> books.findLot(sale, id))
+        .anyMatch(lot -> lot != null && lot.isEnding(sale, shard));
+  }
+
+  private static List<String> lotsOf(Command command) {
+    return switch (command.getBodyCase()) {
+      case ROSTRUM -> List.of(command.getRostrum().getLot());
+      case WITHDRAW -> List.of(command.getWithdraw().getLot());
+      case REOFFER -> List.of(command.getReoffer().getLot());
+      case LOWER_RESERVE -> List.of(command.getLowerReserve().getLot());
+      case PUT_LOT -> List.of(command.getPutLot().getLot());
+      case PUT_LOTS -> ids(command.getPutLots().getLotsList());
+      case IMPORT_STEP -> ids(command.getImportStep().getLots().getLotsList());
+      default -> List.of();
+    };
+  }
+
+  private static List<String> ids(List<LotSpec> lots) {
+    return lots.stream().map(LotSpec::getLot).toList();
+  }
+}

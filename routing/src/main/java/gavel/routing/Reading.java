@@ -1,0 +1,11 @@
+package gavel.routing;
+
+/**
+ * When a bid reached its lane, on the lane's clock.
+ *
+ * @param from the earliest that it can have come, which is before {@code at} only after a stall
+ * @param at when the lane read it
+ */
+record Reading(long from, long at) {
+  static final Reading NONE = new Reading(0, 0);
+}
