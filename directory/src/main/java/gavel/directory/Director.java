@@ -1,5 +1,6 @@
 package gavel.directory;
 
+import gavel.protocol.directory.HouseIds;
 import com.google.protobuf.TextFormat;
 import gavel.ports.Loop;
 import gavel.protocol.directory.Answer;
@@ -128,6 +129,7 @@ final class Director {
     switch (ask.getBodyCase()) {
       case REPORT -> report(ask.getReport(), reply);
       case FIND_SALE -> find(ask.getFindSale(), reply);
+      case CLAIM_IDS -> claim(ask.getClaimIds(), reply);
       case DRAIN -> drain(ask.getDrain(), reply);
       case LIST_SALES ->
           confirm(
@@ -281,6 +283,16 @@ final class Director {
                 records.sale(find.getSale()) == null
                     ? Answers.unavailable("the sale could not be placed")
                     : Answers.of(records.route(find.getSale()))));
+  }
+
+  private void claim(HouseIds ids, Consumer<Answer> reply) {
+    if (roster.agreedFormat() < IdClaim.FORMAT) {
+      reply.accept(Answers.unavailable("not every ledger node has been upgraded"));
+      return;
+    }
+    propose(
+        List.of(Change.newBuilder().setClaimIds(ids).build()),
+        answer(reply, () -> new IdClaim(records, ids).answer()));
   }
 
   private void drain(Drain drain, Consumer<Answer> reply) {

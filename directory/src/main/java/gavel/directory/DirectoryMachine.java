@@ -43,6 +43,7 @@ public final class DirectoryMachine implements StateMachine {
         case EPOCH -> records.enterEpoch(change.getEpoch());
         case RECALL -> records.merge(change.getRecall());
         case RENEW -> records.renew(change.getRenew());
+        case CLAIM_IDS -> claim(new IdClaim(records, change.getClaimIds()));
         case BODY_NOT_SET -> {}
       }
     }
@@ -52,6 +53,19 @@ public final class DirectoryMachine implements StateMachine {
   @Override
   public ByteString query(ByteString query) {
     return records.since(Records.parse(Pull.parser(), query).getSince()).toByteString();
+  }
+
+  /** The oldest format whose nodes can read these records. */
+  public int format() {
+    return records.hasIds() ? IdClaim.FORMAT : 1;
+  }
+
+  /** Likewise for a command. */
+  public static int formatOf(ByteString command) {
+    Change change = Records.parse(Change.parser(), command);
+    boolean hasIds =
+        change.hasClaimIds() || change.getRecall().getFactsList().stream().anyMatch(Fact::hasIds);
+    return hasIds ? IdClaim.FORMAT : 1;
   }
 
   private void adopt(Policy policy) {
@@ -134,6 +148,12 @@ public final class DirectoryMachine implements StateMachine {
     if (sale != null && shard != null && !Records.isListed(sale, claim.getHouse())) {
       write(shard.toBuilder().clearSoleHouse());
       records.write(Fact.newBuilder().setSale(sale.toBuilder().addClaimants(claim.getHouse())));
+    }
+  }
+
+  private void claim(IdClaim claim) {
+    if (claim.conflict() == null && !claim.isRecorded()) {
+      records.write(Fact.newBuilder().setIds(claim.merged()));
     }
   }
 

@@ -85,6 +85,9 @@ public final class Epochs {
     facts.stream()
         .filter(Fact::hasSale)
         .forEach(fact -> changes.add(Change.newBuilder().setPlace(fact.getSale()).build()));
+    facts.stream()
+        .filter(Fact::hasIds)
+        .forEach(fact -> changes.add(Change.newBuilder().setClaimIds(fact.getIds()).build()));
     return changes;
   }
 

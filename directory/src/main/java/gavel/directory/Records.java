@@ -1,5 +1,6 @@
 package gavel.directory;
 
+import gavel.protocol.directory.HouseIds;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
@@ -41,6 +42,7 @@ final class Records {
   private static final byte SALE = 5;
   private static final byte BY_REVISION = 6;
   private static final byte BY_HOUSE = 7;
+  private static final byte IDS = 8;
 
   private final Store store;
   private final NavigableMap<String, NodeRecord> nodes = new TreeMap<>();
@@ -97,6 +99,17 @@ final class Records {
     return value == null ? null : fact(value).getSale();
   }
 
+  HouseIds ids(String house) {
+    byte[] value = store.get(key(IDS, house));
+    return value == null ? HouseIds.newBuilder().setHouse(house).build() : fact(value).getIds();
+  }
+
+  boolean hasIds() {
+    List<byte[]> first = new ArrayList<>();
+    store.scan(new byte[] {IDS}, new byte[] {IDS + 1}, (key, _) -> !first.add(key));
+    return !first.isEmpty();
+  }
+
   static boolean isListed(SaleRecord sale, String house) {
     return houses(sale).anyMatch(house::equals);
   }
@@ -130,7 +143,7 @@ final class Records {
       return;
     }
     List<byte[]> keys = new ArrayList<>();
-    store.scan(new byte[] {POLICY}, new byte[] {BY_HOUSE + 1}, (key, _) -> keys.add(key));
+    store.scan(new byte[] {POLICY}, new byte[] {IDS + 1}, (key, _) -> keys.add(key));
     keys.forEach(store::delete);
     nodes.clear();
     shards.clear();
@@ -218,6 +231,7 @@ final class Records {
           case NODE -> key(NODE, fact.getNode().getName());
           case SHARD -> key(SHARD, fact.getShard().getShard());
           case SALE -> key(SALE, fact.getSale().getSale());
+          case IDS -> key(IDS, fact.getIds().getHouse());
           case BODY_NOT_SET -> throw new IllegalStateException("a fact from a newer version");
         };
     byte[] old = store.get(key);
@@ -248,7 +262,7 @@ final class Records {
       case POLICY -> policy = fact.getPolicy();
       case NODE -> nodes.put(fact.getNode().getName(), fact.getNode());
       case SHARD -> remember(fact.getShard());
-      case SALE, BODY_NOT_SET -> {}
+      case SALE, IDS, BODY_NOT_SET -> {}
     }
   }
 

@@ -1,5 +1,7 @@
 package gavel.gateway;
 
+import gavel.protocol.directory.Control;
+import gavel.protocol.directory.Answer;
 import gavel.ports.Link;
 import gavel.protocol.auction.LotView;
 import gavel.protocol.wire.Beat;
@@ -26,6 +28,7 @@ final class ScriptedOwner extends StandInOwner {
 
   /** A permit for each lane that has said that it is stopping. */
   final Semaphore farewells = new Semaphore(0);
+  volatile Answer idsAnswer = Answer.getDefaultInstance();
 
   /** When each bid says that it was read. */
   final List<Long> readTimes = new CopyOnWriteArrayList<>();
@@ -50,6 +53,10 @@ final class ScriptedOwner extends StandInOwner {
       readTimes.add(message.getRequest().getReadAt());
     }
     lastHeard = link;
+    if (message.getControl().getAsk().hasClaimIds()) {
+      var confirmed = Control.newBuilder().setId(message.getControl().getId());
+      link.send(Message.newBuilder().setControl(confirmed.setAnswer(idsAnswer)).build());
+    }
     super.received(link, message);
   }
 

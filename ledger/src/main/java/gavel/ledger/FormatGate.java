@@ -1,5 +1,6 @@
 package gavel.ledger;
 
+import gavel.directory.DirectoryMachine;
 import gavel.auction.AuctionMachine;
 import gavel.auction.Formats;
 import gavel.protocol.raft.Append;
@@ -15,12 +16,16 @@ final class FormatGate {
 
   /** Whether a node that knows formats up to {@code known} can read this state and its log. */
   static boolean canRead(int known, ShardState state) {
-    return !(state.machine() instanceof AuctionMachine auction) || auction.format() <= known;
+    return switch (state.machine()) {
+      case AuctionMachine auction -> auction.format() <= known;
+      case DirectoryMachine directory -> directory.format() <= known;
+      default -> throw new IllegalStateException("a shard of an unknown kind");
+    };
   }
 
   /** Likewise for a message, which may carry a step to a newer format that is not yet applied. */
   static boolean canRead(int known, ShardState state, RaftMessage message) {
-    if (known >= AuctionMachine.FORMAT || !(state.machine() instanceof AuctionMachine)) {
+    if (known >= AuctionMachine.FORMAT) {
       return true;
     }
     return switch (message.getBodyCase()) {
@@ -36,6 +41,7 @@ final class FormatGate {
         && append.getEntriesList().stream()
             .filter(Entry::hasCommand)
             .flatMap(entry -> ShardState.batchOf(entry).getCommandsList().stream())
-            .allMatch(command -> Formats.stepOf(command) <= known);
+            .mapToInt(state.machine() instanceof DirectoryMachine ? DirectoryMachine::formatOf : Formats::stepOf)
+            .allMatch(format -> format <= known);
   }
 }

@@ -1,5 +1,8 @@
 package gavel.gateway.auth;
 
+import java.util.Map;
+import java.util.LinkedHashMap;
+import gavel.protocol.directory.HouseIds;
 import gavel.gateway.json.Fields;
 import gavel.gateway.json.Problem;
 import java.util.List;
@@ -23,6 +26,20 @@ final class ProviderIds {
             .map(other -> prefix(other, ofHouse.getFirst()))
             .filter(other -> other.length() > prefix.length())
             .toList();
+  }
+
+  /** Each house's prefixes, as the directory is asked to remember them. */
+  static List<HouseIds> claims(List<IdentityProvider> all) {
+    Map<String, HouseIds.Builder> byHouse = new LinkedHashMap<>();
+    for (IdentityProvider provider : all) {
+      byHouse
+          .computeIfAbsent(provider.house(), house -> HouseIds.newBuilder().setHouse(house))
+          .addProvidersBuilder()
+          .setIssuer(provider.issuer())
+          .setPrefix(new ProviderIds(provider, all).prefix)
+          .setChosen(provider.ids() != null);
+    }
+    return byHouse.values().stream().map(HouseIds.Builder::build).toList();
   }
 
   private static String prefix(IdentityProvider provider, IdentityProvider first) {

@@ -1,5 +1,7 @@
 package gavel.gateway.auth;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.nimbusds.jose.JOSEException;
@@ -38,6 +40,9 @@ public final class Tokens {
   private final List<MACVerifier> verifiers = new ArrayList<>();
   private final List<ProviderVerifier> providers;
   private final InstantSource clock;
+
+  /** By house, why none of its providers' tokens is taken just now. */
+  private final Map<String, String> doubts = new ConcurrentHashMap<>();
 
   /** A token's verdict, which lapses once its provider, if it has one, withdraws any key. */
   private record Verified(Caller caller, @Nullable ProviderVerifier provider, long withdrawals) {
@@ -141,6 +146,15 @@ public final class Tokens {
     providers.forEach(ProviderVerifier::refresh);
   }
 
+  /** Takes no provider's token for a house until {@link #trust}. Call it before any is verified. */
+  void doubt(String house, String why) {
+    doubts.put(house, why);
+  }
+
+  void trust(String house) {
+    doubts.remove(house);
+  }
+
   private Verified check(String token) {
     if (token.length() > MAX_TOKEN_CHARS) {
       throw Problem.unauthorized("the token is longer than " + MAX_TOKEN_CHARS + " characters");
@@ -150,6 +164,10 @@ public final class Tokens {
       JWTClaimsSet claims = jwt.getJWTClaimsSet();
       ProviderVerifier provider = providerNamedBy(claims);
       if (provider != null) {
+        String doubt = doubts.get(provider.house());
+        if (doubt != null) {
+          throw new Problem(503, "keys_unavailable", doubt);
+        }
         long withdrawals = provider.withdrawals();
         String id = provider.verify(jwt);
         // A provider's plain "role" claim was not written with auctions in mind.

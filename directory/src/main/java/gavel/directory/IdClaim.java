@@ -1,0 +1,70 @@
+package gavel.directory;
+
+import gavel.protocol.directory.Answer;
+import gavel.protocol.directory.HouseIds;
+import gavel.protocol.directory.HouseIds.Provider;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A gateway's word on how a house's providers' ids begin, beside what is recorded. A prefix that
+ * follows from the order of a list must never change, or one provider's users would become
+ * another's. One that an operator chose is taken at their word.
+ */
+final class IdClaim {
+  /** Older nodes cannot read the record. */
+  static final int FORMAT = 3;
+
+  private final HouseIds recorded;
+  private final HouseIds claimed;
+
+  IdClaim(Records records, HouseIds claimed) {
+    this.claimed = claimed;
+    recorded = records.ids(claimed.getHouse());
+  }
+
+  boolean isRecorded() {
+    return news().isEmpty();
+  }
+
+  @Nullable String conflict() {
+    for (Provider next : news()) {
+      for (Provider known : recorded.getProvidersList()) {
+        boolean sameIssuer = known.getIssuer().equals(next.getIssuer());
+        if (!next.getChosen() && (sameIssuer || known.getPrefix().equals(next.getPrefix()))) {
+          return ("in the house %s, ids from %s would now begin with '%s', but those from %s have"
+                  + " begun with '%s'. Add ',ids=PREFIX' to say which ids it is to give")
+              .formatted(
+                  claimed.getHouse(),
+                  next.getIssuer(),
+                  next.getPrefix(),
+                  known.getIssuer(),
+                  known.getPrefix());
+        }
+      }
+    }
+    return null;
+  }
+
+  HouseIds merged() {
+    return recorded.toBuilder()
+        .addAllProviders(news().stream().map(IdClaim::stored).distinct().toList())
+        .build();
+  }
+
+  /** For a claim that has been logged. */
+  Answer answer() {
+    String conflict = conflict();
+    return conflict == null ? Answers.OK : Answer.newBuilder().setIdsConflict(conflict).build();
+  }
+
+  private List<Provider> news() {
+    return claimed.getProvidersList().stream()
+        .filter(provider -> !recorded.getProvidersList().contains(stored(provider)))
+        .toList();
+  }
+
+  private static Provider stored(Provider provider) {
+    return provider.toBuilder().clearChosen().build();
+  }
+}

@@ -1,0 +1,51 @@
+package gavel.directory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.ports.Link;
+import gavel.protocol.directory.Answer;
+import gavel.protocol.directory.Ask;
+import gavel.protocol.directory.HouseIds;
+import gavel.protocol.directory.HouseIds.Provider;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class IdClaimTest {
+  private final ToyCluster cluster = new ToyCluster(3, 3, 1);
+
+  @BeforeEach
+  void recordTwoProviders() {
+    cluster.nodes.values().forEach(node -> node.agent.setFormat(IdClaim.FORMAT));
+    cluster.run(30_000);
+    assertThat(claim("north", listed("old", ""), listed("shop", "shop|"))).isEmpty();
+  }
+
+  @Test
+  void noProviderTakesOverAnothersIdsByItsPlaceInTheList() {
+    assertThat(claim("north", listed("shop", ""))).contains("shop", "old", "ids=");
+    assertThat(claim("north", listed("shop", ""), listed("old", "old|"))).isNotEmpty();
+    assertThat(claim("north", listed("new", ""))).isNotEmpty();
+    assertThat(claim("south", listed("shop", ""))).isEmpty();
+  }
+
+  @Test
+  void anOperatorMayKeepAPrefixOrHandOneOn() {
+    assertThat(claim("north", listed("shop", "shop|").setChosen(true))).isEmpty();
+    assertThat(claim("north", listed("new", "").setChosen(true))).isEmpty();
+    assertThat(claim("north", listed("new", ""), listed("club", "club|"))).isEmpty();
+  }
+
+  private static Provider.Builder listed(String issuer, String prefix) {
+    return Provider.newBuilder().setIssuer(issuer).setPrefix(prefix);
+  }
+
+  private String claim(String house, Provider.Builder... providers) {
+    var ids = HouseIds.newBuilder().setHouse(house);
+    for (Provider.Builder provider : providers) {
+      ids.addProviders(provider);
+    }
+    Answer answer = cluster.ask(0, Link.Role.TOOL, Ask.newBuilder().setClaimIds(ids));
+    assertThat(answer.getStatus()).isEqualTo(Answer.Status.OK);
+    return answer.getIdsConflict();
+  }
+}
