@@ -1,6 +1,5 @@
 package gavel.directory;
 
-import gavel.protocol.directory.HouseIds;
 import com.google.protobuf.TextFormat;
 import gavel.ports.Loop;
 import gavel.protocol.directory.Answer;
@@ -9,6 +8,7 @@ import gavel.protocol.directory.Change;
 import gavel.protocol.directory.Drain;
 import gavel.protocol.directory.Facts;
 import gavel.protocol.directory.FindSale;
+import gavel.protocol.directory.HouseIds;
 import gavel.protocol.directory.NodeRecord;
 import gavel.protocol.directory.NodeStatus;
 import gavel.protocol.directory.Orders;

@@ -1,6 +1,5 @@
 package gavel.directory;
 
-import gavel.protocol.directory.HouseIds;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
@@ -8,6 +7,7 @@ import gavel.ports.Store;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Fact;
 import gavel.protocol.directory.Facts;
+import gavel.protocol.directory.HouseIds;
 import gavel.protocol.directory.ListSales;
 import gavel.protocol.directory.NodeRecord;
 import gavel.protocol.directory.Policy;

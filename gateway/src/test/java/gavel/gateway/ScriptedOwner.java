@@ -1,9 +1,9 @@
 package gavel.gateway;
 
-import gavel.protocol.directory.Control;
-import gavel.protocol.directory.Answer;
 import gavel.ports.Link;
 import gavel.protocol.auction.LotView;
+import gavel.protocol.directory.Answer;
+import gavel.protocol.directory.Control;
 import gavel.protocol.wire.Beat;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Request;
@@ -28,6 +28,7 @@ final class ScriptedOwner extends StandInOwner {
 
   /** A permit for each lane that has said that it is stopping. */
   final Semaphore farewells = new Semaphore(0);
+
   volatile Answer idsAnswer = Answer.getDefaultInstance();
 
   /** When each bid says that it was read. */

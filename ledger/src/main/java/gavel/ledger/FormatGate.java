@@ -1,8 +1,8 @@
 package gavel.ledger;
 
-import gavel.directory.DirectoryMachine;
 import gavel.auction.AuctionMachine;
 import gavel.auction.Formats;
+import gavel.directory.DirectoryMachine;
 import gavel.protocol.raft.Append;
 import gavel.protocol.raft.Entry;
 import gavel.protocol.raft.RaftMessage;
@@ -41,7 +41,10 @@ final class FormatGate {
         && append.getEntriesList().stream()
             .filter(Entry::hasCommand)
             .flatMap(entry -> ShardState.batchOf(entry).getCommandsList().stream())
-            .mapToInt(state.machine() instanceof DirectoryMachine ? DirectoryMachine::formatOf : Formats::stepOf)
+            .mapToInt(
+                state.machine() instanceof DirectoryMachine
+                    ? DirectoryMachine::formatOf
+                    : Formats::stepOf)
             .allMatch(format -> format <= known);
   }
 }

@@ -1,11 +1,11 @@
 package gavel.gateway.auth;
 
-import java.util.Map;
-import java.util.LinkedHashMap;
-import gavel.protocol.directory.HouseIds;
 import gavel.gateway.json.Fields;
 import gavel.gateway.json.Problem;
+import gavel.protocol.directory.HouseIds;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Turns one provider's subjects into its house's ids. A subject is unique only within its issuer,
