@@ -131,6 +131,7 @@ final class ScriptedOwner extends StandInOwner {
   void beat(Link link) {
     if (stoppedClock != null) {
       var beat = Beat.newBuilder().setTime(stoppedClock.toEpochMilli());
+      beat.addOwnedBuilder().setShard(1).setToken(1).setTime(beat.getTime());
       link.send(Message.newBuilder().setBeat(beat).build());
     } else if (!quiet) {
       super.beat(link);

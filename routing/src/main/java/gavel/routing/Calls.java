@@ -44,6 +44,9 @@ final class Calls implements Locator.Listener {
 
   static final long MAX_BYTES = 64 << 20;
 
+  /** An owner that has been silent for this long is not merely busy. */
+  static final long MISSED_BEATS_MILLIS = 450;
+
   /** A request's id is its call's serial and then this many bits that count its forwardings. */
   private static final int FORWARDING_BITS = 16;
 
@@ -80,7 +83,9 @@ final class Calls implements Locator.Listener {
     Shard shard = call.house == null ? shards.holding(call.sale) : null;
     long now = loop.millis();
     if (!hasRoomFor(call, shard, now)) {
-      Failure why = shard != null && shard.owner == null ? Failure.NO_QUORUM : Failure.OVERLOADED;
+      boolean ownerless =
+          shard != null && (shard.owner == null || now - shard.claimedAt > MISSED_BEATS_MILLIS);
+      Failure why = ownerless ? Failure.NO_QUORUM : Failure.OVERLOADED;
       turnedAway(call, shard);
       loop.execute(() -> call.end(new Outcome.Failed<>(why)));
       return;
@@ -97,6 +102,7 @@ final class Calls implements Locator.Listener {
       locator.locate(call);
     } else {
       route(call, shard, now);
+      shards.refresh(call.sale, locator);
     }
   }
 

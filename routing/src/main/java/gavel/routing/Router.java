@@ -153,6 +153,12 @@ public final class Router {
     return clock.now();
   }
 
+  /** The time by which a sale's lots close, or {@link #serverTime()} until that is known. */
+  public long serverTime(String sale) {
+    Shard shard = shards.holding(sale);
+    return shard == null || shard.clock == null ? clock.now() : shard.clock.now();
+  }
+
   /** Whether any ledger node has been heard from lately. */
   public boolean isConnected() {
     return !ledgers.responsive().isEmpty();

@@ -20,6 +20,9 @@ final class Shard {
   /** The link to the holder of {@link #token}, while it is taking requests. */
   @Nullable Link owner;
 
+  /** Its time, once an owner has told it. */
+  @Nullable ServerClock clock;
+
   List<Node> replicas = List.of();
 
   /** When an owner last claimed the shard. */

@@ -21,6 +21,13 @@ final class Shards {
   private static final long IDLE_MILLIS = 300_000;
   private static final int MAX_SALES = 65_536;
 
+  /** A sale that a vouch or a restore has lost may be entered again, in another shard. */
+  static final long ROUTE_MILLIS = 5000;
+
+  private static final int EPOCH_SHIFT = 32;
+
+  private record Route(Shard shard, long askedAt) {}
+
   /** Hears of changes to shards that are in use. */
   interface Listener {
     /** The shard has an owner again, or another one. */
@@ -34,7 +41,7 @@ final class Shards {
   private final Listener listener;
   private final Map<Integer, Shard> byId = new LinkedHashMap<>();
   private final Set<Shard> inUse = new LinkedHashSet<>();
-  private final Map<String, Shard> bySale = new HashMap<>();
+  private final Map<String, Route> bySale = new HashMap<>();
 
   Shards(Loop loop, Ledgers ledgers, Listener listener) {
     this.loop = loop;
@@ -43,7 +50,17 @@ final class Shards {
   }
 
   @Nullable Shard holding(String sale) {
-    return bySale.get(sale);
+    Route route = bySale.get(sale);
+    return route == null ? null : route.shard();
+  }
+
+  /** Asks again where a known sale is, if that was last asked long ago. No request waits for it. */
+  void refresh(String sale, Locator locator) {
+    Route route = bySale.get(sale);
+    if (route != null && loop.millis() - route.askedAt() >= ROUTE_MILLIS) {
+      bySale.put(sale, new Route(route.shard(), loop.millis()));
+      locator.relocate(sale);
+    }
   }
 
   Shard get(int id) {
@@ -56,7 +73,7 @@ final class Shards {
       bySale.clear();
     }
     Shard shard = get(id);
-    bySale.put(sale, shard);
+    bySale.put(sale, new Route(shard, loop.millis()));
     if (shard.owner == null || shard.replicas.isEmpty()) {
       shard.replicas = replicas;
     }
@@ -85,6 +102,10 @@ final class Shards {
         shard.replicas = owned.getReplicasList();
         ledgers.consider(shard.replicas);
         claim(shard, link, owned.getToken());
+        if (shard.clock == null) {
+          shard.clock = new ServerClock(loop);
+        }
+        shard.clock.heard("owner", owned.getTime());
       }
     }
   }
@@ -144,6 +165,10 @@ final class Shards {
     }
     if (changed) {
       shard.window.lift();
+    }
+    if (shard.token != 0 && token >>> EPOCH_SHIFT > shard.token >>> EPOCH_SHIFT) {
+      // Any sale may have been lost.
+      bySale.clear();
     }
     shard.token = token;
     shard.owner = link;

@@ -126,6 +126,9 @@ final class Subscriptions {
     subscription.subscribed = outcome instanceof Outcome.Done;
     Shard shard = call.shard;
     if (shard != null) {
+      if (subscription.shard != null && !shard.equals(subscription.shard)) {
+        subscription.shard.subscriptions.remove(subscription);
+      }
       subscription.shard = shard;
       subscription.link = call.link == null ? subscription.link : call.link;
       shard.subscriptions.add(subscription);

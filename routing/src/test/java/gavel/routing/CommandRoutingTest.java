@@ -389,6 +389,48 @@ class CommandRoutingTest extends RouterFixture {
     assertThat(router.serverTime()).isEqualTo(FakeCluster.EPOCH + 101_000);
   }
 
+  @Test
+  void aSaleHasTheTimeOfItsOwnShard() {
+    bid();
+    a.clockError = 600_000;
+    cluster.pass(1000);
+    assertThat(router.serverTime("sale")).isEqualTo(FakeCluster.EPOCH + 601_000);
+    assertThat(router.serverTime("other")).isEqualTo(FakeCluster.EPOCH + 1000);
+  }
+
+  @Test
+  void aNewEpochHasEverySaleLocatedAgain() {
+    bid();
+    a.answer(theRequestAt(a), "first");
+    cluster.salesShard++;
+    a.own(1L << 32);
+    bid();
+    assertThat(a.requests()).isEmpty();
+  }
+
+  @Test
+  void aSaleThatIsInUseIsLocatedAgainNowAndThen() {
+    bid();
+    a.answer(theRequestAt(a), "first");
+    cluster.salesShard++;
+    cluster.pass(Shards.ROUTE_MILLIS);
+    bid();
+    a.answer(theRequestAt(a), "second");
+    bid();
+    assertThat(a.requests()).isEmpty();
+  }
+
+  @Test
+  void doesNotSayOverloadedOfAnOwnerThatHasFallenSilent() {
+    overload(20, 100);
+    heard.clear();
+    a.silent = true;
+    cluster.pass(Calls.MISSED_BEATS_MILLIS + 50);
+    bid();
+    cluster.pass(0);
+    assertThat(heard).containsExactly("NO_QUORUM");
+  }
+
   private void bid() {
     router.command("sale", BID, this::hear);
   }

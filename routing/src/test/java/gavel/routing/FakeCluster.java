@@ -30,6 +30,10 @@ final class FakeCluster implements Loop, Network {
   private final PriorityQueue<Task> tasks =
       new PriorityQueue<>(Comparator.comparingLong(Task::at).thenComparingLong(Task::order));
   private final Map<String, Ledger> ledgers = new LinkedHashMap<>();
+
+  /** Where every sale is said to be. */
+  int salesShard = SHARD;
+
   private long now;
   private long order;
   List<String> replicas = List.of("a", "b", "c");
@@ -128,7 +132,11 @@ final class FakeCluster implements Loop, Network {
         beat.setClock(uptime + millis());
       }
       if (token > 0) {
-        beat.addOwnedBuilder().setShard(SHARD).setToken(token).addAllReplicas(replicaNodes());
+        beat.addOwnedBuilder()
+            .setShard(SHARD)
+            .setToken(token)
+            .setTime(beat.getTime())
+            .addAllReplicas(replicaNodes());
       }
       say(Message.newBuilder().setBeat(beat));
     }
@@ -164,7 +172,7 @@ final class FakeCluster implements Loop, Network {
     }
 
     void locate(long id, Located.Status status) {
-      var located = Located.newBuilder().setId(id).setStatus(status).setShard(SHARD);
+      var located = Located.newBuilder().setId(id).setStatus(status).setShard(salesShard);
       say(Message.newBuilder().setLocated(located.addAllReplicas(replicaNodes())));
     }
   }

@@ -234,6 +234,12 @@ final class Screen {
     return outbox.write(lane.batch);
   }
 
+  /** The time of the one sale that it watches, or else the cluster's. */
+  long serverTime() {
+    List<String> sales = watches.keySet().stream().map(Topic::getSale).distinct().limit(2).toList();
+    return sales.size() == 1 ? lane.router.serverTime(sales.getFirst()) : lane.router.serverTime();
+  }
+
   boolean isWatching() {
     return !watches.isEmpty();
   }

@@ -106,7 +106,7 @@ final class Session {
       }
       case "ping" -> {
         screen.checkPass();
-        socket.send(Messages.pong(message.only("type", "id").raw("id"), lane.router.serverTime()));
+        socket.send(Messages.pong(message.only("type", "id").raw("id"), screen.serverTime()));
       }
       default ->
           throw Problem.invalid(
