@@ -148,12 +148,12 @@ public final class Receiver implements AutoCloseable {
     }
     Map<String, String> query = query(exchange);
     String sale = query.remove("sale");
-    String after = Objects.requireNonNullElse(query.remove("after"), "0");
-    if (sale == null || !query.isEmpty() || !after.matches("\\d{1,18}")) {
+    String after = Objects.requireNonNullElse(query.remove("after"), Reports.CURSOR + 0);
+    if (sale == null || !query.isEmpty() || !after.matches(Reports.CURSOR + "\\d{1,18}")) {
       throw new Refused(400, "invalid", "the query takes a sale, and a page's next as after");
     }
     String house = staff.house(authorization.substring(scheme.length()).strip(), sale);
-    return new Question(house, sale, Long.parseLong(after));
+    return new Question(house, sale, Long.parseLong(after.substring(Reports.CURSOR.length())));
   }
 
   private static Map<String, String> query(HttpExchange exchange) {

@@ -13,6 +13,9 @@ import tools.jackson.databind.util.RawValue;
 final class Reports implements AutoCloseable {
   static final int PAGE = 1000;
 
+  /** Begins a cursor, which counts the sale's own rows so as to tell nothing of other houses. */
+  static final String CURSOR = "n";
+
   /** A list, by its name in the path and in the answer. */
   enum Listing {
     SETTLEMENTS("settlements", "bookings WHERE id = settlement AND"),
@@ -25,14 +28,12 @@ final class Reports implements AutoCloseable {
     Listing(String label, String source) {
       this.label = label;
       this.sql =
-          "SELECT number, body FROM %s house = ? AND sale = ? AND number > ? ORDER BY number LIMIT ?"
+          "SELECT body FROM %s house = ? AND sale = ? ORDER BY number LIMIT ? OFFSET ?"
               .formatted(source);
     }
   }
 
   record Balance(String account, String currency, long balance) {}
-
-  private record Entry(long number, String body) {}
 
   private final Database database;
 
@@ -42,19 +43,11 @@ final class Reports implements AutoCloseable {
 
   synchronized Map<String, @Nullable Object> page(
       Listing listing, String house, String sale, long after) throws SQLException {
-    List<Entry> entries =
-        database.rows(
-            listing.sql,
-            row -> new Entry(row.getLong(1), row.getString(2)),
-            house,
-            sale,
-            after,
-            PAGE + 1);
+    List<String> entries =
+        database.rows(listing.sql, row -> row.getString(1), house, sale, PAGE + 1, after);
     var page = new LinkedHashMap<String, @Nullable Object>();
-    page.put(
-        listing.label,
-        entries.stream().limit(PAGE).map(each -> new RawValue(each.body())).toList());
-    page.put("next", entries.size() > PAGE ? Long.toString(entries.get(PAGE - 1).number()) : null);
+    page.put(listing.label, entries.stream().limit(PAGE).map(RawValue::new).toList());
+    page.put("next", entries.size() > PAGE ? CURSOR + (after + PAGE) : null);
     return page;
   }
 

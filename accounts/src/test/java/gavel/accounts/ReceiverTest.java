@@ -129,6 +129,7 @@ class ReceiverTest {
 
   @Test
   void racingCopiesAreEachBookedOnceAndListedInPages() throws Exception {
+    assertThat(send(1, sold(9999).setHouse("south").setSale("other"))).isEqualTo(BOOKED);
     int lots = Reports.PAGE + 50;
     var inFlight = new Semaphore(200);
     var outcomes = new ArrayList<CompletableFuture<Outcome>>();
@@ -139,6 +140,7 @@ class ReceiverTest {
     assertThat(outcomes.stream().map(CompletableFuture::join)).containsOnly(BOOKED);
 
     JsonNode first = report("settlements");
+    assertThat(first.get("next").asString()).as("counts no other house's").isEqualTo("n1000");
     JsonNode last =
         read("/v1/settlements?sale=spring&after=" + first.get("next").asString(), "north");
     var ids = new ArrayList<>(first.findValuesAsString("id"));

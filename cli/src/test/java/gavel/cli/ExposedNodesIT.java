@@ -49,6 +49,7 @@ class ExposedNodesIT {
   private Path authority;
   private int first;
   private MockProvider provider;
+  private MockProvider booksProvider;
   private GavelClient client;
   private String staff;
 
@@ -58,6 +59,7 @@ class ExposedNodesIT {
     secrets = temp.resolve("secrets");
     first = FreePorts.range();
     provider = new MockProvider();
+    booksProvider = new MockProvider();
     Secrets.generate(secrets);
     String ledger = "127.0.0.1:" + (first + LEDGER);
     start(
@@ -70,7 +72,11 @@ class ExposedNodesIT {
         "--witness=" + temp.resolve("witness"),
         "--monitor=" + everywhere(MONITOR),
         "--accounts=" + https(ACCOUNTS) + "/v1/settlements");
-    start("accounts", "--listen=" + everywhere(ACCOUNTS), "--data=" + temp.resolve("books"));
+    start(
+        "accounts",
+        "--listen=" + everywhere(ACCOUNTS),
+        "--data=" + temp.resolve("books"),
+        "--identity-provider=" + booksProvider.option("south"));
     startGateway(GATEWAY, ledger, "--identity-provider=" + provider.option("north"));
     startGateway(PLAIN_GATEWAY, ledger, "--plain-http");
     authority = Files.writeString(temp.resolve("ca.pem"), printed("ca"));
@@ -94,6 +100,7 @@ class ExposedNodesIT {
       node.destroyForcibly().waitFor();
     }
     provider.close();
+    booksProvider.close();
     client.close();
   }
 
@@ -103,6 +110,20 @@ class ExposedNodesIT {
       assertThat(api(http(port), "").get("/healthz").ok()).isFalse();
       assertThat(patient(https(port), "").get("/healthz").ok()).isTrue();
     }
+  }
+
+  @Test
+  void theReceiverAndTheMonitorKeepNoLongHeaders() throws Exception {
+    for (int port : List.of(ACCOUNTS, MONITOR)) {
+      assertThat(patient(https(port), "x".repeat(9_000)).get("/healthz").ok()).isTrue();
+      assertThat(api(https(port), "x".repeat(20_000)).get("/healthz").ok()).isFalse();
+    }
+  }
+
+  @Test
+  void aProvidersStaffReadTheBooks() throws Exception {
+    Api books = api(https(ACCOUNTS), booksProvider.token("vera", "viewer"));
+    assertThat(Poll.until(PATIENCE, () -> books.get("/v1/balances?sale=s").ok())).isTrue();
   }
 
   @Test

@@ -8,6 +8,7 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -48,6 +49,40 @@ class MistakesIT {
     shell.environment().keySet().removeIf(name -> name.startsWith("LC_"));
     shell.environment().put("LANG", "xx_XX.UTF-8");
     return Run.of(shell);
+  }
+
+  @Test
+  void ctrlCDuringTheLaunchLeavesNoNode() throws Exception {
+    Path dir = temp.toRealPath();
+    Process up =
+        Run.command(Run.GAVEL, "up", "--dir", dir, "--port", FreePorts.range(), "--ledgers", 6)
+            .start();
+    while (up.isAlive() && !Files.exists(dir.resolve("logs/ledger-1.log"))) {
+      Thread.sleep(1);
+    }
+    up.destroy();
+    up.waitFor();
+
+    List<ProcessHandle> left =
+        ProcessHandle.allProcesses()
+            .filter(it -> it.info().commandLine().orElse("").contains("@" + dir + "/config/"))
+            .toList();
+    left.forEach(ProcessHandle::destroyForcibly);
+    assertThat(dir.resolve("logs/ledger-1.log")).exists();
+    assertThat(left).isEmpty();
+  }
+
+  @Test
+  void noDemoIsRefusedWhileGuestsCanSignIn() throws Exception {
+    int port = FreePorts.range();
+    try {
+      gavel("up", "--dir", temp, "--port", port, "--ledgers", 1, "--gateways", 1, "--detach")
+          .succeeded();
+      gavel("up", "--dir", temp, "--no-demo", "--gateways", 2, "--detach")
+          .failedWithOneLine("signing guests in");
+    } finally {
+      gavel("down", "--dir", temp);
+    }
   }
 
   @Test

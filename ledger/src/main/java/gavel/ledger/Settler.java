@@ -66,15 +66,10 @@ final class Settler {
     return troubles.describe(auction::isDelivered, services.accounts().lastFailure());
   }
 
-  /** The median of the voters' clocks. The shard's own time may stay ahead of them for hours. */
+  /** The shard's own time may stay ahead of every clock for hours, so it only breaks a tie. */
   private long wallTime() {
-    long[] offsets = services.wallClocks().offsets(replica.raft().membership().getVotersList());
-    long time = replica.clock().now();
-    long now = services.loop().millis();
-    int count = offsets.length;
-    return count == 0
-        ? time
-        : Math.clamp(time, now + offsets[(count - 1) / 2], now + offsets[count / 2]);
+    List<String> voters = replica.raft().membership().getVotersList();
+    return services.wallClocks().median(voters, replica.clock().now());
   }
 
   private void deliver(Settlement settlement, long token, long time) {

@@ -36,6 +36,18 @@ final class WallClocks {
     peers.remove(peer);
   }
 
+  /**
+   * What the middle one of these nodes' clocks says, or of two in the middle, the closest to this.
+   */
+  long median(Collection<String> nodes, long near) {
+    long[] offsets = offsets(nodes);
+    long now = loop.millis();
+    int count = offsets.length;
+    return count == 0
+        ? near
+        : Math.clamp(near, now + offsets[(count - 1) / 2], now + offsets[count / 2]);
+  }
+
   /** The offsets of those nodes that were heard lately, lowest first. */
   long[] offsets(Collection<String> nodes) {
     long now = loop.millis();
