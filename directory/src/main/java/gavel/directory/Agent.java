@@ -145,7 +145,10 @@ public final class Agent {
                     .setControl(Control.newBuilder().setId(control.getId()).setAnswer(answer))
                     .build());
     Ask ask = control.getAsk();
-    if (link.peerRole() == Link.Role.GATEWAY && !ask.hasListSales() && !ask.hasClusterStatus()) {
+    if (link.peerRole() == Link.Role.GATEWAY
+        && !ask.hasListSales()
+        && !ask.hasClaimIds()
+        && !ask.hasClusterStatus()) {
       reply.accept(Answers.refused("a gateway may not ask that"));
     } else {
       serve(ask, reply);
@@ -170,6 +173,8 @@ public final class Agent {
       reply.accept(vouch(ask.getVouch()));
     } else if (ask.hasFindSale() && fromCopy(ask.getFindSale()) != null) {
       reply.accept(Answers.of(copy.route(ask.getFindSale().getSale())));
+    } else if (ask.hasClaimIds() && new IdClaim(copy, ask.getClaimIds()).isRecorded()) {
+      reply.accept(Answers.OK);
     } else if (!ask.getDirect()) {
       client.ask(ask, reply);
     } else if (director == null) {

@@ -1,6 +1,8 @@
 package gavel.gateway;
 
 import gavel.gateway.api.Api;
+import gavel.gateway.auth.IdentityProvider;
+import gavel.gateway.auth.IdsCheck;
 import gavel.gateway.auth.MetricsToken;
 import gavel.gateway.auth.Tokens;
 import gavel.gateway.stream.BidRates;
@@ -47,6 +49,8 @@ public final class Gateway implements AutoCloseable {
   private static final int READ_BYTES = 16 << 10;
 
   private static final int TURNS_A_ROUND = 4;
+  private static final long KEY_REVIEW_MILLIS = 10_000;
+  private static final long IDS_PATIENCE_MILLIS = 5_000;
   private static final int BACKLOG = 16_384;
   private static final Duration LONGEST_LINKING = Duration.ofSeconds(3);
   private static final Duration SHED_GAP = Duration.ofMillis(5);
@@ -103,6 +107,7 @@ public final class Gateway implements AutoCloseable {
       lanes.put(executor, lane.getNow());
     }
     awaitLinks();
+    watchProviders(config.providers(), tokens);
     ChannelFuture bound = bootstrap().bind(config.listen()).awaitUninterruptibly();
     if (!bound.isSuccess()) {
       release();
@@ -111,6 +116,20 @@ public final class Gateway implements AutoCloseable {
     }
     listener = bound.channel();
     address = (InetSocketAddress) listener.localAddress();
+  }
+
+  /** A gateway starts even if no ledger answers. It then takes providers' tokens once one has. */
+  private void watchProviders(List<IdentityProvider> providers, Tokens tokens) throws IOException {
+    Api.Lane any = lanes.values().iterator().next().api();
+    any.loop().execute(() -> any.loop().every(KEY_REVIEW_MILLIS, tokens::refreshKeys));
+    String conflict =
+        IdsCheck.start(providers, tokens, any.router(), any.loop())
+            .completeOnTimeout("", IDS_PATIENCE_MILLIS, TimeUnit.MILLISECONDS)
+            .join();
+    if (!conflict.isEmpty()) {
+      release();
+      throw new IOException(conflict);
+    }
   }
 
   /** Returns once the gateway is warm and listening. */

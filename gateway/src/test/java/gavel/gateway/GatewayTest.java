@@ -15,6 +15,7 @@ import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import gavel.gateway.auth.IdentityProvider;
 import gavel.gateway.auth.Role;
+import gavel.protocol.directory.Answer;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -357,6 +358,17 @@ class GatewayTest extends GatewayFixture {
 
     time.passForRequests(Duration.ofMinutes(1));
     assertThat(statuses(exchange(LAST))).containsExactly("200");
+  }
+
+  @Test
+  void aGatewayWhoseProvidersIdsHaveChangedDoesNotStart() throws IOException {
+    var silent = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"));
+    opened.add(silent);
+    owner.idsAnswer = Answer.newBuilder().setIdsConflict("the ids differ").build();
+    var provider = IdentityProvider.parse("h,i,a,http://127.0.0.1:" + silent.getLocalPort());
+    assertThatThrownBy(() -> Gateway.start(config(ANY_PORT, null, false, provider)))
+        .isInstanceOf(IOException.class)
+        .hasMessage("the ids differ");
   }
 
   @Test

@@ -193,6 +193,7 @@ public final class Router {
         link.pace(message.getBeat().getWriteGapMicros());
         watermarks.answer(link, message.getBeat());
         shards.beat(link, message.getBeat());
+        questions.tick();
       }
       case ECHO -> watermarks.echoed(link, message.getEcho());
       case STAND_DOWN -> standDown();
