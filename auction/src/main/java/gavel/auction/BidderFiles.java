@@ -53,10 +53,18 @@ final class BidderFiles {
                 news.clearField(field);
               }
             });
-    if (isDeclined(sale, row.getBidder()) && last.getStatus() != RegistrationStatus.DECLINED) {
+    if (isDeclined(sale, row.getBidder()) && !isFilesDecline(sale, last)) {
       news.clearStatus();
     }
+    news.setDeclinedByFile(
+        books.shard.hasThirdRules() && news.getStatus() == RegistrationStatus.DECLINED);
     return news.setBidder(row.getBidder()).build();
+  }
+
+  private boolean isFilesDecline(Sale sale, BidderSpec last) {
+    return books.shard.hasThirdRules()
+        ? books.bidder(sale, last.getBidder()).state.getDeclinedByFile()
+        : last.getStatus() == RegistrationStatus.DECLINED;
   }
 
   private BidderSpec last(Sale sale, String id) {

@@ -177,6 +177,14 @@ final class Bidding {
     }
   }
 
+  /** Gives the lead back to the room, if only the provisional hammer had named its bidder. */
+  void takeBackPaddle(Sale sale, Lot lot) {
+    if (lot.state.getNamedAtHammer()) {
+      lead(sale, lot, null, lot.state.getPrice());
+      lot.state.clearNamedAtHammer();
+    }
+  }
+
   /** Notes a bid for the bidder's own list. */
   void remember(Sale sale, Lot lot, Bidder bidder, long amount, BidKind kind) {
     OwnBid last = bidder.state.getLastBid();

@@ -68,7 +68,7 @@ final class Catalogue {
     }
     if (!dryRun) {
       created.forEach(spec -> create(sale, spec, command, Lot.blank(sale)));
-      updated.forEach(spec -> update(sale, spec, command));
+      updated.forEach(spec -> update(sale, spec, command, false));
     }
     return Result.newBuilder().setImported(imported).build();
   }
@@ -125,7 +125,7 @@ final class Catalogue {
     if (row.getEffect() == Effect.CREATE) {
       file(sale, books.newLot(sale, row), row.getLot(), command);
     } else {
-      update(sale, row.getLot(), command);
+      update(sale, row.getLot(), command, !row.getMergedWith().isEmpty());
     }
   }
 
@@ -146,9 +146,16 @@ final class Catalogue {
     reconciliation.created(sale, lot);
   }
 
-  private void update(Sale sale, LotSpec spec, Command command) {
+  private void update(Sale sale, LotSpec spec, Command command, boolean fromFile) {
     LotSpec before = books.records.get(Keys.spec(sale.id, spec.getLot()), LotSpec.parser());
     Lot lot = books.lot(sale, spec.getLot());
+    if (books.shard.hasThirdRules() && spec.getReserve() != before.getReserve()) {
+      if (fromFile || spec.getReserve() != lot.state.getReserve()) {
+        lot.state.clearSupersededReserve();
+      } else if (lot.state.getSupersededReserve() == 0) {
+        lot.state.setSupersededReserve(before.getReserve());
+      }
+    }
     lot.revise(sale, before, spec);
     if (spec.getEndsAt() != before.getEndsAt()) {
       timers.refile(sale, lot);

@@ -30,6 +30,10 @@ final class CatalogueFiles {
     LotSpec before = Catalogue.lastGiven(books, sale, id);
     if (before != null) {
       keepUnsaid(file, before, spec);
+      if (spec.getReserve() > before.getReserve()
+          && spec.getReserve() == books.lot(sale, id).state.getSupersededReserve()) {
+        spec.setReserve(before.getReserve());
+      }
       row.setMergedWith(digest(before));
     }
     if (sale.isTimed()) {

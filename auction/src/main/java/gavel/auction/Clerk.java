@@ -47,7 +47,7 @@ final class Clerk {
             case FAIR_WARNING -> warn(sale, lot, command);
             case HAMMER -> hammer(sale, lot, bidder, command);
             case PASS -> pass(sale, lot, command);
-            case REOPEN -> move(sale, lot, LotStatus.OPEN, Event.Type.REOPENED, command);
+            case REOPEN -> reopen(sale, lot, command);
             case CONFIRM -> close(sale, lot, LotStatus.SOLD, command);
             case UNSPECIFIED, UNRECOGNIZED -> throw new IllegalStateException("unchecked action");
           };
@@ -168,13 +168,22 @@ final class Clerk {
         return refusal;
       }
       bidding.lead(sale, lot, buyer, price);
-      bidding.remember(sale, lot, buyer, price, BidKind.EXACT);
+      if (books.shard.hasThirdRules()) {
+        lot.state.setNamedAtHammer(true);
+      } else {
+        bidding.remember(sale, lot, buyer, price, BidKind.EXACT);
+      }
     } else if (buyer != null && !buyer.id.equals(leader)) {
       return Code.BUYER_NEEDED.refusal("the leading bid is that of " + Limits.quote(leader));
     } else if (eligibility.isLedBySeller(sale, lot)) {
       return Code.OWN_LOT.refusal("the leading bid is the seller's; pass the lot, or void it");
     }
     return move(sale, lot, LotStatus.HAMMERED, Event.Type.HAMMERED, command);
+  }
+
+  private Refusal.@Nullable Builder reopen(Sale sale, Lot lot, Command command) {
+    bidding.takeBackPaddle(sale, lot);
+    return move(sale, lot, LotStatus.OPEN, Event.Type.REOPENED, command);
   }
 
   private Refusal.@Nullable Builder pass(Sale sale, Lot lot, Command command) {
@@ -192,6 +201,10 @@ final class Clerk {
   }
 
   private Refusal.@Nullable Builder close(Sale sale, Lot lot, LotStatus outcome, Command command) {
+    if (lot.state.getNamedAtHammer()) {
+      Bidder buyer = books.bidder(sale, lot.state.getLeader());
+      bidding.remember(sale, lot, buyer, lot.state.getPrice(), BidKind.EXACT);
+    }
     settlements.close(sale, lot, outcome, History.byStaff(Event.Type.CLOSED, command));
     return null;
   }

@@ -5,6 +5,7 @@ import gavel.protocol.auction.Actor;
 import gavel.protocol.auction.Actor.Role;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Result;
+import gavel.protocol.auction.SaleTerms;
 import gavel.protocol.auction.store.CommandRecord;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ final class Commands {
   private final Installer installer;
   private final Clerk clerk;
   private final Corrections corrections;
+  private final Revisions revisions;
   private final OpenEnds openEnds;
 
   Commands(
@@ -39,6 +41,7 @@ final class Commands {
     var bidding = new Bidding(books);
     onlineBids = new OnlineBids(books, bidding, registry);
     sales = new Sales(books);
+    revisions = new Revisions(books);
     openEnds = new OpenEnds(books);
     this.catalogue = catalogue;
     this.installer = installer;
@@ -113,7 +116,7 @@ final class Commands {
   }
 
   private ByteString createSale(Command command) {
-    if (!command.hasPutSale()) {
+    if (!command.hasPutSale() || command.getBasedOn() != 0) {
       return Access.noSuchSale(command.getSale()).toByteString();
     }
     Result result = sales.create(command);
@@ -151,6 +154,17 @@ final class Commands {
   }
 
   private Result run(Sale sale, Command command) {
+    Result overtaken = revisions.check(sale, command);
+    if (overtaken != null) {
+      return overtaken;
+    }
+    SaleTerms before = sale.terms();
+    Result result = carryOut(sale, command);
+    revisions.note(sale, command, before, result);
+    return result;
+  }
+
+  private Result carryOut(Sale sale, Command command) {
     return switch (command.getBodyCase()) {
       case REGISTER ->
           registry.register(sale, command.getActor().getSubject(), command.getRegister());
@@ -216,6 +230,7 @@ final class Commands {
       return command.getImportStep().getDigest();
     }
     return ByteString.copyFrom(
-        Records.sha256(command.toBuilder().clearActor().build().toByteArray()));
+        Records.sha256(
+            command.toBuilder().clearActor().clearBasedOn().clearReadAt().build().toByteArray()));
   }
 }

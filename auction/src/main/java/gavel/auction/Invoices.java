@@ -18,22 +18,21 @@ final class Invoices {
   }
 
   Result one(Sale sale, Bidder buyer, Query query) {
-    Invoice invoice = gather(sale, buyer, query.getAfter(), maxLines(query));
-    return invoice.getLinesCount() == 0 && query.getAfter().isEmpty()
+    Invoice invoice = gather(sale, buyer, query.getAfter(), new Reading(query));
+    return isBlank(invoice) && query.getAfter().isEmpty()
         ? Code.NO_INVOICE.result("the bidder has bought nothing in this sale")
         : Result.newBuilder().setInvoice(invoice).build();
   }
 
   Result page(Sale sale, Query query) {
     var page = new Page<Invoice>(query);
-    int left = maxLines(query);
+    var reading = new Reading(query);
     String buyer = nextBuyer(sale, query.getAfter());
-    while (!buyer.isEmpty() && left > 0) {
-      Invoice invoice = gather(sale, books.bidder(sale, buyer), "", left);
-      if (!page.add(buyer, invoice)) {
+    while (!buyer.isEmpty() && reading.left > 0) {
+      Invoice invoice = gather(sale, books.bidder(sale, buyer), "", reading);
+      if (!(isBlank(invoice) ? page.skip(buyer, false) : page.add(buyer, invoice))) {
         break;
       }
-      left -= invoice.getLinesCount();
       buyer = nextBuyer(sale, buyer);
     }
     if (!buyer.isEmpty()) {
@@ -44,8 +43,19 @@ final class Invoices {
         .build();
   }
 
-  private static int maxLines(Query query) {
-    return query.getMaxLines() > 0 ? query.getMaxLines() : Integer.MAX_VALUE;
+  /** The moment that a query shows, and how many more purchases it may look at. */
+  private static final class Reading {
+    final long moment;
+    int left;
+
+    Reading(Query query) {
+      moment = query.getMoment();
+      left = query.getMaxLines() > 0 ? query.getMaxLines() : Integer.MAX_VALUE;
+    }
+  }
+
+  private static boolean isBlank(Invoice invoice) {
+    return invoice.getLinesCount() == 0 && invoice.getNext().isEmpty();
   }
 
   private String nextBuyer(Sale sale, String after) {
@@ -53,30 +63,36 @@ final class Invoices {
     books.records.scanAfter(
         Keys.purchases(sale.id),
         Keys.purchases(sale.id).text(after),
-        (_, lot) -> {
-          buyer[0] = settlements.view(books.lot(sale, Records.id(lot))).getBuyer();
+        (key, _) -> {
+          buyer[0] = Keys.purchases(sale.id).textIn(key);
           return false;
         });
     return buyer[0];
   }
 
-  private Invoice gather(Sale sale, Bidder buyer, String after, int maxLines) {
+  private Invoice gather(Sale sale, Bidder buyer, String after, Reading reading) {
     var invoice =
         Invoice.newBuilder()
             .setSale(sale.id)
             .setCurrency(sale.terms().getCurrency())
             .setBuyer(Views.registration(sale, buyer))
             .setTotals(Amounts.getDefaultInstance());
+    String[] last = {""};
     books.records.scanAfter(
         Keys.purchases(sale.id).text(buyer.id),
         Keys.purchases(sale.id).text(buyer.id).lot(after),
         (_, id) -> {
-          if (invoice.getLinesCount() == maxLines) {
-            invoice.setNext(invoice.getLines(maxLines - 1).getLot());
+          if (reading.left == 0) {
+            invoice.setNext(last[0]);
             return false;
           }
-          Lot lot = books.lot(sale, Records.id(id));
-          SettlementView owed = settlements.view(lot);
+          reading.left--;
+          last[0] = Records.id(id);
+          Lot lot = books.lot(sale, last[0]);
+          if (!settlements.buyer(lot, reading.moment).equals(buyer.id)) {
+            return true;
+          }
+          SettlementView owed = settlements.view(lot, reading.moment);
           invoice
               .setTotals(Money.add(invoice.getTotals(), 1, owed.getAmounts()))
               .addLines(

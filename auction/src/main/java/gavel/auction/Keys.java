@@ -103,7 +103,9 @@ final class Keys {
     return new Keys('M').text(sale).text(bidder);
   }
 
-  /** By buyer and lot: the lot's id. */
+  /**
+   * By buyer and lot: the lot's id. From format 3 it outlasts an adjustment, for lists under way.
+   */
   static Keys purchases(String sale) {
     return new Keys('I').text(sale);
   }
@@ -192,6 +194,15 @@ final class Keys {
   /** The number that follows this prefix in a whole key. */
   long numberIn(byte[] key) {
     return ByteBuffer.wrap(key).getLong(length) ^ Long.MIN_VALUE;
+  }
+
+  /** The text that follows this prefix in a whole key. */
+  String textIn(byte[] key) {
+    int end = length;
+    while (key[end] != 0) {
+      end++;
+    }
+    return new String(key, length, end - length, UTF_8);
   }
 
   private int digits(byte[] utf8, int from) {

@@ -13,6 +13,7 @@ import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Registration;
 import gavel.protocol.auction.RegistrationPage;
 import gavel.protocol.auction.Result;
+import gavel.protocol.auction.SettlementView;
 import gavel.protocol.auction.store.LotRecord;
 import gavel.protocol.auction.store.OwnBid;
 import java.util.Arrays;
@@ -34,6 +35,7 @@ final class Queries {
   private final Views views;
   private final Invoices invoices;
   private final Eligibility eligibility;
+  private final Revisions revisions;
 
   Queries(Books books, Settlements settlements, Views views) {
     this.books = books;
@@ -42,6 +44,7 @@ final class Queries {
     this.views = views;
     invoices = new Invoices(books, settlements);
     eligibility = new Eligibility(books);
+    revisions = new Revisions(books);
   }
 
   Result answer(Query query) {
@@ -60,17 +63,19 @@ final class Queries {
     return switch (query.getKind()) {
       case SALE -> Result.newBuilder().setSale(Views.sale(sale)).build();
       case LOT -> lot(sale, query.getLot(), staff);
-      case LOTS -> lots(sale, query, lot -> views.entry(sale, lot, staff));
-      case RESULTS -> asStaff(sale, query, () -> lots(sale, query, l -> views.outcome(sale, l)));
+      case LOTS -> lots(sale, query, lot -> Views.adjusted(views.entry(sale, lot, staff), lot));
+      case RESULTS -> asStaff(sale, query, () -> atMoment(query, dated -> results(sale, dated)));
       case HISTORY -> asStaff(sale, query, () -> byNumber(query, n -> history(sale, query, n)));
       case SETTLEMENT -> asStaff(sale, query, () -> settlement(sale, query.getLot()));
-      case INVOICES -> asStaff(sale, query, () -> invoices.page(sale, query));
+      case INVOICES ->
+          asStaff(sale, query, () -> atMoment(query, dated -> invoices.page(sale, dated)));
       case REGISTRATIONS ->
           asStaff(sale, query, () -> byNumber(query, n -> registrations(sale, query, n)));
-      case SUMMARY ->
-          asStaff(sale, query, () -> Result.newBuilder().setSummary(Views.summary(sale)).build());
+      case SUMMARY -> asStaff(sale, query, () -> summary(sale));
       case IMPORT -> asStaff(sale, query, () -> Staging.progress(sale));
-      case INVOICE -> asBidder(sale, query, bidder -> invoices.one(sale, bidder, query));
+      case INVOICE ->
+          asBidder(
+              sale, query, bidder -> atMoment(query, dated -> invoices.one(sale, bidder, dated)));
       case REGISTRATION -> asBidder(sale, query, bidder -> registration(sale, bidder));
       case MY_BIDS -> asBidder(sale, query, bidder -> myBids(sale, bidder, query));
       case UNRECOGNIZED -> Code.INVALID.result("the kind of query is unknown");
@@ -92,6 +97,26 @@ final class Queries {
       return refusal;
     }
     return Limits.isId(id) ? answer.apply(books.bidder(sale, id)) : Code.noSuchBidder();
+  }
+
+  /** Answers as of the query's moment, or else of the present one, and says which it was. */
+  private Result atMoment(Query query, Function<Query, Result> answer) {
+    long moment = query.getMoment() == 0 ? settlements.moment() : query.getMoment();
+    if (moment <= books.shard.version(0) || moment > settlements.moment()) {
+      return Code.INVALID.result("after is from before a recovery; read the list from its start");
+    }
+    Query dated = query.toBuilder().setMoment(moment).build();
+    return answer.apply(dated).toBuilder().setMoment(moment).build();
+  }
+
+  private Result summary(Sale sale) {
+    var summary = Views.summary(sale).toBuilder();
+    summary.getSaleBuilder().setRevision(revisions.of(sale));
+    return Result.newBuilder().setSummary(summary).build();
+  }
+
+  private Result results(Sale sale, Query query) {
+    return lots(sale, query, lot -> views.outcome(sale, lot, query.getMoment()));
   }
 
   private static Result byNumber(Query query, LongFunction<Result> pageAfter) {
@@ -128,7 +153,7 @@ final class Queries {
               return page.skip(lot.id(), filter.isSpent());
             }
             books.clocks.fold(sale, lot);
-            return page.add(lot.id(), Views.adjusted(entry.apply(lot), lot).build());
+            return page.add(lot.id(), entry.apply(lot).build());
           });
     }
     return Result.newBuilder()
@@ -236,12 +261,13 @@ final class Queries {
         Keys.purchases(sale.id).text(bidder.id).lot(after),
         (_, value) -> {
           String id = Records.id(value);
+          SettlementView owed = settlements.view(books.lot(sale, id));
+          if (!owed.getBuyer().equals(bidder.id)) {
+            return true;
+          }
           bids.computeIfAbsent(
               Keys.ownBids(sale.id, bidder.id).lot(id).bytes(),
-              _ -> {
-                long hammer = settlements.view(books.lot(sale, id)).getAmounts().getHammer();
-                return OwnBid.newBuilder().setLot(id).setAmount(hammer).build();
-              });
+              _ -> OwnBid.newBuilder().setLot(id).setAmount(owed.getAmounts().getHammer()).build());
           return ++read[0] <= limit;
         });
   }

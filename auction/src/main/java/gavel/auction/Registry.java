@@ -145,6 +145,12 @@ final class Registry {
     problems.amountOrZero("limit", spec.getLimit());
     problems.require(
         !(spec.hasLimit() && spec.getClearLimit()), "limit", "cannot be both set and cleared");
+    problems.require(
+        spec.getName().isEmpty() || !spec.getClearName(), "name", "cannot be both set and cleared");
+    problems.require(
+        spec.getEmail().isEmpty() || !spec.getClearEmail(),
+        "email",
+        "cannot be both set and cleared");
     int paddle = spec.getPaddle();
     if (paddle != 0) {
       problems.require(isPaddle(paddle), "paddle", "must be from 1 to " + Limits.MAX_PADDLE);
@@ -188,14 +194,14 @@ final class Registry {
 
   private static BidderRecord merge(BidderRecord present, BidderSpec spec) {
     var wanted = present.toBuilder();
-    if (!spec.getName().isEmpty()) {
+    if (!spec.getName().isEmpty() || spec.getClearName()) {
       wanted.setName(spec.getName());
     }
-    if (!spec.getEmail().isEmpty()) {
+    if (!spec.getEmail().isEmpty() || spec.getClearEmail()) {
       wanted.setEmail(spec.getEmail());
     }
     if (spec.getStatus() != RegistrationStatus.UNREGISTERED) {
-      wanted.setStatus(spec.getStatus());
+      wanted.setStatus(spec.getStatus()).setDeclinedByFile(spec.getDeclinedByFile());
     } else if (present.getStatus() == RegistrationStatus.UNREGISTERED) {
       wanted.setStatus(RegistrationStatus.APPROVED);
     }
@@ -228,7 +234,7 @@ final class Registry {
       enrol(sale, bidder, wanted.getStatus(), wanted.getPaddle());
     }
     state.setName(wanted.getName()).setEmail(wanted.getEmail()).clearLimit();
-    state.setConsignor(wanted.getConsignor());
+    state.setConsignor(wanted.getConsignor()).setDeclinedByFile(wanted.getDeclinedByFile());
     if (wanted.hasLimit()) {
       state.setLimit(wanted.getLimit());
     }

@@ -84,12 +84,34 @@ final class Settlements {
 
   /** A closed lot's settlement, and who owes what now. */
   SettlementView view(Lot lot) {
+    return view(lot, Long.MAX_VALUE);
+  }
+
+  /** Above the sequence of every close and adjustment so far. */
+  long moment() {
+    return Math.max(books.shard.state.getSettlements(), books.shard.version(0)) + 1;
+  }
+
+  static boolean wasClosed(Lot lot, long moment) {
+    return lot.isClosed() && lot.state.getSettlement().getSequence() < moment;
+  }
+
+  /** Who had bought a lot at a moment, or "". */
+  String buyer(Lot lot, long moment) {
+    return wasClosed(lot, moment) ? view(lot, moment).getBuyer() : "";
+  }
+
+  /** The settlement of a lot that had closed by a moment, and who owed what then. */
+  SettlementView view(Lot lot, long moment) {
     Settlement settlement = lot.state.getSettlement();
     var view =
         SettlementView.newBuilder()
             .setSettlement(settlement)
             .setSettled(outbox.isDelivered(settlement.getSequence()))
-            .addAllAdjustments(lot.state.getAdjustmentsList());
+            .addAllAdjustments(
+                lot.state.getAdjustmentsList().stream()
+                    .takeWhile(adjustment -> adjustment.getSequence() < moment)
+                    .toList());
     if (view.getAdjustmentsCount() == 0) {
       view.setBuyer(settlement.getBuyer()).setPaddle(settlement.getPaddle());
       return view.setAmounts(amounts(settlement)).build();
@@ -232,7 +254,7 @@ final class Settlements {
     Keys purchase = Keys.purchases(sale.id).text(buyer).lot(lot.id());
     if (sign > 0) {
       books.records.putId(purchase, lot.id());
-    } else {
+    } else if (!books.shard.hasThirdRules()) {
       books.records.delete(purchase);
     }
     books.bidder(sale, buyer).commit(sale, sign * amounts.getHammer());

@@ -7,6 +7,7 @@ import gavel.protocol.auction.ImportProgress;
 import gavel.protocol.auction.ImportStep;
 import gavel.protocol.auction.Imported;
 import gavel.protocol.auction.LotSpec;
+import gavel.protocol.auction.RegistrationStatus;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.store.Import;
 import gavel.protocol.auction.store.ImportPart;
@@ -29,6 +30,7 @@ final class Staging {
   private final Respellings respellings;
   private final CatalogueFiles catalogueFiles;
   private final BidderFiles bidderFiles;
+  private final Revisions revisions;
 
   Staging(Books books, Catalogue catalogue, Registry registry) {
     this.books = books;
@@ -38,6 +40,7 @@ final class Staging {
     respellings = new Respellings(books);
     catalogueFiles = new CatalogueFiles(books);
     bidderFiles = new BidderFiles(books);
+    revisions = new Revisions(books);
   }
 
   static boolean isDryRun(ImportStep step) {
@@ -115,6 +118,7 @@ final class Staging {
             .setOfLots(step.hasLots())
             .setRows(step.getRows())
             .setTermsDigest(termsDigest(sale))
+            .setBasedOn(command.hasBasedOn() ? command.getBasedOn() : revisions.of(sale))
             .setExpiresAt(books.shard.now() + IDLE_MS));
     return progress(sale);
   }
@@ -145,6 +149,7 @@ final class Staging {
         }
         checkBidder(sale, spec, first, row, problems);
       }
+      checkUnedited(sale, id, problems);
       if (first && Limits.isId(id)) {
         setAside(sale, id, row.build());
         part.addIds(id);
@@ -225,6 +230,17 @@ final class Staging {
     row.setBidder(spec);
   }
 
+  /** A list never replaces a write that its sender cannot have seen. */
+  private void checkUnedited(Sale sale, String id, Problems problems) {
+    var open = sale.state.getImportOrBuilder();
+    if (open.getOfLots()
+        ? revisions.isLotEdited(sale, id, open.getBasedOn())
+        : revisions.isBidderEdited(sale, id, open.getBasedOn())) {
+      String field = open.getOfLots() ? "lot" : "bidder";
+      problems.conflict(Code.EDITED_MEANWHILE, field, Revisions.SAVED_MEANWHILE);
+    }
+  }
+
   private void setAside(Sale sale, String id, ImportRow row) {
     records.put(Keys.importRow(sale.id, id), row);
     if (row.getBidder().getPaddle() != 0) {
@@ -238,8 +254,12 @@ final class Staging {
       problems.at(row.getIndex(), lot.id());
       if (catalogue.check(sale, row.getLot(), true, problems) != row.getEffect()
           || catalogueFiles.isStale(sale, row)) {
-        problems.conflict(Code.LOT_CONFLICT, "lot", "was saved by another request meanwhile");
+        problems.conflict(Code.LOT_CONFLICT, "lot", Revisions.SAVED_MEANWHILE);
       }
+    }
+    if (row != null && !problems.any()) {
+      problems.at(row.getIndex(), lot.id());
+      checkUnedited(sale, lot.id(), problems);
     }
   }
 
@@ -250,6 +270,27 @@ final class Staging {
       problems.at(row.getIndex(), named);
       registry.check(sale, row.getBidder(), true, true, problems);
     }
+    ImportRow own = books.shard.hasThirdRules() ? books.findRow(sale, bidder.id) : null;
+    if (own != null && !problems.any()) {
+      problems.at(own.getIndex(), bidder.id);
+      checkUnedited(sale, bidder.id, problems);
+      if (own.getEffect() == Effect.CREATE && bidder.isRegistered()) {
+        recount(sale, own);
+      }
+    }
+  }
+
+  /** Counts a new bidder's row again, since they have registered themselves. */
+  private void recount(Sale sale, ImportRow row) {
+    Imported.Builder counts = sale.state.getImportBuilder().getCountsBuilder();
+    RegistrationStatus status = row.getBidder().getStatus();
+    boolean approved =
+        status == RegistrationStatus.UNREGISTERED || status == RegistrationStatus.APPROVED;
+    counts
+        .setCreated(counts.getCreated() - 1)
+        .setApproved(counts.getApproved() - (approved ? 1 : 0));
+    Effect effect = registry.count(sale, row.getBidder(), counts);
+    setAside(sale, row.getBidder().getBidder(), row.toBuilder().setEffect(effect).build());
   }
 
   private Result finish(Sale sale, ImportStep step) {
@@ -262,7 +303,8 @@ final class Staging {
       problems.conflict(Code.LOT_CONFLICT, "ends_at", "passed while the import was checked");
     }
     open.setPhase(Import.Phase.DISCARDING).clearFaults();
-    if (open.getOfLots() && !open.getTermsDigest().equals(termsDigest(sale))) {
+    if (revisions.isMisread(sale, open.getBasedOn())
+        || (open.getOfLots() && !open.getTermsDigest().equals(termsDigest(sale)))) {
       return Code.SALE_CHANGED.result("the sale's terms changed meanwhile; nothing was imported");
     }
     if (problems.any()) {

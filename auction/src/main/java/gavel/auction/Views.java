@@ -3,6 +3,7 @@ package gavel.auction;
 import gavel.protocol.auction.Adjustment;
 import gavel.protocol.auction.LotEntry;
 import gavel.protocol.auction.LotSpec;
+import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.LotView;
 import gavel.protocol.auction.Registration;
 import gavel.protocol.auction.Result;
@@ -96,8 +97,23 @@ final class Views {
             .setSpec(spec(sale, lot).clearReserve().clearConsignor());
   }
 
-  /** A row of results, for staff. It needs no read beyond the lot's own record. */
-  LotEntry.Builder outcome(Sale sale, Lot lot) {
+  /** A row of results, without any close or adjustment since the moment. */
+  LotEntry.Builder outcome(Sale sale, Lot lot, long moment) {
+    var entry = outcome(sale, lot);
+    if (Settlements.wasClosed(lot, moment)) {
+      var owed = settlements.view(lot, moment);
+      if (owed.getAdjustmentsCount() > 0) {
+        entry.setAdjustedHammer(owed.getAmounts().getHammer());
+      }
+      entry.setSettlement(owed);
+    } else if (lot.isClosed()) {
+      entry.clearSettlement().getViewBuilder().setStatus(LotStatus.OPEN);
+    }
+    return entry;
+  }
+
+  /** For staff. It needs no read beyond the lot's own record. */
+  private LotEntry.Builder outcome(Sale sale, Lot lot) {
     var entry =
         LotEntry.newBuilder()
             .setView(lotWithLeader(sale, lot))

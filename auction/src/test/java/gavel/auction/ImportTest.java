@@ -150,7 +150,7 @@ class ImportTest {
     List<ByteString> list = steps(room.staff().setPutBidders(file));
     stage(list);
     accepted(room.put(bidder("A", 0).setStatus(RegistrationStatus.DECLINED)));
-    accepted(send(list.getLast()));
+    assertThat(code(send(list.getLast()))).isEqualTo("edited_meanwhile");
     assertThat(code(room.max("A", "1", 200))).isEqualTo("not_approved");
   }
 

@@ -91,10 +91,11 @@ final class ImportCommand implements Callable<Integer> {
     }
     byte[] content = Files.readAllBytes(file);
     String salePath = "/v1/sales/" + encode(sale);
-    String path = salePath + (bidders ? "/bidders/import" : "/catalogue") + query();
     // Two threads that initialise the same classes can deadlock.
     PRELOAD.join();
     Api api = connect();
+    String path =
+        salePath + (bidders ? "/bidders/import" : "/catalogue") + query(revision(api, salePath));
     // A virtual thread would start the JDK's poller, for which the JVM waits 0.3 s as it exits.
     Thread progress = Thread.ofPlatform().daemon().unstarted(() -> showProgress(api, salePath));
     Answer answer = upload(api, path, content, progress::start);
@@ -107,6 +108,30 @@ final class ImportCommand implements Callable<Integer> {
     printChanges(answer.body().path("changes"), api, salePath);
     printSummary(answer.body());
     return 0;
+  }
+
+  /**
+   * The sale's revision, by which a copy that arrives late cannot undo later work. A cluster that
+   * is still being upgraded has none.
+   */
+  private @Nullable String revision(Api api, String salePath) throws InterruptedException {
+    if (dryRun) {
+      return null;
+    }
+    Answer summary = api.get(salePath + "/summary");
+    for (int retry = 0; retry < MAX_RETRIES && isBusy(api, summary); retry++) {
+      Thread.sleep(Duration.ofSeconds(1));
+      summary = api.get(salePath + "/summary");
+    }
+    if (!summary.ok()) {
+      throw new Failure(summary.detail());
+    }
+    return summary.body().has("revision") ? summary.body().get("revision").asString() : null;
+  }
+
+  /** A gateway that is running holds a read for as long as another import is being saved. */
+  private static boolean isBusy(Api api, Answer answer) {
+    return answer.temporary() && (answer.hasCode() || api.get("/healthz").ok());
   }
 
   /** Outlasts a change of owner. The key gets the first answer back, if that was lost. */
@@ -148,8 +173,9 @@ final class ImportCommand implements Callable<Integer> {
     throw new Failure("no gateway answers; start the cluster with: " + folder.command("up"));
   }
 
-  private String query() {
+  private String query(@Nullable String revision) {
     var query = new StringJoiner("&", "?", "").add("dry_run=" + dryRun);
+    add(query, "based_on", revision);
     add(query, "first_close", firstClose);
     add(query, "gap", gap);
     add(query, "zone", zone);

@@ -50,6 +50,7 @@ paths:
       security: [bearer: [admin]]
       parameters:
         - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/based_on"
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/LotSpec"}}}
       responses:
@@ -99,6 +100,7 @@ paths:
       security: [bearer: [admin]]
       parameters:
         - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/based_on"
         - $ref: "#/components/parameters/dry_run"
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/LotSpecs"}}}
@@ -120,6 +122,7 @@ paths:
       security: [bearer: [admin]]
       parameters:
         - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/based_on"
         - $ref: "#/components/parameters/dry_run"
         - $ref: "#/components/parameters/encoding"
         - $ref: "#/components/parameters/sheet"
@@ -204,6 +207,7 @@ paths:
       security: [bearer: [clerk]]
       parameters:
         - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/based_on"
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/Withdraw"}}}
       responses:
@@ -222,6 +226,7 @@ paths:
       security: [bearer: [clerk]]
       parameters:
         - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/based_on"
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/Reoffer"}}}
       responses:
@@ -240,6 +245,7 @@ paths:
       security: [bearer: [clerk]]
       parameters:
         - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/based_on"
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/LowerReserve"}}}
       responses:
@@ -257,6 +263,7 @@ paths:
       security: [bearer: [clerk]]
       parameters:
         - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/based_on"
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/Why"}}}
       responses:
@@ -274,6 +281,7 @@ paths:
       security: [bearer: [clerk]]
       parameters:
         - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/based_on"
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/Why"}}}
       responses:
@@ -315,6 +323,7 @@ paths:
       security: [bearer: [admin]]
       parameters:
         - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/based_on"
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/SaleTerms"}}}
       responses:
@@ -379,6 +388,7 @@ paths:
       security: [bearer: [admin]]
       parameters:
         - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/based_on"
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/Adjust"}}}
       responses:
@@ -533,6 +543,7 @@ paths:
       security: [bearer: [clerk]]
       parameters:
         - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/based_on"
         - $ref: "#/components/parameters/dry_run"
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/BidderSpecs"}}}
@@ -554,6 +565,7 @@ paths:
       security: [bearer: [clerk]]
       parameters:
         - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/based_on"
         - $ref: "#/components/parameters/dry_run"
         - $ref: "#/components/parameters/encoding"
         - $ref: "#/components/parameters/sheet"
@@ -581,6 +593,7 @@ paths:
       security: [bearer: [clerk]]
       parameters:
         - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/based_on"
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/BidderChange"}}}
       responses:
@@ -780,6 +793,13 @@ components:
       in: header
       description: With a key, a repeated command gets the first answer and changes nothing.
       schema: {type: string, minLength: 1, maxLength: 255}
+    based_on:
+      name: based_on
+      in: query
+      description: >-
+        The revision in the sale's summary, read before what this request is based on; 0 for a sale
+        that must be new. If staff have since written what it writes, it gets 409 edited_meanwhile.
+      schema: {type: integer, format: int64, minimum: 0}
     after:
       name: after
       in: query
@@ -1161,6 +1181,7 @@ components:
       additionalProperties: false
       properties:
         sale: {$ref: "#/components/schemas/Sale"}
+        revision: {type: integer, format: int64, description: "For based_on. Absent until the cluster's upgrade to 0.4.0 is complete."}
         sold: {type: integer, format: int64}
         passed: {type: integer, format: int64}
         withdrawn: {type: integer, format: int64}
@@ -1276,6 +1297,8 @@ components:
       allOf: [{$ref: "#/components/schemas/BidderFields"}]
       unevaluatedProperties: false
       properties:
+        clear_name: {type: boolean}
+        clear_email: {type: boolean}
         create: {type: boolean, description: Refuse an id that is registered already with 409 bidder_exists.}
         reason: {type: string}
     BidderSpec:

@@ -38,6 +38,8 @@ final class BidderRoutes {
                 "paddle",
                 "limit",
                 "clear_limit",
+                "clear_name",
+                "clear_email",
                 "consignor",
                 "create",
                 "reason");

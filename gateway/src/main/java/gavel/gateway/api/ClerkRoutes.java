@@ -76,7 +76,9 @@ final class ClerkRoutes {
           if (fields.has("ends_at")) {
             reoffer.setEndsAt(fields.time("ends_at", SaleJson.zone(sale)));
           }
-          call.command(request.command(fields).setReoffer(reoffer).build(), LotRoutes::fullEntry);
+          call.command(
+              request.command(fields).setReadAt(sale.getRevision()).setReoffer(reoffer).build(),
+              LotRoutes::fullEntry);
         });
   }
 

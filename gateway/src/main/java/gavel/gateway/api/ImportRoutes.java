@@ -61,7 +61,8 @@ final class ImportRoutes {
                 () -> {
                   try {
                     Listing<T> listing = reader.read(call.request().body(), sale, hints);
-                    Command whole = command.mergeFrom(listing.command()).build();
+                    Command whole =
+                        command.mergeFrom(listing.command()).setReadAt(sale.getRevision()).build();
                     return new Import(
                             call, whole, (result, changes) -> answer(listing, result, changes))
                         ::start;
@@ -75,7 +76,7 @@ final class ImportRoutes {
 
   private static FullHttpResponse answer(Listing<?> listing, Result result, List<Change> changes) {
     Refusal refusal = result.getRefusal();
-    if (refusal.getProblemsCount() > 0) {
+    if (refusal.getProblemsCount() > 0 && !refusal.getCode().equals("edited_meanwhile")) {
       List<Fault> faults =
           refusal.getProblemsList().stream()
               .map(listing::locate)

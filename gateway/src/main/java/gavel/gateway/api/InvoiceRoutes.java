@@ -2,14 +2,19 @@ package gavel.gateway.api;
 
 import gavel.auction.Money;
 import gavel.gateway.json.MoneyJson;
+import gavel.gateway.json.Problem;
 import gavel.protocol.auction.Invoice;
 import gavel.protocol.auction.InvoicePage;
 import gavel.protocol.auction.Query;
+import gavel.protocol.auction.Result;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Whole invoices, read from the ledger a few lines at a time so that no bid waits behind them. */
+/**
+ * Whole invoices, read from the ledger a few lines at a time so that no bid waits behind them.
+ * Every read is as of the first one's moment.
+ */
 final class InvoiceRoutes {
   private static final int LINES_A_READ = 100;
 
@@ -19,6 +24,8 @@ final class InvoiceRoutes {
   private final Call call;
   private final List<Invoice> invoices = new ArrayList<>();
 
+  private long moment;
+
   private InvoiceRoutes(Call call) {
     this.call = call;
   }
@@ -27,39 +34,44 @@ final class InvoiceRoutes {
     var reader = new InvoiceRoutes(call);
     reader.read(
         BidderRoutes.about(call.request(), Query.Kind.INVOICE),
-        start ->
-            reader.complete(
-                start.toBuilder(),
-                whole ->
-                    call.offLane(
-                        () -> Responses.ok(out -> MoneyJson.invoice(out, whole)), call::reply)));
+        start -> reader.complete(start.toBuilder(), reader::reply));
+  }
+
+  private void reply(Invoice invoice) {
+    if (invoice.getLinesCount() == 0) {
+      throw new Problem(404, "no_invoice", "the bidder has bought nothing in this sale");
+    }
+    call.offLane(() -> Responses.ok(out -> MoneyJson.invoice(out, invoice)), call::reply);
   }
 
   static void list(Call call) {
-    new InvoiceRoutes(call).readAfter(call.request().parameter("after"));
+    var reader = new InvoiceRoutes(call);
+    Query.Builder start = MomentCursor.split(call.request().query(Query.Kind.INVOICES));
+    reader.moment = start.getMoment();
+    reader.readAfter(start.getAfter());
   }
 
   private void readAfter(String buyer) {
-    call.read(
+    ask(
         call.request()
             .query(Query.Kind.INVOICES)
             .setAfter(buyer)
-            .setLimit(call.request().limit() - invoices.size())
-            .setMaxLines(LINES_A_READ),
-        result -> Call.unrefused(result).getInvoices(),
-        this::add);
+            .setLimit(call.request().limit() - invoices.size()),
+        result -> add(result.getInvoices()));
   }
 
   private void add(InvoicePage page) {
     if (page.getInvoicesCount() == 0) {
-      carryOn("");
+      carryOn(page.getNext());
       return;
     }
     invoices.addAll(page.getInvoicesList());
     complete(
         invoices.removeLast().toBuilder(),
         whole -> {
-          invoices.add(whole);
+          if (whole.getLinesCount() > 0) {
+            invoices.add(whole);
+          }
           carryOn(page.getNext());
         });
   }
@@ -68,7 +80,10 @@ final class InvoiceRoutes {
     int lines = invoices.stream().mapToInt(Invoice::getLinesCount).sum();
     if (next.isEmpty() || invoices.size() == call.request().limit() || lines >= LINES_A_PAGE) {
       call.offLane(
-          () -> Responses.page("invoices", invoices, MoneyJson::invoice, next), call::reply);
+          () ->
+              Responses.page(
+                  "invoices", invoices, MoneyJson::invoice, MomentCursor.of(moment, next)),
+          call::reply);
     } else {
       readAfter(next);
     }
@@ -95,6 +110,16 @@ final class InvoiceRoutes {
   }
 
   private void read(Query.Builder query, Consumer<Invoice> next) {
-    call.read(query.setMaxLines(LINES_A_READ), result -> Call.unrefused(result).getInvoice(), next);
+    ask(query, result -> next.accept(result.getInvoice()));
+  }
+
+  private void ask(Query.Builder query, Consumer<Result> next) {
+    call.read(
+        query.setMaxLines(LINES_A_READ).setMoment(moment),
+        Call::unrefused,
+        result -> {
+          moment = result.getMoment();
+          next.accept(result);
+        });
   }
 }

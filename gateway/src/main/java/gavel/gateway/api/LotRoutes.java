@@ -65,8 +65,8 @@ final class LotRoutes {
   }
 
   static FullHttpResponse page(Result result) {
-    return Responses.page(
-        "lots", result.getLots().getLotsList(), LotJson::fullEntry, result.getLots().getNext());
+    String next = MomentCursor.of(result.getMoment(), result.getLots().getNext());
+    return Responses.page("lots", result.getLots().getLotsList(), LotJson::fullEntry, next);
   }
 
   static void history(Call call) {
@@ -87,6 +87,7 @@ final class LotRoutes {
             call.command(
                 request
                     .command()
+                    .setReadAt(sale.getRevision())
                     .setPutLot(LotJson.spec(request.lot(), fields, SaleJson.zone(sale)))
                     .build(),
                 result ->
@@ -115,7 +116,7 @@ final class LotRoutes {
     for (Fields lot : Fields.parseArray(request.body(), Limits.MAX_LIST)) {
       lots.addLots(LotJson.spec(lot.id("lot"), lot, zone));
     }
-    return request.command().setPutLots(lots).build();
+    return request.command().setReadAt(sale.getRevision()).setPutLots(lots).build();
   }
 
   private static FullHttpResponse imported(Result result, List<Change> changes) {

@@ -35,6 +35,6 @@ final class MoneyRoutes {
   }
 
   static void results(Call call) {
-    call.query(call.request().query(Query.Kind.RESULTS), LotRoutes::page);
+    call.query(MomentCursor.split(call.request().query(Query.Kind.RESULTS)), LotRoutes::page);
   }
 }

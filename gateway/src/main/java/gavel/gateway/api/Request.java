@@ -157,10 +157,20 @@ final class Request {
    */
   Command.Builder command() {
     String key = key();
-    return Command.newBuilder()
-        .setActor(caller().actor())
-        .setSale(sale())
-        .setKey(key != null ? key : UUID.randomUUID().toString());
+    var command =
+        Command.newBuilder()
+            .setActor(caller().actor())
+            .setSale(sale())
+            .setKey(key != null ? key : UUID.randomUUID().toString());
+    return target.query().containsKey("based_on") ? command.setBasedOn(basedOn()) : command;
+  }
+
+  private long basedOn() {
+    String revision = parameter("based_on");
+    if (!revision.matches("[0-9]{1,16}")) {
+      throw Problem.invalid("based_on must be the revision in the sale's summary, or 0 for none");
+    }
+    return Long.parseLong(revision);
   }
 
   /** The start of a command whose body may give a {@code reason} for the history. */

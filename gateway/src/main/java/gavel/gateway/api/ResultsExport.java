@@ -65,8 +65,9 @@ final class ResultsExport {
 
   private void readAfter(String cursor) {
     call.read(
-        call.request().query(Query.Kind.RESULTS).setAfter(cursor).setLimit(PAGE),
-        result -> rows(Call.unrefused(result).getLots()),
+        MomentCursor.split(call.request().query(Query.Kind.RESULTS).setAfter(cursor))
+            .setLimit(PAGE),
+        result -> rows(Call.unrefused(result).getLots(), result.getMoment()),
         this::add);
   }
 
@@ -88,7 +89,7 @@ final class ResultsExport {
     call.reply(response);
   }
 
-  private Rows rows(LotPage page) {
+  private Rows rows(LotPage page, long moment) {
     var text = new StringBuilder();
     try {
       for (LotEntry lot : page.getLotsList()) {
@@ -97,7 +98,7 @@ final class ResultsExport {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return new Rows(text.toString(), page.getNext());
+    return new Rows(text.toString(), MomentCursor.of(moment, page.getNext()));
   }
 
   private Object[] row(LotEntry lot) {

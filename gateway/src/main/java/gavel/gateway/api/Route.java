@@ -29,7 +29,13 @@ record Route(
   }
 
   Route withQuery(String... names) {
-    return new Route(method, segments, role, handler, List.of(names), maxBody);
+    List<String> all = Stream.concat(query.stream(), Stream.of(names)).toList();
+    return new Route(method, segments, role, handler, all, maxBody);
+  }
+
+  /** For a write that may name the revision of the sale that its sender saw. */
+  Route conditional() {
+    return withQuery("based_on");
   }
 
   Route paged(String... filters) {

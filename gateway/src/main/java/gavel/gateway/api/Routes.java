@@ -27,29 +27,31 @@ final class Routes {
           Route.of(POST, LOT + "/bids", BIDDER, LotRoutes::bid),
           Route.of(GET, LOT, ANYONE, LotRoutes::state),
           Route.of(GET, LOT + "/entry", ANYONE, LotRoutes::entry),
-          Route.of(PUT, LOT, ADMIN, LotRoutes::put),
+          Route.of(PUT, LOT, ADMIN, LotRoutes::put).conditional(),
           Route.of(GET, SALE + "/lots", ANYONE, LotRoutes::list).paged("search", "closed"),
           Route.of(POST, SALE + "/lots", ADMIN, LotRoutes::putMany)
+              .conditional()
               .withLargeBody()
               .withQuery("dry_run"),
           Route.of(GET, SALE + "/import", VIEWER, ImportRoutes::progress),
           Route.of(POST, SALE + "/catalogue", ADMIN, ImportRoutes::catalogue)
+              .conditional()
               .withLargeBody()
               .withQuery(ImportRoutes.QUERY),
           Route.of(GET, LOT + "/history", VIEWER, LotRoutes::history).paged(),
           Route.of(POST, LOT + "/rostrum", CLERK, ClerkRoutes::rostrum),
-          Route.of(POST, LOT + "/withdraw", CLERK, ClerkRoutes::withdraw),
-          Route.of(POST, LOT + "/reoffer", CLERK, ClerkRoutes::reoffer),
-          Route.of(POST, LOT + "/reserve", CLERK, ClerkRoutes::lowerReserve),
-          Route.of(POST, SALE + "/pause", CLERK, ClerkRoutes::pause),
-          Route.of(POST, SALE + "/resume", CLERK, ClerkRoutes::resume),
+          Route.of(POST, LOT + "/withdraw", CLERK, ClerkRoutes::withdraw).conditional(),
+          Route.of(POST, LOT + "/reoffer", CLERK, ClerkRoutes::reoffer).conditional(),
+          Route.of(POST, LOT + "/reserve", CLERK, ClerkRoutes::lowerReserve).conditional(),
+          Route.of(POST, SALE + "/pause", CLERK, ClerkRoutes::pause).conditional(),
+          Route.of(POST, SALE + "/resume", CLERK, ClerkRoutes::resume).conditional(),
           Route.of(GET, SALE, ANYONE, SaleRoutes::get),
-          Route.of(PUT, SALE, ADMIN, SaleRoutes::put),
+          Route.of(PUT, SALE, ADMIN, SaleRoutes::put).conditional(),
           Route.of(GET, SALE + "/summary", VIEWER, SaleRoutes::summary),
           Route.of(GET, SALE + "/history", VIEWER, SaleRoutes::history).paged(),
           Route.of(GET, SALE + "/owner", VIEWER, SaleRoutes::owner),
           Route.of(GET, LOT + "/settlement", VIEWER, MoneyRoutes::settlement),
-          Route.of(POST, LOT + "/adjustments", ADMIN, MoneyRoutes::adjust),
+          Route.of(POST, LOT + "/adjustments", ADMIN, MoneyRoutes::adjust).conditional(),
           Route.of(GET, SALE + "/results", VIEWER, MoneyRoutes::results).paged("search", "closed"),
           Route.of(GET, SALE + "/results.csv", VIEWER, ResultsExport::start).withQuery("bom"),
           Route.of(GET, SALE + "/invoices", VIEWER, InvoiceRoutes::list).paged(),
@@ -60,12 +62,14 @@ final class Routes {
           Route.of(GET, SALE + "/my/bids", BIDDER, BidderRoutes::bids).paged(),
           Route.of(GET, BIDDERS, VIEWER, BidderRoutes::list).paged("search", "status"),
           Route.of(POST, BIDDERS, CLERK, BidderRoutes::putMany)
+              .conditional()
               .withLargeBody()
               .withQuery("dry_run"),
           Route.of(POST, BIDDERS + "/import", CLERK, ImportRoutes::bidders)
+              .conditional()
               .withLargeBody()
               .withQuery(ImportRoutes.QUERY),
-          Route.of(PUT, BIDDERS + "/{bidder}", CLERK, BidderRoutes::put),
+          Route.of(PUT, BIDDERS + "/{bidder}", CLERK, BidderRoutes::put).conditional(),
           Route.of(GET, BIDDERS + "/{bidder}", VIEWER, BidderRoutes::registration),
           Route.of(GET, BIDDERS + "/{bidder}/bids", VIEWER, BidderRoutes::bids).paged(),
           Route.of(POST, "/v1/tokens", ADMIN, TokenRoutes::issue),

@@ -37,6 +37,8 @@ public final class BidderJson {
             .setEmail(fields.optionalText("email", Fields.MAX_LINE_CHARS))
             .setPaddle(paddle(fields))
             .setClearLimit(fields.flag("clear_limit"))
+            .setClearName(fields.flag("clear_name"))
+            .setClearEmail(fields.flag("clear_email"))
             .setCreate(fields.flag("create"));
     if (fields.has("status")) {
       spec.setStatus(fields.choice("status", STATUSES));

@@ -167,6 +167,7 @@ public final class SaleJson {
 
   public static void summary(Json out, SaleSummary summary) {
     out.nested("sale", sale -> sale(sale, summary.getSale()))
+        .numberIfAny("revision", summary.getSale().getRevision())
         .number("sold", summary.getSold())
         .number("passed", summary.getPassed())
         .number("withdrawn", summary.getWithdrawn())

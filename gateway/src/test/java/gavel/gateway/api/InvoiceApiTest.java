@@ -3,6 +3,7 @@ package gavel.gateway.api;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -27,9 +28,11 @@ class InvoiceApiTest extends ApiFixture {
     String[] whole = {"lines/0/lot=150", "lines/249/lot=399", "totals/total=25000"};
     get(SALE + "/my/invoice", bidder("b130x")).is(200, whole);
     Reply dealer = get(SALE + "/invoices/b130x", admin).is(200, whole);
-    Reply first = get(SALE + "/invoices", admin).is(200, "next=b198");
+    Reply first = get(SALE + "/invoices", admin).is(200, "invoices/99/buyer/bidder=b198");
     assertThat(first.json().get("invoices")).hasSize(100).element(31).isEqualTo(dealer.json());
-    Reply second = get(SALE + "/invoices?after=b198", admin).is(200, "next=null");
-    assertThat(second.json().get("invoices")).hasSize(51);
+    for (String after : List.of(first.json().get("next").asString(), "b198")) {
+      Reply second = get(SALE + "/invoices?after=" + after, admin).is(200, "next=null");
+      assertThat(second.json().get("invoices")).hasSize(51);
+    }
   }
 }

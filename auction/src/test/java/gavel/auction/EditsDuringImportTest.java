@@ -1,0 +1,84 @@
+package gavel.auction;
+
+import static gavel.auction.Saleroom.accepted;
+import static gavel.auction.Saleroom.code;
+import static gavel.auction.Saleroom.list;
+import static gavel.auction.Saleroom.lot;
+import static gavel.auction.Saleroom.parse;
+import static gavel.auction.Saleroom.query;
+import static gavel.auction.Saleroom.terms;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import gavel.protocol.auction.BidderSpec;
+import gavel.protocol.auction.Command;
+import gavel.protocol.auction.Imported;
+import gavel.protocol.auction.PutBidders;
+import gavel.protocol.auction.Query;
+import gavel.protocol.auction.Register;
+import gavel.protocol.auction.Result;
+import gavel.protocol.auction.SaleTerms;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class EditsDuringImportTest {
+  private final Saleroom room =
+      Saleroom.of(terms().setRegistration(SaleTerms.Admission.APPROVAL), lot("1"), lot("2"));
+
+  /** Does something once the list's first row has been checked. */
+  private Result importAround(Command.Builder list, Runnable meanwhile) {
+    List<ByteString> steps = ImportSteps.of(list.build(), 1);
+    room.entry(steps.get(0), steps.get(1));
+    meanwhile.run();
+    room.entry(steps.get(2));
+    return parse(room.entry(steps.get(3)).getFirst());
+  }
+
+  private static BidderSpec.Builder limit(String bidder, long limit) {
+    return BidderSpec.newBuilder().setBidder(bidder).setLimit(limit);
+  }
+
+  private Command.Builder limits() {
+    return room.staff()
+        .setPutBidders(PutBidders.newBuilder().addBidders(limit("a", 9)).addBidders(limit("b", 9)));
+  }
+
+  @Test
+  void anEditToALotWhoseRowWasUnchangedRefusesTheList() {
+    Result result =
+        importAround(
+            room.staff().setPutLots(list(lot("1"), lot("3"))),
+            () -> accepted(room.send(room.staff().setPutLot(lot("1").setOpening(5)))));
+    assertThat(code(result)).isEqualTo("edited_meanwhile");
+  }
+
+  @Test
+  void anEditToAListedBidderRefusesTheList() {
+    assertThat(code(importAround(limits(), () -> accepted(room.put(limit("a", 1))))))
+        .isEqualTo("edited_meanwhile");
+  }
+
+  @Test
+  void anEditToSomeoneElseDoesNot() {
+    accepted(importAround(limits(), () -> accepted(room.put(limit("c", 1)))));
+  }
+
+  @Test
+  void theCountsFollowABidderWhoRegistersMeanwhile() {
+    Command.Builder register = room.bidder("a").setRegister(Register.getDefaultInstance());
+    assertThat(importAround(limits(), () -> accepted(room.send(register))).getImported())
+        .isEqualTo(Imported.newBuilder().setCreated(1).setUpdated(1).setApproved(1).build());
+  }
+
+  @Test
+  void whatWasReadByOtherTermsIsRefused() {
+    long read = room.ask(query(Query.Kind.SUMMARY)).getSummary().getSale().getRevision();
+    accepted(room.send(room.staff().setPutSale(terms().setTitle("Renamed"))));
+    accepted(room.send(room.staff().setReadAt(read).setPutLot(lot("3"))));
+    Runnable rezone =
+        () -> accepted(room.send(room.staff().setPutSale(terms().setTimeZone("Asia/Tokyo"))));
+    assertThat(code(importAround(limits(), rezone))).isEqualTo("sale_changed");
+    assertThat(code(room.send(room.staff().setReadAt(read).setPutLot(lot("4")))))
+        .isEqualTo("sale_changed");
+  }
+}

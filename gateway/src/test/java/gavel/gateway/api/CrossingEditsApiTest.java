@@ -1,0 +1,119 @@
+package gavel.gateway.api;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Two members of staff, or one and a late copy of their own request, write the same thing. */
+class CrossingEditsApiTest extends ApiFixture {
+  private static final String TERMS = "{'title':'T','currency':'GBP','kind':'live'}";
+  private static final String ANN = SALE + "/bidders/ann";
+  private static final String LOTS = "Lot,Title,Opening,Reserve\n1,Vase,100,900\n2,Rug,100,\n";
+
+  @BeforeEach
+  void createSale() {
+    put(SALE + "?based_on=0", admin, TERMS).is(201);
+    post(SALE + "/catalogue", admin, LOTS).is(200);
+    put(ANN, admin, "{'status':'pending'}").is(201);
+  }
+
+  private String seen() {
+    return "?based_on=" + get(SALE + "/summary", admin).json().get("revision").asLong();
+  }
+
+  private static void overtaken(Reply reply, String words) {
+    reply.refuses(409, "edited_meanwhile", words);
+  }
+
+  @Test
+  void termsAreNotSavedOverOthersThatTheSenderHasNotSeen() {
+    overtaken(put(SALE + "?based_on=0", admin, TERMS), "already a sale");
+    String seen = seen();
+    put(ANN, admin, "{'name':'Ann'}").is(200);
+    put(SALE + seen, admin, TERMS.replace("'T'", "'Mine'")).is(200);
+    overtaken(put(SALE + seen, admin, TERMS), "the terms");
+    get(SALE, NOBODY).is(200, "title=Mine", "revision=");
+  }
+
+  @Test
+  void aRetryGetsItsFirstAnswer() {
+    String target = ANN + seen();
+    for (int copy = 0; copy < 2; copy++) {
+      send("PUT", target, admin, "{\"limit\":5}", "Idempotency-Key", "k").is(200, "limit=5");
+    }
+  }
+
+  @Test
+  void onlyAWriteToTheSameLotOrBidderStandsInTheWay() {
+    String seen = seen();
+    put(ANN + seen, admin, "{'status':'declined'}").is(200);
+    post(LOT + "/reserve" + seen, admin, "{'reserve':50000}").is(200);
+    overtaken(put(ANN + seen, admin, "{'status':'approved'}"), "ann");
+    overtaken(put(LOT + seen, admin, "{'title':'Urn','opening':1}"), "lot");
+    put(SALE + "/bidders/bob" + seen, admin, "{}").is(201);
+    put(SALE + "/lots/2" + seen, admin, "{'title':'Mat','opening':1}").is(200);
+  }
+
+  @Test
+  void aLateResumeDoesNotEndAPauseThatWasConfirmedSince() {
+    post(SALE + "/pause", admin, "").is(200);
+    String seen = seen();
+    post(SALE + "/pause" + seen, admin, "").is(200);
+    post(SALE + "/pause" + seen, admin, "").is(200);
+    overtaken(post(SALE + "/resume" + seen, admin, ""), "paused or resumed");
+    post(SALE + "/resume" + seen(), admin, "").is(200, "paused=false");
+  }
+
+  @Test
+  void aFileIsNotImportedOverLaterWork() {
+    String other = LOTS.replace("900", "300");
+    String seen = seen();
+    post(SALE + "/catalogue" + seen, admin, LOTS).is(200, "unchanged=2");
+    overtaken(post(SALE + "/catalogue" + seen, admin, other), "catalogue");
+    seen = seen();
+    post(LOT + "/reserve", admin, "{'reserve':100}").is(200);
+    overtaken(post(SALE + "/catalogue" + seen, admin, other), "lot");
+    get(LOT + "/entry", admin).is(200, "reserve=100");
+  }
+
+  @Test
+  void aRevisionThatTheSaleNeverHadIsRefused() {
+    overtaken(post(SALE + "/pause?based_on=999", admin, ""), "no revision");
+    post(SALE + "/pause?based_on=", admin, "").refuses(400, "invalid", "based_on");
+  }
+
+  @Test
+  void aFileLiftsOnlyADeclineThatAFileMade() {
+    listAnnAs("declined");
+    listAnnAs("approved").is(200, "approved=1");
+    put(ANN, admin, "{'status':'declined'}").is(200);
+    listAnnAs("declined");
+    listAnnAs("approved").is(200, "still_declined=1");
+    put(ANN, admin, "{'status':'approved'}").is(200);
+    listAnnAs("declined");
+    put(ANN, admin, "{'status':'declined'}").is(200);
+    listAnnAs("approved").is(200, "still_declined=1");
+    get(ANN, admin).is(200, "status=declined");
+  }
+
+  private Reply listAnnAs(String status) {
+    return post(SALE + "/bidders/import", admin, "Bidder,Status\nann," + status + "\n").is(200);
+  }
+
+  @Test
+  void aLoweredReserveOutlastsAnEditAndTheSameFile() {
+    post(LOT + "/reserve", admin, "{'reserve':50000}").is(200);
+    put(LOT, admin, "{'title':'Vase','opening':10000,'reserve':50000,'condition':'Chip'}").is(200);
+    post(SALE + "/catalogue", admin, LOTS).is(200, "unchanged=2");
+    get(LOT + "/entry", admin).is(200, "reserve=50000");
+    post(SALE + "/catalogue", admin, LOTS.replace("900", "800")).is(200);
+    post(SALE + "/catalogue", admin, LOTS).is(200);
+    get(LOT + "/entry", admin).is(200, "reserve=90000");
+  }
+
+  @Test
+  void aNameOrEmailCanBeCleared() {
+    put(ANN, admin, "{'name':'Ann','email':'a@example.com'}").is(200);
+    put(ANN, admin, "{'clear_email':true}").is(200, "name=Ann", "email=null");
+    put(ANN, admin, "{'clear_name':true}").is(200, "name=null");
+  }
+}
