@@ -28,6 +28,7 @@ import {
   stopStopwatch,
   until,
 } from "./timing.js";
+import { TRUTHS } from "./truths.js";
 import { placeNothingAfterAReload, placeNothingAtSignIn, signOutForGood } from "./visits.js";
 
 /** @import { Page } from "playwright-core" */
@@ -165,6 +166,8 @@ test("a waiting bid whose token expired is not placed at the next sign-in", () =
 
 test("a sign-in link works once, and a sign-out reaches every tab", () =>
   signOutForGood({ cluster, browser }));
+
+for (const [name, check] of Object.entries(TRUTHS)) test(name, () => check({ cluster, browser }));
 
 test("a bid needs only the keyboard, and what comes of it is announced", async () => {
   const lot = await timedSale("keyboard");

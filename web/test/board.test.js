@@ -18,6 +18,17 @@ const receipt = (
 ) => ({ lot: "1", version, amount, standing, price: 100 });
 
 /**
+ * Gives a board a state with the server's word on it.
+ * @param {Board} board
+ * @param {boolean} leads
+ * @param {any} state
+ */
+function tell(board, leads, state) {
+  board.takeWord({ lot: "1", version: state.version, leads });
+  board.takeState(state);
+}
+
+/**
  * @template T
  * @param {T[]} items
  * @returns {T[][]}
@@ -45,27 +56,32 @@ test("once the newest state is in, no order of older news changes the price or s
       assert.equal(board.state("1")?.price, 220);
       assert.notEqual(board.standing("1"), "leading");
     }
+    assert.equal(board.standing("1"), "unknown");
+    board.takeWord({ lot: "1", version: 7, leads: false });
+    for (const take of order) take(board);
     assert.equal(board.standing("1"), "outbid");
   }
 });
 
-test("a leader keeps the lead up to their maximum, ties included, and wins only at the close", () => {
+test("a leader keeps the lead at any price until told otherwise, and wins only at the close", () => {
   const board = new Board();
   board.takeReceipt(receipt(2, 500));
   assert.equal(board.state("1"), undefined);
-  board.takeState(state(3, 500));
+  tell(board, true, state(3, 900));
   assert.equal(board.standing("1"), "leading");
-  board.takeState(state(4, 500, { status: "hammered" }));
+  tell(board, true, state(4, 900, { status: "hammered" }));
   assert.equal(board.standing("1"), "leading");
-  board.takeState(state(5, 500, { status: "sold" }));
+  tell(board, true, state(5, 900, { status: "sold" }));
   assert.equal(board.standing("1"), "won");
 });
 
-test("a lot that sold above the bid, or did not sell, is not won", () => {
-  for (const close of [state(9, 550, { status: "sold" }), state(9, 100, { status: "passed" })]) {
+test("a lot that sold to another, even for less than the bid, or did not sell, is not won", () => {
+  for (const close of [state(9, 160, { status: "sold" }), state(9, 100, { status: "passed" })]) {
     const board = new Board();
     board.takeReceipt(receipt(2, 500));
     board.takeState(close);
+    assert.equal(board.standing("1"), "unknown");
+    tell(board, close.status === "passed", close);
     assert.equal(board.standing("1"), "lost");
   }
 });
@@ -96,6 +112,27 @@ test("the bidder's own list says who bought a lot, whatever a late notice says",
   assert.equal(board.standing("1"), "lost");
 });
 
+test("an adjustment changes the buyer with no new version", () => {
+  const board = new Board();
+  const lot = state(5, 100, { status: "sold" });
+  tell(board, true, lot);
+  board.takeWord({ lot: "1", version: 5, leads: false, adjustments: 1 });
+  tell(board, true, lot);
+  assert.equal(board.standing("1"), "lost");
+  board.doubt(["1"]);
+  assert.equal(board.standing("1"), "unknown");
+  board.takeMyBids([{ standing: "won", amount: 200, kind: "max", lot }]);
+  assert.equal(board.standing("1"), "won");
+});
+
+test("the bidder's amount is that of their latest bid, not their highest", () => {
+  const board = new Board();
+  board.takeReceipt(receipt(2, 500));
+  board.takeReceipt(receipt(4, 170));
+  board.takeReceipt(receipt(2, 500));
+  assert.equal(board.highest("1"), 170);
+});
+
 test("a cut maximum is known until the bidder bids again, or it goes further", () => {
   const board = new Board();
   const cut = () =>
@@ -111,6 +148,6 @@ test("a cut maximum is known until the bidder bids again, or it goes further", (
   board.takeReceipt(receipt(2, 240));
   assert.equal(board.cutTo("1"), undefined);
   cut();
-  board.takeState(state(3, 160));
+  tell(board, true, state(3, 160));
   assert.deepEqual([board.cutTo("1"), board.standing("1")], [undefined, "leading"]);
 });

@@ -35,3 +35,27 @@ test("amounts are read exactly, or not at all", () => {
   assert.equal(pounds([]).plain(Number.MAX_SAFE_INTEGER), "90071992547409.91");
   assert.equal(pounds([]).plain(5), "0.05");
 });
+
+/** @type {(currency: string, minor_digits: number, locale: string) => Money} */
+const money = (currency, minor_digits, locale) =>
+  new Money({ currency, minor_digits, premium: [], tax_bps: 0, tax_codes: [] }, locale);
+
+test("an amount typed as the page writes it means that amount, in any locale and currency", () => {
+  const locales = "en en-IN de de-AT de-CH fr fr-CH es pt-BR sv pl ar-EG ar-KW fa he hi bn ja";
+  for (const locale of locales.split(" "))
+    for (const [currency, digits] of Object.entries({ JPY: 0, GBP: 2, USD: 2, KWD: 3 })) {
+      const sale = money(currency, digits, locale);
+      for (const minor of [5, 1500, 150_000, 5_000_000, 1_234_567_891])
+        for (const text of [sale.short(minor), sale.exact(minor), sale.plain(minor)])
+          assert.equal(sale.parse(text), minor, `${text} in ${locale}`);
+    }
+  assert.equal(money("KWD", 3, "en").parse("5,000"), 5_000_000);
+  assert.equal(money("KWD", 3, "de").parse("1.500"), 1_500_000);
+  assert.equal(money("GBP", 2, "de").parse("1.500,50"), 150_050);
+});
+
+test("an amount with two readings is refused", () => {
+  assert.throws(() => money("KWD", 3, "fr").parse("1.500"), /is not an amount/);
+  assert.throws(() => money("GBP", 2, "de").parse("1,500"), /like 1200,00/);
+  assert.throws(() => money("GBP", 2, "en").parse("12 50"), /is not an amount/);
+});

@@ -18,6 +18,7 @@ function device(t, answers) {
   const sent = [];
   t.mock.timers.enable({ apis: ["setTimeout", "Date"] });
   t.mock.method(Math, "random", () => 0);
+  Object.defineProperty(globalThis, "navigator", { value: {}, configurable: true });
   t.mock.method(globalThis, "fetch", async (/** @type {string} */ url, /** @type {any} */ init) => {
     sent.push({
       url,
@@ -206,4 +207,26 @@ test("failed bids are retried one at a time, and a new bid never waits for them"
   answer(receipt());
   await Promise.all(placed);
   assert.deepEqual([heard.length, sent.length], [4, 7]);
+});
+
+test("a copy's refusal does not cancel the attempt that is working", async (t) => {
+  /** @type {(response: Response) => void} */
+  let answer = () => {};
+  const slow = new Promise((resolve) => (answer = resolve));
+  const { sent, heard, visit } = device(t, [slow, problem(503, "overloaded"), silence()]);
+  visit("a").place(BID);
+  t.mock.timers.tick(700);
+  await letRetriesRun(t);
+  assert.equal(sent.length, 3, "nor does that attempt hold up a retry");
+  answer(receipt());
+  await letRetriesRun(t);
+  assert.deepEqual(heard, ["r1"]);
+});
+
+test("where tabs cannot see each other, a bid that one gives up is given up by both", (t) => {
+  const { visit } = device(t, [silence()]);
+  const first = visit("a");
+  first.place(BID);
+  visit("a");
+  assert.equal(first.pending[0].abandoned, true);
 });

@@ -52,7 +52,14 @@ function connected(t, jitter = 0.5) {
   const pass = (/** @type {number} */ ms) => {
     for (let step = 0; step < ms; step += 10) t.mock.timers.tick(10);
   };
-  return { stream, sockets, pass };
+  /** Lets time pass while the first gateway answers. */
+  const passAnswered = (/** @type {number} */ seconds) => {
+    for (let second = 0; second < seconds; second++) {
+      pass(1000);
+      sockets[0].say({ type: "pong", id: Date.now(), server_time: "2030-01-01T00:00:00.000Z" });
+    }
+  };
+  return { stream, sockets, pass, passAnswered };
 }
 
 test("silence is a lost connection, and the next gateway is asked for nothing older", (t) => {
@@ -66,6 +73,7 @@ test("silence is a lost connection, and the next gateway is asked for nothing ol
     sockets[1].sent.filter(({ type }) => type !== "ping"),
     [
       { type: "auth", token: "token" },
+      { type: "explicit" },
       { type: "watch", sale: "s", lot: "1", since: 7 },
     ],
   );
@@ -93,7 +101,7 @@ test("a stale lot is so until it is sent again, or no longer watched", (t) => {
   assert.deepEqual(sockets[0].sent.at(-1), { type: "unwatch", sale: "s", lot: "1" });
 });
 
-test("a bidder who was outbid while away learns it from the first state, with no notice", (t) => {
+test("a bidder who was outbid while away learns it with the first state, with no notice", (t) => {
   const { stream, sockets } = connected(t);
   const { board } = stream;
   sockets[0].say({ type: "lot", lot: "1", version: 8, status: "open", price: 100 });
@@ -103,6 +111,7 @@ test("a bidder who was outbid while away learns it from the first state, with no
   sockets[0].onclose();
   t.mock.timers.tick(1000);
   sockets[1].accept();
+  sockets[1].say({ type: "standing", lot: "1", version: 9, leads: false });
   sockets[1].say({ type: "lot", lot: "1", version: 9, status: "open", price: 110 });
   assert.equal(board.standing("1"), "outbid");
   assert.equal(onconnect.mock.callCount(), 1, "the page then reads the bidder's own bids");
@@ -169,7 +178,81 @@ test("a sale's editions are asked for again on each new connection", (t) => {
   sockets[0].onclose();
   t.mock.timers.tick(1000);
   sockets[1].accept();
-  for (const { sent } of sockets) assert.deepEqual(sent.at(-1), { type: "watch_sale", sale: "s" });
+  for (const { sent } of sockets)
+    assert.deepEqual(
+      sent.filter(({ type }) => type === "watch_sale"),
+      [{ type: "watch_sale", sale: "s" }],
+    );
   sockets[1].say({ type: "sale", edition: 3 });
   assert.deepEqual(heard, [3]);
+});
+
+test("a standing holds for later states until the token lapses", (t) => {
+  const { stream, sockets } = connected(t);
+  const signedOut = t.mock.method(stream, "onsignedout");
+  sockets[0].say({ type: "standing", lot: "1", version: 8, leads: true });
+  sockets[0].say({ type: "lot", lot: "1", version: 9, status: "open", price: 9000 });
+  assert.equal(stream.board.standing("1"), "leading");
+  sockets[0].say({ type: "error", status: 401, code: "token_expired" });
+  sockets[0].say({ type: "lot", lot: "1", version: 10, status: "sold", price: 9000 });
+  assert.deepEqual([stream.board.standing("1"), signedOut.mock.callCount()], ["unknown", 1]);
+});
+
+test("a gateway that has lost a lot is left, but only for one that has it", (t) => {
+  const { stream, sockets, passAnswered } = connected(t);
+  stream.watch(["1", "2"]);
+  sockets[0].say({ type: "stale", lot: "1" });
+  sockets[0].say({ type: "stale", lot: "2" });
+  passAnswered(2);
+  assert.equal(sockets.length, 1, "not for a failover");
+  passAnswered(58);
+  assert.equal(sockets.length, 7, "and seldom in an outage");
+  const scout = sockets[6];
+  scout.accept();
+  assert.deepEqual(scout.sent, [{ type: "watch", sale: "s", lot: "1", since: 7 }]);
+  assert.deepEqual([sockets[0].readyState, sockets[5].readyState], [1, 3]);
+  scout.say({ type: "lot", lot: "1", version: 8 });
+  assert.deepEqual([sockets[0].readyState, stream.gateway], [3, "https://two"]);
+  assert.deepEqual(
+    scout.sent.slice(1).map(({ type }) => type),
+    ["auth", "explicit", "ping", "watch", "watch"],
+  );
+});
+
+test("a refused watch is stale, and takes the room of one that matters less", (t) => {
+  const { stream, sockets, passAnswered } = connected(t);
+  const listed = Array.from({ length: 15 }, (_, n) => `${n + 1}`);
+  stream.watch(listed);
+  for (const lot of listed) sockets[0].say({ type: "lot", lot, version: 7 });
+  stream.watch(["31", ...listed]);
+  sockets[0].say({ type: "error", status: 503, code: "overloaded", sale: "s", lot: "31" });
+  assert.equal(stream.stale, true);
+  sockets[0].sent.length = 0;
+  passAnswered(2);
+  assert.deepEqual(
+    sockets[0].sent.map(({ type, lot }) => `${type} ${lot}`),
+    ["unwatch 15", "watch 31", "watch 15"],
+  );
+  for (const lot of ["31", "15"]) sockets[0].say({ type: "lot", lot, version: 7 });
+  assert.equal(stream.stale, false);
+});
+
+test("an unanswered watch becomes stale, and a sale with no lots is not", (t) => {
+  const { stream, sockets, passAnswered } = connected(t);
+  stream.watch([""]);
+  passAnswered(3);
+  assert.equal(stream.stale, true);
+  sockets[0].say({ type: "no_lot", sale: "s" });
+  assert.equal(stream.stale, false);
+});
+
+test("after a sleep that stopped the stopwatch, the time is unknown until the next pong", (t) => {
+  const { stream, sockets, pass } = connected(t);
+  t.mock.method(Date, "now", () => 30_000);
+  t.mock.method(performance, "now", () => 100);
+  pass(100);
+  assert.equal(stream.clock.known, false);
+  assert.deepEqual(sockets[0].sent.at(-1), { type: "ping", id: 100 });
+  sockets[0].say({ type: "pong", id: 100, server_time: "2030-01-01T00:00:30.000Z" });
+  assert.equal(stream.clock.now(), Date.parse("2030-01-01T00:00:30.000Z"));
 });

@@ -12,6 +12,8 @@ export class MyBids {
   onread = () => {};
   onexpired = () => {};
 
+  /** The version of each lot for whose standing they were last read. @type {Map<string, unknown>} */
+  #askedAt = new Map();
   #http;
   #target;
   #board;
@@ -27,10 +29,21 @@ export class MyBids {
     this.#board = board;
   }
 
+  /** Reads them if the stream has left a standing unknown. */
+  fillGaps() {
+    for (const lot of this.#board.bidOn) {
+      const version = this.#board.state(lot)?.version;
+      if (this.#board.standing(lot) !== "unknown" || this.#askedAt.get(lot) === version) continue;
+      this.#askedAt.set(lot, version);
+      this.refresh();
+    }
+  }
+
   async read() {
     if (!this.#http.token) return;
     try {
-      this.#board.takeMyBids(await this.#http.all(this.#target, "bids"));
+      const { sold } = this.#board;
+      this.#board.takeMyBids(await this.#http.all(this.#target, "bids"), sold);
     } catch (error) {
       if (error instanceof Problem && error.status === 401) this.onexpired();
       throw error;

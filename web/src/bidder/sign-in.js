@@ -1,6 +1,6 @@
 import { newKey, path, Problem } from "../client/http.js";
-import { explain } from "../common/dom.js";
-import { patiently, signIn, takeFragment } from "../common/page.js";
+import { explain, h } from "../common/dom.js";
+import { alone, patiently, signIn, takeFragment, useToken } from "../common/page.js";
 
 /** @import { Http } from "../client/http.js" */
 
@@ -10,6 +10,7 @@ import { patiently, signIn, takeFragment } from "../common/page.js";
  * @property {Storage} storage where their unanswered bids are kept
  * @property {string} fault why the link that they came by did not work, or ""
  * @property {() => void} signOut
+ * @property {() => boolean} hasLeft whether the page has given up its sign-in, and awaits a reload
  */
 
 /**
@@ -60,20 +61,31 @@ async function signInGuest(http, sale, name) {
  */
 export async function signInBidder(http, sale, demo) {
   let [storage, name] = [localStorage, `gavel.bidder.${sale}`];
-  const fault = await useLink(http, sale, name);
+  const fault = (await useLink(http, sale, name)) || (await useToken(http, storage, name));
   let me = await signIn(http, storage, name);
+  let { token } = http;
   if (me?.role !== "bidder") me = http.token = null;
   if (!me && demo && ["demo", "demo-live"].includes(sale)) {
     [storage, name] = [sessionStorage, `gavel.guest.${sale}`];
     me = await signInGuest(http, sale, name);
+    token = http.token;
   }
-  const token = storage.getItem(name);
-  const follow = () => storage.getItem(name) !== token && location.reload();
+  let left = false;
+  // The reload may never be answered, so the page stops acting for the bidder before it.
+  const follow = () => {
+    if (storage.getItem(name) === token) return;
+    left = true;
+    http.token = null;
+    const title = storage.getItem(name) ? "Signing in again" : "You are signed out";
+    alone(h("h1", {}, title), h("p", { role: "status" }, "Loading the sale…"));
+    location.reload();
+  };
+  follow();
   addEventListener("storage", follow);
   addEventListener("pageshow", follow);
   const signOut = () => {
     storage.removeItem(name);
-    location.reload();
+    follow();
   };
-  return { me, storage, fault, signOut };
+  return { me, storage, fault, signOut, hasLeft: () => left };
 }

@@ -1,4 +1,4 @@
-/** @import { LotState, MyBid, Notice, Receipt, Standing, Status } from "./types.js" */
+/** @import { LotState, MyBid, Notice, Receipt, Standing, Status, Word } from "./types.js" */
 
 /** @param {Status} status */
 export function isClosed(status) {
@@ -7,15 +7,18 @@ export function isClosed(status) {
 
 /**
  * What a device knows of one sale. States, receipts and notices may arrive late, twice and in any
- * order; what the board shows only moves forward.
+ * order; what the board shows only moves forward. Where the bidder stands is never worked out from
+ * prices: a maximum may have been raised elsewhere, or cut.
  */
 export class Board {
   /** @type {Map<string, LotState>} */
   #lots = new Map();
-  /** @type {Map<string, {leading: boolean, version: number, amount: number}>} */
+  /** The server's latest word on whether this bidder leads. @type {Map<string, Required<Word>>} */
+  #words = new Map();
+  /** The bidder's latest bid on each lot. @type {Map<string, {version: number, amount?: number}>} */
   #mine = new Map();
-  /** Who bought a closed lot can change with no new version. @type {Map<string, Standing>} */
-  #outcomes = new Map();
+  /** Lots that may have changed hands with no new version. @type {Set<string>} */
+  #doubted = new Set();
   #turn = 0;
   /** @type {Map<string, number | undefined>} */
   #cuts = new Map();
@@ -36,8 +39,13 @@ export class Board {
     return [...this.#mine.keys()];
   }
 
+  /** Those of them that have sold. */
+  get sold() {
+    return this.bidOn.filter((lot) => this.#lots.get(lot)?.status === "sold");
+  }
+
   /**
-   * The most that this bidder is known to have bid.
+   * The amount of this bidder's standing bid, if it is known.
    * @param {string} lot
    */
   highest(lot) {
@@ -55,18 +63,26 @@ export class Board {
   }
 
   /**
+   * Null without a bid, and "unknown" if the server has not said of the state that is shown.
    * @param {string} lot
-   * @returns {Standing | null}
+   * @returns {Standing | "unknown" | null}
    */
   standing(lot) {
-    const mine = this.#mine.get(lot);
+    const word = this.#words.get(lot);
     const state = this.#lots.get(lot);
-    if (!mine || !state) return null;
-    // A leader is overtaken exactly when the price passes their bid, so no notice is needed to know.
-    const overtaken = state.version > mine.version && (state.price ?? 0) > mine.amount;
-    const leading = mine.leading && !overtaken;
-    if (!isClosed(state.status)) return leading ? "leading" : "outbid";
-    return this.#outcomes.get(lot) ?? (leading && state.status === "sold" ? "won" : "lost");
+    if (!this.#mine.has(lot) || !word || !state) return null;
+    if (word.version < state.version || this.#doubted.has(lot)) return "unknown";
+    if (!isClosed(state.status)) return word.leads ? "leading" : "outbid";
+    return word.leads && state.status === "sold" ? "won" : "lost";
+  }
+
+  /**
+   * Notes that these lots may have been adjusted, until the bidder's list is taken again.
+   * @param {string[] | null} lots null for any
+   */
+  doubt(lots) {
+    for (const lot of this.sold) if (!lots || lots.includes(lot)) this.#doubted.add(lot);
+    this.onchange();
   }
 
   /** @param {LotState} state */
@@ -85,41 +101,61 @@ export class Board {
    */
   takeReceipt({ lot, standing, version, amount }) {
     this.#cuts.delete(lot);
-    this.#stand(lot, standing === "leading", version, amount);
+    this.#takeAmount(lot, version, amount);
+    this.takeWord({ lot, version, leads: standing === "leading" });
   }
 
   /** @param {Notice} notice */
-  takeNotice({ type, lot, version, price }) {
-    this.#stand(lot, type !== "outbid", version, type === "outbid" ? 0 : price);
+  takeNotice({ type, lot, version }) {
+    this.takeWord({ lot, version, leads: type !== "outbid" });
+  }
+
+  /**
+   * Takes the server's word on whether the bidder leads at a version.
+   * @param {Word} word
+   */
+  takeWord({ lot, version, leads, adjustments = 0 }) {
+    const known = this.#words.get(lot);
+    if (!known || (version - known.version || adjustments - known.adjustments) > 0) {
+      this.#words.set(lot, { lot, version, leads, adjustments });
+      if (leads && !this.#mine.has(lot)) this.#mine.set(lot, { version: 0 });
+    }
+    this.onchange();
   }
 
   /** @param {MyBid} bid */
-  takeMyBid({ standing, amount, lot, cut_to }) {
-    this.#cuts.set(lot.lot, cut_to);
-    if (isClosed(lot.status)) this.#outcomes.set(lot.lot, standing);
-    this.takeState(lot);
-    this.#stand(lot.lot, standing === "leading" || standing === "won", lot.version, amount);
+  takeMyBid({ standing, amount, lot: state, cut_to }) {
+    const { lot, version } = state;
+    const leads = standing === "leading" || standing === "won";
+    // The list counts no adjustments, but has every one that was made before it was read.
+    const known = this.#words.get(lot);
+    if (known?.version === version) known.leads = leads;
+    this.#cuts.set(lot, cut_to);
+    this.#takeAmount(lot, version, amount);
+    this.takeWord({ lot, version, leads });
+    this.takeState(state);
   }
 
   /**
    * Takes the whole list. A lot that has left it was given to the bidder by mistake.
    * @param {MyBid[]} bids
+   * @param {string[]} sold the lots that were known to be sold when the list was asked for
    */
-  takeMyBids(bids) {
-    for (const lot of this.#outcomes.keys()) this.#outcomes.set(lot, "lost");
+  takeMyBids(bids, sold = this.sold) {
+    for (const word of sold.flatMap((lot) => this.#words.get(lot) ?? [])) {
+      Object.assign(word, { leads: false, version: this.#lots.get(word.lot)?.version });
+    }
+    this.#doubted.clear();
     for (const bid of bids) this.takeMyBid(bid);
+    this.onchange();
   }
 
   /**
    * @param {string} lot
-   * @param {boolean} leading
    * @param {number} version
    * @param {number} amount
    */
-  #stand(lot, leading, version, amount) {
-    const known = this.#mine.get(lot);
-    const latest = known && known.version > version ? known : { leading, version };
-    this.#mine.set(lot, { ...latest, amount: Math.max(amount, known?.amount ?? 0) });
-    this.onchange();
+  #takeAmount(lot, version, amount) {
+    if (version >= (this.#mine.get(lot)?.version ?? 0)) this.#mine.set(lot, { version, amount });
   }
 }

@@ -9,6 +9,11 @@ export class Clock {
     return this.#best !== null;
   }
 
+  /** The stopwatch has stood still, as it may while a device sleeps. */
+  forget() {
+    this.#best = null;
+  }
+
   /** Unix milliseconds. Meaningful once `known`. */
   now() {
     return performance.now() + (this.#best?.offset ?? 0);

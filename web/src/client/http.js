@@ -1,9 +1,7 @@
+import { Attempts } from "./attempts.js";
 import { backoff } from "./backoff.js";
 
-const TIMEOUT_MS = 8000;
 const ATTEMPTS = 4;
-/** Longer than most failovers take. */
-const COPY_AFTER_MS = 700;
 
 /**
  * @typedef {object} Retrying
@@ -88,6 +86,14 @@ export class Http {
   }
 
   /**
+   * Has the next request go to a gateway that is known to work.
+   * @param {string} gateway
+   */
+  prefer(gateway) {
+    while (this.gateways.includes(gateway) && this.gateway !== gateway) this.#turn++;
+  }
+
+  /**
    * @param {string} target
    * @returns {Promise<any>}
    */
@@ -146,46 +152,29 @@ export class Http {
    * @param {Retrying} retrying
    */
   async #send(method, target, request, { attempts = ATTEMPTS, copies = 0, beforeRetry } = {}) {
-    let inDoubt = false;
-    for (let failures = 1; ; failures++) {
-      const { turn, answer } = await this.#race(copies, (gateway, signal) =>
-        this.#attempt(method, gateway + target, request, signal),
-      );
-      const passing = answer instanceof Problem && answer.passing;
-      // Requests that fail together move on one gateway, not one each.
-      this.#turn = Math.max(this.#turn, passing ? turn + 1 : turn);
-      if (!(answer instanceof Problem)) return answer;
-      if (!passing || failures >= attempts) throw afterAllAttempts(answer, method, inDoubt);
-      inDoubt ||= answer.status === 0 || answer.code === "outcome_unknown";
-      await new Promise((resolve) => setTimeout(resolve, backoff(failures)));
-      await beforeRetry?.();
-    }
-  }
-
-  /**
-   * The first answer that a gateway gives to an attempt or its copies, or else the last failure.
-   * @param {number} copies
-   * @param {(gateway: string, signal: AbortSignal) => Promise<any>} attempt
-   * @returns {Promise<{turn: number, answer: any}>}
-   */
-  #race(copies, attempt) {
-    const first = this.#turn;
-    const over = new AbortController();
-    let waiting = 0;
-    return new Promise((resolve) => {
-      const send = async (/** @type {number} */ turn) => {
-        const gateway = this.gateways[turn % this.gateways.length];
-        const timers = [setTimeout(() => over.abort(), TIMEOUT_MS)];
-        if (turn < first + copies) timers.push(setTimeout(() => send(turn + 1), COPY_AFTER_MS));
-        over.signal.addEventListener("abort", () => timers.forEach(clearTimeout));
-        waiting++;
-        const answer = await attempt(gateway, over.signal);
-        if (--waiting > 0 && answer instanceof Problem && answer.status === 0) return;
-        over.abort();
-        resolve({ turn, answer });
-      };
-      send(first);
+    const made = new Attempts(async (turn, signal) => {
+      const gateway = this.gateways[turn % this.gateways.length];
+      const answer = await this.#attempt(method, gateway + target, request, signal);
+      if (!isPassing(answer)) return { turn, answer, kind: "final" };
+      return { turn, answer, kind: answer.status === 0 ? "none" : "passing" };
     });
+    let inDoubt = false;
+    try {
+      for (let failures = 1; ; failures++) {
+        const { turn, answer, kind } = await made.race(this.#turn, copies);
+        const passing = kind !== "final";
+        // Requests that fail together move on one gateway, not one each.
+        this.#turn = Math.max(this.#turn, passing ? turn + 1 : turn);
+        if (!(answer instanceof Problem)) return answer;
+        inDoubt ||= made.anyOpen;
+        if (!passing || failures >= attempts) throw afterAllAttempts(answer, method, inDoubt);
+        inDoubt ||= answer.status === 0 || answer.code === "outcome_unknown";
+        await made.pause(new Promise((resolve) => setTimeout(resolve, backoff(failures))));
+        if (beforeRetry) await made.pause(Promise.resolve(beforeRetry()));
+      }
+    } finally {
+      made.close();
+    }
   }
 
   /**

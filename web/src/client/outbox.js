@@ -12,11 +12,14 @@ const PATIENCE_MS = 60_000;
  */
 
 /**
- * Goes by the wall clock, which unlike the page's stopwatch runs while a device sleeps.
- * @param {Attempt} attempt
+ * Runs a task once no other tab is sending this bid. A page served without TLS cannot tell.
+ * @template T
+ * @param {string} name
+ * @param {() => T} task
  */
-function isAbandoned(attempt) {
-  return (attempt.abandoned ||= Math.abs(Date.now() - attempt.since) >= PATIENCE_MS);
+function holding(name, task) {
+  const locks = globalThis.navigator?.locks;
+  return locks ? locks.request(name, task) : task();
 }
 
 /**
@@ -31,7 +34,8 @@ export class Outbox {
   /** @type {Map<string, Attempt>} */
   #sending = new Map();
   /** What earlier visits left, until it is resumed. @type {Attempt[]} */
-  #left;
+  #left = [];
+  #resumed = false;
   /** Resolves when every bid that has failed so far is answered. @type {Promise<unknown>} */
   #retried = Promise.resolve();
   #http;
@@ -53,9 +57,8 @@ export class Outbox {
     this.#storage = storage;
     this.#prefix = `gavel.bid.${JSON.stringify(owner)}.`;
     const names = Array.from({ length: storage.length }, (_, i) => storage.key(i) ?? "");
-    this.#left = names
-      .filter((name) => name.startsWith(this.#prefix))
-      .map((name) => ({ bid: JSON.parse(storage.getItem(name) ?? ""), since: 0, abandoned: true }));
+    for (const name of names)
+      if (name.startsWith(this.#prefix)) holding(name, () => this.#inherit(name));
   }
 
   /**
@@ -66,12 +69,13 @@ export class Outbox {
     return [...this.#left, ...this.#sending.values()].map((attempt) => ({
       ...attempt.bid,
       waited: Date.now() - attempt.since,
-      abandoned: isAbandoned(attempt),
+      abandoned: this.#isAbandoned(attempt),
     }));
   }
 
   /** Finds out what became of the bids that earlier visits left unanswered. It places none. */
   resume() {
+    this.#resumed = true;
     return Promise.all(this.#left.splice(0).map((attempt) => this.#deliver(attempt)));
   }
 
@@ -92,7 +96,31 @@ export class Outbox {
     const keyed = { ...bid, key: newKey() };
     // One item for each bid, so that two tabs never overwrite each other's.
     this.#storage.setItem(this.#prefix + keyed.key, JSON.stringify(keyed));
-    return this.#deliver({ bid: keyed, since: Date.now(), abandoned: false });
+    const delivered = this.#deliver({ bid: keyed, since: Date.now(), abandoned: false });
+    holding(this.#prefix + keyed.key, () => delivered);
+    return delivered;
+  }
+
+  /**
+   * Takes over an earlier visit's bid, and marks it in case that visit is a tab that is still open.
+   * @param {string} name
+   */
+  #inherit(name) {
+    const bid = JSON.parse(this.#storage.getItem(name) ?? "null");
+    if (!bid) return;
+    this.#storage.setItem(name, JSON.stringify({ ...bid, abandoned: true }));
+    this.#left.push({ bid, since: 0, abandoned: true });
+    if (this.#resumed) this.resume();
+  }
+
+  /**
+   * Goes by the wall clock, which unlike the page's stopwatch runs while a device sleeps.
+   * @param {Attempt} attempt
+   */
+  #isAbandoned(attempt) {
+    const saved = JSON.parse(this.#storage.getItem(this.#prefix + attempt.bid.key) ?? "{}");
+    const expired = Math.abs(Date.now() - attempt.since) >= PATIENCE_MS;
+    return (attempt.abandoned ||= expired || Boolean(saved.abandoned));
   }
 
   /** @param {Attempt} attempt */
@@ -100,7 +128,7 @@ export class Outbox {
     const { bid } = attempt;
     const { sale, lot, key, amount, kind } = bid;
     this.#sending.set(key, attempt);
-    const body = () => ({ amount, kind, abandon: isAbandoned(attempt) || undefined });
+    const body = () => ({ amount, kind, abandon: this.#isAbandoned(attempt) || undefined });
     const target = path`/v1/sales/${sale}/lots/${lot}/bids`;
     /** @type {Promise<unknown> | undefined} */
     let turn;

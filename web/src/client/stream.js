@@ -1,8 +1,9 @@
 import { backoff } from "./backoff.js";
 import { Board } from "./board.js";
 import { Clock } from "./clock.js";
+import { dial, hangUp, patience, Scout } from "./scout.js";
 
-/** @import { Edition, Notice } from "./types.js" */
+/** @import { Edition, Notice, Word } from "./types.js" */
 
 const CHECK_MS = 100;
 /** A stream is pinged when it has been quiet, and otherwise only for the clock's sake. */
@@ -14,6 +15,12 @@ const HEAD_START_MS = 600;
 const OPEN_MS = 10_000;
 /** After a gateway says that it lacks the identity provider's keys. */
 const SIGN_IN_AGAIN_MS = 1000;
+/** A lot whose watch has had no answer for this long is stale. */
+const ANSWER_MS = 2000;
+/** How many lots a full gateway still lets a stream watch, beside its sale's editions. */
+const ASSURED = 15;
+/** A wall clock that gains this much on the stopwatch means that the device has slept. */
+const SLEEP_MS = 1000;
 const NOTICES = ["leading", "outbid", "won", "passed", "withdrawn", "void"];
 
 /** Stands for the sale's current lot in a list of lots to watch. */
@@ -26,10 +33,14 @@ export class Stream {
 
   /** Whether a gateway is answering. */
   connected = false;
+  /** The URL of the one in use, or last used. */
+  gateway = "";
   /** Called whenever a gateway starts to answer. Notices may have been missed before that. */
   onconnect = () => {};
   /** @type {(notice: Notice) => void} */
   onnotice = () => {};
+  /** The token has expired or been refused, so standings become "unknown" as lots change. */
+  onsignedout = () => {};
 
   /** @type {WebSocket | null} */
   #socket = null;
@@ -41,12 +52,28 @@ export class Stream {
   #stale = new Set();
   /** Lots to ask for again at the next ping. @type {Set<string>} */
   #absent = new Set();
+  /** When each unanswered watch was sent. @type {Map<string, number>} */
+  #asked = new Map();
+  /** Lots for which the gateway had no room. @type {Set<string>} */
+  #refused = new Set();
+  #editionsRefused = false;
+  #refusals = 0;
+  /** @type {number | null} */
+  #askAgainAt = null;
+  /** For each watch, the standing that holds until the gateway says otherwise. @type {Map<string, Word>} */
+  #standings = new Map();
+  #scout = new Scout((socket, gateway) => {
+    this.#doubt();
+    this.#adopt(socket, gateway);
+  });
   /** @type {((edition: Edition) => void) | null} */
   #onedition = null;
   #turn = 0;
   #failures = 0;
   #heardAt = 0;
   #pingedAt = 0;
+  #wokeAt = 0;
+  #wallAhead = Date.now() - performance.now();
   /** Whether nothing has been heard since the last ping. */
   #pinged = false;
   #gateways;
@@ -71,11 +98,11 @@ export class Stream {
 
   /** Whether the board may be out of date. */
   get stale() {
-    return !this.connected || this.#stale.size > 0;
+    return !this.connected || this.#stale.size > 0 || this.#editionsRefused;
   }
 
   /**
-   * Watches these lots and no others.
+   * Watches these lots and no others. Put first those that matter most, in case room is short.
    * @param {Iterable<string>} lots
    */
   watch(lots) {
@@ -83,9 +110,8 @@ export class Stream {
     this.#watched = new Set(lots);
     for (const lot of before) {
       if (this.#watched.has(lot)) continue;
-      this.#stale.delete(lot);
-
-      this.#send({ type: "unwatch", sale: this.#sale, lot: lot || undefined });
+      this.#settle(lot);
+      this.#unsubscribe(lot);
     }
     for (const lot of this.#watched) if (!before.has(lot)) this.#subscribe(lot);
   }
@@ -96,6 +122,7 @@ export class Stream {
    */
   watchSale(onedition) {
     this.#onedition = onedition;
+    this.#editionsRefused = false;
     this.#send({ type: "watch_sale", sale: this.#sale });
   }
 
@@ -106,27 +133,43 @@ export class Stream {
   }
 
   #connect() {
-    const turn = this.#turn++;
-    const gateway = this.#gateways[turn % this.#gateways.length];
-    const socket = new WebSocket(`${gateway.replace(/^http/, "ws")}/v1/stream`);
+    const gateway = this.#gateways[this.#turn++ % this.#gateways.length];
+    const socket = dial(gateway);
     this.#opening.add(socket);
     const timeout = setTimeout(() => this.#opening.has(socket) && socket.close(), OPEN_MS);
     socket.onopen = () => {
       clearTimeout(timeout);
-      this.#keep(socket);
-      this.#turn = turn + 1;
-      this.#heardAt = performance.now();
-      this.#signIn();
-      this.#resume();
+      this.#adopt(socket, gateway);
     };
-    socket.onmessage = (event) => this.#receive(JSON.parse(event.data));
     socket.onclose = () => {
       clearTimeout(timeout);
-      this.#opening.delete(socket);
-      if (socket === this.#socket) this.#socket = null;
-      this.#lookElsewhere();
+      this.#lose(socket);
     };
     this.#connectAfter(HEAD_START_MS);
+  }
+
+  /**
+   * @param {WebSocket} socket
+   * @param {string} gateway
+   */
+  #adopt(socket, gateway) {
+    this.#keep(socket);
+    socket.onmessage = (event) => this.#receive(JSON.parse(event.data));
+    socket.onclose = () => this.#lose(socket);
+    this.gateway = gateway;
+    this.#turn = this.#gateways.indexOf(gateway) + 1;
+    this.#heardAt = performance.now();
+    this.#standings.clear();
+    this.#signIn();
+    this.#send({ type: "explicit" });
+    this.#resume();
+  }
+
+  /** @param {WebSocket} socket */
+  #lose(socket) {
+    this.#opening.delete(socket);
+    if (socket === this.#socket) this.#socket = null;
+    this.#lookElsewhere();
   }
 
   /** @param {number} least */
@@ -144,8 +187,10 @@ export class Stream {
    * kept until another opens.
    */
   #check() {
-    if (!this.#socket || this.#retry) return;
     const now = performance.now();
+    this.#noticeSleep(now);
+    if (!this.#socket || this.#retry) return;
+    this.#chaseLots(now);
     const quiet = now - this.#heardAt;
     const sincePing = now - this.#pingedAt;
     if (this.#pinged) {
@@ -155,6 +200,50 @@ export class Stream {
       for (const lot of this.#absent) if (this.#watched.has(lot)) this.#subscribe(lot);
       this.#absent.clear();
     }
+  }
+
+  /** @param {number} now */
+  #noticeSleep(now) {
+    const before = this.#wallAhead;
+    this.#wallAhead = Date.now() - now;
+    if (this.#wallAhead - before < SLEEP_MS) return;
+    this.#wokeAt = now;
+    this.clock.forget();
+    this.#ping();
+  }
+
+  /**
+   * Asks again for what the gateway had no room for, and elsewhere for what it has lost touch with.
+   * @param {number} now
+   */
+  #chaseLots(now) {
+    for (const [lot, at] of this.#asked) {
+      if (now - at < ANSWER_MS || this.#stale.has(lot)) continue;
+      this.#stale.add(lot);
+      this.board.onchange();
+    }
+    if (this.#askAgainAt !== null && now >= this.#askAgainAt) this.#askAgain();
+    const lost = [...this.#stale].find((lot) => !this.#refused.has(lot));
+    if (lost === undefined) return this.#scout.stop();
+    const at = this.#gateways.indexOf(this.gateway);
+    const others = [...this.#gateways.slice(at + 1), ...this.#gateways.slice(0, at)];
+    // A lone address may be a balancer's, with other gateways behind it.
+    this.#scout.look(others.length ? others : this.#gateways, this.#watchMessage(lost));
+  }
+
+  /** The lots that matter least give way, if those that matter most have no room. */
+  #askAgain() {
+    this.#askAgainAt = null;
+    const lots = [...this.#watched];
+    if (this.#editionsRefused || lots.slice(0, ASSURED).some((lot) => this.#refused.has(lot))) {
+      for (const lot of lots.slice(ASSURED)) {
+        if (!this.#refused.has(lot)) this.#unsubscribe(lot);
+        this.#refused.add(lot);
+        this.#stale.add(lot);
+      }
+    }
+    if (this.#editionsRefused && this.#onedition) this.watchSale(this.#onedition);
+    for (const lot of lots) if (this.#refused.has(lot)) this.#subscribe(lot);
   }
 
   #lookElsewhere() {
@@ -175,10 +264,9 @@ export class Stream {
   #keep(kept) {
     clearTimeout(this.#retry);
     this.#retry = undefined;
+    this.#scout.stop();
     for (const socket of [this.#socket, ...this.#opening]) {
-      if (!socket || socket === kept) continue;
-      socket.onopen = socket.onmessage = socket.onclose = null;
-      socket.close();
+      if (socket && socket !== kept) hangUp(socket);
     }
     this.#opening.clear();
     this.#socket = kept;
@@ -190,14 +278,36 @@ export class Stream {
 
   #resume() {
     this.#ping();
-    for (const lot of this.#watched) this.#subscribe(lot);
+    this.#refused.clear();
     if (this.#onedition) this.watchSale(this.#onedition);
+    for (const lot of this.#watched) this.#subscribe(lot);
+  }
+
+  /** @param {string} lot */
+  #watchMessage(lot) {
+    const since = this.board.state(lot)?.version;
+    return { type: "watch", sale: this.#sale, lot: lot || undefined, since };
   }
 
   /** @param {string} lot */
   #subscribe(lot) {
-    const since = this.board.state(lot)?.version;
-    this.#send({ type: "watch", sale: this.#sale, lot: lot || undefined, since });
+    this.#asked.set(lot, performance.now());
+    this.#send(this.#watchMessage(lot));
+  }
+
+  /** @param {string} lot */
+  #unsubscribe(lot) {
+    this.#standings.delete(lot);
+    this.#send({ type: "unwatch", sale: this.#sale, lot: lot || undefined });
+  }
+
+  /**
+   * Nothing more is awaited of this lot.
+   * @param {string} lot
+   */
+  #settle(lot) {
+    for (const lots of [this.#stale, this.#asked, this.#refused]) lots.delete(lot);
+    if (this.#refused.size === 0) this.#refusals = 0;
   }
 
   #ping() {
@@ -219,29 +329,62 @@ export class Stream {
       this.#keep(this.#socket);
       this.#resume();
     }
+    const watch = message.turn ? CURRENT : (message.lot ?? CURRENT);
     if (message.type === "lot") {
-      this.#stale.delete(message.turn ? CURRENT : message.lot);
-
+      this.#settle(watch);
+      const word = this.#standings.get(watch);
+      if (word && word.lot === message.lot)
+        this.board.takeWord({ ...word, version: message.version });
       this.board.takeState(message);
+    } else if (message.type === "standing") {
+      this.#standings.set(watch, message);
+      this.board.takeWord(message);
+    } else if (message.type === "no_lot") {
+      this.#settle(CURRENT);
     } else if (message.type === "sale") {
       this.#onedition?.(message);
     } else if (message.type === "pong") {
-      this.clock.sample(message.id, Date.parse(message.server_time), this.#heardAt);
+      if (message.id >= this.#wokeAt)
+        this.clock.sample(message.id, Date.parse(message.server_time), this.#heardAt);
       this.#answered();
-    } else if (message.type === "stale" && this.#watched.has(message.lot ?? CURRENT)) {
-      this.#stale.add(message.lot ?? CURRENT);
-    } else if (message.type === "error" && message.status === 404) {
-      // A sale with no lots has no current lot yet.
-      this.#absent.add(message.lot ?? CURRENT);
-      this.#stale.delete(message.lot ?? CURRENT);
-    } else if (message.code === "keys_unavailable") {
-      const socket = this.#socket;
-      setTimeout(() => socket === this.#socket && this.#signIn(), SIGN_IN_AGAIN_MS);
+    } else if (message.type === "stale" && this.#watched.has(watch)) {
+      this.#stale.add(watch);
+    } else if (message.type === "error") {
+      this.#takeError(message, watch);
     } else if (NOTICES.includes(message.type)) {
       this.board.takeNotice(message);
       this.onnotice(message);
     }
     this.board.onchange();
+  }
+
+  /**
+   * @param {{status: number, code: string, sale?: string}} error
+   * @param {string} lot
+   */
+  #takeError({ status, code, sale }, lot) {
+    if (code === "keys_unavailable") {
+      this.#standings.clear();
+      const socket = this.#socket;
+      setTimeout(() => socket === this.#socket && this.#signIn(), SIGN_IN_AGAIN_MS);
+    } else if (status === 401) {
+      this.#standings.clear();
+      this.onsignedout();
+    } else if (status === 404) {
+      this.#absent.add(lot);
+      this.#settle(lot);
+    } else if (sale && (status === 429 || status >= 500)) {
+      // An error names no lot for the current one and for the editions alike.
+      this.#editionsRefused ||= lot === CURRENT && this.#onedition !== null;
+      if (this.#watched.has(lot)) {
+        this.#refused.add(lot);
+        this.#stale.add(lot);
+      }
+      this.#askAgainAt ??= performance.now() + patience(this.#refusals++ - 1);
+    } else if (sale) {
+      // No lot can have such a name.
+      this.#settle(lot);
+    }
   }
 
   #answered() {

@@ -68,6 +68,7 @@
  * @typedef {"leading" | "outbid" | "won" | "lost"} Standing
  * @typedef {{standing: Standing, amount: number, kind: Bid["kind"], lot: LotState,
  *   cut_to?: number}} MyBid
+ * @typedef {{lot: string, version: number, leads: boolean, adjustments?: number}} Word
  * @typedef {{type: string, sale: string, lot: string, version: number, price: number}} Notice
  *
  * @typedef {{hammer: number, premium: number, tax: number, total: number}} Amounts

@@ -1,4 +1,4 @@
-import { path } from "../client/http.js";
+import { path, Problem } from "../client/http.js";
 import { h } from "./dom.js";
 import { coalesced } from "./page.js";
 
@@ -46,6 +46,8 @@ export class Catalogue {
   #readAt = new Map();
   /** @type {Map<string, () => Promise<void>>} */
   #fetches = new Map();
+  /** @type {Set<string>} */
+  #missing = new Set();
   #http;
   #sale;
   #board;
@@ -70,6 +72,14 @@ export class Catalogue {
     const wanted = !entry || (!this.resting && !this.isCurrent(lot));
     if (wanted && !this.#isSinceRevision(this.#askedAt, lot)) this.refresh(lot);
     return entry;
+  }
+
+  /**
+   * Whether the last answer was that there is no such lot.
+   * @param {string} lot
+   */
+  isMissing(lot) {
+    return this.#missing.has(lot);
   }
 
   /** @param {string} lot */
@@ -158,7 +168,12 @@ export class Catalogue {
   /** @param {string} lot */
   async read(lot) {
     const asked = this.#revision;
-    this.#take(await this.#http.get(path`/v1/sales/${this.#sale}/lots/${lot}/entry`), asked);
+    try {
+      this.#take(await this.#http.get(path`/v1/sales/${this.#sale}/lots/${lot}/entry`), asked);
+    } catch (error) {
+      if (error instanceof Problem && !error.passing) this.#missing.add(lot);
+      throw error;
+    }
   }
 
   /** @param {Listing} listing */
@@ -180,6 +195,7 @@ export class Catalogue {
    * @param {number} asked
    */
   #take(entry, asked) {
+    this.#missing.delete(entry.lot);
     if (asked >= (this.#readAt.get(entry.lot) ?? 0)) {
       this.#entries.set(entry.lot, entry);
       this.#readAt.set(entry.lot, asked);

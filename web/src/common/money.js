@@ -1,3 +1,5 @@
+import { decimalMark, readDecimal } from "./numerals.js";
+
 /** @import { Amounts, Sale } from "../client/types.js" */
 
 const BASIS = 10_000n;
@@ -8,12 +10,15 @@ export class Money {
   #whole;
   #exact;
 
-  /** @param {Pick<Sale, "currency" | "minor_digits" | "premium" | "tax_bps" | "tax_codes">} sale */
-  constructor(sale) {
+  /**
+   * @param {Pick<Sale, "currency" | "minor_digits" | "premium" | "tax_bps" | "tax_codes">} sale
+   * @param {string} [locale] the device's, unless given
+   */
+  constructor(sale, locale) {
     this.#sale = sale;
     /** @param {number} digits */
     const format = (digits) =>
-      new Intl.NumberFormat(undefined, {
+      new Intl.NumberFormat(locale, {
         style: "currency",
         currency: sale.currency,
         minimumFractionDigits: digits,
@@ -29,19 +34,27 @@ export class Money {
    */
   short(minor) {
     const isWhole = minor % 10 ** this.#sale.minor_digits === 0;
-    return (isWhole ? this.#whole : this.#exact).format(this.plain(minor));
+    return (isWhole ? this.#whole : this.#exact).format(this.#major(minor));
   }
 
   /** @param {number} minor */
   exact(minor) {
-    return this.#exact.format(this.plain(minor));
+    return this.#exact.format(this.#major(minor));
   }
 
   /**
-   * In major units, for a form. It stays text so that no amount is ever a fraction in binary.
+   * In major units, for a form.
    * @param {number} minor
    */
   plain(minor) {
+    return this.#major(minor).replace(".", decimalMark(this.#exact));
+  }
+
+  /**
+   * It stays text so that no amount is ever a fraction in binary.
+   * @param {number} minor
+   */
+  #major(minor) {
     const digits = this.#sale.minor_digits;
     const text = `${minor}`.padStart(digits + 1, "0");
     const point = text.length - digits;
@@ -52,7 +65,7 @@ export class Money {
 
   /** @param {string} text in major units */
   parse(text) {
-    return parseDecimal(text, this.#sale.minor_digits);
+    return readDecimal(text, this.#sale.minor_digits, this.#exact);
   }
 
   /**
@@ -83,19 +96,11 @@ function rounded(inBasisPoints) {
 }
 
 /**
- * Reads "1200", "1,200.50" or "12,5" as a whole number of its `digits`-th decimal places. Nothing is
- * rounded, and "1.200" is not guessed at.
+ * Reads a number as this device writes money, for a form that has no currency yet.
  * @param {string} text
  * @param {number} digits
  */
 export function parseDecimal(text, digits) {
-  const bare = text.replace(/[\s\p{Sc}%]/gu, "");
-  const isGrouped = digits < 3 && /^[1-9]\d{0,2}(,\d{3})+(\.\d+)?$/.test(bare);
-  const match = /^(\d+)(?:[.,](\d+))?$/.exec(isGrouped ? bare.replaceAll(",", "") : bare);
-  const fraction = match?.[2] ?? "";
-  const value = Number(match?.[1] + fraction.padEnd(digits, "0"));
-  if (fraction.length > digits || !Number.isSafeInteger(value)) {
-    throw new Error(`“${text}” is not an amount. Write it like ${(1200).toFixed(digits)}`);
-  }
-  return value;
+  const format = new Intl.NumberFormat(undefined, { style: "currency", currency: "XXX" });
+  return readDecimal(text, digits, format);
 }

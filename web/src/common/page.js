@@ -11,6 +11,9 @@ const TICK_MS = 200;
 const FIRST_CONTACT_MS = 2000;
 const REFRESH_AGAIN_MS = 5000;
 
+/** What a member of staff's sign-out must disarm. @type {Http | undefined} */
+let staffHttp;
+
 /**
  * Starts a page, and says why if it cannot.
  * @param {(http: Http, demo: boolean) => Promise<void>} main
@@ -29,8 +32,11 @@ export async function boot(main) {
   }
 }
 
-/** @param {Child[]} children */
-function alone(...children) {
+/**
+ * Replaces the page with a card.
+ * @param {Child[]} children
+ */
+export function alone(...children) {
   fill(document.body, h("main", { class: "alone card" }, children));
 }
 
@@ -85,22 +91,40 @@ export function takeFragment(name) {
 }
 
 /**
- * Signs in with the token of a `#token=` link, or else a saved one.
+ * Saves the token of a `#token=` link if it is good, and otherwise returns why not.
+ * @param {Http} http
+ * @param {Storage} storage
+ * @param {string} name under which the token is saved
+ */
+export async function useToken(http, storage, name) {
+  const linked = takeFragment("token");
+  if (!linked) return "";
+  const holder = new Http(http.gateways, linked);
+  try {
+    await patiently(() => holder.get("/v1/me"));
+  } catch (error) {
+    if (!(error instanceof Problem)) throw error;
+    return `This sign-in link ${error.code === "token_expired" ? "has expired" : "is not valid"}.`;
+  }
+  storage.setItem(name, linked);
+  return "";
+}
+
+/**
+ * Signs in with the saved token, if there is one.
  * @param {Http} http
  * @param {Storage} storage
  * @param {string} name under which the token is saved
  * @returns {Promise<Me | null>}
  */
 export async function signIn(http, storage, name) {
-  const linked = takeFragment("token");
-  if (linked) storage.setItem(name, linked);
   http.token = storage.getItem(name);
   if (!http.token) return null;
   try {
     return await http.get("/v1/me");
   } catch (error) {
     if (!(error instanceof Problem && error.status === 401)) throw error;
-    storage.removeItem(name);
+    if (storage.getItem(name) === http.token) storage.removeItem(name);
     http.token = null;
     return null;
   }
@@ -112,9 +136,11 @@ export async function signIn(http, storage, name) {
  * @returns {Promise<Me>}
  */
 export async function signInStaff(http) {
+  staffHttp = http;
   // The back button can bring a page back, token and all, after another has signed out.
   addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
-  const known = await signIn(http, sessionStorage, STAFF_TOKEN);
+  const fault = await useToken(http, sessionStorage, STAFF_TOKEN);
+  const known = !fault && (await signIn(http, sessionStorage, STAFF_TOKEN));
   if (known && known.role !== "bidder") return known;
   return new Promise((resolve) => {
     const token = h("input", { type: "password", required: true, autocomplete: "off" });
@@ -127,7 +153,8 @@ export async function signInStaff(http) {
     };
     const hint = "On a local cluster, it is staff_token in cluster.json.";
     const button = h("button", { class: "primary" }, "Sign in");
-    alone(h("h1", {}, "Staff sign-in"), form(submit, field("Token", token, hint), button));
+    const why = fault && h("p", { class: "fault", role: "alert" }, fault);
+    alone(h("h1", {}, "Staff sign-in"), why, form(submit, field("Token", token, hint), button));
     token.focus();
   });
 }
@@ -136,6 +163,9 @@ export async function signInStaff(http) {
 export function staffSignOut({ name, role }) {
   const onclick = () => {
     sessionStorage.removeItem(STAFF_TOKEN);
+    // The reload may never be answered.
+    if (staffHttp) staffHttp.token = null;
+    alone(h("h1", {}, "You are signed out"));
     location.reload();
   };
   return h("button", { class: "small", title: `${name}, ${role}`, onclick }, "Sign out");

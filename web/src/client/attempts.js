@@ -1,0 +1,91 @@
+const TIMEOUT_MS = 8000;
+/** Longer than most failovers take. */
+const COPY_AFTER_MS = 700;
+
+/**
+ * How an attempt ended: with a final answer, a passing one, or none.
+ * @typedef {{turn: number, answer: any, kind: "final" | "passing" | "none"}} Ending
+ */
+
+/**
+ * The attempts at one request, made in rounds. The oldest that is still open outlives its round, or
+ * else one gateway's prompt refusals would cancel another's slow answer every time.
+ */
+export class Attempts {
+  /** @type {Ending | null} */
+  #final = null;
+  /** @type {(ending: Ending) => void} */
+  #onfinal = () => {};
+  /** Oldest first. @type {Set<AbortController>} */
+  #open = new Set();
+  #attempt;
+
+  /** @param {(turn: number, signal: AbortSignal) => Promise<Ending>} attempt */
+  constructor(attempt) {
+    this.#attempt = attempt;
+  }
+
+  get anyOpen() {
+    return this.#open.size > 0;
+  }
+
+  /**
+   * One round: an attempt, and copies through the next gateways while it is unanswered. Gives any
+   * final answer, or else the round's first passing one, or else its last failure or first timeout.
+   * @param {number} first
+   * @param {number} copies
+   * @returns {Promise<Ending>}
+   */
+  async race(first, copies) {
+    if (this.#final) return this.#final;
+    /** @type {ReturnType<typeof setTimeout> | undefined} */
+    let copy;
+    let waiting = 0;
+    const ending = await new Promise((resolve) => {
+      this.#onfinal = resolve;
+      const send = async (/** @type {number} */ turn) => {
+        if (turn < first + copies) copy = setTimeout(() => send(turn + 1), COPY_AFTER_MS);
+        waiting++;
+        const { ending, cut } = await this.#make(turn);
+        if (--waiting === 0 || cut || ending.kind !== "none") resolve(ending);
+      };
+      send(first);
+    });
+    clearTimeout(copy);
+    this.#cancel([...this.#open].slice(1));
+    return ending;
+  }
+
+  /**
+   * Waits between rounds, unless a final answer comes first.
+   * @param {Promise<unknown>} wait
+   */
+  pause(wait) {
+    return this.#final ?? Promise.race([wait, new Promise((end) => (this.#onfinal = end))]);
+  }
+
+  close() {
+    this.#cancel([...this.#open]);
+  }
+
+  /** @param {number} turn */
+  async #make(turn) {
+    const stop = new AbortController();
+    const timeout = setTimeout(() => stop.abort(), TIMEOUT_MS);
+    stop.signal.onabort = () => clearTimeout(timeout);
+    this.#open.add(stop);
+    const ending = await this.#attempt(turn, stop.signal);
+    clearTimeout(timeout);
+    this.#open.delete(stop);
+    if (ending.kind === "final") this.#onfinal((this.#final ??= ending));
+    return { ending, cut: stop.signal.aborted };
+  }
+
+  /** @param {AbortController[]} attempts */
+  #cancel(attempts) {
+    for (const stop of attempts) {
+      this.#open.delete(stop);
+      stop.abort();
+    }
+  }
+}

@@ -1,0 +1,70 @@
+/** The wait before each try is longer than a failover, and grows in a real outage. */
+const FIRST_MS = 4000;
+const LONGEST_MS = 16_000;
+
+/**
+ * From half of a growing ceiling to all of it.
+ * @param {number} tries made so far
+ */
+export function patience(tries) {
+  return (Math.min(LONGEST_MS, FIRST_MS * 2 ** tries) * (1 + Math.random())) / 2;
+}
+
+/** @param {string} gateway */
+export function dial(gateway) {
+  return new WebSocket(`${gateway.replace(/^http/, "ws")}/v1/stream`);
+}
+
+/**
+ * Closes a socket, and hears no more of it.
+ * @param {WebSocket} socket
+ */
+export function hangUp(socket) {
+  socket.onopen = socket.onmessage = socket.onclose = null;
+  socket.close();
+}
+
+/**
+ * Looks for a gateway that is in touch with a lot, while the one in use answers but is not. It asks
+ * one at a time for that lot alone, so an outage of the ledgers sets off no stampede.
+ */
+export class Scout {
+  /** @type {WebSocket | null} */
+  #socket = null;
+  /** @type {number | null} */
+  #dueAt = null;
+  #tries = 0;
+  #onfound;
+
+  /** @param {(socket: WebSocket, gateway: string) => void} onfound takes over the open socket */
+  constructor(onfound) {
+    this.#onfound = onfound;
+  }
+
+  /**
+   * Called often, for as long as a lot is out of touch.
+   * @param {string[]} gateways to try in turn
+   * @param {object} watch the message that asks for the lot
+   */
+  look(gateways, watch) {
+    const now = performance.now();
+    this.#dueAt ??= now + patience(0);
+    if (now < this.#dueAt) return;
+    if (this.#socket) hangUp(this.#socket);
+    const gateway = gateways[this.#tries++ % gateways.length];
+    this.#dueAt = now + patience(this.#tries);
+    const socket = (this.#socket = dial(gateway));
+    socket.onopen = () => socket.send(JSON.stringify(watch));
+    socket.onmessage = (event) => {
+      if (JSON.parse(event.data).type !== "lot") return;
+      this.#socket = null;
+      this.#onfound(socket, gateway);
+    };
+  }
+
+  stop() {
+    if (this.#socket) hangUp(this.#socket);
+    this.#socket = this.#dueAt = null;
+    this.#tries = 0;
+  }
+}
