@@ -16,7 +16,7 @@ Under the rules, a leader with a maximum M is overtaken exactly when the price p
 and any higher bid prices the lot above it. So `Board` keeps the newest thing it was told about the bidder, with its
 version, and their highest bid; a newer state with a higher price means outbid. A test feeds it all 120 orders of five
 old messages. The rule can err towards "outbid", when the bidder has raised their maximum from another device, so the page
-reads their bids again whenever a lead ends, a notice comes, or it reconnects.
+reads their bids again whenever a lead ends, a notice comes, or it reconnects. That rule was later dropped: see bugs/standing-guessed-from-prices.md.
 
 **Bids go over HTTP** although a stream is open. A request has its own time-out and its own choice of gateway, so a bid
 does not wait the six seconds that it takes to call a silent socket dead. Each bid is one item in the device's storage,

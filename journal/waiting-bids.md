@@ -20,8 +20,8 @@ ignored it and placed the bid.
 **When.** At a reload, an expired token, Stop, a change to the charges, or 60 s after the tap. The minute is a guess: far longer than a failover, and short
 enough that the bidder is probably still looking. It is measured on the wall clock, because a page's stopwatch can stop while the device sleeps.
 
-**Costs.** After a longer outage the bidder must bid again; the page says so until that is dismissed. Opening a second tab abandons a
-bid that the first still waits on. Both tabs then say so.
+**Costs.** After a longer outage the bidder must bid again; the page says so until that is dismissed. On a page served without TLS, opening a second tab abandons a
+bid that the first still waits on, and both say so (bugs/second-tab-abandons-a-bid.md).
 
 **A sibling.** A 503's "not recorded" is about one attempt, and pages showed the last attempt's words for the whole request. A staff command whose first
 attempt got no answer is now reported as in doubt, and a failed read never speaks of recording.
