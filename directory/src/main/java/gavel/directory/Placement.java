@@ -79,6 +79,9 @@ final class Placement {
   private final Map<Integer, Change> changes = new LinkedHashMap<>();
   private int movesLeft;
 
+  /** Replacing a lost replica waits only for other such repairs, and not for a slow move. */
+  private int repairsLeft;
+
   /**
    * @param shards all of them, in order, starting with the directory
    * @param settled whether to even things out too, and not only to repair and grow
@@ -106,6 +109,7 @@ final class Placement {
     available = slots.values().stream().filter(Slot::available).toList();
     zones = available.stream().map(slot -> slot.member.zone).distinct().count();
     movesLeft = Math.clamp(available.size() / 4, 1, MAX_CHANGES);
+    repairsLeft = movesLeft;
     for (Shard shard : shards) {
       ShardRecord record = shard.record;
       if (record.getState() == State.ABANDONED) {
@@ -122,7 +126,14 @@ final class Placement {
         }
       }
       movesLeft -= progressing ? 1 : 0;
+      repairsLeft -= progressing && hasLostVoter(record) ? 1 : 0;
     }
+  }
+
+  private boolean hasLostVoter(ShardRecord shard) {
+    return shard.getVotersList().stream()
+        .map(slots::get)
+        .anyMatch(slot -> slot != null && slot.member.health == Health.LOST);
   }
 
   /**
@@ -154,10 +165,11 @@ final class Placement {
       if (leaver != null && record.getShard() != Shards.DIRECTORY && changes.size() < MAX_CHANGES) {
         changes.put(record.getShard(), Change.newBuilder().setAbandon(record.getShard()).build());
       }
-    } else if (record.getState() == State.FORMED && !shard.owner.isEmpty() && movesLeft > 0) {
+    } else if (record.getState() == State.FORMED && !shard.owner.isEmpty() && (hasLostVoter(record) ? repairsLeft : movesLeft) > 0) {
       boolean tooFew = record.getWantedCount() < policy.getReplicas() && !Shards.moving(record);
       Slot target = leaver != null || tooFew ? best(record.getWantedList(), leaver) : null;
       if (target != null && !target.receiving) {
+        repairsLeft -= hasLostVoter(record) ? 1 : 0;
         move(shard, leaver, target);
       }
     }

@@ -2,6 +2,7 @@ package gavel.directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import gavel.directory.Placement.Health;
 import gavel.directory.Placement.Member;
 import gavel.directory.Placement.Shard;
@@ -136,5 +137,24 @@ class PlacementTest {
     settle();
     assertEvenAndBounded(12);
     assertThat(voters(Shards.DIRECTORY)).anyMatch(name -> name.startsWith("late"));
+  }
+
+  @Test
+  void aMoveThatDoesNotEndHoldsUpNoRepair() {
+    growTo(6, 1);
+    shards.add(shard(1, names(1, 2, 3), 1));
+    ShardRecord moving =
+        shards.getFirst().record().toBuilder().clearWanted().addAllWanted(names(0, 1, 5)).build();
+    shards.set(0, new Shard(moving, "someone", false));
+    set(3, 1, Health.LOST);
+
+    assertThat(Placement.plan(POLICY, members.values(), shards, true))
+        .filteredOn(Change::hasMove)
+        .singleElement()
+        .matches(change -> !change.getMove().getWantedList().contains(ToyCluster.name(3)));
+  }
+
+  private static List<String> names(int... indexes) {
+    return Arrays.stream(indexes).mapToObj(ToyCluster::name).toList();
   }
 }
