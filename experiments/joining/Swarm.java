@@ -1,5 +1,6 @@
 package gavel.ledger;
 
+import gavel.protocol.raft.Bearings;
 import com.google.protobuf.ByteString;
 import gavel.directory.Agent;
 import gavel.directory.Host;
@@ -210,6 +211,9 @@ public final class Swarm implements Host, Link.Listener {
 
   @Override
   public void raiseToken(int shard, long token) {}
+
+  @Override
+  public void orient(int shard, Bearings bearings) {}
 
   @Override
   public void vouch(int shard, Waiver waiver) {}

@@ -59,6 +59,11 @@ final class Outbox {
     }
   }
 
+  void dropMessages() {
+    held.clear();
+    sendable.clear();
+  }
+
   void wantSnapshot(String peer) {
     snapshotsWanted.add(peer);
   }

@@ -25,6 +25,10 @@ final class Peer {
   private boolean probing;
   private long waitingSince;
   private long heardAt = NEVER;
+  private int catchUpWindow = CATCH_UP_WINDOW;
+  // How far behind it was when its catching up was last judged, and when that was.
+  private long lag;
+  private long lagAt = NEVER;
 
   // All of these are true of one incarnation only.
   private long incarnation;
@@ -110,6 +114,21 @@ final class Peer {
     while (!inflight.isEmpty() && inflight.getFirst() <= match) {
       inflight.removeFirst();
     }
+    widenIfNotGaining();
+  }
+
+  /** Over a long link, a narrow window may carry less than the leader logs. */
+  private void widenIfNotGaining() {
+    if (next > log.commit()) {
+      catchUpWindow = CATCH_UP_WINDOW;
+      lagAt = NEVER;
+    } else if (replica.now() - lagAt >= replica.settings.electionTicks()) {
+      if (lagAt != NEVER && log.commit() - match >= lag) {
+        catchUpWindow = Math.min(2 * catchUpWindow, replica.settings.maxInflight());
+      }
+      lag = log.commit() - match;
+      lagAt = replica.now();
+    }
   }
 
   private void refused(AppendReply reply) {
@@ -161,7 +180,7 @@ final class Peer {
   /** What is already committed is sent a little at a time, so that new entries go first. */
   private int window() {
     int most = replica.settings.maxInflight();
-    return next > log.commit() ? most : Math.min(most, CATCH_UP_WINDOW);
+    return next > log.commit() ? most : Math.min(most, catchUpWindow);
   }
 
   private void send(Append.Builder append) {

@@ -1,6 +1,7 @@
 package gavel.consensus;
 
 import com.google.protobuf.ByteString;
+import gavel.protocol.raft.Bearings;
 import gavel.protocol.raft.Entry;
 import gavel.protocol.raft.Membership;
 import gavel.protocol.raft.RaftMessage;
@@ -36,6 +37,19 @@ public final class Raft {
     replica.step(from, message);
   }
 
+  /**
+   * Whether a message comes from a history that differs from what is committed here. That takes a
+   * lost quorum of disks. {@link #step} and {@link #install} ignore it, so the host should say so.
+   */
+  public boolean contradicts(RaftMessage message) {
+    return replica.contradicts(message);
+  }
+
+  /** The term of the newest entry that is known to be committed. */
+  public long committedTerm() {
+    return log.termAt(log.commit());
+  }
+
   public void tick() {
     replica.tick();
   }
@@ -66,7 +80,7 @@ public final class Raft {
 
   /** Whether an entry of the current term is known to be committed. */
   public boolean hasCommittedInTerm() {
-    return log.termAt(log.commit()) == term();
+    return committedTerm() == term();
   }
 
   /** Reports that the save with this id, and every earlier one, is synced. */
@@ -154,6 +168,16 @@ public final class Raft {
   /** Moves on to a later term, as if a member had named it. A leader steps down. */
   public void raiseTerm(long term) {
     replica.observeTerm(term);
+  }
+
+  /** Replaces what the host has said before. An unproven replica with no leader waits for it. */
+  public void orient(Bearings bearings) {
+    replica.bearings = bearings;
+  }
+
+  /** Makes the replica unproven, since another process has spoken under its name. */
+  public void distrust() {
+    replica.distrust();
   }
 
   /** The members that a survey is waiting for, other than those vouched to be lost. */
@@ -272,7 +296,11 @@ public final class Raft {
     return log.lastIndex();
   }
 
-  /** The encoded size of the entries in memory. */
+  public static long heapBytes(Entry entry) {
+    return entry.getSerializedSize() + RaftLog.ENTRY_OVERHEAD;
+  }
+
+  /** The heap that the entries in memory take. */
   public long logBytes() {
     return log.bytes();
   }

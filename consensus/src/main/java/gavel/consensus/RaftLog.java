@@ -21,6 +21,9 @@ final class RaftLog {
   static final Comparator<Position> RECENCY =
       Comparator.comparingLong(Position::getTerm).thenComparingLong(Position::getIndex);
 
+  /** What the heap spends on an entry beyond its encoded bytes. An idle shard's are under 20. */
+  static final int ENTRY_OVERHEAD = 128;
+
   private final List<Entry> entries = new ArrayList<>();
   // The membership at the base, and each later one, by index.
   private final NavigableMap<Long, Membership> memberships = new TreeMap<>();
@@ -71,7 +74,7 @@ final class RaftLog {
   }
 
   long bytes() {
-    return bytes;
+    return bytes + (long) ENTRY_OVERHEAD * entries.size();
   }
 
   long termAt(long index) {
@@ -80,6 +83,27 @@ final class RaftLog {
 
   boolean holds(long index, long term) {
     return baseIndex() <= index && index <= lastIndex() && termAt(index) == term;
+  }
+
+  /** Whether no log that holds what is committed here can hold this position too. */
+  boolean rulesOut(Position position) {
+    return rulesOut(position.getIndex(), position.getTerm());
+  }
+
+  boolean rulesOut(Append append) {
+    long previous = append.getPreviousIndex();
+    int committed = Math.clamp(commit - previous, 0, append.getEntriesCount());
+    return rulesOut(previous, append.getPreviousTerm())
+        || (committed > 0
+            && rulesOut(previous + committed, append.getEntries(committed - 1).getTerm()));
+  }
+
+  /** Terms never fall along a log, which tells something even of entries that are not here. */
+  private boolean rulesOut(long index, long term) {
+    if (index < baseIndex()) {
+      return term > base.getTerm();
+    }
+    return index <= commit ? term != termAt(index) : term < termAt(commit);
   }
 
   /**

@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * member lost its memory between those rounds, so the second shows every term and entry that the
  * forgotten promises can still help to win or commit. The replica adopts the highest term and the
  * most up-to-date log.
+ *
+ * <p>An old disk may name members that have all gone, or none but itself. So the replica first
+ * waits for its host's bearings, and never takes its own word that it is alone.
  */
 final class Recovering implements Conduct {
   private record Answer(String from, long incarnation, SurveyReply holdings) {
@@ -90,7 +93,7 @@ final class Recovering implements Conduct {
   }
 
   List<String> awaited() {
-    return silent(newest().last().getMembership()).stream().filter(name -> !isLost(name)).toList();
+    return silent(newest().last()).stream().filter(name -> !isLost(name)).toList();
   }
 
   boolean isSurveying() {
@@ -137,6 +140,7 @@ final class Recovering implements Conduct {
     }
     nextAsk = replica.now() + replica.settings.heartbeatTicks();
     contacts.addAll(Members.all(own().last().getMembership()));
+    contacts.addAll(Members.all(replica.bearings.getListed().getMembership()));
     for (String contact : contacts) {
       if (!contact.equals(replica.self) && !answers.containsKey(contact)) {
         replica.send(contact, replica.message().setSurvey(Survey.newBuilder().setRound(round)));
@@ -195,8 +199,12 @@ final class Recovering implements Conduct {
     return newest;
   }
 
-  private Set<String> silent(Membership members) {
-    Set<String> silent = new TreeSet<>(Members.all(members));
+  private Set<String> silent(Position newest) {
+    Set<String> silent = new TreeSet<>(Members.all(newest.getMembership()));
+    Position listed = replica.bearings.getListed();
+    if (listed.getIndex() > newest.getIndex()) {
+      silent.addAll(Members.all(listed.getMembership()));
+    }
     silent.addAll(waiver.getHoldersList());
     silent.removeAll(answers.keySet());
     silent.remove(replica.self);
@@ -208,15 +216,21 @@ final class Recovering implements Conduct {
   }
 
   /** A lost member has one timeout in which to answer, in case it has something after all. */
-  private boolean isAnswered(Membership members) {
-    return silent(members).stream().allMatch(name -> isLost(name) && replica.now() >= deadline);
+  private boolean isAnswered(Position newest) {
+    return silent(newest).stream().allMatch(name -> isLost(name) && replica.now() >= deadline);
   }
 
   private void endRoundIfAnswered() {
     answers.put(replica.self, own());
     Answer newest = newest();
     Membership members = newest.last().getMembership();
-    if (!newest.knowsMembers() || !isAnswered(members)) {
+    if (!newest.knowsMembers() || !isAnswered(newest.last())) {
+      return;
+    }
+    if (!hasBearings(newest.last())) {
+      if (replica.now() >= deadline) {
+        startRound();
+      }
       return;
     }
     if (newest.holdings().getIsTombstone()
@@ -235,10 +249,25 @@ final class Recovering implements Conduct {
     }
   }
 
+  /** A new group has no past that could be forgotten, and an operator's word replaces bearings. */
+  private boolean hasBearings(Position newest) {
+    if (!waiver.equals(Waiver.getDefaultInstance())) {
+      return true;
+    }
+    boolean seconded =
+        Members.all(newest.getMembership()).stream()
+            .anyMatch(member -> !member.equals(replica.self) && remembers(member));
+    return (newest.getIndex() == 0 && (seconded || replica.isFounding()))
+        || (replica.bearings.getAsked() && (seconded || replica.bearings.getMayBeAlone()));
+  }
+
+  private boolean remembers(String member) {
+    return answers.containsKey(member) && answers.get(member).knowsMembers();
+  }
+
   /** If most voters are blank, the group has moved on from them or has lost its data. */
   private boolean mostVotersRemember(Membership members) {
-    return Members.isQuorum(
-        members, voter -> answers.containsKey(voter) && answers.get(voter).knowsMembers());
+    return Members.isQuorum(members, this::remembers);
   }
 
   /** Whether the operator has named so many that a loss of commits is accepted. */

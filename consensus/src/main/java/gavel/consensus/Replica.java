@@ -3,6 +3,7 @@ package gavel.consensus;
 import static gavel.consensus.Invariant.check;
 import static gavel.consensus.RaftLog.RECENCY;
 
+import gavel.protocol.raft.Bearings;
 import gavel.protocol.raft.Entry;
 import gavel.protocol.raft.Fetch;
 import gavel.protocol.raft.FetchReply;
@@ -28,6 +29,7 @@ final class Replica {
   final String self;
   RaftSettings settings;
   boolean stalled;
+  Bearings bearings = Bearings.getDefaultInstance();
 
   // When each peer may next be listed as needing a snapshot.
   private final Map<String, Long> snapshotQuietUntil = new HashMap<>();
@@ -38,6 +40,7 @@ final class Replica {
   private long now;
   private long surveyRound;
   private long excusedUntil;
+  private boolean founding;
 
   Replica(RaftSettings settings, SavedState saved, long applied, RandomGenerator random) {
     this.settings = settings;
@@ -123,7 +126,13 @@ final class Replica {
     conduct.peerLost(name);
   }
 
+  /** Whether this start has been told that the group is new. */
+  boolean isFounding() {
+    return founding;
+  }
+
   void found(Membership voters) {
+    founding |= Members.known(voters);
     if (Members.known(voters) && log.lastIndex() == 0 && !Members.known(newest().getMembership())) {
       log.restartAt(Position.newBuilder().setMembership(voters).build());
     }
@@ -136,6 +145,16 @@ final class Replica {
   /** A forgotten start of this replica may have voted in this term, so the vote counts as spent. */
   void prove() {
     update(state.toBuilder().setProven(true).setVote(self));
+  }
+
+  /** Goes on as a new start would that cannot trust its disk. */
+  void distrust() {
+    if (!state.getRemoved()) {
+      update(state.toBuilder().setProven(false));
+      settings = settings.withIncarnation(random.nextLong() | 1);
+      outbox.dropMessages();
+      follow().hurry();
+    }
   }
 
   long append(Entry.Builder entry) {
@@ -169,7 +188,21 @@ final class Replica {
     return message.getEcho() == settings.incarnation();
   }
 
+  /** Whether a message comes from a history that differs from what is committed here. */
+  boolean contradicts(RaftMessage message) {
+    return switch (message.getBodyCase()) {
+      // A deposed leader may well hold other entries.
+      case APPEND -> message.getTerm() >= term() && log.rulesOut(message.getAppend());
+      case SNAPSHOT -> log.rulesOut(message.getSnapshot());
+      case REMOVAL -> log.rulesOut(message.getRemoval());
+      default -> false;
+    };
+  }
+
   void step(String from, RaftMessage message) {
+    if (contradicts(message)) {
+      return;
+    }
     switch (message.getBodyCase()) {
       case APPEND, HEARTBEAT -> hearLeader(from, message);
       case BUSY_TICKS -> {
@@ -342,7 +375,7 @@ final class Replica {
    * A snapshot holds only committed entries, so it is good whoever sent it and however long ago.
    */
   boolean install(String from, RaftMessage message) {
-    if (!message.hasSnapshot() || state.getRemoved()) {
+    if (!message.hasSnapshot() || state.getRemoved() || contradicts(message)) {
       return false;
     }
     observeTerm(message.getTerm());

@@ -31,7 +31,8 @@ public final class SavedState {
   }
 
   /**
-   * The first save of each voter of a group restored from a backup.
+   * The first save of each voter of a group restored from a backup. Like any other, it is proven
+   * only for as long as a witness speaks for it.
    *
    * @param applied the restored state's applied index
    * @param term higher than any term that the old group can have reached
@@ -41,7 +42,7 @@ public final class SavedState {
       throw new IllegalArgumentException("a restored group starts after index 0 and term 0");
     }
     return Save.newBuilder()
-        .setHardState(HardState.newBuilder().setTerm(term))
+        .setHardState(HardState.newBuilder().setTerm(term).setProven(true))
         .setReset(
             Position.newBuilder()
                 .setIndex(applied)

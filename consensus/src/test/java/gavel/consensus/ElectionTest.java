@@ -315,6 +315,7 @@ class ElectionTest {
 
     lone.machine("A").powerOff();
     lone.machine("A").start();
+    lone.raft("A").orient(Machine.ASKED.toBuilder().setMayBeAlone(true).build());
 
     assertThat(lone.await(lone::isLevel)).isLessThanOrEqualTo(2);
     assertThat(lone.raft("A").appliedIndex()).isEqualTo(index + 1);

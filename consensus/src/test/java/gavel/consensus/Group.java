@@ -187,12 +187,19 @@ final class Group {
     return index;
   }
 
-  /** Moves a voter's place to a new machine. */
-  void replace(String old, String name) {
+  /** Makes a new machine a voter. */
+  void join(String name) {
     Raft leader = raft(leaders());
     add(name);
     await(() -> leader.addLearner(name) == Change.STARTED);
     await(() -> leader.promote(name) == Change.STARTED);
+    await(this::isLevel);
+  }
+
+  /** Moves a voter's place to a new machine. */
+  void replace(String old, String name) {
+    Raft leader = raft(leaders());
+    join(name);
     await(() -> leader.remove(old) == Change.STARTED);
     await(this::isLevel);
   }

@@ -4,9 +4,11 @@ import gavel.protocol.raft.Entry;
 import gavel.protocol.raft.Membership;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Watches a whole group and fails at the first breach of safety. */
@@ -15,6 +17,7 @@ final class History {
   private final Map<Long, String> leaders = new HashMap<>();
   private final List<Long> committedWhenRead = new ArrayList<>();
   private final List<Long> answeredReads = new ArrayList<>();
+  private final Set<String> ignored = new HashSet<>();
   private long highestCommit;
   private long termOfHighestCommit;
   private Membership committers = Membership.getDefaultInstance();
@@ -26,7 +29,16 @@ final class History {
     require(first == null || first.equals(entry), name + " applied another entry at one index");
   }
 
+  /** Stops watching a replica whose commits an operator has given up. */
+  void ignore(String name) {
+    ignored.add(name);
+    provenThrough.remove(name);
+  }
+
   void observe(String name, Raft raft) {
+    if (ignored.contains(name)) {
+      return;
+    }
     if (raft.commitIndex() > highestCommit) {
       highestCommit = raft.commitIndex();
       termOfHighestCommit = raft.term();

@@ -1,5 +1,6 @@
 package gavel.consensus;
 
+import gavel.protocol.raft.Bearings;
 import gavel.protocol.raft.Entry;
 import gavel.protocol.raft.Save;
 import java.util.ArrayDeque;
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 final class Machine {
   static final int ELECTION_TICKS = 14;
   static final int HEARTBEAT_TICKS = 2;
+
+  /** A host that has asked around, and has learned nothing. */
+  static final Bearings ASKED = Bearings.newBuilder().setAsked(true).build();
 
   /** A checkpoint has id 0. */
   private record Unsynced(Save save, long id) {}
@@ -56,6 +60,7 @@ final class Machine {
     RaftSettings settings =
         new RaftSettings(name, random.nextLong() | 1, ELECTION_TICKS, HEARTBEAT_TICKS, 64, 4);
     raft = new Raft(settings, saved, applied, random);
+    raft.orient(ASKED);
   }
 
   SavedState saved() {

@@ -5,7 +5,11 @@ import static gavel.consensus.Machine.HEARTBEAT_TICKS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.consensus.Group.Packet;
+import gavel.protocol.raft.Bearings;
+import gavel.protocol.raft.Position;
 import gavel.protocol.raft.RaftMessage;
+import gavel.protocol.raft.Waiver;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Empty and old disks. Most of these are schedules on which a simpler rule loses a commit. */
@@ -191,6 +195,73 @@ class RecoveryTest {
     group.run(5 * ELECTION_TICKS);
 
     assertThat(group.raft("A").proven()).isFalse();
+  }
+
+  /** Against "a sole voter has nobody to wait for". */
+  @Test
+  void anOldDiskOfASoleFounderWaitsForThoseWhoJoinedSince() {
+    group = Group.of("A");
+    int oldDisk = group.machine("A").savesOnDisk();
+    group.join("B");
+    group.join("C");
+    group.propose("A", "bid");
+
+    group.machine("A").rollBack(oldDisk);
+    group.cut("A", "BC");
+    group.reboot("ABC");
+    group.run(5 * ELECTION_TICKS);
+
+    assertThat(group.raft("A").proven()).isFalse();
+    assertRecoversWith("bid");
+  }
+
+  @Test
+  void aSoleVoterGoesOnOnceAnOperatorSaysThatItIsAlone() {
+    group = Group.of("A");
+    group.propose("A", "bid");
+    group.reboot("A");
+    group.raft("A").vouch(Waiver.newBuilder().setTerm(1000).build());
+    assertRecoversWith("bid");
+  }
+
+  @Test
+  void oldDisksOfAGroupThatHasMovedWaitForTheMembersThatTheDirectoryLists() {
+    int oldA = group.machine("A").savesOnDisk();
+    int oldB = group.machine("B").savesOnDisk();
+    group.replace("B", "D");
+    group.replace("C", "E");
+    group.raft("A").transfer("D");
+    group.await(() -> group.leaders().equals("D"));
+    group.replace("A", "F");
+    long index = group.propose("D", "bid");
+    var listed = Position.newBuilder().setIndex(index).setMembership(group.raft("D").membership());
+
+    group.machine("A").rollBack(oldA);
+    group.machine("B").rollBack(oldB);
+    group.machine("C").wipe();
+    group.cut("ABC", "DEF");
+    group.reboot("ABC");
+    for (Bearings bearings :
+        List.of(
+            Bearings.getDefaultInstance(), Machine.ASKED.toBuilder().setListed(listed).build())) {
+      Group.names("ABC").forEach(name -> group.raft(name).orient(bearings));
+      group.run(5 * ELECTION_TICKS);
+      assertThat(Group.names("ABC")).noneMatch(name -> group.raft(name).proven());
+    }
+
+    assertRecoversWith("bid");
+    group.await(() -> group.raft("A").removed() && group.raft("B").removed());
+  }
+
+  @Test
+  void aDistrustedLeaderStepsDownAndIsReadmitted() {
+    group.propose("A", "bid");
+
+    group.raft("A").distrust();
+
+    assertThat(group.leaders()).isEmpty();
+    assertThat(group.raft("A").proven()).isFalse();
+    assertRecoversWith("bid");
   }
 
   /** Against "a witness that holds a log index": a vote is a sync that moves no index. */

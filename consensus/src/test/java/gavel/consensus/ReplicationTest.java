@@ -160,7 +160,7 @@ class ReplicationTest {
 
   /** As when an absent machine returns after the others were vouched for without its entries. */
   @Test
-  void aReplicaStopsRatherThanFollowALeaderThatLacksItsCommits() {
+  void aReplicaDoesNotFollowALeaderThatLacksItsCommits() {
     long index = group.propose("A", "bid");
     long term = group.raft("A").term();
     group.raft("A").compact(index);
@@ -171,8 +171,10 @@ class ReplicationTest {
             .addEntries(Entry.newBuilder().setIndex(index).setTerm(term + 1));
     RaftMessage message = RaftMessage.newBuilder().setTerm(term + 1).setAppend(other).build();
 
-    assertThatThrownBy(() -> group.raft("A").step("B", message))
-        .hasMessageContaining("a committed entry is never replaced");
+    assertThat(group.raft("A").contradicts(message)).isTrue();
+    group.raft("A").step("B", message);
+    assertThat(group.raft("A").poll().isEmpty()).isTrue();
+    assertThat(group.raft("A").term()).isEqualTo(term);
   }
 
   @Test
@@ -180,5 +182,40 @@ class ReplicationTest {
     Save afterAGap = Save.newBuilder().addEntries(Entry.newBuilder().setIndex(5)).build();
 
     assertThatThrownBy(() -> SavedState.empty().fold(afterAGap)).hasMessageContaining("no gaps");
+  }
+
+  @Test
+  void anEntryCountsAsTheHeapHoldsIt() {
+    Group idle = Group.of("A");
+    long before = idle.raft("A").logBytes();
+
+    idle.propose("A", "");
+
+    assertThat(idle.raft("A").logBytes() - before).isGreaterThan(100);
+  }
+
+  /** An append carries one of these entries, so two in each round trip would never be enough. */
+  @Test
+  void aFarFollowerCatchesUpThoughTheLeaderLogsMoreThanItsFirstWindow() {
+    Group busy = Group.of("ABC");
+    String command = "x".repeat(60);
+    busy.cut("A", "C");
+    for (int i = 0; i < 20; i++) {
+      busy.propose("A", command);
+    }
+    busy.heal();
+    busy.delayed = packet -> packet.between("C", "A");
+
+    for (int roundTrip = 0; roundTrip < 200; roundTrip++) {
+      for (int i = 0; i < 3; i++) {
+        busy.propose("A", command);
+      }
+      busy.run(1);
+      List<Group.Packet> replies = List.copyOf(busy.network);
+      busy.network.clear();
+      replies.forEach(busy::deliver);
+    }
+
+    assertThat(busy.raft("A").lastIndex() - busy.raft("C").lastIndex()).isLessThan(5);
   }
 }

@@ -53,11 +53,22 @@ final class Storm {
   }
 
   Storm(long seed, int size) {
+    this(seed, size, size);
+  }
+
+  /**
+   * With fewer founders than {@code size}, the group first grows, and old disks go back that far.
+   */
+  Storm(long seed, int size, int founderCount) {
     this.size = size;
     random = new SplittableRandom(seed);
     names = Group.names("ABCDEFG".substring(0, size + 2));
-    founders = names.subList(0, size);
+    founders = names.subList(0, founderCount);
     group = new Group(String.join("", founders), random);
+    if (founderCount < size) {
+      group.await(group::isLevel);
+      names.subList(founderCount, size).forEach(group::join);
+    }
     names.subList(size, names.size()).forEach(group::add);
 
     always(3000, _ -> deliver());
@@ -85,6 +96,9 @@ final class Storm {
     sometimes(100, this::changeMembers);
     sometimes(20, machine -> machine.raft().compact(machine.raft().appliedIndex()));
     sometimes(10, Machine::checkpoint);
+    if (founderCount < size) {
+      sometimes(2, machine -> machine.raft().distrust());
+    }
   }
 
   /** Adds machines that are destroyed, and an operator who vouches at any moment after that. */
@@ -170,9 +184,12 @@ final class Storm {
     }
   }
 
-  /** A founder may be told to found the group again at any start, however old the group is. */
+  /**
+   * A founder may be told to found the group again at any start, however old the group is. A sole
+   * founder has nobody to ask, so its host must see to it that it is not.
+   */
   private void foundIfNew(Machine machine) {
-    if (founders.contains(machine.name)) {
+    if (founders.size() > 1 && founders.contains(machine.name)) {
       machine.raft().found(founders);
     }
   }

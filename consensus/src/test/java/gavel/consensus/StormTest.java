@@ -48,6 +48,18 @@ class StormTest {
     assertThat(commits).isGreaterThan(RUNS);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void aGroupThatGrewFromOneStaysSafeAndThenRecovers(int size) {
+    long disksDamaged =
+        LongStream.range(FIRST_SEED, FIRST_SEED + Math.ceilDiv(RUNS, 4))
+            .parallel()
+            .map(seed -> run(seed, size, new Storm(seed, size, 1)).disksDamaged())
+            .sum();
+
+    assertThat(disksDamaged).isGreaterThan(RUNS / 8);
+  }
+
   private static Tally run(long seed, int size, Storm storm) {
     try {
       return storm.run();

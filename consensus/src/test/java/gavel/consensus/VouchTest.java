@@ -1,10 +1,14 @@
 package gavel.consensus;
 
 import static gavel.consensus.Machine.ELECTION_TICKS;
+import static gavel.consensus.Machine.HEARTBEAT_TICKS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.protocol.raft.RaftMessage;
 import gavel.protocol.raft.Waiver;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A and B hold a bid that C lacks, and then an operator says that some disks are lost. */
 class VouchTest {
@@ -94,6 +98,45 @@ class VouchTest {
 
     assertThat(group.isLevel()).isTrue();
     assertThat(group.raft(group.leaders()).term()).isGreaterThan(TERM);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLostDiskThatReturnsAcknowledgesNothingThatConflictsWithItsCommits(boolean compacted) {
+    for (int i = 0; i < 20; i++) {
+      group.propose("A", "lost");
+    }
+    group.run(HEARTBEAT_TICKS);
+    Raft lostOne = group.raft("B");
+    if (compacted) {
+      lostOne.compact(lostOne.appliedIndex());
+    }
+    empty("A");
+    group.reboot("C");
+    group.history.forgetCommits();
+    group.history.ignore("B");
+    group.heal();
+    group.cut("B", "AC");
+    for (int timeout = 0; timeout < 10; timeout++) {
+      Group.names("AC").forEach(name -> group.raft(name).vouch(lost("AB")));
+      group.run(ELECTION_TICKS);
+    }
+    String leader = group.leaders();
+    long held = lostOne.lastIndex();
+
+    group.heal();
+    group.cut(leader, leader.equals("A") ? "C" : "A");
+    long index = group.propose(leader, "new");
+    group.run(ELECTION_TICKS / 2);
+
+    assertThat(group.raft(leader).commitIndex()).isLessThan(index);
+    RaftMessage snapshot = group.raft(leader).snapshotMessage();
+    assertThat(lostOne.contradicts(snapshot)).isTrue();
+    assertThat(lostOne.install(leader, snapshot)).isFalse();
+    lostOne.step(leader, snapshot.toBuilder().setRemoval(snapshot.getSnapshot()).build());
+    assertThat(lostOne.lastIndex()).isEqualTo(held);
+    // Nor may its longer history replace the new one.
+    assertThat(group.raft(leader).install("B", lostOne.snapshotMessage())).isFalse();
   }
 
   @Test

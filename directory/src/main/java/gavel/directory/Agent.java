@@ -1,5 +1,6 @@
 package gavel.directory;
 
+import java.util.OptionalLong;
 import gavel.ports.Link;
 import gavel.ports.Loop;
 import gavel.ports.Store;
@@ -48,6 +49,7 @@ public final class Agent {
   private final Copier copier;
   private final Mover mover;
   private final Reporter reporter;
+  private final Beginning beginning;
   private final NodeRecord self;
   private @Nullable Director director;
   private @Nullable Vouch lastVouch;
@@ -75,6 +77,8 @@ public final class Agent {
     copier = new Copier(copy, host, calls, book, random);
     mover = new Mover(settings.name(), host);
     reporter = new Reporter(loop, copy, client, this::obey);
+    var inquiry = new Inquiry(loop, settings, copy, calls, client, book);
+    beginning = new Beginning(loop, settings, copy, host, inquiry);
     self =
         NodeRecord.newBuilder()
             .setName(settings.name())
@@ -85,15 +89,7 @@ public final class Agent {
 
   /** Call once the node's replicas are open. */
   public void start() {
-    List<String> founders =
-        settings.founders().stream()
-            .map(Node::getName)
-            .sorted()
-            .limit(settings.replicas())
-            .toList();
-    if (copy.revision() == 0 && founders.contains(settings.name())) {
-      host.found(Shards.DIRECTORY, founders);
-    }
+    beginning.tick(status());
     loop.every(TICK_MILLIS, this::tick);
   }
 
@@ -109,6 +105,7 @@ public final class Agent {
             .orElse(ReplicaStatus.getDefaultInstance());
     client.observe(directory.getLeader());
     copier.readLocal();
+    beginning.tick(status);
     boolean following = directory.getProven() && !directory.getLeader().isEmpty();
     if (!following && ticks++ % TICKS_PER_PULL == 0) {
       copier.pull();
@@ -267,6 +264,17 @@ public final class Agent {
 
   public @Nullable Node node(String name) {
     return book.node(name);
+  }
+
+  /** What tells this cluster from another, once this node has a copy of the directory. */
+  public OptionalLong foundedAt() {
+    Policy policy = copy.policy();
+    return policy == null ? OptionalLong.empty() : OptionalLong.of(policy.getFoundedAt());
+  }
+
+  /** Whether no other node has joined, as far as this node's copy says. */
+  public boolean isOnlyNode() {
+    return copy.nodes().size() <= 1;
   }
 
   /** Whether this node's copy says that a shard was given up before it could hold a sale. */

@@ -1,5 +1,6 @@
 package gavel.directory;
 
+import gavel.protocol.raft.Bearings;
 import com.google.protobuf.ByteString;
 import gavel.protocol.directory.Control;
 import gavel.protocol.directory.ReplicaStatus;
@@ -61,6 +62,9 @@ public interface Host {
 
   /** Says which voter should stand first if this node, which owns the shard, is lost. */
   void nominate(int shard, String node);
+
+  /** Tells this node's replica what other nodes say of its shard. */
+  void orient(int shard, Bearings bearings);
 
   /** Gives this node's replica an operator's word about lost disks, if it is waiting for any. */
   void vouch(int shard, Waiver waiver);

@@ -2,6 +2,7 @@ package gavel.directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.protocol.raft.Bearings;
 import com.google.protobuf.ByteString;
 import gavel.directory.ToyCluster.Group;
 import gavel.ports.Link;
@@ -230,6 +231,9 @@ final class ToyNode implements Host {
   public void raiseToken(int shard, long token) {
     throw new AssertionError("only a restore or a vouch starts an epoch");
   }
+
+  @Override
+  public void orient(int shard, Bearings bearings) {}
 
   @Override
   public void vouch(int shard, Waiver waiver) {

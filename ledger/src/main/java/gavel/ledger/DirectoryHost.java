@@ -1,5 +1,6 @@
 package gavel.ledger;
 
+import gavel.protocol.raft.Bearings;
 import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
 import gavel.consensus.PeerStatus;
@@ -151,6 +152,11 @@ final class DirectoryHost implements Host {
   @Override
   public void nominate(int shard, String node) {
     drive(shard, raft -> raft.nominate(node));
+  }
+
+  @Override
+  public void orient(int shard, Bearings bearings) {
+    drive(shard, raft -> raft.orient(bearings));
   }
 
   @Override

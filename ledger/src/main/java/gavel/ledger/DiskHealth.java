@@ -1,5 +1,6 @@
 package gavel.ledger;
 
+import java.util.function.Supplier;
 import gavel.protocol.wire.Pulse;
 import java.util.HashMap;
 import java.util.List;
@@ -18,10 +19,14 @@ final class DiskHealth {
   private static final int SUSPECT_TICKS = 60_000 / Replicas.TICK_MILLIS;
   private static final int REPORT_TICKS = 500 / Replicas.TICK_MILLIS;
 
+  private static final int BEHIND_TICKS = 2000 / Replicas.TICK_MILLIS;
+
   private record Report(int syncTicks, long expires) {}
 
   private final SyncRace race = new SyncRace();
   private final Map<String, Report> reports = new HashMap<>();
+  private final Map<String, Long> lastBehind = new HashMap<>();
+  private int ticksBehind;
   private long now;
   private long suspectUntil;
   private boolean outrun;
@@ -41,6 +46,26 @@ final class DiskHealth {
     if (isStalled() || outrun || (onRecord && race.ticksInThisSync() >= SyncRace.SLOW_TICKS)) {
       suspectUntil = now + SUSPECT_TICKS;
     }
+  }
+
+  /** Call in each tick, with whether the state database is too far behind to take work. */
+  void tickDatabase(boolean behind) {
+    ticksBehind = behind ? Math.min(ticksBehind + 1, BEHIND_TICKS) : 0;
+    if (ticksBehind == BEHIND_TICKS) {
+      suspectUntil = now + SUSPECT_TICKS;
+    }
+  }
+
+  /**
+   * Whether the database has long been behind, while those of a quorum among these peers were not.
+   * Replicas compact together, so being behind is not enough.
+   */
+  boolean isAloneBehind(int voters, Supplier<List<String>> peers) {
+    return ticksBehind == BEHIND_TICKS && peers.get().stream().filter(this::keepsUp).count() > voters / 2;
+  }
+
+  private boolean keepsUp(String peer) {
+    return reports.containsKey(peer) && now - lastBehind.getOrDefault(peer, 0L) >= BEHIND_TICKS;
   }
 
   boolean isStalled() {
@@ -63,9 +88,13 @@ final class DiskHealth {
 
   void describe(Pulse.Builder pulse) {
     pulse.setSuspectDisk(isSuspect()).setSyncMillis(race.syncTicks() * Replicas.TICK_MILLIS);
+    pulse.setDatabaseBehind(ticksBehind > 0);
   }
 
   void heard(String peer, Pulse pulse) {
+    if (pulse.getDatabaseBehind()) {
+      lastBehind.put(peer, now);
+    }
     if (pulse.hasSyncMillis()) {
       int ticks = pulse.getSyncMillis() / Replicas.TICK_MILLIS;
       reports.put(peer, new Report(ticks, now + REPORT_TICKS));

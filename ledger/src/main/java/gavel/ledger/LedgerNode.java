@@ -1,5 +1,7 @@
 package gavel.ledger;
 
+import gavel.protocol.raft.RaftMessage;
+import gavel.consensus.Raft;
 import gavel.auction.Cache;
 import gavel.directory.Agent;
 import gavel.directory.Shards;
@@ -50,6 +52,7 @@ public final class LedgerNode implements Link.Listener {
   private final LargeEntries largeEntries;
   private final Exports exports;
   private final Agent agent;
+  private final Vetting vetting;
 
   /**
    * Reads the disk and starts running.
@@ -110,6 +113,7 @@ public final class LedgerNode implements Link.Listener {
     agent = new Agent(loop, random, settings.place(), spaces.open(Spaces.LOCAL), host);
     agent.setFormat(format);
     agent.start();
+    vetting = new Vetting(name, new Lives(name, loop, random, journal, recovered), agent);
     replicas.start(this::ticked);
     loop.every(PULSE_MILLIS, this::pulse);
     loop.every(BEAT_MILLIS, publisher::announce);
@@ -174,8 +178,8 @@ public final class LedgerNode implements Link.Listener {
   public void opened(Link link) {
     switch (link.peerRole()) {
       case LEDGER -> {
+        link.send(pulseMessage(link.peer()));
         peers.opened(link);
-        link.send(pulseMessage());
       }
       case GATEWAY -> publisher.opened(link);
       case TOOL -> {}
@@ -184,6 +188,9 @@ public final class LedgerNode implements Link.Listener {
 
   @Override
   public void received(Link link, Message message) {
+    if (link.peerRole() == Link.Role.LEDGER && vetting.isForeign(link, message)) {
+      return;
+    }
     Publisher.Gateway gateway = publisher.gateway(link);
     if (gateway != null) {
       publisher.roll().heard(gateway.lane);
@@ -205,9 +212,28 @@ public final class LedgerNode implements Link.Listener {
     } else if (message.hasControl()) {
       peers.heardFrom(link.peer());
       agent.received(link, message.getControl());
-    } else if (link.peerRole() == Link.Role.LEDGER) {
+    } else if (link.peerRole() == Link.Role.LEDGER && isBelieved(link, message)) {
       fromPeer(link.peer(), message);
     }
+  }
+
+  /** One that is not may still ask the directory, which is how a second process learns to stop. */
+  private boolean isBelieved(Link link, Message message) {
+    if (link.peer().equals(name) || !peers.admits(link)) {
+      return false;
+    }
+    if (message.hasPulse()) {
+      switch (vetting.heard(link, message.getPulse())) {
+        case LATER_LIFE -> sendPulses();
+        case SENDER_OUTLIVED -> link.send(pulseMessage(link.peer()));
+        case OUTLIVED -> {
+          replicas.all().forEach(replica -> replica.drive(Raft::distrust));
+          peers.sendOnEveryLink(pulseMessage(fellows()));
+        }
+        case NONE -> {}
+      }
+    }
+    return !vetting.isOutlived(link);
   }
 
   private void expectEntry(int bytes) {
@@ -216,10 +242,13 @@ public final class LedgerNode implements Link.Listener {
 
   private void fromPeer(String peer, Message message) {
     switch (message.getBodyCase()) {
-      case REPLICATION ->
-          replicas
-              .getOrCreate(message.getReplication().getShard())
-              .receive(peer, message.getReplication().getRaft());
+      case REPLICATION -> {
+        Replica replica = replicas.getOrCreate(message.getReplication().getShard());
+        RaftMessage raft = message.getReplication().getRaft();
+        if (!raft.hasSurvey() || vetting.mayAnswerSurvey(peer)) {
+          replica.receive(peer, raft);
+        }
+      }
       case SNAPSHOT_CHUNK ->
           replicas
               .getOrCreate(message.getSnapshotChunk().getShard())
@@ -258,6 +287,7 @@ public final class LedgerNode implements Link.Listener {
   public void closed(Link link) {
     publisher.closed(link);
     exports.closed(link);
+    vetting.closed(link);
     if (peers.closed(link)) {
       wallClocks.forget(link.peer());
       replicas.all().forEach(replica -> replica.drive(raft -> raft.peerLost(link.peer())));
@@ -266,17 +296,26 @@ public final class LedgerNode implements Link.Listener {
 
   /** Shares wall clocks with every fellow member, which also keeps links ready for an election. */
   private void pulse() {
+    replicas.all().forEach(Replica::adjustClock);
+    agent.setSuspectDisk(replicas.diskHealth().isSuspect());
+    sendPulses();
+  }
+
+  private void sendPulses() {
+    Set<String> fellows = fellows();
+    Message pulse = pulseMessage(fellows);
+    fellows.forEach(fellow -> peers.send(fellow, pulse));
+  }
+
+  private Set<String> fellows() {
     Set<String> fellows = new TreeSet<>();
     for (Replica replica : replicas.all()) {
       Membership members = replica.raft().membership();
       fellows.addAll(members.getVotersList());
       fellows.addAll(members.getLearnersList());
-      replica.adjustClock();
     }
     fellows.remove(name);
-    agent.setSuspectDisk(replicas.diskHealth().isSuspect());
-    Message pulse = pulseMessage();
-    fellows.forEach(fellow -> peers.send(fellow, pulse));
+    return fellows;
   }
 
   /** Gateways keep links to their seeds, which are the directory's nodes or their fellows. */
@@ -288,7 +327,14 @@ public final class LedgerNode implements Link.Listener {
     }
   }
 
-  private Message pulseMessage() {
+  /** For a node that may be no fellow, and must hear which of its own lives is the newest. */
+  private Message pulseMessage(String to) {
+    Set<String> others = fellows();
+    others.add(to);
+    return pulseMessage(others);
+  }
+
+  private Message pulseMessage(Set<String> others) {
     Pulse.Builder pulse =
         Pulse.newBuilder()
             .setWallTime(loop.wallMillis())
@@ -298,6 +344,7 @@ public final class LedgerNode implements Link.Listener {
             .setHearsGateways(publisher.roll().hasHeardWithin(Hearing.WAIT_MILLIS))
             .setGraceMillis(crowding.graceMillis());
     replicas.diskHealth().describe(pulse);
+    vetting.describe(pulse, others);
     return Message.newBuilder().setPulse(pulse).build();
   }
 

@@ -1,5 +1,7 @@
 package gavel.ledger;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import gavel.ports.Link;
 import gavel.ports.Loop;
 import gavel.ports.Network;
@@ -19,6 +21,9 @@ final class Peers {
   private static final long REDIAL_MILLIS = 100;
   private static final long IDLE_MILLIS = 30_000;
   private static final int MAX_HELD = 64;
+
+  /** For this long after its last pulse, a node keeps its name against one at another address. */
+  private static final long TENURE_MILLIS = 1000;
 
   /** Another node. Both ends may dial at once, so it can have several links; the newest is used. */
   private static final class Peer {
@@ -40,6 +45,12 @@ final class Peers {
   private final Map<String, Dial> dials = new HashMap<>();
   private final Map<Link, String> dialling = new HashMap<>();
   private final Map<String, String> namesByAddress = new HashMap<>();
+
+  /** The open link that a dial to each address gave, whoever answered. */
+  private final Map<String, Link> answered = new HashMap<>();
+
+  /** Open links of a process that claims a name which another is using. */
+  private final Set<Link> rivals = new LinkedHashSet<>();
 
   Peers(
       Loop loop,
@@ -78,17 +89,42 @@ final class Peers {
   }
 
   void opened(Link link) {
-    Peer peer = peers.computeIfAbsent(link.peer(), _ -> new Peer());
-    peer.links.add(link);
-    peer.address = link.peerAddress();
-    peer.usedAt = loop.millis();
+    rivals.add(link);
+    admits(link);
     String dialled = dialling.remove(link);
     Dial dial = dialled == null ? null : dials.remove(dialled);
     if (dial != null) {
       namesByAddress.put(dialled, link.peer());
-
+      answered.put(dialled, link);
       dial.held().forEach(link::send);
     }
+  }
+
+  /** Whether an open link speaks for its name. A rival's does once the other process is silent. */
+  boolean admits(Link link) {
+    if (!rivals.contains(link)) {
+      return true;
+    }
+    Peer peer = peers.computeIfAbsent(link.peer(), _ -> new Peer());
+    if (!peer.links.isEmpty() && !peer.address.equals(link.peerAddress())) {
+      if (loop.millis() - peer.pulseAt < TENURE_MILLIS
+          && !link.peerAddress().equals(directory.apply(link.peer()))) {
+        return false;
+      }
+      rivals.addAll(peer.links);
+      peer.links.clear();
+      peer.pulseAt = loop.millis();
+    }
+    rivals.remove(link);
+    peer.links.add(link);
+    peer.address = link.peerAddress();
+    peer.usedAt = loop.millis();
+    return true;
+  }
+
+  void sendOnEveryLink(Message message) {
+    peers.values().forEach(peer -> peer.links.forEach(link -> link.send(message)));
+    rivals.forEach(link -> link.send(message));
   }
 
   void heardFrom(String name) {
@@ -138,6 +174,8 @@ final class Peers {
     if (dialling.remove(link) != null) {
       return false;
     }
+    rivals.remove(link);
+    answered.values().remove(link);
     Peer peer = peers.get(link.peer());
     return peer != null && peer.links.remove(link) && peer.links.isEmpty();
   }
@@ -169,6 +207,14 @@ final class Peers {
 
   private void dial(String address, Message message) {
     if (address.isEmpty()) {
+      return;
+    }
+    Link open = answered.get(address);
+    if (open != null) {
+      // Another node is there now, and a second link would only find it again.
+      if (message.hasControl()) {
+        open.send(message);
+      }
       return;
     }
     Dial dial = dials.get(address);

@@ -1,5 +1,8 @@
 package gavel.ledger;
 
+import gavel.directory.Epochs;
+import java.util.HashSet;
+import java.util.Set;
 import com.google.protobuf.ByteString;
 import gavel.consensus.Raft;
 import gavel.consensus.RaftSettings;
@@ -48,6 +51,8 @@ final class Replica {
   /** Spaces that stay until a save that names their successor is synced. */
   private final List<Space> replaced = new ArrayList<>();
 
+  private final Set<String> strays = new HashSet<>();
+
   private ShardState state;
   private @Nullable Owner owner;
   private long leaderCommit;
@@ -55,6 +60,7 @@ final class Replica {
   private long commandTerm;
   private long commands;
   private boolean wasProven;
+  private boolean crammed;
 
   Replica(int shard, Recovered.Shard saved, Services services, Consumer<Replica> scheduler) {
     this.shard = shard;
@@ -96,12 +102,13 @@ final class Replica {
 
   /** A replica that applies more slowly than the log grows lets appends go, to be sent again. */
   void receive(String from, RaftMessage message) {
+    if (isFromAnotherHistory(from, message)) {
+      return;
+    }
     if (message.hasAppend()) {
       leaderCommit = message.getAppend().getCommit();
     }
-    boolean farBehind =
-        raft.hasUnapplied() && raft.logBytes() > 2 * services.settings().logMemoryBytes();
-    if (!(farBehind && message.hasAppend())) {
+    if (!(crammed && raft.hasUnapplied() && message.hasAppend())) {
       long before = raft.lastIndex();
       drive(core -> core.step(from, message));
       if (message.hasAppend() && raft.lastIndex() > before) {
@@ -112,24 +119,63 @@ final class Replica {
     receiver.heard(from, message.getIncarnation(), !raft.isSurveying(), this::install);
   }
 
+  /**
+   * Only a vouch or a restore gives up commits, and either starts an epoch. So a history of a later
+   * epoch is the cluster's, and this disk is one that was given up. Any other is a stray.
+   */
+  private boolean isFromAnotherHistory(String from, RaftMessage message) {
+    if (!raft.contradicts(message)) {
+      return false;
+    }
+    long term =
+        switch (message.getBodyCase()) {
+          case SNAPSHOT -> message.getSnapshot().getTerm();
+          case REMOVAL -> message.getRemoval().getTerm();
+          default -> message.getTerm();
+        };
+    if (Epochs.of(term) > Epochs.of(raft.committedTerm())) {
+      throw new DamagedDiskException(
+          "shard %d went on without commits that this disk holds, as %s shows"
+              .formatted(shard, from));
+    }
+    if (strays.add(from)) {
+      LOG.atError()
+          .addKeyValue("shard", shard)
+          .addKeyValue("node", from)
+          .log("ignoring a node whose log contradicts what is committed here");
+    }
+    return true;
+  }
+
+  /** Says whether the node holds as many entries as it can that have yet to be applied. */
+  void setCrammed(boolean crammed) {
+    this.crammed = crammed;
+  }
+
   void tick(DiskHealth disk, int electionTicks) {
     int grace = services.crowding().graceFor(raft.leader(), raft.membership().getVotersList());
     int withGrace = (services.settings().electionMillis() + grace) / Replicas.TICK_MILLIS;
     raft.setElectionTicks(Math.max(electionTicks, withGrace));
     raft.setStalled(
-        disk.isStalled() || (raft.role() == Role.LEADER && disk.yieldsTo(() -> rivalTicks(disk))));
+        disk.isStalled()
+            || disk.isAloneBehind(raft.membership().getVotersCount(), this::countingVoters)
+            || (raft.role() == Role.LEADER && disk.yieldsTo(() -> rivalTicks(disk))));
     receiver.tick(!raft.isSurveying());
     drive(Raft::tick);
   }
 
-  /** How long a quorum takes to sync without this node. A leader knows which voters count. */
+  /** How long a quorum takes to sync without this node. */
   int rivalTicks(DiskHealth disk) {
-    List<String> voters = raft.membership().getVotersList();
-    List<String> counting = new ArrayList<>(voters);
+    return disk.quorumTicks(raft.membership().getVotersCount(), countingVoters());
+  }
+
+  /** Only a leader knows of any that do not count. */
+  private List<String> countingVoters() {
+    List<String> counting = new ArrayList<>(raft.membership().getVotersList());
     raft.peers().stream()
         .filter(peer -> !peer.proven() || !peer.active())
         .forEach(peer -> counting.remove(peer.name()));
-    return disk.quorumTicks(voters.size(), counting);
+    return counting;
   }
 
   void adjustClock() {
@@ -257,7 +303,7 @@ final class Replica {
   }
 
   private void install(String from, RaftMessage snapshot, Space data) {
-    if (raft.install(from, snapshot)) {
+    if (!isFromAnotherHistory(from, snapshot) && raft.install(from, snapshot)) {
       switchTo(data);
       LOG.atInfo()
           .addKeyValue("shard", shard)
@@ -297,17 +343,6 @@ final class Replica {
         .setSpace(state.space().id())
         .setSave(save)
         .build();
-  }
-
-  /** Drops the oldest eighth of the applied entries from memory. */
-  void compact(boolean evenIfStreaming) {
-    long through = raft.baseIndex() + Math.ceilDiv(state.index() - raft.baseIndex(), 8);
-    if (!evenIfStreaming) {
-      through = Math.min(through, services.snapshots().oldestIndex(shard));
-    }
-    if (through > raft.baseIndex()) {
-      raft.compact(through);
-    }
   }
 
   /** Whether it is copying what it missed. */

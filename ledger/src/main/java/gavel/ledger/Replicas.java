@@ -7,7 +7,6 @@ import gavel.protocol.raft.Entry;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -28,10 +27,12 @@ final class Replicas {
   private final DiskHealth diskHealth = new DiskHealth();
   private final TurnBudget budget = new TurnBudget();
   private final Elections elections = new Elections();
+  private final LogMemory logMemory;
   private boolean turnQueued;
 
   Replicas(Services services, Recovered recovered) {
     this.services = services;
+    logMemory = new LogMemory(services.settings().logMemoryBytes(), services.snapshots());
     recovered.shards().forEach(this::open);
   }
 
@@ -70,6 +71,7 @@ final class Replicas {
   /** The disk is charged one tick at most, since it is not to blame for a late loop. */
   private void tick(int ticks) {
     diskHealth.tick(services.journal().isSyncing(), services.journal().syncs(), this::rivalTicks);
+    diskHealth.tickDatabase(services.spaces().isBehind());
     if (diskHealth.wantsSync()) {
       services.journal().probe();
     }
@@ -78,7 +80,7 @@ final class Replicas {
       byShard.values().forEach(replica -> replica.tick(diskHealth, electionTicks));
     }
     services.snapshots().tick();
-    limitLogMemory();
+    logMemory.trim(byShard.values());
   }
 
   private int rivalTicks() {
@@ -86,19 +88,6 @@ final class Replicas {
         .mapToInt(replica -> replica.rivalTicks(diskHealth))
         .min()
         .orElse(SyncRace.NO_RIVAL);
-  }
-
-  private void limitLogMemory() {
-    long bytes = 0;
-    for (Replica replica : byShard.values()) {
-      bytes += replica.logBytes();
-    }
-    long limit = services.settings().logMemoryBytes();
-    if (bytes > limit) {
-      // Entries that a snapshot's receiver will need next may overrun the limit, up to a point.
-      Collections.max(byShard.values(), Comparator.comparingLong(Replica::logBytes))
-          .compact(bytes > 3 * limit);
-    }
   }
 
   private void wake(Replica replica) {

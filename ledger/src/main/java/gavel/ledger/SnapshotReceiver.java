@@ -55,6 +55,10 @@ final class SnapshotReceiver {
       stored = 0;
     }
     if (chunk.getTransfer() != transfer) {
+      if (chunk.getSequence() > 0) {
+        // The sender would otherwise go on until it timed out, and only then start again.
+        send(from, SnapshotAck.newBuilder().setLostTransfer(chunk.getTransfer()));
+      }
       return;
     }
     silentTicks = 0;
@@ -160,11 +164,10 @@ final class SnapshotReceiver {
   }
 
   private void acknowledge(String to, SnapshotChunk chunk) {
-    var ack =
-        SnapshotAck.newBuilder()
-            .setShard(shard)
-            .setTransfer(chunk.getTransfer())
-            .setSequence(chunk.getSequence());
-    services.peers().send(to, Message.newBuilder().setSnapshotAck(ack).build());
+    send(to, SnapshotAck.newBuilder().setTransfer(chunk.getTransfer()).setSequence(chunk.getSequence()));
+  }
+
+  private void send(String to, SnapshotAck.Builder ack) {
+    services.peers().send(to, Message.newBuilder().setSnapshotAck(ack.setShard(shard)).build());
   }
 }

@@ -1,5 +1,6 @@
 package gavel.ledger;
 
+import java.util.stream.LongStream;
 import gavel.ledger.disk.Database;
 import gavel.ports.Loop;
 import gavel.protocol.raft.RaftMessage;
@@ -22,6 +23,8 @@ final class SnapshotSender {
 
   private static final long LONGEST_REST_NANOS = 50_000_000;
 
+  private record Delivered(int shard, long index, long keptUntil) {}
+
   private final Loop loop;
   private final RandomGenerator random;
   private final Database database;
@@ -31,6 +34,10 @@ final class SnapshotSender {
   /** Of the moves, the one served longest ago comes first. */
   private final List<SnapshotStream> streams = new ArrayList<>();
 
+  /** Streams that have just ended. Their receivers have yet to ask for the entries that follow. */
+  private final List<Delivered> delivered = new ArrayList<>();
+
+  private long ticks;
   private boolean resting;
 
   SnapshotSender(
@@ -70,19 +77,25 @@ final class SnapshotSender {
   }
 
   void tick() {
+    ticks++;
+    delivered.removeIf(done -> done.keptUntil() <= ticks);
     streams.forEach(SnapshotStream::tick);
     for (SnapshotStream over : streams.stream().filter(SnapshotStream::isOver).toList()) {
       streams.remove(over);
       over.close();
+      if (over.isDelivered()) {
+        delivered.add(
+            new Delivered(over.shard, over.index(), ticks + SnapshotStream.GIVE_UP_TICKS));
+      }
     }
     fillWindows();
   }
 
-  /** The index of the oldest state being streamed. Its receiver needs every later entry. */
+  /** The index of the oldest state on its way. Its receiver needs every later entry. */
   long oldestIndex(int shard) {
-    return streams.stream()
-        .filter(stream -> stream.shard == shard)
-        .mapToLong(SnapshotStream::index)
+    return LongStream.concat(
+            streams.stream().filter(each -> each.shard == shard).mapToLong(SnapshotStream::index),
+            delivered.stream().filter(each -> each.shard() == shard).mapToLong(Delivered::index))
         .min()
         .orElse(Long.MAX_VALUE);
   }

@@ -33,6 +33,7 @@ final class SnapshotStream {
   private int sent;
   private boolean accepted;
   private boolean allSent;
+  private boolean lost;
   private int silentTicks;
 
   SnapshotStream(
@@ -94,7 +95,9 @@ final class SnapshotStream {
 
   /** An acknowledgement covers the earlier chunks too. */
   void acknowledged(SnapshotAck ack) {
-    if (ack.getTransfer() == transfer
+    if (ack.hasLostTransfer()) {
+      lost |= ack.getLostTransfer() == transfer;
+    } else if (ack.getTransfer() == transfer
         && unacknowledged.removeIf(chunk -> chunk.getSequence() <= ack.getSequence())) {
       accepted = true;
       silentTicks = 0;
@@ -109,7 +112,11 @@ final class SnapshotStream {
 
   /** Whether it has been installed, or given up. */
   boolean isOver() {
-    return (allSent && unacknowledged.isEmpty()) || silentTicks >= GIVE_UP_TICKS;
+    return isDelivered() || lost || silentTicks >= GIVE_UP_TICKS;
+  }
+
+  boolean isDelivered() {
+    return allSent && unacknowledged.isEmpty();
   }
 
   void close() {

@@ -20,13 +20,17 @@ final class Machine {
   /** The newest shard format that the release which it starts next knows. */
   int format = AuctionMachine.FORMAT;
 
+  /** The nodes that its next start is told to found a cluster of, and its seeds. */
+  List<String> founders;
+
+  List<String> seeds;
+
   private final SimNetwork network;
   private final World world;
   private final Receiver receiver;
   private final Evidence evidence;
   private final Scenario scenario;
   private final long skew;
-  private boolean founding = true;
   private @Nullable Running running;
 
   /** One start of the node. */
@@ -40,6 +44,8 @@ final class Machine {
     this.evidence = evidence;
     this.scenario = scenario;
     this.name = name;
+    seeds = scenario.ledgers().subList(0, scenario.replicas());
+    founders = seeds.contains(name) ? seeds : List.of();
     skew = world.between(-Evidence.SKEW_MILLIS + 1, Evidence.SKEW_MILLIS - 1);
     disk = new SimDisk(world, world.spread(300_000, 20 * World.MILLI));
   }
@@ -81,23 +87,17 @@ final class Machine {
 
   /** From now on it starts without being told to found a cluster. */
   void stopFounding() {
-    founding = false;
+    founders = List.of();
   }
 
   private LedgerSettings settings() {
-    List<Node> founders =
-        scenario.ledgers().stream()
-            .limit(scenario.replicas())
-            .map(founder -> Node.newBuilder().setName(founder).setAddress(founder).build())
-            .toList();
-    boolean founds = founding && founders.stream().anyMatch(node -> node.getName().equals(name));
     var place =
         new Settings(
             name,
             name,
             "",
-            founders,
-            founds ? founders : List.of(),
+            nodes(seeds),
+            nodes(founders),
             scenario.replicas(),
             1,
             scenario.replaceAfterMillis());
@@ -109,5 +109,11 @@ final class Machine {
         /* cacheBytes= */ 32 << 10,
         scenario.snapshotChunkBytes(),
         format);
+  }
+
+  private static List<Node> nodes(List<String> names) {
+    return names.stream()
+        .map(name -> Node.newBuilder().setName(name).setAddress(name).build())
+        .toList();
   }
 }

@@ -1,5 +1,6 @@
 package gavel.storage;
 
+import java.nio.file.Files;
 import gavel.ledger.disk.Witness;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -16,6 +17,27 @@ final class NodeWitness implements Witness {
   NodeWitness(Path witnessDir, Path dataDir, String name, String address) throws IOException {
     byFolder = new MappedWitness(MappedWitness.pathFor(witnessDir, dataDir));
     byNode = new MappedWitness(MappedWitness.pathFor(witnessDir, name + "@" + address));
+    Path left = leftByRestore(dataDir);
+    if (Files.exists(left)) {
+      long mark = new MappedWitness(left).read();
+      Files.delete(left);
+      write(mark);
+    }
+  }
+
+  /**
+   * Speaks for a folder that has just been restored, at its first start only. A restore does not
+   * know the node's address or its witness folder, so this lies in the default one.
+   */
+  static void leaveForRestored(Path dataDir, long mark) throws IOException {
+    if (Files.isWritable(LedgerConfig.DEFAULT_WITNESS_DIR)) {
+      new MappedWitness(leftByRestore(dataDir)).write(mark);
+    }
+  }
+
+  private static Path leftByRestore(Path dataDir) {
+    return MappedWitness.pathFor(
+        LedgerConfig.DEFAULT_WITNESS_DIR, "restored " + dataDir.toAbsolutePath().normalize());
   }
 
   @Override

@@ -1,5 +1,7 @@
 package gavel.storage;
 
+import gavel.protocol.disk.WalBatch;
+import gavel.ledger.Lives;
 import gavel.ledger.Restore;
 import gavel.ledger.disk.Spaces;
 import gavel.ports.Loop;
@@ -16,6 +18,8 @@ import java.util.function.Consumer;
 /** Runs a {@link Restore} into an empty data folder, on the calling thread. */
 public final class RestoredFolder implements AutoCloseable {
   private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
+  private final Path root;
+  private final String node;
   private final DataFolder folder;
   private final RocksDatabase database;
   private final Spaces spaces;
@@ -26,6 +30,8 @@ public final class RestoredFolder implements AutoCloseable {
     if (!isEmpty(root)) {
       throw new IOException(root + " is not empty; a restore never overwrites data");
     }
+    this.root = root;
+    this.node = node;
     RocksDatabase.loadLibrary();
     folder = new DataFolder(root);
     database = new RocksDatabase(folder.state(), tasks::add, this::fail);
@@ -52,10 +58,15 @@ public final class RestoredFolder implements AutoCloseable {
   /** Makes the folder one that a ledger node can start on. */
   public void finish() throws IOException {
     await(spaces::makeDurable);
+    WalBatch first =
+        restore.finish(new SecureRandom().nextLong() | 1).toBuilder()
+            .putLives(node, Lives.firstAt(System.currentTimeMillis()))
+            .build();
     try (var log = new SegmentLog(folder.log(), 0, tasks::add, this::fail)) {
       log.replay(_ -> {});
-      await(done -> log.append(restore.finish(new SecureRandom().nextLong() | 1), done));
+      await(done -> log.append(first, done));
     }
+    NodeWitness.leaveForRestored(root, first.getMark());
     finished = true;
   }
 

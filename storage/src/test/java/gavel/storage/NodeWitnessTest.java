@@ -32,6 +32,16 @@ class NodeWitnessTest {
     assertThat(open("/a", "host:1").read()).isEqualTo(Witness.NONE);
   }
 
+  @Test
+  void aRestoreSpeaksForItsFolderOnce() throws IOException {
+    String restored = memory.resolve("restored").toString();
+    NodeWitness.leaveForRestored(Path.of(restored), 7);
+
+    assertThat(open(restored, "host:1").read()).isEqualTo(7);
+    assertThat(new NodeWitness(memory.resolve("rebooted"), Path.of(restored), "ledger-1", "host:1").read())
+        .isEqualTo(Witness.NONE);
+  }
+
   private Witness open(String dataDir, String address) throws IOException {
     return new NodeWitness(memory, Path.of(dataDir), "ledger-1", address);
   }

@@ -1,5 +1,7 @@
 package gavel.ledger.disk;
 
+import java.util.TreeMap;
+import java.util.Map;
 import gavel.protocol.disk.Checkpoint;
 import gavel.protocol.disk.ShardSave;
 import gavel.protocol.disk.WalBatch;
@@ -34,6 +36,7 @@ public final class Journal {
   private final Spaces spaces;
   private final RandomGenerator random;
   private final long segmentBytes;
+  private final Map<String, Long> lives;
   private WalBatch.Builder next = WalBatch.newBuilder();
   private List<Runnable> waiting = new ArrayList<>();
   private long bytesSinceCheckpoint;
@@ -55,6 +58,7 @@ public final class Journal {
     this.spaces = spaces;
     this.random = random;
     this.segmentBytes = segmentBytes;
+    lives = new TreeMap<>(recovered.lives());
     checkpointDue = segmentBytes;
     bytesSinceCheckpoint =
         recovered.checkpointed() ? recovered.bytesSinceCheckpoint() : segmentBytes;
@@ -63,6 +67,13 @@ public final class Journal {
   /** Queues a save. {@code synced} runs once it is on disk and the witness says so. */
   public void add(ShardSave save, Runnable synced) {
     next.addSaves(save);
+    waiting.add(synced);
+  }
+
+  /** Queues a node's newest life, like a save. */
+  public void addLife(String name, long life, Runnable synced) {
+    lives.put(name, life);
+    next.putLives(name, life);
     waiting.add(synced);
   }
 
@@ -105,7 +116,7 @@ public final class Journal {
       checkpointDue = bytesSinceCheckpoint + RETRY_BYTES;
     } else {
       checkpointDue = segmentBytes;
-      next.setCheckpoint(checkpoint);
+      next.setCheckpoint(checkpoint).putAllLives(lives);
     }
   }
 

@@ -1,5 +1,6 @@
 package gavel.ledger.disk;
 
+import java.util.Map;
 import gavel.consensus.SavedState;
 import gavel.protocol.disk.Checkpoint;
 import gavel.protocol.disk.ShardSave;
@@ -24,6 +25,7 @@ public final class Recovered {
   private final ReplayBudget budget;
   private final long witnessed;
   private final SortedMap<Integer, Shard> shards = new TreeMap<>();
+  private final Map<String, Long> lives = new TreeMap<>();
   private long lastMark;
   private boolean trusted;
   private boolean checkpointed;
@@ -57,6 +59,11 @@ public final class Recovered {
     return Collections.unmodifiableSortedMap(shards);
   }
 
+  /** The newest life of each node that this one has heard of, itself included. */
+  public Map<String, Long> lives() {
+    return Collections.unmodifiableMap(lives);
+  }
+
   /** Whether the witness shows that this disk has forgotten no sync. */
   public boolean trusted() {
     return trusted;
@@ -73,6 +80,7 @@ public final class Recovered {
 
   private void read(WalBatch batch) {
     lastMark = batch.getMark();
+    lives.putAll(batch.getLivesMap());
     trusted |= batch.getMark() == witnessed;
     bytesSinceCheckpoint += wal.footprint(batch);
     if (checkpointed) {

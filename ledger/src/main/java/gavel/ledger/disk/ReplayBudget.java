@@ -1,5 +1,6 @@
 package gavel.ledger.disk;
 
+import gavel.consensus.Raft;
 import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.protocol.disk.Applied;
 import gavel.protocol.disk.ShardSave;
@@ -32,7 +33,7 @@ final class ReplayBudget {
     Save.Builder save = logged.getSave().toBuilder();
     for (int i = 0; i < save.getEntriesCount() && save.getEntries(i).getIndex() <= applied; i++) {
       Entry entry = save.getEntries(i);
-      room -= entry.getSerializedSize();
+      room -= Raft.heapBytes(entry);
       if (room < 0 && entry.hasCommand()) {
         save.setEntries(i, entry.toBuilder().clearCommand());
         emptiedSpaces.add(logged.getSpace());

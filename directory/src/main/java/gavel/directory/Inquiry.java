@@ -1,0 +1,181 @@
+package gavel.directory;
+
+import gavel.ports.Loop;
+import gavel.protocol.directory.Answer;
+import gavel.protocol.directory.Ask;
+import gavel.protocol.directory.FindSale;
+import gavel.protocol.directory.Inspect;
+import gavel.protocol.directory.NodeStatus;
+import gavel.protocol.directory.Policy;
+import gavel.protocol.directory.Pull;
+import gavel.protocol.directory.ReplicaStatus;
+import gavel.protocol.directory.ShardRecord;
+import gavel.protocol.raft.Bearings;
+import gavel.protocol.wire.Node;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Finds out whether the cluster has moved on from what this node's disk says. It asks each seed
+ * once, and takes any newer copy of the directory. Nothing is asked until there is a need.
+ */
+final class Inquiry {
+  /** A seed may have been retired, so a group that has other members to ask does not wait long. */
+  private static final long PATIENCE_MILLIS = 2000;
+
+  private static final Ask INSPECT =
+      Ask.newBuilder().setInspect(Inspect.newBuilder().setStatusOnly(true)).build();
+
+  /** The owner has a quorum confirm its copy before it says that there is no such sale. */
+  private static final Ask CONFIRM =
+      Ask.newBuilder().setFindSale(FindSale.getDefaultInstance()).build();
+
+  private final Loop loop;
+  private final Settings settings;
+  private final Records copy;
+  private final Calls calls;
+  private final DirectoryClient client;
+  private final Set<Node> silent;
+  private final Set<Node> asking = new HashSet<>();
+  private final Set<String> answered = new HashSet<>();
+  private final Set<Integer> heldElsewhere = new HashSet<>();
+  private long deadline = Long.MAX_VALUE;
+  private boolean confirming;
+
+  /** Whether the copy has been level with the directory's owner since this node started. */
+  private boolean current;
+
+  Inquiry(
+      Loop loop,
+      Settings settings,
+      Records copy,
+      Calls calls,
+      DirectoryClient client,
+      AddressBook book) {
+    this.loop = loop;
+    this.settings = settings;
+    this.copy = copy;
+    this.calls = calls;
+    this.client = client;
+    silent = new LinkedHashSet<>(settings.seeds());
+    silent.removeIf(book::isSelf);
+  }
+
+  /** Asks the seeds that have yet to answer. */
+  void ask() {
+    deadline = Math.min(deadline, loop.millis() + PATIENCE_MILLIS);
+    for (Node seed : List.copyOf(silent)) {
+      if (asking.add(seed)) {
+        calls.ask(seed, INSPECT, answer -> inspected(seed, answer));
+      }
+    }
+  }
+
+  Set<Node> silent() {
+    return silent;
+  }
+
+  boolean isOutOfPatience() {
+    return loop.millis() >= deadline;
+  }
+
+  /** Call again and again while a replica is unproven and has no leader. */
+  Bearings bearings(ReplicaStatus replica) {
+    ask();
+    if (replica.getVotersCount() == 1) {
+      confirm();
+    }
+    Bearings.Builder bearings =
+        Bearings.newBuilder()
+            .setAsked(silent.isEmpty() || isOutOfPatience())
+            .setMayBeAlone(mayBeAlone(replica.getShard()));
+    ShardRecord record = copy.shard(replica.getShard());
+    if (record != null) {
+      bearings
+          .getListedBuilder()
+          .setIndex(record.getIndex())
+          .getMembershipBuilder()
+          .addAllVoters(record.getVotersList())
+          .addAllLearners(record.getLearnersList());
+    }
+    return bearings.build();
+  }
+
+  /**
+   * A cluster of one looks just like the old disk of its first node. They are told apart by the
+   * directory's owner, or by enough other nodes to make up a shard. With one replica, an old disk
+   * is beyond any promise.
+   */
+  private boolean mayBeAlone(int shard) {
+    Policy policy = copy.policy();
+    int others = (policy == null ? settings.replicas() : policy.getReplicas()) - 1;
+    return others == 0
+        || current
+        || (silent.isEmpty() && answered.size() >= others && !heldElsewhere.contains(shard));
+  }
+
+  private void inspected(Node seed, Answer answer) {
+    NodeStatus status = answer.getInspection().getStatus();
+    Consumer<Boolean> done =
+        level -> {
+          asking.remove(seed);
+          if (level) {
+            silent.remove(seed);
+            note(status);
+          }
+        };
+    if (answer.hasInspection() && status.getRevision() > copy.revision()) {
+      pull(seed, done);
+    } else {
+      done.accept(answer.hasInspection());
+    }
+  }
+
+  /** A seed may be this very node, under another spelling of its address. */
+  private void note(NodeStatus status) {
+    if (!status.getNode().getName().equals(settings.name())) {
+      answered.add(status.getNode().getName());
+      status.getReplicasList().stream()
+          .filter(replica -> replica.getVotersCount() > 0)
+          .forEach(replica -> heldElsewhere.add(replica.getShard()));
+    }
+  }
+
+  private void confirm() {
+    if (current || confirming) {
+      return;
+    }
+    confirming = true;
+    client.attempt(CONFIRM, this::confirmed);
+  }
+
+  private void confirmed(Answer answer) {
+    if (!answer.hasFacts() || !answer.hasOwner()) {
+      confirming = false;
+      return;
+    }
+    pull(
+        AddressBook.node(answer.getOwner()),
+        level -> {
+          confirming = false;
+          current = level;
+        });
+  }
+
+  private void pull(Node from, Consumer<Boolean> done) {
+    calls.ask(
+        from,
+        Ask.newBuilder().setPull(Pull.newBuilder().setSince(copy.revision())).build(),
+        answer -> {
+          copy.merge(answer.getFacts());
+          if (answer.getFacts().getMore()) {
+            pull(from, done);
+          } else {
+            done.accept(answer.hasFacts());
+          }
+        });
+  }
+}

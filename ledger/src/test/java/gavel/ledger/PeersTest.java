@@ -1,0 +1,113 @@
+package gavel.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.ports.Link;
+import gavel.protocol.wire.Message;
+import gavel.protocol.wire.Pulse;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class PeersTest implements Link.Listener {
+  private static final Message MESSAGE = Message.getDefaultInstance();
+
+  private final StillLoop loop = new StillLoop();
+  private final List<Wire> dialled = new ArrayList<>();
+  private final Peers peers =
+      new Peers(
+          loop,
+          (address, _) -> {
+            dialled.add(new Wire("new", address));
+            return dialled.getLast();
+          },
+          this,
+          Map.of("old", "host:1", "a", "host:2")::get);
+
+  @Test
+  void anAddressAtWhichAnotherNodeAnswersIsDialledAgainOnlyOnceThatLinkCloses() {
+    peers.send("old", MESSAGE);
+    peers.opened(dialled.getFirst());
+    for (int i = 0; i < 10; i++) {
+      loop.millis += 1000;
+      peers.send("old", MESSAGE);
+    }
+    assertThat(dialled).hasSize(1);
+    assertThat(dialled.getFirst().sent).isEmpty();
+
+    peers.closed(dialled.getFirst());
+    peers.send("old", MESSAGE);
+
+    assertThat(dialled).hasSize(2);
+  }
+
+  @Test
+  void aSecondProcessUnderOneNameCountsOnlyOnceTheFirstIsSilent() {
+    var first = new Wire("a", "host:2");
+    var second = new Wire("a", "host:3");
+    peers.opened(first);
+    peers.heard("a", Pulse.getDefaultInstance());
+    peers.opened(second);
+
+    peers.send("a", MESSAGE);
+    assertThat(peers.admits(second)).isFalse();
+    assertThat(first.sent).hasSize(1);
+
+    loop.millis += 1000;
+    assertThat(peers.admits(second)).isTrue();
+    peers.send("a", MESSAGE);
+    assertThat(second.sent).hasSize(1);
+  }
+
+  @Override
+  public void opened(Link link) {}
+
+  @Override
+  public void received(Link link, Message message) {}
+
+  @Override
+  public void closed(Link link) {}
+
+  private static final class Wire implements Link {
+    final List<Message> sent = new ArrayList<>();
+    private final String peer;
+    private final String address;
+
+    Wire(String peer, String address) {
+      this.peer = peer;
+      this.address = address;
+    }
+
+    @Override
+    public String peer() {
+      return peer;
+    }
+
+    @Override
+    public Role peerRole() {
+      return Role.LEDGER;
+    }
+
+    @Override
+    public String peerAddress() {
+      return address;
+    }
+
+    @Override
+    public void send(Message message) {
+      sent.add(message);
+    }
+
+    @Override
+    public void flush() {}
+
+    @Override
+    public boolean isWritable() {
+      return true;
+    }
+
+    @Override
+    public void close() {}
+  }
+}

@@ -1,0 +1,235 @@
+package gavel.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import gavel.ledger.disk.DamagedDiskException;
+import gavel.protocol.directory.ReplicaStatus;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Disks that look current from the inside, and could each start a history beside the real one. */
+class SecondHistoryTest {
+  private static final int A_WHILE_MILLIS = 10_000;
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void anOldDiskOfASoleFounderWaitsThoughNothingNamesTheOthers(int seed) {
+    var house = new House(seed, 3).foundedByOne();
+    SimDisk.Image alone = house.a.disk.backUp();
+    house.grow().bid();
+
+    house.cluster.machines.forEach(machine -> machine.stop(false));
+    house.a.disk.restore(alone);
+    house.a.start();
+
+    house.assertNothingIsProvenOn(house.a);
+    house.assertNothingIsLost();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aSoleFounderThatIsAloneGoesOnAfterAVouch(int seed) {
+    var house = new House(seed, 3).foundedByOne();
+    house.a.stop(false);
+    house.a.start();
+    house.assertNothingIsProvenOn(house.a);
+
+    house.operator.vouch(List.of(), () -> true);
+
+    house.await(() -> Cluster.replicasOn(house.a).stream().allMatch(ReplicaStatus::getOwner));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aWipedFounderFoundsNothingWhileItsSeedsAreSilent(int seed) {
+    var house = new House(seed, 3).foundedByOne().grow().bid();
+
+    house.cluster.machines.forEach(machine -> machine.stop(false));
+    house.a.disk.wipe();
+    house.a.seeds = house.b.seeds;
+    house.a.start();
+
+    house.assertNothingIsProvenOn(house.a);
+    house.assertNothingIsLost();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aClusterFoundedAgainWithNoSeedsStopsAndIsNotBelieved(int seed) {
+    var house = new House(seed, 3).foundedByOne().grow().bid();
+    house.cluster.machines.forEach(machine -> machine.stop(false));
+    house.a.disk.wipe();
+    for (int start = 0; start < 3; start++) {
+      house.a.stop(true);
+      house.a.start();
+      house.world.run(4000);
+    }
+
+    List.of(house.b, house.c).forEach(Machine::start);
+
+    assertThatThrownBy(() -> house.world.run(A_WHILE_MILLIS))
+        .hasMessageContaining("founded a new cluster");
+    house.a.stop(false);
+    house.a.disk.wipe();
+    house.a.stopFounding();
+    // They have seen the second cluster's tokens, which are higher.
+    house.cluster.gateways.replaceAll(
+        old -> {
+          old.process.kill(true);
+          return house.cluster.newGateway(old.process.name);
+        });
+    house.assertNothingIsLost();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aNodeThatRanElsewhereIsNotProvenByTheWitnessThatItLeftBehind(int seed) {
+    var house = new House(seed, 3).founded().bid();
+    house.a.stop(true);
+    SimDisk.Image left = house.a.disk.backUp();
+    long witness = house.a.disk.read();
+    house.a.stop(false);
+    house.a.start();
+    house.await(house.cluster::isWhole);
+    house.c.stop(true);
+    house.bid();
+
+    List.of(house.a, house.b).forEach(machine -> machine.stop(true));
+    house.a.disk.restore(left);
+    house.a.disk.write(witness);
+    List.of(house.a, house.c).forEach(Machine::start);
+
+    house.assertNothingIsProvenOn(house.a);
+    house.assertNothingIsLost();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void oldDisksOfShardsThatHaveMovedAwayFormNoSecondGroup(int seed) {
+    var house = new House(seed, 6).founded();
+    List<Machine> first = List.of(house.a, house.b, house.c);
+    List<SimDisk.Image> copies = first.stream().map(machine -> machine.disk.backUp()).toList();
+    for (Machine machine : first) {
+      house.operator.drain(machine.name, true);
+      house.await(() -> Cluster.replicasOn(machine).isEmpty());
+    }
+    house.bid();
+
+    for (Machine machine : first) {
+      machine.stop(false);
+      machine.disk.restore(copies.get(first.indexOf(machine)));
+      machine.seeds = house.cluster.machines.stream().map(each -> each.name).toList();
+    }
+    first.forEach(Machine::start);
+
+    first.forEach(house::assertNothingIsProvenOn);
+    assertThat(first).allMatch(machine -> Cluster.replicasOn(machine).isEmpty());
+    house.assertNothingIsLost();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aDiskWhoseCommitsAVouchGaveUpIsSetAside(int seed) {
+    var house = new House(seed, 3).founded();
+    house.c.stop(true);
+    for (int round = 0; round < 5; round++) {
+      house.bid();
+    }
+    List.of(house.a, house.b).forEach(machine -> machine.stop(false));
+    house.a.disk.wipe();
+    house.a.stopFounding();
+    List.of(house.a, house.c).forEach(Machine::start);
+    house.operator.vouch(List.of(house.a.name, house.b.name), () -> true);
+    house.await(() -> Cluster.replicasOn(house.c).stream().noneMatch(r -> r.getLeader().isEmpty()));
+
+    house.b.start();
+
+    assertThatThrownBy(() -> house.world.run(A_WHILE_MILLIS))
+        .isInstanceOf(DamagedDiskException.class);
+  }
+
+  /** A cluster with one sale. */
+  private static final class House {
+    final World world;
+    final Cluster cluster;
+    final Operator operator;
+    final Machine a;
+    final Machine b;
+    final Machine c;
+    private final Clients clients;
+    private final Bidders bidders;
+    private final Staff staff;
+    private List<SimNetwork.Cut> cuts = List.of();
+
+    House(int seed, int nodes) {
+      world = new World(seed, null);
+      var evidence = new Evidence(world, true);
+      Scenario scenario = Scenario.calm(3, nodes);
+      cluster = new Cluster(world, scenario, evidence);
+      operator = new Operator(cluster.network, scenario.ledgers());
+      clients = new Clients(world, cluster.gateways);
+      bidders = new Bidders(world, clients, evidence, true);
+      staff = new Staff(world, clients, evidence);
+      a = cluster.machines.get(0);
+      b = cluster.machines.get(1);
+      c = cluster.machines.get(2);
+    }
+
+    House founded() {
+      world.run(A_WHILE_MILLIS);
+      return this;
+    }
+
+    /** Begins with A, which knows of no other node and cannot reach them yet. */
+    House foundedByOne() {
+      cluster.machines.forEach(Machine::stopFounding);
+      a.seeds = List.of(a.name);
+      a.founders = a.seeds;
+      cuts = Disaster.isolate(cluster, a);
+      return founded();
+    }
+
+    House grow() {
+      cuts.forEach(cluster.network::mend);
+      await(() -> Cluster.replicasOn(a).stream().allMatch(r -> r.getVotersCount() == 3));
+      await(cluster::isWhole);
+      return this;
+    }
+
+    House bid() {
+      if (staff.lots().isEmpty()) {
+        staff.openSale(false, 100_000_000);
+        await(() -> !staff.lots().isEmpty());
+      }
+      world.run(2000);
+      for (int i = 0; i < 10; i++) {
+        bidders.bid(staff.lots().getFirst());
+        world.run(50);
+      }
+      world.run(4000);
+      assertThat(bidders.bids()).anyMatch(bid -> bid.answer != null && bid.answer.hasReceipt());
+      return this;
+    }
+
+    void assertNothingIsProvenOn(Machine machine) {
+      world.run(A_WHILE_MILLIS);
+      assertThat(Cluster.replicasOn(machine)).noneMatch(ReplicaStatus::getProven);
+    }
+
+    /** {@link Bidders} fails the test if any bid now gets another answer. */
+    void assertNothingIsLost() {
+      cluster.machines.forEach(Machine::start);
+      world.run(A_WHILE_MILLIS);
+      bidders.repeatAll();
+      await(() -> clients.isIdle() && cluster.unrest() == null);
+      cluster.requireEqualReplicas();
+    }
+
+    void await(BooleanSupplier goal) {
+      assertThat(world.poll(goal, 60_000)).isTrue();
+    }
+  }
+}
