@@ -1,6 +1,5 @@
 package gavel.directory;
 
-import java.util.OptionalLong;
 import gavel.ports.Link;
 import gavel.ports.Loop;
 import gavel.ports.Store;
@@ -23,6 +22,7 @@ import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Node;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;

@@ -1,9 +1,9 @@
 package gavel.directory;
 
-import gavel.protocol.raft.Bearings;
 import com.google.protobuf.ByteString;
 import gavel.protocol.directory.Control;
 import gavel.protocol.directory.ReplicaStatus;
+import gavel.protocol.raft.Bearings;
 import gavel.protocol.raft.Waiver;
 import gavel.protocol.wire.Node;
 import java.util.List;

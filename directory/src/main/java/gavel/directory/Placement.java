@@ -165,7 +165,9 @@ final class Placement {
       if (leaver != null && record.getShard() != Shards.DIRECTORY && changes.size() < MAX_CHANGES) {
         changes.put(record.getShard(), Change.newBuilder().setAbandon(record.getShard()).build());
       }
-    } else if (record.getState() == State.FORMED && !shard.owner.isEmpty() && (hasLostVoter(record) ? repairsLeft : movesLeft) > 0) {
+    } else if (record.getState() == State.FORMED
+        && !shard.owner.isEmpty()
+        && (hasLostVoter(record) ? repairsLeft : movesLeft) > 0) {
       boolean tooFew = record.getWantedCount() < policy.getReplicas() && !Shards.moving(record);
       Slot target = leaver != null || tooFew ? best(record.getWantedList(), leaver) : null;
       if (target != null && !target.receiving) {

@@ -2,7 +2,6 @@ package gavel.directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Arrays;
 import gavel.directory.Placement.Health;
 import gavel.directory.Placement.Member;
 import gavel.directory.Placement.Shard;
@@ -10,6 +9,7 @@ import gavel.protocol.directory.Change;
 import gavel.protocol.directory.Policy;
 import gavel.protocol.directory.ShardRecord;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

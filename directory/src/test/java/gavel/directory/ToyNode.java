@@ -2,7 +2,6 @@ package gavel.directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.protocol.raft.Bearings;
 import com.google.protobuf.ByteString;
 import gavel.directory.ToyCluster.Group;
 import gavel.ports.Link;
@@ -10,6 +9,7 @@ import gavel.ports.Loop;
 import gavel.ports.MemoryStore;
 import gavel.protocol.directory.Control;
 import gavel.protocol.directory.ReplicaStatus;
+import gavel.protocol.raft.Bearings;
 import gavel.protocol.raft.Waiver;
 import gavel.protocol.wire.Node;
 import java.util.List;

@@ -1,6 +1,5 @@
 package gavel.ledger;
 
-import gavel.protocol.raft.Bearings;
 import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
 import gavel.consensus.PeerStatus;
@@ -9,6 +8,7 @@ import gavel.directory.Host;
 import gavel.directory.Shards;
 import gavel.protocol.directory.Control;
 import gavel.protocol.directory.ReplicaStatus;
+import gavel.protocol.raft.Bearings;
 import gavel.protocol.raft.Waiver;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Node;

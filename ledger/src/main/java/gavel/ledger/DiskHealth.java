@@ -1,11 +1,11 @@
 package gavel.ledger;
 
-import java.util.function.Supplier;
 import gavel.protocol.wire.Pulse;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,7 +61,8 @@ final class DiskHealth {
    * Replicas compact together, so being behind is not enough.
    */
   boolean isAloneBehind(int voters, Supplier<List<String>> peers) {
-    return ticksBehind == BEHIND_TICKS && peers.get().stream().filter(this::keepsUp).count() > voters / 2;
+    return ticksBehind == BEHIND_TICKS
+        && peers.get().stream().filter(this::keepsUp).count() > voters / 2;
   }
 
   private boolean keepsUp(String peer) {

@@ -1,8 +1,7 @@
 package gavel.ledger;
 
-import gavel.protocol.raft.RaftMessage;
-import gavel.consensus.Raft;
 import gavel.auction.Cache;
+import gavel.consensus.Raft;
 import gavel.directory.Agent;
 import gavel.directory.Shards;
 import gavel.ledger.disk.Database;
@@ -15,6 +14,7 @@ import gavel.ports.Loop;
 import gavel.ports.Network;
 import gavel.ports.SettlementSink;
 import gavel.protocol.raft.Membership;
+import gavel.protocol.raft.RaftMessage;
 import gavel.protocol.wire.Beat;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Pulse;

@@ -8,9 +8,9 @@ import java.util.Map;
 import java.util.random.RandomGenerator;
 
 /**
- * The newest life of each node, this one included. A node begins a new life whenever it cannot trust
- * its disk, so an earlier life's disk lacks what has been promised under that name since. Its own
- * witness cannot tell it so if the later life ran somewhere else. Its peers can.
+ * The newest life of each node, this one included. A node begins a new life whenever it cannot
+ * trust its disk, so an earlier life's disk lacks what has been promised under that name since. Its
+ * own witness cannot tell it so if the later life ran somewhere else. Its peers can.
  */
 public final class Lives {
   /** The low bits are random, so that two processes under one name do not draw the same life. */

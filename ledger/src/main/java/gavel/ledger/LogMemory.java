@@ -36,7 +36,8 @@ final class LogMemory {
       trim(replicas, limit, tail, replica -> unneeded(replica, PeerStatus::active));
     }
     trim(replicas, OVERRUN * limit, 0, replica -> replica.state().index());
-    boolean crammed = bytes(replicas) > UNAPPLIED * limit && unapplied(replicas) > UNAPPLIED * limit;
+    boolean crammed =
+        bytes(replicas) > UNAPPLIED * limit && unapplied(replicas) > UNAPPLIED * limit;
     replicas.forEach(replica -> replica.setCrammed(crammed));
   }
 

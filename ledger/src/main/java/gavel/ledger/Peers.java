@@ -1,7 +1,5 @@
 package gavel.ledger;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import gavel.ports.Link;
 import gavel.ports.Loop;
 import gavel.ports.Network;
@@ -11,8 +9,10 @@ import gavel.protocol.wire.Pulse;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 

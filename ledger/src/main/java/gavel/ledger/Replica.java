@@ -1,13 +1,11 @@
 package gavel.ledger;
 
-import gavel.directory.Epochs;
-import java.util.HashSet;
-import java.util.Set;
 import com.google.protobuf.ByteString;
 import gavel.consensus.Raft;
 import gavel.consensus.RaftSettings;
 import gavel.consensus.Ready;
 import gavel.consensus.Role;
+import gavel.directory.Epochs;
 import gavel.ledger.disk.DamagedDiskException;
 import gavel.ledger.disk.Recovered;
 import gavel.ledger.disk.Space;
@@ -18,7 +16,9 @@ import gavel.protocol.raft.Save;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Replication;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

@@ -164,7 +164,9 @@ final class SnapshotReceiver {
   }
 
   private void acknowledge(String to, SnapshotChunk chunk) {
-    send(to, SnapshotAck.newBuilder().setTransfer(chunk.getTransfer()).setSequence(chunk.getSequence()));
+    send(
+        to,
+        SnapshotAck.newBuilder().setTransfer(chunk.getTransfer()).setSequence(chunk.getSequence()));
   }
 
   private void send(String to, SnapshotAck.Builder ack) {

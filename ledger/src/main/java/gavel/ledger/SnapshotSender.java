@@ -1,6 +1,5 @@
 package gavel.ledger;
 
-import java.util.stream.LongStream;
 import gavel.ledger.disk.Database;
 import gavel.ports.Loop;
 import gavel.protocol.raft.RaftMessage;
@@ -8,6 +7,7 @@ import gavel.protocol.wire.SnapshotAck;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -99,7 +99,9 @@ final class Vetting {
     return life != null && life < lives.of(link.peer());
   }
 
-  /** An answer to a survey may prove the asker, so the life that it proves must not be forgotten. */
+  /**
+   * An answer to a survey may prove the asker, so the life that it proves must not be forgotten.
+   */
   boolean mayAnswerSurvey(String peer) {
     return lives.isSynced(peer);
   }

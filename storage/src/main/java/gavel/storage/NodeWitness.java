@@ -1,8 +1,8 @@
 package gavel.storage;
 
-import java.nio.file.Files;
 import gavel.ledger.disk.Witness;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**

@@ -1,10 +1,10 @@
 package gavel.storage;
 
-import gavel.protocol.disk.WalBatch;
 import gavel.ledger.Lives;
 import gavel.ledger.Restore;
 import gavel.ledger.disk.Spaces;
 import gavel.ports.Loop;
+import gavel.protocol.disk.WalBatch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

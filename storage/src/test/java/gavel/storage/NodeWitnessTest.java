@@ -38,7 +38,9 @@ class NodeWitnessTest {
     NodeWitness.leaveForRestored(Path.of(restored), 7);
 
     assertThat(open(restored, "host:1").read()).isEqualTo(7);
-    assertThat(new NodeWitness(memory.resolve("rebooted"), Path.of(restored), "ledger-1", "host:1").read())
+    assertThat(
+            new NodeWitness(memory.resolve("rebooted"), Path.of(restored), "ledger-1", "host:1")
+                .read())
         .isEqualTo(Witness.NONE);
   }
 

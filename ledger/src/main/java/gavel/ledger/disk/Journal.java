@@ -1,12 +1,12 @@
 package gavel.ledger.disk;
 
-import java.util.TreeMap;
-import java.util.Map;
 import gavel.protocol.disk.Checkpoint;
 import gavel.protocol.disk.ShardSave;
 import gavel.protocol.disk.WalBatch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 

@@ -1,11 +1,11 @@
 package gavel.ledger.disk;
 
-import java.util.Map;
 import gavel.consensus.SavedState;
 import gavel.protocol.disk.Checkpoint;
 import gavel.protocol.disk.ShardSave;
 import gavel.protocol.disk.WalBatch;
 import java.util.Collections;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 

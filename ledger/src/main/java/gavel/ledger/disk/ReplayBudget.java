@@ -1,7 +1,7 @@
 package gavel.ledger.disk;
 
-import gavel.consensus.Raft;
 import com.google.protobuf.InvalidProtocolBufferException;
+import gavel.consensus.Raft;
 import gavel.protocol.disk.Applied;
 import gavel.protocol.disk.ShardSave;
 import gavel.protocol.raft.Entry;

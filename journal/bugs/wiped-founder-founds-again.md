@@ -1,0 +1,21 @@
+# A wiped founder that was given `--found` again replaced the cluster
+
+**Found by** a separately run test that followed up leads from reading the code.
+
+**How it showed.** After a power cut, the sole founder of a cluster of three was started on an empty folder with its first command line.
+When the other two returned with whole disks, they dropped their logs. The status said healthy.
+
+**Cause.** An empty node founded without asking anyone, and nothing told one cluster from another, so the higher term won.
+
+**Fix.** A founder first asks the seeds that are not founders, and joins if any has a directory. A sole founder waits for them without
+limit, and listens for a second in case a member calls. One with no such seeds can still found again while the others are down. So the
+directory's policy now holds the time of its founding, pulses carry it, and nodes ignore a ledger of another cluster. The
+new cluster's only node stops when a member of the older one calls it.
+
+**Cost.** A sole founder does not start while a node in its `--seed` is down, and says so. Until a member calls, a founder with no seeds
+serves an empty cluster: nothing within its reach says otherwise. Gateways that have seen its tokens must be restarted.
+
+**Tests.** Two cases in `SecondHistoryTest`.
+
+**Options.** An id in the handshake would need a place on disk before the directory exists, and a rule for clusters that have none. The
+policy is already copied to every node and kept in backups, and its missing field reads as the oldest cluster there can be.

@@ -1,0 +1,25 @@
+# Why a shard waits for a lost minority after reboots
+
+**The complaint.** A and B reboot with whole disks, and C never returns. Only one disk of three is gone, yet the shard refuses bids until an operator vouches.
+
+**The argument, checked by a second reader.** Take two runs.
+
+1. C is destroyed. A and B reboot, and their disks are current.
+2. A and C commit a bid while B lags. A and B reboot, A on a copy of its disk from just before that bid. C is whole, but cut off.
+
+Each has one bad disk, so each is within the promise. A and B hold the same bytes in both, and hear the same silence, so they must act alike. If they
+go on, the second run loses a receipt. So they wait in the first. The argument stands. It uses nothing about Raft, only that a receipt needs two disks and that a
+reboot may bring an old one.
+
+**Ways round that were considered.**
+
+| Idea | Why it fails |
+|---|---|
+| A timeout | The cut can last longer |
+| A mark of a clean shutdown on the disk | A copy of that disk has the mark too |
+| A and B compare notes on each other's last sync | B's note is as old as B's lag, and A's copy can be from that moment |
+| The directory, gateways or the receiver as a witness | A receipt would have to wait for them, and they reboot too |
+| Receipts only from all three disks | Then one dead node stops bids, which is the same wait, and far more often |
+| A counter in hardware that cannot go back | It would work, but it is outside what Gavel can assume of a machine, and too slow for every sync |
+
+Only dropping old disks from the promise would end the wait. The vouch is the operator saying which run this is.
