@@ -78,7 +78,7 @@ public final class Gateway implements AutoCloseable {
         new Metrics(
             connections::get,
             config.openMetrics() ? null : new MetricsToken(config.clusterSecrets()));
-    var bodyBudget = new Semaphore(limits.bufferedBodyBytes());
+    var bodyRoom = new BodyRoom(limits.bufferedBodyBytes());
     var bidRates = new BidRates(limits.bidsPerSecond(), timing::nanosForBidRates);
     api = new Api(config, tokens, bidRates);
     loops = timing.lanes(config.lanes());
@@ -98,7 +98,7 @@ public final class Gateway implements AutoCloseable {
                         limits,
                         config.lanes(),
                         metrics.stream);
-                return new Lane(limits, bodyBudget, api.lane(router, requests), streams, metrics);
+                return new Lane(limits, bodyRoom, api.lane(router, requests), streams, metrics);
               });
       if (!lane.awaitUninterruptibly().isSuccess()) {
         release();

@@ -14,6 +14,7 @@ import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -26,6 +27,7 @@ import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayDeque;
 import java.util.Set;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +67,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private @Nullable HttpRequest head;
   private ByteBuf body = Unpooled.EMPTY_BUFFER;
+
+  /** The request that is being read or answered. */
+  private @Nullable HttpRequest current;
+
+  private @Nullable Semaphore heldIn;
   private int heldBytes;
   private boolean answering;
   private boolean earlyBid;
@@ -90,7 +97,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   public void handlerRemoved(ChannelHandlerContext context) {
     lane.closed(this);
     closing = true;
-    hold(0);
+    giveBack();
     cancelDeadline();
     early.forEach(Early::drop);
     early.clear();
@@ -160,6 +167,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void begin(HttpRequest request) {
+    current = request;
     if (!admitted && !isCheck(request) && !isSmallBid(request)) {
       throw new Problem(503, "overloaded", "this gateway has no room for another connection");
     }
@@ -186,7 +194,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void gather(HttpRequest request, HttpContent content) {
     lane.api().requireFit(request, (long) body.readableBytes() + content.content().readableBytes());
-    if (!hold(body.readableBytes() + content.content().readableBytes())) {
+    if (!hold(body.readableBytes() + content.content().readableBytes(), false)) {
       throw noRoom();
     }
     body.writeBytes(content.content());
@@ -215,17 +223,40 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  /** Sets how much of the budget for bodies this connection holds; false if there is no room. */
-  private boolean hold(int bodyBytes) {
-    int wanted = Math.max(0, bodyBytes - SMALL_BYTES);
-    if (wanted > heldBytes && !lane.bodyBudget().tryAcquire(wanted - heldBytes)) {
-      return false;
+  /** Takes room for a body that has grown to this size; false if there is none. */
+  private boolean hold(int bodyBytes, boolean isAnswer) {
+    int more = bodyBytes - SMALL_BYTES - heldBytes;
+    if (more <= 0) {
+      return true;
     }
-    if (wanted < heldBytes) {
-      lane.bodyBudget().release(heldBytes - wanted);
+    if (heldIn == null) {
+      heldIn = lane.bodyRoom().of(current != null && lane.api().isStaff(current), isAnswer);
     }
-    heldBytes = wanted;
+    Semaphore room = heldIn;
+    boolean forPublic = room.equals(lane.bodyRoom().publicAnswers());
+    while (!room.tryAcquire(more)) {
+      if (!forPublic || !lane.dropSlowestReader()) {
+        return false;
+      }
+    }
+    heldBytes += more;
+    lane.sending(this, forPublic);
     return true;
+  }
+
+  private void giveBack() {
+    if (heldIn != null) {
+      heldIn.release(heldBytes);
+      lane.sending(this, false);
+      heldIn = null;
+      heldBytes = 0;
+    }
+  }
+
+  /** Frees its room at once, for someone who will read their answer. */
+  void drop() {
+    giveBack();
+    channel.close();
   }
 
   private static Problem noRoom() {
@@ -233,8 +264,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void respond(FullHttpResponse response, boolean keepAlive) {
-    if (!hold(response.content().readableBytes())) {
-      // Only reads and refusals are large, so nothing was recorded.
+    giveBack();
+    // A command has been carried out by now, so its answer is sent whatever the room.
+    boolean isRead = current != null && current.method().equals(HttpMethod.GET);
+    boolean fits = hold(response.content().readableBytes(), true);
+    current = null;
+    if (!fits && isRead) {
       response.release();
       respond(Api.response(noRoom()), keepAlive);
       return;
@@ -249,7 +284,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         .writeAndFlush(response)
         .addListener(
             written -> {
-              hold(0);
+              giveBack();
               if (!written.isSuccess()) {
                 channel.close();
               } else if (!stay) {

@@ -9,25 +9,29 @@ import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.Set;
-import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 
 /** One thread's share of the clients. Used only on that thread. */
 final class Lane {
+  private static final long SLOW_READER_MILLIS = 2_000;
+
   private final Limits limits;
-  private final Semaphore bodyBudget;
+  private final BodyRoom bodyRoom;
   private final Api.Lane api;
   private final Streams streams;
   private final Metrics metrics;
   private final RequestRates rates;
   private final Set<HttpConnection> connections = new HashSet<>();
+  private final SequencedMap<HttpConnection, Long> sendingSince = new LinkedHashMap<>();
   private boolean stopping;
 
-  Lane(Limits limits, Semaphore bodyBudget, Api.Lane api, Streams streams, Metrics metrics) {
+  Lane(Limits limits, BodyRoom bodyRoom, Api.Lane api, Streams streams, Metrics metrics) {
     this.limits = limits;
-    this.bodyBudget = bodyBudget;
+    this.bodyRoom = bodyRoom;
     this.api = api;
     this.streams = streams;
     this.metrics = metrics;
@@ -43,9 +47,27 @@ final class Lane {
     return limits;
   }
 
-  /** A permit for each byte of the large HTTP bodies that the whole gateway may hold at once. */
-  Semaphore bodyBudget() {
-    return bodyBudget;
+  BodyRoom bodyRoom() {
+    return bodyRoom;
+  }
+
+  /** Notes whether a connection holds a large answer for the public. */
+  void sending(HttpConnection connection, boolean holds) {
+    if (holds) {
+      sendingSince.put(connection, api.loop().millis());
+    } else {
+      sendingSince.remove(connection);
+    }
+  }
+
+  /** Closes the connection that has longest left such an answer unread, if that is long. */
+  boolean dropSlowestReader() {
+    var oldest = sendingSince.firstEntry();
+    if (oldest == null || api.loop().millis() - oldest.getValue() < SLOW_READER_MILLIS) {
+      return false;
+    }
+    oldest.getKey().drop();
+    return true;
   }
 
   /** May throw a {@link Problem} in place of replying. A stream's handshake gets no reply. */
@@ -59,7 +81,7 @@ final class Lane {
       }
       case "/metrics" -> reply.accept(metrics.scrape(request));
       // A balancer's checks must not fail for what its clients do.
-      case "/healthz", "/readyz" -> api.handle(request, metrics.timed(reply));
+      case "/healthz", "/readyz" -> api.handle(request, channel::isOpen, metrics.timed(reply));
       default -> handleWithinRate(channel, request, metrics.timed(reply));
     }
   }
@@ -74,6 +96,7 @@ final class Lane {
     }
     api.handle(
         request,
+        channel::isOpen,
         response -> {
           RequestRates.chargeAnswer(allowance, response.content().readableBytes(), now);
           reply.accept(response);

@@ -77,13 +77,19 @@ class GatewayTest extends GatewayFixture {
         1,
         new Limits(
             9, 30_000, 1024, 9, 9, 99, 25_000, Duration.ofMinutes(1), Duration.ofMinutes(5)));
-    String post = "POST /v1/sales/s/lots HTTP/1.1\r\nConnection: close\r\nContent-Length: ";
-    assertThat(statuses(exchange(post + "60000\r\n\r\n" + " ".repeat(60_000))))
+    String staff =
+        "Authorization: Bearer " + TOKENS.issue("h", "a", Role.CLERK, Duration.ofHours(1));
+    String post =
+        "POST /v1/sales/s/lots HTTP/1.1\r\nConnection: close\r\n%s\r\nContent-Length: %d\r\n\r\n%s";
+    assertThat(statuses(exchange(post.formatted(staff, 60_000, " ".repeat(60_000)))))
         .containsExactly("503");
     for (int i = 0; i < 3; i++) {
-      assertThat(statuses(exchange(post + "40000\r\n\r\n" + " ".repeat(40_000))))
-          .containsExactly("401");
+      assertThat(statuses(exchange(post.formatted(staff, 40_000, " ".repeat(40_000)))))
+          .containsExactly("403");
     }
+    assertThat(statuses(exchange(post.formatted("A: b", 40_000, " ".repeat(40_000)))))
+        .as("the public cannot take the room that staff need")
+        .containsExactly("503");
   }
 
   @Test

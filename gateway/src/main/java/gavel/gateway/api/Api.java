@@ -2,6 +2,7 @@ package gavel.gateway.api;
 
 import gavel.gateway.GatewayConfig;
 import gavel.gateway.auth.KeyWait;
+import gavel.gateway.auth.Role;
 import gavel.gateway.auth.Tokens;
 import gavel.gateway.json.Answer;
 import gavel.gateway.json.Problem;
@@ -10,23 +11,27 @@ import gavel.ports.Loop;
 import gavel.routing.Router;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** A gateway's HTTP interface. One instance serves every lane. */
 public final class Api implements AutoCloseable {
   private static final int WORKERS = 2;
   private static final int WAITING_JOBS = 256;
+  private static final long GATHERED_BYTES = 256L << 20;
 
   private final GatewayConfig config;
   private final Tokens tokens;
   private final BidRates bidRates;
   private final Uploads uploads = new Uploads();
+  private final Gatherings gatherings = new Gatherings(GATHERED_BYTES);
 
   /** Runs whatever would hold up a lane: large bodies, long pages and exports. */
   private final ExecutorService workers =
@@ -58,7 +63,7 @@ public final class Api implements AutoCloseable {
   }
 
   public Lane lane(Router router, Loop loop) {
-    return new Lane(config, tokens, bidRates, workers, uploads, router, loop);
+    return new Lane(config, tokens, bidRates, workers, uploads, gatherings, router, loop);
   }
 
   @Override
@@ -73,11 +78,12 @@ public final class Api implements AutoCloseable {
       BidRates bidRates,
       Executor workers,
       Uploads uploads,
+      Gatherings gatherings,
       Router router,
       Loop loop) {
     /**
      * Refuses a body that has reached this size. Only staff may send a large one, and that is
-     * checked before it is read, so strangers cannot fill the room that imports need.
+     * checked before it is read.
      */
     public void requireFit(HttpRequest head, long bytes) {
       if (bytes > Route.SMALL_BODY) {
@@ -102,9 +108,24 @@ public final class Api implements AutoCloseable {
       }
     }
 
-    /** Replies exactly once, now or later. The request may be released when this returns. */
-    public void handle(FullHttpRequest request, Consumer<FullHttpResponse> reply) {
-      Call.start(this, request, reply);
+    /** Whether a request bears a good token of a member of staff. */
+    public boolean isStaff(HttpRequest head) {
+      String token = Tokens.bearer(head.headers().get(HttpHeaderNames.AUTHORIZATION));
+      try {
+        return token != null && tokens.verify(token).role() != Role.BIDDER;
+      } catch (Problem _) {
+        return false;
+      }
+    }
+
+    /**
+     * Replies exactly once, now or later. The request may be released when this returns.
+     *
+     * @param awaited whether its client is still there
+     */
+    public void handle(
+        FullHttpRequest request, BooleanSupplier awaited, Consumer<FullHttpResponse> reply) {
+      Call.start(this, request, new Call.Client(awaited, reply));
     }
   }
 }

@@ -2,6 +2,7 @@ package gavel.gateway.api;
 
 import com.google.protobuf.ByteString;
 import gavel.gateway.auth.KeyWait;
+import gavel.gateway.auth.Role;
 import gavel.gateway.json.Answer;
 import gavel.gateway.json.Bids;
 import gavel.gateway.json.Problem;
@@ -19,6 +20,7 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -35,36 +37,36 @@ final class Call {
   /** A result larger than this is decoded and rendered by a worker. */
   private static final int LANE_BYTES = 8 << 10;
 
+  /** Whoever sent the request: whether they are still there, and how to answer them. */
+  record Client(BooleanSupplier awaited, Consumer<FullHttpResponse> reply) {}
+
   private final Api.Lane lane;
   private final Request request;
-  private final Consumer<FullHttpResponse> reply;
+  private final Client client;
+  private long gathered;
 
-  private Call(Api.Lane lane, Request request, Consumer<FullHttpResponse> reply) {
+  private Call(Api.Lane lane, Request request, Client client) {
     this.lane = lane;
     this.request = request;
-    this.reply = reply;
+    this.client = client;
   }
 
-  static void start(Api.Lane lane, FullHttpRequest http, Consumer<FullHttpResponse> reply) {
+  static void start(Api.Lane lane, FullHttpRequest http, Client client) {
     if (http.method().equals(HttpMethod.OPTIONS)) {
-      reply.accept(Responses.preflight());
+      client.reply().accept(Responses.preflight());
       return;
     }
-    start(lane, http, ByteBufUtil.getBytes(http.content()), reply, true);
+    start(lane, http, ByteBufUtil.getBytes(http.content()), client, true);
   }
 
   private static void start(
-      Api.Lane lane,
-      HttpRequest http,
-      byte[] body,
-      Consumer<FullHttpResponse> reply,
-      boolean mayWait) {
+      Api.Lane lane, HttpRequest http, byte[] body, Client client, boolean mayWait) {
     try {
       var request = new Request(http, body, lane.tokens());
       if (request.route().maxBody() == Route.LARGE_BODY) {
-        startInTurn(lane, request, reply);
+        startInTurn(lane, request, client);
       } else {
-        request.route().handler().accept(new Call(lane, request, reply));
+        request.route().handler().accept(new Call(lane, request, client));
       }
     } catch (Problem problem) {
       if (mayWait && KeyWait.helps(problem) && Api.isBid(http)) {
@@ -72,23 +74,22 @@ final class Call {
             lane.loop(),
             lane.router().intake().hold(),
             () -> new Request(http, body, lane.tokens()),
-            () -> start(lane, http, body, reply, false));
+            () -> start(lane, http, body, client, false));
         return;
       }
       FullHttpResponse response = Api.response(problem);
       if (problem.status() == 405) {
         response.headers().set("allow", Routes.methods(Target.parse(http.uri())));
       }
-      reply.accept(response);
+      client.reply().accept(response);
     } catch (RuntimeException e) {
-      reply.accept(failure(e));
+      client.reply().accept(failure(e));
     }
   }
 
-  private static void startInTurn(
-      Api.Lane lane, Request request, Consumer<FullHttpResponse> reply) {
+  private static void startInTurn(Api.Lane lane, Request request, Client client) {
     Consumer<FullHttpResponse> leave = _ -> lane.uploads().leave(request.body());
-    var call = new Call(lane, request, leave.andThen(reply));
+    var call = new Call(lane, request, new Client(client.awaited(), leave.andThen(client.reply())));
     Runnable handle = () -> call.step(() -> request.route().handler().accept(call));
     if (!lane.uploads().enter(request.body(), () -> lane.loop().execute(handle))) {
       throw Problem.of(Failure.OVERLOADED);
@@ -104,7 +105,20 @@ final class Call {
   }
 
   void reply(FullHttpResponse response) {
-    reply.accept(response);
+    if (gathered > 0) {
+      lane.gatherings().giveBack(gathered);
+      gathered = 0;
+    }
+    client.reply().accept(response);
+  }
+
+  /** Takes room, until the reply, for one more part of a long answer that somebody still awaits. */
+  void gather(long bytes) {
+    boolean isStaff = request.caller().role() != Role.BIDDER;
+    if (!client.awaited().getAsBoolean() || !lane.gatherings().take(bytes, isStaff)) {
+      throw new Problem(503, "overloaded", "this gateway is making too many long answers");
+    }
+    gathered += bytes;
   }
 
   /** Commits a command, and replies with its refusal or else with what {@code render} makes. */

@@ -21,6 +21,9 @@ final class InvoiceRoutes {
   /** A page ends with the read that brings it to this many lines. */
   private static final int LINES_A_PAGE = 5_000;
 
+  /** Lines take this many times their encoded size, once decoded and rendered. */
+  private static final int HEAP_GROWTH = 5;
+
   private final Call call;
   private final List<Invoice> invoices = new ArrayList<>();
 
@@ -118,6 +121,7 @@ final class InvoiceRoutes {
         query.setMaxLines(LINES_A_READ).setMoment(moment),
         Call::unrefused,
         result -> {
+          call.gather((long) result.getSerializedSize() * HEAP_GROWTH);
           moment = result.getMoment();
           next.accept(result);
         });

@@ -77,6 +77,7 @@ final class ResultsExport {
     if (bytes > MAX_BYTES) {
       throw Problem.tooLarge("the export is over 128 MiB; page through /results instead");
     }
+    call.gather(parts.getLast().length);
     if (!rows.next().isEmpty()) {
       readAfter(rows.next());
       return;

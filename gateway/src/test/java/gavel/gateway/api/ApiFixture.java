@@ -28,6 +28,11 @@ import tools.jackson.databind.json.JsonMapper;
  * test gets, and every body that was taken, is checked against the OpenAPI document.
  */
 class ApiFixture {
+  static final long GATHERED_BYTES = 64 << 20;
+
+  final Gatherings gatherings = new Gatherings(GATHERED_BYTES);
+  boolean awaited = true;
+
   static final String NOBODY = "";
   static final String SALE = "/v1/sales/s";
   static final String LOT = SALE + "/lots/1";
@@ -87,6 +92,7 @@ class ApiFixture {
         new BidRates(config.limits().bidsPerSecond(), ledger::nanos),
         ledger::execute,
         new Uploads(),
+        gatherings,
         new Router(ledger, ledger, seeds),
         ledger);
   }
@@ -138,7 +144,7 @@ class ApiFixture {
       request.headers().add(headers[i], headers[i + 1]);
     }
     List<FullHttpResponse> responses = new ArrayList<>();
-    gateway.handle(request, responses::add);
+    gateway.handle(request, () -> awaited, responses::add);
     request.release();
     ledger.runUntil(() -> !responses.isEmpty());
     assertThat(responses).hasSize(1);

@@ -110,6 +110,18 @@ class StaffApiTest extends ApiFixture {
   }
 
   @Test
+  void anExportTakesRoomAsItGrowsAndEndsWhenItsCallerLeaves() {
+    timedSale("");
+    assertThat(gatherings.take(GATHERED_BYTES - 10, true)).isTrue();
+    get(SALE + "/results.csv", admin).is(503, "code=overloaded");
+    gatherings.giveBack(GATHERED_BYTES - 10);
+    get(SALE + "/results.csv", admin).is(200);
+    awaited = false;
+    get(SALE + "/results.csv", admin).is(503);
+    assertThat(gatherings.take(GATHERED_BYTES, true)).as("all is given back").isTrue();
+  }
+
+  @Test
   void theExportListsEveryLotAndKeepsTextInert() {
     timedSale(",'soft_close_ms':0,'premium':[{'from':0,'bps':1225}]");
     String unsold = "{'title':' =cmd(\\'a,b\\')','opening':100,'reserve':500,'ends_at':'%s'}";
