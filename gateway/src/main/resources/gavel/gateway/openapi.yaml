@@ -28,6 +28,9 @@ paths:
         "201":
           description: Saved. A retry gets the same bytes.
           content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}
+        "409":
+          description: Refused. The refusal is recorded and final, and a retry gets the same bytes.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/sales/{sale}/lots/{lot}:
     parameters:
@@ -133,7 +136,8 @@ paths:
         - $ref: "#/components/parameters/first_close"
         - $ref: "#/components/parameters/gap"
       requestBody:
-        content: {application/octet-stream: {}}
+        required: true
+        content: {application/octet-stream: {schema: {type: string, format: binary}}}
       responses:
         "200":
           description: OK
@@ -427,7 +431,7 @@ paths:
       responses:
         "200":
           description: OK
-          content: {text/csv: {}}
+          content: {text/csv: {schema: {type: string, format: binary}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/sales/{sale}/invoices:
     parameters:
@@ -576,7 +580,8 @@ paths:
         - $ref: "#/components/parameters/first_close"
         - $ref: "#/components/parameters/gap"
       requestBody:
-        content: {application/octet-stream: {}}
+        required: true
+        content: {application/octet-stream: {schema: {type: string, format: binary}}}
       responses:
         "200":
           description: OK
@@ -1116,7 +1121,7 @@ components:
         description: {type: string}
         kind: {enum: [timed, live]}
         registration: {enum: [approval, open]}
-        increments: {oneOf: [{const: saleroom}, {type: array, items: {$ref: "#/components/schemas/Increment"}}]}
+        increments: {oneOf: [{type: string, pattern: ^saleroom$}, {type: array, items: {$ref: "#/components/schemas/Increment"}}]}
         soft_close_ms: {type: integer, format: int64}
         premium: {type: array, items: {$ref: "#/components/schemas/PremiumTier"}}
         tax_bps: {type: integer, format: int64}

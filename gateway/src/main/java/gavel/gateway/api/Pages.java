@@ -107,7 +107,10 @@ final class Pages {
         .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, policy(call.lane().config().peers()))
         .set("x-content-type-options", "nosniff")
         .set("referrer-policy", "no-referrer");
-    if (file.tag.equals(call.request().header(HttpHeaderNames.IF_NONE_MATCH))) {
+    String held = call.request().header(HttpHeaderNames.IF_NONE_MATCH);
+    // A tag has its quotes, so it is found in a list, or behind a proxy's "W/", only if it is
+    // whole.
+    if (held != null && (held.equals("*") || held.contains(file.tag))) {
       response.setStatus(HttpResponseStatus.NOT_MODIFIED).content().clear();
     }
     return response;

@@ -45,6 +45,12 @@ final class Responses {
   static FullHttpResponse json(int status, byte[] body) {
     var response =
         bytes(status, status < 400 ? HttpHeaderValues.APPLICATION_JSON : PROBLEM_JSON, body);
+    if (status == 426) {
+      response
+          .headers()
+          .set(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET)
+          .set(HttpHeaderNames.SEC_WEBSOCKET_VERSION, "13");
+    }
     if (status == 401) {
       response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
     } else if (status == 429 || status == 503) {

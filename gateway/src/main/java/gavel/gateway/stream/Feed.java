@@ -157,7 +157,7 @@ final class Feed implements Watcher {
   }
 
   private void wakeOnlookers() {
-    onlookers.wake(Turn.IN_ORDER);
+    onlookers.wake(watches > SMALL_AUDIENCE ? Turn.IN_ORDER : Turn.BESIDE_CROWDS);
     if (watches > SMALL_AUDIENCE) {
       long shown = states;
       resting = true;

@@ -12,7 +12,10 @@ final class Feeds {
   private static final int MAX_LINGERING = 4_096;
 
   /** Each stream's limit, times all the streams, would be more than the heap. */
-  private static final int MAX_WATCHES = 250_000;
+  private static final int MAX_WATCHES = 1_000_000;
+
+  /** A feed costs far more than a watch, here and at its owner. */
+  private static final int MAX_FEEDS = 250_000;
 
   private final Streams lane;
   private final Map<Topic, Feed> byTopic = new HashMap<>();
@@ -25,7 +28,7 @@ final class Feeds {
   }
 
   boolean isFull() {
-    return watches >= MAX_WATCHES;
+    return watches >= MAX_WATCHES || byTopic.size() >= MAX_FEEDS;
   }
 
   Feed acquire(Topic topic) {

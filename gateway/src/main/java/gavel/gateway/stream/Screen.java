@@ -53,6 +53,7 @@ final class Screen {
 
   boolean queuedFirst;
   boolean queuedInOrder;
+  boolean queuedBesideCrowds;
 
   /** Set on the few screens by which the sweep is paced. */
   Pacer.@Nullable Probe probe;
@@ -424,7 +425,7 @@ final class Screen {
       dropEndedDue();
     }
     var watch = new Watch(this, lane.feeds.acquire(topic));
-    watches.put(topic, watch);
+    watches.put(watch.feed.topic, watch);
     if (watch.feed.followsSale()) {
       if (saleFloors == null) {
         saleFloors = new HashMap<>(2);

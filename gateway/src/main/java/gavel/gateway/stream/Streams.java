@@ -11,6 +11,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.websocketx.Utf8FrameValidator;
 import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameEncoder;
 import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
@@ -81,8 +82,10 @@ public final class Streams {
    * @throws Problem if the request is not a WebSocket handshake
    */
   public void upgrade(Channel channel, FullHttpRequest request) {
-    if (!"13".equals(request.headers().get(HttpHeaderNames.SEC_WEBSOCKET_VERSION))) {
-      throw Problem.invalid(PATH + " takes only a WebSocket handshake, of version 13");
+    String version = request.headers().get(HttpHeaderNames.SEC_WEBSOCKET_VERSION);
+    if (!"13".equals(version)) {
+      String detail = PATH + " takes only a WebSocket handshake, of version 13";
+      throw new Problem(version == null ? 400 : 426, "invalid", detail);
     }
     ChannelFuture handshake;
     try {
@@ -94,12 +97,16 @@ public final class Streams {
       return;
     }
     channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, UNSENT_BYTES);
+    // A vanished client never fills its socket, and the kernel would resend to it for 15 minutes.
+    int patience = Math.toIntExact(limits.idleTimeout().toMillis());
+    channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, patience);
     channel.config().setAutoRead(true);
     var socket = new Socket(this, channel, handshake);
     sockets.add(socket);
     metrics.streams.inc();
     channel.pipeline().remove(WebSocketFrameEncoder.class);
     channel.pipeline().removeLast();
+    channel.pipeline().addLast("text", new Utf8FrameValidator(false));
     channel.pipeline().addLast("stream", socket);
   }
 

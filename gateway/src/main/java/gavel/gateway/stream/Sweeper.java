@@ -14,7 +14,9 @@ final class Sweeper {
     /** As soon as the input in hand has been read. */
     FIRST,
     /** After those that fell behind earlier. */
-    IN_ORDER
+    IN_ORDER,
+    /** In order among small audiences, which take turns with the rest, however slow those are. */
+    BESIDE_CROWDS
   }
 
   /** How long a slice of the sweep may keep input waiting. */
@@ -41,7 +43,9 @@ final class Sweeper {
   private final StreamMetrics metrics;
   private final ArrayDeque<Screen> first = new ArrayDeque<>();
   private final ArrayDeque<Screen> inOrder = new ArrayDeque<>();
+  private final ArrayDeque<Screen> besideCrowds = new ArrayDeque<>();
   private final Pacer pacer;
+  private boolean crowdsTurn;
   private long welcomed;
   private boolean firstPlanned;
   private boolean slicePlanned;
@@ -62,6 +66,12 @@ final class Sweeper {
         screen.queuedFirst = true;
         first.add(screen);
         planFirst();
+      }
+    } else if (turn == Turn.BESIDE_CROWDS) {
+      if (!screen.queuedBesideCrowds) {
+        screen.queuedBesideCrowds = true;
+        besideCrowds.add(screen);
+        planSlice();
       }
     } else if (!screen.queuedInOrder) {
       screen.queuedInOrder = true;
@@ -120,11 +130,28 @@ final class Sweeper {
   }
 
   private void planSlice() {
-    if (!slicePlanned && !inOrder.isEmpty()) {
+    if (!slicePlanned && anyBehind()) {
       slicePlanned = true;
       slicePlannedAt = loop.nanos();
       loop.schedule(0, this::writeSlice);
     }
+  }
+
+  private boolean anyBehind() {
+    return !inOrder.isEmpty() || !besideCrowds.isEmpty();
+  }
+
+  private Screen nextBehind() {
+    crowdsTurn = besideCrowds.isEmpty() || (!crowdsTurn && !inOrder.isEmpty());
+    Screen screen;
+    if (crowdsTurn) {
+      screen = inOrder.remove();
+      screen.queuedInOrder = false;
+    } else {
+      screen = besideCrowds.remove();
+      screen.queuedBesideCrowds = false;
+    }
+    return screen;
   }
 
   private void writeFirst() {
@@ -152,9 +179,8 @@ final class Sweeper {
     held = pacer.isFull(start);
     int writes = 0;
     long now = start;
-    for (; !held && !inOrder.isEmpty() && now - start < length; now = loop.nanos()) {
-      Screen screen = inOrder.remove();
-      screen.queuedInOrder = false;
+    for (; !held && anyBehind() && now - start < length; now = loop.nanos()) {
+      Screen screen = nextBehind();
       if (screen.probe != null && pacer.wantsPing() && screen.ping(now)) {
         pacer.sent(screen.probe);
         held = pacer.isFull(now);

@@ -4,17 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.gateway.Limits;
 import gavel.gateway.auth.Tokens;
+import gavel.gateway.stream.Sweeper.Turn;
 import gavel.ports.Loop;
 import gavel.protocol.wire.Topic;
 import gavel.routing.Router;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Screens on a lane whose tasks never run, so that nothing is ever written. */
+/** Screens on a lane whose time stands still, and whose sweep runs only when a test says. */
 class ScreenTest {
-  private static final class StoppedLoop implements Loop {
+  private final class StoppedLoop implements Loop {
     @Override
     public long nanos() {
       return 0;
@@ -29,9 +34,14 @@ class ScreenTest {
     public void execute(Runnable task) {}
 
     @Override
-    public void schedule(long delayNanos, Runnable task) {}
+    public void schedule(long delayNanos, Runnable task) {
+      if (delayNanos == 0) {
+        soon.add(task);
+      }
+    }
   }
 
+  private final List<Runnable> soon = new ArrayList<>();
   private final Loop loop = new StoppedLoop();
   private final Streams lane =
       new Streams(
@@ -45,6 +55,36 @@ class ScreenTest {
 
   private Screen screen() {
     return new Screen(lane, new Outbox(new EmbeddedChannel(), () -> {}));
+  }
+
+  @Test
+  void aLaneHasRoomForAsManyPagesAsAGatewayHasConnections() {
+    List<Topic> page = IntStream.range(0, 50).mapToObj(n -> Messages.topic("s", "" + n)).toList();
+    for (int n = 0; n < Limits.DEFAULT.connections(); n++) {
+      page.forEach(lane.feeds::acquire);
+    }
+    assertThat(lane.feeds.isFull()).isFalse();
+  }
+
+  @Test
+  void aSmallAudienceTakesTurnsWithACrowdThatWasQueuedFirst() {
+    List<Turn> written = new ArrayList<>();
+    for (Turn turn : List.of(Turn.IN_ORDER, Turn.BESIDE_CROWDS)) {
+      for (int n = 0; n < 2; n++) {
+        var recorder =
+            new ChannelOutboundHandlerAdapter() {
+              @Override
+              public void flush(ChannelHandlerContext context) {
+                written.add(turn);
+              }
+            };
+        new Screen(lane, new Outbox(new EmbeddedChannel(recorder), () -> {}))
+            .send(Frames.ping(), turn);
+      }
+    }
+    List.copyOf(soon).forEach(Runnable::run);
+    assertThat(written)
+        .containsExactly(Turn.IN_ORDER, Turn.BESIDE_CROWDS, Turn.IN_ORDER, Turn.BESIDE_CROWDS);
   }
 
   @Test

@@ -1,0 +1,29 @@
+package gavel.gateway.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** What a generator of clients needs of the published document. */
+class OpenApiTest {
+  @Test
+  void everyBodyHasASchema() {
+    for (JsonNode content : OpenApi.DOCUMENT.get("paths").findValues("content")) {
+      assertThat(content.values()).allMatch(type -> type.has("schema"), content.toString());
+    }
+  }
+
+  @Test
+  void everyAlternativeHasAType() {
+    for (JsonNode alternatives : OpenApi.DOCUMENT.findValues("oneOf")) {
+      assertThat(alternatives.values()).allMatch(each -> OpenApi.resolve(each).has("type"));
+    }
+  }
+
+  @Test
+  void aBidsRefusalIsDescribed() {
+    JsonNode bids = OpenApi.DOCUMENT.get("paths").get("/v1/sales/{sale}/lots/{lot}/bids");
+    assertThat(bids.at("/post/responses").propertyNames()).contains("201", "409");
+  }
+}

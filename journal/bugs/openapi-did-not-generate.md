@@ -1,0 +1,15 @@
+# A client generated from the OpenAPI document could not read a sale or import a file
+
+**Found by** an earlier trial with a generated Java client.
+
+**How it showed.** Reading `"increments": "saleroom"` failed, the import methods had no body, and a bid's 409 was not listed.
+
+**Cause.** An alternative with a `const` and no type is dropped by the generator, as is a body with no schema.
+
+**Fix.** Each has a type or schema, and the 409 is listed. With OpenAPI Generator 7.27, the default Java client now compiles,
+takes a file, and reads both kinds of increments and a list of sales.
+
+**Cost.** None. That generator's `native` Java library still cannot read the list of sales, as it does not tell alternatives apart
+by their required members.
+
+**Tests.** `OpenApiTest`.
