@@ -96,7 +96,7 @@ export async function holdUp(page, route, what) {
       const released = new Promise((release, lose) => Object.assign(hold, { release, lose }));
       const { fetch } = window;
       window.fetch = async (url, init) => {
-        if (!`${url}`.endsWith(`/${route}`)) return fetch(url, init);
+        if (!`${url}`.split("?")[0].endsWith(`/${route}`)) return fetch(url, init);
         const send = () => fetch(url, { ...init, signal: null });
         const early = what === "answer" ? await send() : undefined;
         // A 503 is no answer, and the page must be free to ask again.

@@ -1,5 +1,6 @@
-import { path, Problem } from "../client/http.js";
-import { ask, field, h } from "./dom.js";
+import { isPassing, newKey, path, Problem } from "../client/http.js";
+import { ask, explain, field, h } from "./dom.js";
+import { basedOn, isOvertaken } from "./revisions.js";
 import { headline } from "./words.js";
 
 /** @import { Http } from "../client/http.js" */
@@ -11,16 +12,19 @@ export class LotActions {
   #http;
   #money;
   #done;
+  #revision;
 
   /**
    * @param {Http} http
    * @param {Money} money
    * @param {(answer: any) => unknown} done
+   * @param {number} [revision] the sale's as the page shows it, unless the page keeps up to date
    */
-  constructor(http, money, done) {
+  constructor(http, money, done, revision) {
     this.#http = http;
     this.#money = money;
     this.#done = done;
+    this.#revision = revision;
   }
 
   /** @param {LotState} lot */
@@ -82,6 +86,11 @@ export class LotActions {
     return h("input", { inputmode: "decimal", required: true, value: this.#money.plain(minor) });
   }
 
+  /** @param {string} sale */
+  async #basis(sale) {
+    return this.#revision ?? (await this.#http.get(path`/v1/sales/${sale}/summary`)).revision;
+  }
+
   /**
    * A lot that has changed since it was shown is shown again. The next try then names no version,
    * or on a busy lot each would be refused in its turn.
@@ -96,11 +105,22 @@ export class LotActions {
     const target = path`/v1/sales/${sale}/lots/${lot}`;
     /** @type {number | undefined} */
     let seen = version;
+    let basis = this.#basis(sale).catch(() => null);
+    /** The keys of requests that got no answer, by body. @type {Map<string, string>} */
+    const inDoubt = new Map();
     ask(`${verb}: lot ${lot}`, [...fields, field("Reason", reason)], verb, async () => {
       const body = { ...read(seen), reason: reason.value };
+      if ((await basis) === null) basis = Promise.resolve(await this.#basis(sale));
+      const based = basedOn(`${target}/${route}`, await basis);
+      const key = inDoubt.get(JSON.stringify(body)) ?? newKey();
       try {
-        await this.#done(await this.#http.write("POST", `${target}/${route}`, body));
+        await this.#done(await this.#http.write("POST", based, body, { key }));
       } catch (error) {
+        if (isPassing(error)) inDoubt.set(JSON.stringify(body), key);
+        if (isOvertaken(error)) {
+          await this.#done(await this.#http.get(`${target}/entry`));
+          throw new Error(`${explain(error)} Cancel, and look at the lot again`, { cause: error });
+        }
         if (!(error instanceof Problem && error.code === "stale_version")) throw error;
         const { label, figure } = headline(await this.#http.get(target), this.#money);
         seen = undefined;

@@ -1,5 +1,6 @@
 import { path } from "../client/http.js";
 import { ask, badge, explain, field, h, select, table } from "../common/dom.js";
+import { Clash, saveFields } from "../common/revisions.js";
 import { searchable, smallButton, tiles } from "./parts.js";
 
 /** @import { Registration } from "../client/types.js" */
@@ -23,7 +24,7 @@ export async function biddersView(desk) {
     money.short(bidder.committed),
     [
       bidder.status === "pending" &&
-        smallButton("Approve", () => save(desk, bidder.bidder, { status: "approved" }).catch(tell)),
+        smallButton("Approve", () => save(desk, bidder, { status: "approved" }).catch(tell)),
       bidder.committed > 0 &&
         smallButton(
           "Invoice",
@@ -36,7 +37,7 @@ export async function biddersView(desk) {
   const headings = ["Paddle", "Bidder", "Status", ">Limit", ">Committed", ">Actions"];
   const draw = (/** @type {Registration[]} */ all) => table("Bidders", headings, all.map(row));
   const none = "Nobody has registered yet.";
-  const add = h("button", { onclick: () => edit(desk) }, "Add a bidder");
+  const adding = h("button", { onclick: () => edit(desk) }, "Add a bidder");
   const list = { http, target: `${api}/bidders`, name: "bidders", none, draw };
   return [
     tiles({
@@ -44,18 +45,35 @@ export async function biddersView(desk) {
       "Can bid": summary.approved_bidders,
       Waiting: summary.pending_bidders,
     }),
-    ...(await searchable(list, "status", { "": "Everyone", ...STATUSES }, add)),
+    ...(await searchable(list, "status", { "": "Everyone", ...STATUSES }, adding)),
   ];
 }
 
 /**
  * @param {Desk} desk
- * @param {string} bidder
+ * @param {string} id
+ * @param {object} fields
+ */
+async function add({ http, api, redraw }, id, fields) {
+  await http.write("PUT", api + path`/bidders/${id}`, { ...fields, create: true });
+  await redraw();
+}
+
+/**
+ * @param {Desk} desk
+ * @param {Registration} bidder as shown
  * @param {object} changes
  */
-async function save({ http, api, redraw }, bidder, changes) {
-  await http.write("PUT", api + path`/bidders/${bidder}`, changes);
-  await redraw();
+async function save(desk, bidder, changes) {
+  const target = desk.api + path`/bidders/${bidder.bidder}`;
+  const fields = Object.keys(changes).map((name) => name.replace("clear_", ""));
+  try {
+    await saveFields(desk, target, bidder, fields, () => changes);
+  } catch (error) {
+    if (error instanceof Clash) await desk.redraw();
+    throw error;
+  }
+  await desk.redraw();
 }
 
 /**
@@ -91,16 +109,20 @@ function edit(desk, bidder) {
   const edited = (control) => control.value !== shown.get(control);
   const newLimit = () =>
     limit.value ? { limit: money.parse(limit.value) } : { clear_limit: true };
-  ask(bidder ? `Bidder ${bidder.bidder}` : "New bidder", fields, "Save", () =>
-    save(desk, id.value, {
-      ...(!bidder && { create: true }),
-      ...(edited(name) && { name: name.value }),
-      ...(edited(email) && { email: email.value }),
+  const changes = () => {
+    if (bidder && !paddle.value)
+      throw new Error("A bidder's paddle can be changed, but not removed");
+    return {
+      ...(edited(name) && (name.value ? { name: name.value } : { clear_name: true })),
+      ...(edited(email) && (email.value ? { email: email.value } : { clear_email: true })),
       ...((edited(status) || !bidder) && { status: status.value }),
       ...(edited(paddle) && paddle.value && { paddle: paddle.valueAsNumber }),
       ...(edited(limit) && newLimit()),
       ...(edited(consignor) && { consignor: consignor.value }),
-    }),
+    };
+  };
+  ask(bidder ? `Bidder ${bidder.bidder}` : "New bidder", fields, "Save", () =>
+    bidder ? save(desk, bidder, changes()) : add(desk, id.value, changes()),
   );
 }
 

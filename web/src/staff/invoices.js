@@ -15,8 +15,9 @@ export async function invoicesView({ http, sale, money, api, home }) {
   /** @type {string | null} */
   let next = null;
   /** @param {number} limit */
-  const read = async (limit) => {
-    const page = await http.page(`${api}/invoices`, next, limit);
+  const read = async (limit, after = next) => {
+    const page = await http.page(`${api}/invoices`, after, limit);
+    if (!after) sheets.replaceChildren();
     for (const invoice of page.invoices) sheets.append(invoiceSheet(invoice, sale, money));
     next = page.next;
     more.hidden = !next;
@@ -30,6 +31,8 @@ export async function invoicesView({ http, sale, money, api, home }) {
   };
   more.onclick = alone(() => read(INVOICES_SHOWN));
   printAll.onclick = alone(async () => {
+    // What is on the screen is as it stood when the page was opened.
+    await read(1000, null);
     while (next) await read(1000);
     print();
   });

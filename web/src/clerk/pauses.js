@@ -1,0 +1,58 @@
+import { h, setText } from "../common/dom.js";
+import { basedOn } from "../common/revisions.js";
+
+/** @import { Http } from "../client/http.js" */
+
+const POLL_MS = 1000;
+
+/**
+ * Shows whether the sale is paused, and pauses or resumes it. Between lots the stream does not say,
+ * so this reads the sale's summary.
+ */
+export class Pauses {
+  element = h("p", { class: "note", role: "status", "data-tone": "paused" });
+
+  /** @type {{revision?: number, sale: {paused: boolean}} | undefined} */
+  #shown;
+  /** @type {Promise<unknown>} */
+  #last = Promise.resolve();
+  #http;
+  #api;
+
+  /**
+   * @param {Http} http
+   * @param {string} api the sale's path
+   */
+  constructor(http, api) {
+    this.#http = http;
+    this.#api = api;
+    const poll = async () => {
+      await this.#read().catch(() => {});
+      setTimeout(poll, POLL_MS);
+    };
+    poll();
+  }
+
+  /**
+   * Takes its turn after earlier calls. It ends only the pause, or the run, that was on the screen.
+   * @param {boolean} paused
+   */
+  set(paused) {
+    const shown = this.#shown;
+    const send = async () => {
+      const { revision } = shown?.sale.paused === !paused ? shown : await this.#read();
+      const target = `${this.#api}/${paused ? "pause" : "resume"}`;
+      await this.#http.write("POST", basedOn(target, revision));
+      await this.#read().catch(() => {});
+    };
+    return (this.#last = this.#last.then(send, send));
+  }
+
+  async #read() {
+    const summary = await this.#http.get(`${this.#api}/summary`);
+    if (summary.revision < (this.#shown?.revision ?? 0)) return summary;
+    this.#shown = summary;
+    setText(this.element, summary.sale.paused ? "The sale is paused. U resumes it." : "");
+    return summary;
+  }
+}
