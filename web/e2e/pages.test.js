@@ -11,6 +11,7 @@ import {
 } from "./changes.js";
 import { startCluster } from "./cluster.js";
 import { keepEveryFigure, offerNewLotsInTurn, withdrawDespiteBids } from "./console.js";
+import { CROSSINGS } from "./crossings.js";
 import { runEvening } from "./evening.js";
 import {
   editOnlyWhatWasAsked,
@@ -168,6 +169,9 @@ test("a sign-in link works once, and a sign-out reaches every tab", () =>
   signOutForGood({ cluster, browser }));
 
 for (const [name, check] of Object.entries(TRUTHS)) test(name, () => check({ cluster, browser }));
+
+for (const [name, check] of Object.entries(CROSSINGS))
+  test(name, () => check({ cluster, browser }));
 
 test("a bid needs only the keyboard, and what comes of it is announced", async () => {
   const lot = await timedSale("keyboard");
