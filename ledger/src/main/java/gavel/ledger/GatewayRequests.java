@@ -47,7 +47,9 @@ final class GatewayRequests {
           owner.submit(
               request.getCommand(),
               request.hasReadAt() ? request.getReadAt() : Long.MAX_VALUE,
-              answer);
+              request.hasPerhapsFrom()
+                  ? new Undecided.Vague(answer, request.getPerhapsFrom())
+                  : answer);
       case QUERY, BODY_NOT_SET -> {
         ByteString query = request.getQuery();
         owner.read(

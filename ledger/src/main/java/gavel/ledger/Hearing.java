@@ -4,11 +4,23 @@ import gavel.auction.AuctionMachine;
 import gavel.ports.Loop;
 import gavel.protocol.wire.Reply.Status;
 import gavel.protocol.wire.Watermark;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
- * How far an owner has heard its bidders. A lot's end is final only once every gateway has had
- * answers to the bids that it read in time. If waiting cannot bring that about, because bids were
- * turned away or gateways are silent, the time is given back instead. Times are the shard's.
+ * How far an owner has heard its bidders, and so which ends are final. Times are the shard's.
+ *
+ * <p>The invariant: {@link #through} passes a time T in only two ways.
+ *
+ * <ol>
+ *   <li>Every lane on the roll has said that it had answers to all the bids that it read before T,
+ *       less {@link #SLACK_MILLIS}, and turned none away. At least one of them was taking clients.
+ *   <li>A committed gap has moved every end up to T to at least 2 s after it.
+ * </ol>
+ *
+ * <p>A lane stops counting only by giving notice, or by staying silent through such a gap, which is
+ * its bidders' time to move. No count, timeout or empty roll makes an end final. The thresholds
+ * below decide only whether to go on waiting or to log a gap.
  */
 final class Hearing {
   /**
@@ -17,11 +29,8 @@ final class Hearing {
    */
   static final long SLACK_MILLIS = 80;
 
-  /** The longest wait before time is given back. It is well inside a gateway's patience. */
+  /** The longest silence before time is given back. It is well inside a gateway's patience. */
   static final long WAIT_MILLIS = 1500;
-
-  /** A lane that speaks, but is this far behind, is no longer waited for. */
-  private static final long HOPELESS_MILLIS = 10_000;
 
   /** Lanes speak five times a second. */
   private static final long QUIET_MILLIS = 500;
@@ -32,16 +41,19 @@ final class Hearing {
   /** Bids that are turned away this soon after a piece belong to the same gap. */
   private static final long RUNS_ON_MILLIS = 2000;
 
-  /** What a few lanes can be given, while the owner and the other lanes take bids. */
-  private static final int MAX_PIECES_FOR_FEW_LANES = 10;
+  /** After so many pieces, while the owner and most lanes take bids, the rest must stand down. */
+  private static final int PIECES_FOR_FEW_LANES = 10;
 
-  /** They can be given as much again after this long, by when their lots have closed. */
+  /** The count starts again after this long without a piece. */
   private static final long FORGIVEN_MILLIS = 60_000;
 
-  /** Lanes go on turning bids away for a while after the owner was full. */
-  private static final long FULL_MILLIS = 10_000;
+  /** Lanes go on turning bids away for a while after the owner was full or slow. */
+  private static final long STRAINED_MILLIS = 10_000;
 
   private static final long REVIEW_MILLIS = 100;
+
+  /** As a gap's beginning, this makes it a short one. */
+  private static final long JUST_NOW = Long.MAX_VALUE;
 
   private final AuctionMachine auction;
   private final ShardClock clock;
@@ -53,12 +65,16 @@ final class Hearing {
   private final long ownedAt;
 
   private long heard;
-  private long lastGapAt;
+
+  /** When the shard last had no timed lot open. */
+  private long idleAt = Long.MIN_VALUE;
+
   private long runSince;
   private long runUntil = Long.MIN_VALUE;
-  private long ownerFullAt = Long.MIN_VALUE;
+  private long strainedAt = Long.MIN_VALUE;
   private int piecesForFewLanes;
   private boolean unreachable;
+  private boolean shortGapOwed;
   private boolean gapInFlight;
   private long reviewedAt = Long.MIN_VALUE;
   private long reviewedChanges;
@@ -71,7 +87,6 @@ final class Hearing {
     roll = publisher.roll();
     ownedAt = loop.millis();
     heard = auction.heard();
-    lastGapAt = clock.now();
     unreachable = auction.lastStamp() - heard >= WAIT_MILLIS;
   }
 
@@ -93,18 +108,34 @@ final class Hearing {
     return isWaiting() && heard < deadline && deadline - SLACK_MILLIS <= clock.now();
   }
 
+  /** Whether ends that are not yet final are about to move. */
+  boolean isGivingBack() {
+    return gapInFlight || shortGapOwed;
+  }
+
+  /** Has a short gap logged before any more ends become final. */
+  void oweShortGap() {
+    shortGapOwed = true;
+  }
+
+  /** Notes that the owner is slow, so that no lane is to blame for turning bids away. */
+  void strained() {
+    strainedAt = clock.now();
+  }
+
   /** Call on each turn. It costs a look at every lane, so it does that only when it may matter. */
   void drive(Owner owner) {
     long now = clock.now();
     if (!isWaiting()) {
       unreachable = false;
-      lastGapAt = now;
+      shortGapOwed = false;
+      idleAt = now;
       return;
     }
     boolean urgent = isUrgent();
     long period =
         !urgent ? REVIEW_MILLIS : roll.changes() == reviewedChanges ? Replicas.TICK_MILLIS : 1;
-    if (!gapInFlight && now >= reviewedAt + period) {
+    if (!gapInFlight && (shortGapOwed || now >= reviewedAt + period)) {
       reviewedAt = now;
       reviewedChanges = roll.changes();
       review(owner, now, urgent);
@@ -113,142 +144,132 @@ final class Hearing {
 
   private void review(Owner owner, long now, boolean urgent) {
     heard = Math.max(heard, auction.movedThrough());
-    ownerFullAt = owner.isFull() ? now : ownerFullAt;
-    if (isCutOff()) {
-      // Nobody can see a lot, so the whole gap is logged once, when it is over.
-      unreachable = true;
-      return;
-    }
-    if (unreachable) {
-      giveBack(owner, heard, true);
-      return;
-    }
-    if (roll.isGathering()) {
-      return;
-    }
+    strainedAt = owner.isFull() ? now : strainedAt;
     var survey = new Survey(owner.shard(), now, urgent);
     roll.lanes().forEach(survey::add);
-    if (survey.turningAway > 0 && isOwed(survey, now)) {
-      if (isPieceDue(now)) {
-        giveBack(owner, runSince, true);
-      }
+    if (survey.serving == 0 || !roll.hasHeardWithin(WAIT_MILLIS)) {
+      // No bidder can count on a way in, so the whole gap is logged once, when it is over.
+      unreachable = true;
+      shortGapOwed = false;
+    } else if (unreachable) {
+      giveBack(owner, heard);
+    } else if (!survey.turningAway.isEmpty()) {
+      giveBackAPiece(owner, survey, now);
+    } else if (shortGapOwed || (survey.anyIsLost && roll.hasHeardWithin(QUIET_MILLIS))) {
+      giveBack(owner, JUST_NOW);
+    } else if (!roll.isGathering()) {
+      heard = Math.max(heard, Math.min(survey.through, now) + SLACK_MILLIS);
+    }
+  }
+
+  /** Gives time back for bids that have been turned away, unless it has only just done so. */
+  private void giveBackAPiece(Owner owner, Survey survey, long now) {
+    if (now < runUntil + PIECE_MILLIS) {
       return;
     }
-    long answered = Math.min(survey.through, now);
-    heard = Math.max(heard, Math.min(answered, survey.locating) + SLACK_MILLIS);
-    // Any bidder can name a sale that is slow to locate, so that delays a close but is no gap.
-    if (now - Math.max(answered, lastGapAt) >= WAIT_MILLIS && roll.hasHeardWithin(QUIET_MILLIS)) {
-      // However long this goes on, it counts as short gaps, of which a lot has only three.
-      giveBack(owner, Long.MAX_VALUE, false);
-    }
-  }
-
-  private boolean isCutOff() {
-    return !roll.hasHeardWithin(WAIT_MILLIS)
-        && !roll.hasWaitedLongEnough()
-        && (unreachable || roll.expectsGateways() || roll.hasNeverHeard());
-  }
-
-  /** Whether the bids that have been turned away call for a gap. Notes when that began. */
-  private boolean isOwed(Survey survey, long now) {
     if (survey.turnedAwayAt > runUntil + RUNS_ON_MILLIS) {
       runSince = heard;
     }
     if (survey.turnedAwayAt > runUntil + FORGIVEN_MILLIS) {
       piecesForFewLanes = 0;
     }
-    boolean fewLanes = 2 * survey.turningAway <= survey.lanes && ownerFullAt < now - FULL_MILLIS;
-    if (fewLanes && piecesForFewLanes == MAX_PIECES_FOR_FEW_LANES) {
-      runUntil = Math.max(runUntil, survey.turnedAwayAt);
-      return false;
+    boolean fewLanes = 2 * survey.sound >= survey.lanes && strainedAt < now - STRAINED_MILLIS;
+    if (fewLanes && ++piecesForFewLanes >= PIECES_FOR_FEW_LANES) {
+      survey.turningAway.forEach(Roll.Lane::standDown);
     }
-    piecesForFewLanes += fewLanes && isPieceDue(now) ? 1 : 0;
-    return true;
+    giveBack(owner, runSince);
   }
 
-  private boolean isPieceDue(long now) {
-    return now >= runUntil + PIECE_MILLIS;
-  }
-
-  private void giveBack(Owner owner, long since, boolean unlimited) {
+  private void giveBack(Owner owner, long since) {
     gapInFlight = true;
+    shortGapOwed = false;
     owner.enqueue(
-        AuctionMachine.gap(heard, since, unlimited),
+        AuctionMachine.gap(heard, since, true),
         (status, _) -> {
           if (status == Status.OK) {
             gapInFlight = false;
-            lastGapAt = auction.lastStamp();
-            if (unlimited) {
+            heard = Math.max(heard, auction.lastStamp());
+            if (since != JUST_NOW) {
               unreachable = false;
               runSince = since;
-              runUntil = lastGapAt;
-              heard = Math.max(heard, lastGapAt);
+              runUntil = auction.lastStamp();
             }
           }
         });
   }
 
-  /** What the lanes that are still waited for say of this shard. */
+  /** What the lanes that still count say of this shard. */
   private final class Survey {
     private final int shard;
     private final long now;
     private final long toShardTime;
     private final long wanted;
-    private final boolean anyIsPrompt;
 
+    /** Up to this time, no lot can have closed on a lane that was then silent. */
+    private final long madeGood = Math.max(idleAt, auction.movedThrough());
+
+    final List<Roll.Lane> turningAway = new ArrayList<>();
     long through = Long.MAX_VALUE;
-    long locating = Long.MAX_VALUE;
     long turnedAwayAt = Long.MIN_VALUE;
-    int turningAway;
+    boolean anyIsLost;
     int lanes;
+
+    /** The lanes that take new clients, and those of them that turn no bids away. */
+    int serving;
+
+    int sound;
 
     Survey(int shard, long now, boolean urgent) {
       this.shard = shard;
       this.now = now;
       toShardTime = now - loop.millis();
       wanted = urgent ? auction.nextDeadline() - SLACK_MILLIS : Long.MIN_VALUE;
-      long lately = loop.millis() - WAIT_MILLIS;
-      anyIsPrompt =
-          roll.lanes().stream()
-              .anyMatch(l -> l.watermark != null && l.watermark.getBeat() > lately);
     }
 
     void add(Roll.Lane lane) {
       Watermark mark = lane.watermark;
       long heardAt = lane.heardAt + toShardTime;
+      boolean lost = now - heardAt >= WAIT_MILLIS;
       // A gap that ended as the lane fell silent gave its bidders no time to go elsewhere.
-      if (mark == null
-          || (now - heardAt >= WAIT_MILLIS && lastGapAt - heardAt >= QUIET_MILLIS * 2)) {
+      if (mark == null || (lost && madeGood >= heardAt + QUIET_MILLIS * 2)) {
         return;
       }
       long answered =
           mark.getBeat() > ownedAt ? mark.getBeat() + toShardTime : heard - SLACK_MILLIS;
-      if (now - Math.max(mark.getBeat(), ownedAt) - toShardTime >= HOPELESS_MILLIS && anyIsPrompt) {
-        return;
+      if (mark.hasLocating()) {
+        answered = Math.min(answered, mark.getLocating() + toShardTime);
       }
+      boolean turnsAway = false;
       for (Watermark.Shard own : mark.getShardsList()) {
         if (own.getShard() == shard) {
           answered = own.hasOldest() ? Math.min(answered, own.getOldest() + toShardTime) : answered;
-          if (own.hasTurnedAwayAt()) {
-            turnedAway(own.getTurnedAwayAt() + toShardTime);
-          }
+          turnsAway = own.hasTurnedAwayAt() && isOwed(own.getTurnedAwayAt() + toShardTime);
         }
       }
-      lanes++;
-      through = Math.min(through, answered);
-      if (mark.hasLocating()) {
-        locating = Math.min(locating, mark.getLocating() + toShardTime);
+      for (Watermark.Sale sale : mark.getSalesList()) {
+        if (auction.view(sale.getSale(), "") != null) {
+          turnsAway |= isOwed(sale.getTurnedAwayAt() + toShardTime);
+        }
       }
-      if (answered < wanted || (mark.hasLocating() && mark.getLocating() + toShardTime < wanted)) {
+      boolean serves = !mark.getLeaving() && !mark.getStopping();
+      lanes++;
+      serving += serves ? 1 : 0;
+      sound += serves && !turnsAway ? 1 : 0;
+      anyIsLost |= lost;
+      through = Math.min(through, answered);
+      if (turnsAway) {
+        turningAway.add(lane);
+      }
+      if (answered < wanted) {
         publisher.ask(lane);
       }
     }
 
-    private void turnedAway(long at) {
-      if (at > Math.max(runUntil, auction.movedThrough()) && at + RUNS_ON_MILLIS > heard) {
-        turningAway++;
-        turnedAwayAt = Math.max(turnedAwayAt, at);
-      }
+    /** Whether a bid that was turned away at this time calls for a gap. Notes it if so. */
+    private boolean isOwed(long at) {
+      boolean owed = at > Math.max(runUntil, auction.movedThrough()) && at + RUNS_ON_MILLIS > heard;
+      turnedAwayAt = owed ? Math.max(turnedAwayAt, at) : turnedAwayAt;
+      return owed;
     }
   }
 }

@@ -1,5 +1,6 @@
 package gavel.ledger;
 
+import java.util.stream.LongStream;
 import gavel.auction.Cache;
 import gavel.consensus.Raft;
 import gavel.directory.Agent;
@@ -51,6 +52,7 @@ public final class LedgerNode implements Link.Listener {
   private final GatewayRequests requests;
   private final LargeEntries largeEntries;
   private final Exports exports;
+  private final Relays relays;
   private final Agent agent;
   private final Vetting vetting;
 
@@ -109,6 +111,7 @@ public final class LedgerNode implements Link.Listener {
     requests = new GatewayRequests(replicas, peers, publisher.roll());
     largeEntries = new LargeEntries(name, replicas, peers);
     exports = new Exports(replicas, settings.snapshotChunkBytes());
+    relays = new Relays(loop, peers, this);
     var host = new DirectoryHost(replicas, peers);
     agent = new Agent(loop, random, settings.place(), spaces.open(Spaces.LOCAL), host);
     agent.setFormat(format);
@@ -116,11 +119,14 @@ public final class LedgerNode implements Link.Listener {
     vetting = new Vetting(name, new Lives(name, loop, random, journal, recovered), agent);
     replicas.start(this::ticked);
     loop.every(PULSE_MILLIS, this::pulse);
+    publisher.name(agent.nodes());
+    loop.every(BEAT_MILLIS, () -> publisher.name(agent.nodes()));
     loop.every(BEAT_MILLIS, publisher::announce);
     loop.every(Pace.PERIOD_MILLIS, publisher::reviewPace);
     loop.every(HOUSEKEEPING_MILLIS, spaces::makeDurableIfWorthwhile);
     loop.every(HOUSEKEEPING_MILLIS, peers::closeIdle);
-    loop.every(HOUSEKEEPING_MILLIS, this::reviewRoll);
+    loop.every(HOUSEKEEPING_MILLIS, publisher.roll()::tidy);
+    loop.every(HOUSEKEEPING_MILLIS, relays::closeSilent);
   }
 
   /** This node's part in the control plane. */
@@ -203,6 +209,8 @@ public final class LedgerNode implements Link.Listener {
       requests.handle(gateway, message.getUnwatch());
     } else if (gateway != null && message.hasWatermark()) {
       requests.handle(gateway, message.getWatermark());
+    } else if (message.hasRelayed() && link.peerRole() != Link.Role.TOOL) {
+      relays.carried(link, message);
     } else if (message.hasLocate()) {
       agent.locate(link, message.getLocate());
     } else if (link.peerRole() == Link.Role.TOOL && message.getControl().getAsk().hasExport()) {
@@ -318,16 +326,6 @@ public final class LedgerNode implements Link.Listener {
     return fellows;
   }
 
-  /** Gateways keep links to their seeds, which are the directory's nodes or their fellows. */
-  private void reviewRoll() {
-    publisher.roll().tidy();
-    Replica directory = replicas.get(Shards.DIRECTORY);
-    if (directory != null && !directory.raft().removed() && !peers.anyHearsGateways()) {
-      publisher.roll().noneAnywhere();
-    }
-  }
-
-  /** For a node that may be no fellow, and must hear which of its own lives is the newest. */
   private Message pulseMessage(String to) {
     Set<String> others = fellows();
     others.add(to);
@@ -350,10 +348,10 @@ public final class LedgerNode implements Link.Listener {
 
   private Beat.Builder beat() {
     Beat.Builder beat = Beat.newBuilder().setNode(name);
-    long time = 0;
+    var times = LongStream.builder();
     for (Replica replica : replicas.all()) {
       if (replica.clock().isSet()) {
-        time = Math.max(time, replica.clock().now());
+        times.add(replica.clock().now());
       }
       Owner owner = replica.owner();
       if (owner != null) {
@@ -366,6 +364,8 @@ public final class LedgerNode implements Link.Listener {
                 .addAllReplicas(voters.stream().map(peers::node).toList()));
       }
     }
-    return beat.setTime(time == 0 ? loop.wallMillis() : time);
+    // The median, so that one shard whose clocks are wrong does not speak for the node.
+    long[] sorted = times.build().sorted().toArray();
+    return beat.setTime(sorted.length == 0 ? loop.wallMillis() : sorted[sorted.length / 2]);
   }
 }

@@ -29,7 +29,7 @@ final class Owner {
   /** The most by which a command's stamp follows its arrival, outages apart. */
   private static final long STAMP_SLACK_MILLIS = 20;
 
-  private record Proposal(long index, List<Backlog.Waiting> commands, boolean endsBatch) {}
+  private record Proposal(long index, List<Backlog.Waiting> commands, boolean endsBatch, long at) {}
 
   private final Replica replica;
   private final Raft raft;
@@ -42,6 +42,7 @@ final class Owner {
   private final @Nullable Settler settler;
   private final @Nullable Hearing hearing;
   private final @Nullable Undecided undecided;
+  private final @Nullable SlowNews slowNews;
   private long lastStamp;
   private long lastHeard;
   private int batchesInFlight;
@@ -63,7 +64,8 @@ final class Owner {
     waiting = new Backlog(services.loop(), services.queueRoom());
     if (state.machine() instanceof AuctionMachine auction) {
       hearing = new Hearing(auction, replica, services);
-      undecided = new Undecided(auction, services.loop());
+      undecided = new Undecided(auction, hearing, waiting, replica.clock(), services.loop());
+      slowNews = new SlowNews(hearing, replica.clock());
       closer = new Closer(auction, hearing, replica, services.loop());
       settler = new Settler(auction, replica, services);
       replica.watches().serve(auction, token, settler::created);
@@ -75,6 +77,7 @@ final class Owner {
     } else {
       hearing = null;
       undecided = null;
+      slowNews = null;
       closer = null;
       settler = null;
       established = true;
@@ -227,7 +230,7 @@ final class Owner {
             Math.clamp(lastStamp - toShardTime - command.readAt(), 0, Integer.MAX_VALUE));
       }
       long index = raft.propose(entry.build().toByteString());
-      inFlight.add(new Proposal(index, batch.subList(first, next), next == batch.size()));
+      inFlight.add(new Proposal(index, batch.subList(first, next), next == batch.size(), now - toShardTime));
     } while (next < batch.size());
   }
 
@@ -242,8 +245,9 @@ final class Owner {
       batchesInFlight--;
     }
     services.allowance().giveBack(oldest.commands().size());
-    if (undecided != null) {
-      undecided.release(waiting);
+    if (undecided != null && slowNews != null) {
+      slowNews.applied(oldest.commands(), results, oldest.at(), services.loop().millis());
+      undecided.release();
     }
     for (int i = 0; i < results.size(); i++) {
       Backlog.Waiting command = oldest.commands().get(i);

@@ -151,12 +151,6 @@ final class Peers {
         .anyMatch(peer -> now - peer.pulseAt >= fromMillis && now - peer.pulseAt < toMillis);
   }
 
-  boolean anyHearsGateways() {
-    return peers.keySet().stream()
-        .map(this::lastPulse)
-        .anyMatch(pulse -> pulse != null && pulse.getHearsGateways());
-  }
-
   /** What a node last said of itself, or null if there is no link to it. */
   @Nullable Pulse lastPulse(String name) {
     Peer peer = peers.get(name);

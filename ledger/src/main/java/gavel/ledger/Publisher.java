@@ -1,5 +1,7 @@
 package gavel.ledger;
 
+import gavel.protocol.wire.Node;
+import gavel.protocol.wire.Roster;
 import gavel.ledger.Watches.Watch;
 import gavel.ports.Link;
 import gavel.ports.Loop;
@@ -98,6 +100,7 @@ final class Publisher {
 
   private boolean running;
   private @Nullable Message question;
+  private Message roster = Message.getDefaultInstance();
 
   Publisher(Loop loop, Supplier<Beat.Builder> beat) {
     this.loop = loop;
@@ -108,7 +111,16 @@ final class Publisher {
 
   void opened(Link link) {
     gateways.put(link, new Gateway(link));
+    link.send(roster);
     link.send(beat());
+  }
+
+  /** Tells gateways of any change in the cluster's nodes, to all of which they must link. */
+  void name(List<Node> nodes) {
+    if (!nodes.equals(roster.getRoster().getNodesList())) {
+      roster = Message.newBuilder().setRoster(Roster.newBuilder().addAllNodes(nodes)).build();
+      gateways.keySet().forEach(link -> link.send(roster));
+    }
   }
 
   void closed(Link link) {
@@ -135,6 +147,7 @@ final class Publisher {
     }
     Message message = beat();
     for (Gateway gateway : gateways.values()) {
+      gateway.lane.echo();
       gateway.link.send(message);
       if (gateway.gapMicros > 0) {
         // It carries the time.

@@ -1,75 +1,137 @@
 package gavel.ledger;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.auction.AuctionMachine;
 import gavel.ports.Loop;
+import gavel.protocol.auction.Command;
+import gavel.protocol.auction.LotView;
 import gavel.protocol.wire.Reply.Status;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 
 /**
- * Bids that came after an end which may yet move. They are logged again once that is known, or else
- * told to try again. That must come from here: a gateway that gave up on a bid would report it as
- * turned away, and so a late bid could move the end.
+ * Commands that came after an end which may yet move. They are logged again once that is known, or
+ * else told to try again. That must come from here: a gateway that gave up on a bid would report it
+ * as turned away, and so a late bid could move the end.
  */
 final class Undecided {
-  private static final int MAX_BIDS = 50_000;
+  private static final int MAX_HELD = 50_000;
 
   /** Longer than an owner waits for a lost gateway, and shorter than a gateway waits for a bid. */
   private static final long LONGEST_MILLIS = 1800;
 
-  private record Held(Backlog.Waiting bid, ByteString tryAgain) {
-    void giveUp() {
-      bid.answer().give(Status.OK, tryAgain);
+  /**
+   * The answer to a bid whose lane could only date it within a span.
+   *
+   * @param from the start of that span, on the loop's clock
+   */
+  record Vague(Answer answer, long from) implements Answer {
+    @Override
+    public void give(Status status, ByteString result) {
+      answer.give(status, result);
     }
   }
 
+  private record Held(Backlog.Waiting waiting, ByteString tryAgain) {}
+
   private final AuctionMachine auction;
+  private final Hearing hearing;
+  private final Backlog backlog;
+  private final ShardClock clock;
   private final Loop loop;
   private final List<Held> held = new ArrayList<>();
   private long until;
   private long gaps;
   private long expiredAt;
 
-  Undecided(AuctionMachine auction, Loop loop) {
+  Undecided(AuctionMachine auction, Hearing hearing, Backlog backlog, ShardClock clock, Loop loop) {
     this.auction = auction;
+    this.hearing = hearing;
+    this.backlog = backlog;
+    this.clock = clock;
     this.loop = loop;
     expiredAt = loop.millis();
   }
 
-  void add(Backlog.Waiting bid, ByteString result) {
+  void add(Backlog.Waiting command, ByteString result) {
     if (held.isEmpty()) {
       until = Math.max(auction.nextDeadline(), auction.heard() + 1);
       gaps = auction.gaps();
     }
-    if (held.size() < MAX_BIDS) {
-      held.add(new Held(bid, result));
+    if (command.answer() instanceof Vague vague && endsAfter(command, vague.from())) {
+      // Nobody can know whether it was in time, so it is neither refused nor let win unanswered.
+      hearing.oweShortGap();
+    }
+    if (held.size() < MAX_HELD) {
+      held.add(new Held(command, result));
     } else {
-      new Held(bid, result).giveUp();
+      giveUp(new Held(command, result));
     }
   }
 
-  /** Queues the bids again if an end has become final, or time has been given back. */
-  void release(Backlog backlog) {
+  /** Queues the commands again if an end has become final, or time has been given back. */
+  void release() {
     if (!held.isEmpty() && (auction.heard() >= until || auction.gaps() != gaps)) {
-      held.forEach(each -> backlog.offer(each.bid.command(), each.bid.readAt(), each.bid.answer()));
+      held.forEach(this::requeue);
       held.clear();
     }
   }
 
-  /** Call on each turn. */
+  /**
+   * Call on each turn. A gap's 2 s run from its stamp, so a retry could miss them while it commits.
+   * Commands then wait on, and one that outlasts its gateway's patience earns another gap.
+   */
   void expire() {
     long now = loop.millis();
-    if (!held.isEmpty() && now - expiredAt >= Replicas.TICK_MILLIS) {
+    if (!held.isEmpty() && now - expiredAt >= Replicas.TICK_MILLIS && !hearing.isGivingBack()) {
       expiredAt = now;
-      Predicate<Held> isOld = each -> now - each.bid.readAt() >= LONGEST_MILLIS;
-      held.stream().filter(isOld).forEach(Held::giveUp);
+      Predicate<Held> isOld = each -> now - each.waiting.readAt() >= LONGEST_MILLIS;
+      held.stream().filter(isOld).forEach(this::giveUp);
       held.removeIf(isOld);
     }
   }
 
   void abandon() {
-    held.forEach(each -> each.bid.answer().fail(Status.NOT_OWNER));
+    held.forEach(each -> each.waiting.answer().fail(Status.NOT_OWNER));
+  }
+
+  private void giveUp(Held each) {
+    if (isNowInTime(each)) {
+      requeue(each);
+    } else {
+      each.waiting.answer().give(Status.OK, each.tryAgain);
+    }
+  }
+
+  private void requeue(Held each) {
+    Answer answer = each.waiting.answer();
+    backlog.offer(
+        each.waiting.command(),
+        each.waiting.readAt(),
+        (status, result) -> {
+          if (status == Status.OVERLOADED && !isNowInTime(each)) {
+            answer.give(Status.OK, each.tryAgain);
+          } else {
+            answer.give(status, result);
+          }
+        });
+  }
+
+  private boolean isNowInTime(Held each) {
+    return endsAfter(each.waiting, each.waiting.readAt());
+  }
+
+  /** Whether it is a bid whose lot ends after this time on the loop's clock. */
+  private boolean endsAfter(Backlog.Waiting waiting, long time) {
+    try {
+      Command command = Command.parseFrom(waiting.command());
+      ByteString view =
+          command.hasBid() ? auction.view(command.getSale(), command.getBid().getLot()) : null;
+      return view != null && LotView.parseFrom(view).getEndsAt() > time + clock.now() - loop.millis();
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("an applied command or its lot cannot be decoded", e);
+    }
   }
 }

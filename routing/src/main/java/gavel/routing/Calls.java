@@ -179,8 +179,12 @@ final class Calls implements Locator.Listener {
     locator.tick();
   }
 
-  private static long patience(Call call, long now, long turn) {
+  private long patience(Call call, long now, long turn) {
     Shard shard = call.shard;
+    if (call.isBid && shard == null && call.madeAt - ledgers.heardAt() >= OUTAGE_MILLIS) {
+      // No owner is waiting for this lane, so its bidder should soon try another.
+      return OUTAGE_PATIENCE_MILLIS;
+    }
     if (call.kind != Call.Kind.COMMAND || shard == null || shard.owner != null) {
       return PATIENCE_MILLIS;
     }

@@ -46,6 +46,7 @@ final class Ledgers {
   private final Map<String, Ledger> byAddress = new LinkedHashMap<>();
   private final Map<Long, RelayedLink> relayed = new LinkedHashMap<>();
   private long lastRelayed;
+  private long heardAt;
   private int turn;
 
   Ledgers(
@@ -57,6 +58,7 @@ final class Ledgers {
       Consumer<Link> onClosed) {
     this.loop = loop;
     this.network = network;
+    heardAt = loop.millis();
     // Other lanes' numbers lie far off.
     lastRelayed = Long.reverse(lane) ^ lane;
     this.seeds = List.copyOf(seeds);
@@ -118,6 +120,11 @@ final class Ledgers {
         ledger.relay();
       }
     }
+  }
+
+  /** When any node last spoke, or else when this lane began. */
+  long heardAt() {
+    return heardAt;
   }
 
   boolean isLinking() {
@@ -243,6 +250,7 @@ final class Ledgers {
         adopt(from);
       }
       long now = loop.millis();
+      heardAt = now;
       closeDetour();
       relayDueAt = now + RELAY_MILLIS;
       // A link that is relayed gives way to a direct one as soon as that can be had.

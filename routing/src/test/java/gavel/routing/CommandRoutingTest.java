@@ -431,6 +431,15 @@ class CommandRoutingTest extends RouterFixture {
     assertThat(heard).containsExactly("NO_QUORUM");
   }
 
+  @Test
+  void aLaneThatReachesNoLedgerRefusesBidsPromptly() {
+    Stream.of(a, b, c).forEach(node -> node.silent = true);
+    cluster.pass(Calls.OUTAGE_MILLIS);
+    router.bid("sale", BID, this::hear);
+    cluster.pass(300);
+    assertThat(heard).containsExactly("NO_QUORUM");
+  }
+
   private void bid() {
     router.command("sale", BID, this::hear);
   }

@@ -26,7 +26,6 @@ final class Cluster {
     this.scenario = scenario;
     this.evidence = evidence;
     network = new SimNetwork(world, scenario.calm());
-    network.ownsLots = this::ownsLots;
     receiver = new Receiver(world, evidence);
     for (String name : scenario.ledgers()) {
       Machine machine = new Machine(network, receiver, evidence, scenario, name);
@@ -42,13 +41,6 @@ final class Cluster {
   Gateway newGateway(String name) {
     int seeds = network.world.between(scenario.oneBadMachine() ? 2 : 1, scenario.replicas());
     return new Gateway(network, evidence, name, scenario.ledgers().subList(0, seeds));
-  }
-
-  private boolean ownsLots(SimProcess ledger) {
-    return machines.stream()
-        .filter(machine -> machine.name.equals(ledger.name))
-        .flatMap(machine -> replicasOn(machine).stream())
-        .anyMatch(replica -> replica.getOwner() && replica.getOpenLots() > 0);
   }
 
   static List<ReplicaStatus> replicasOn(Machine machine) {

@@ -27,7 +27,10 @@ final class Gateway {
   private final Router router;
   private final Map<Lot, Screen> screens = new LinkedHashMap<>();
   private long troubledAt;
-  private boolean hasBeenReady;
+  private boolean hasLinked;
+
+  /** When it last took a request before it had reached any ledger node, and so was known to none. */
+  private long unknownAt;
 
   Gateway(SimNetwork network, Evidence evidence, String name, List<String> seeds) {
     this.world = network.world;
@@ -42,11 +45,8 @@ final class Gateway {
 
   /** Makes one request. A client whose gateway has died or frozen cannot know what became of it. */
   <T> void request(BiConsumer<Router, Consumer<Outcome<T>>> request, Consumer<Outcome<T>> done) {
-    hasBeenReady |= router.isConnected();
-    if (!hasBeenReady) {
-      // Its seeds are out of reach, so no owner knows of it, and a balancer would not use it.
-      troubledAt = world.time();
-    }
+    hasLinked |= router.isConnected();
+    unknownAt = hasLinked ? unknownAt : world.time();
     var exchange =
         new Object() {
           final int pausesBefore = process.isRunning() ? process.pauses() : -1;
@@ -77,6 +77,11 @@ final class Gateway {
         });
   }
 
+  /** Calls the router, for something that has no answer. */
+  void tell(Consumer<Router> notice) {
+    process.execute(() -> notice.accept(router));
+  }
+
   /** An owner's "try again" for an undecided bid is a 503 like any other. */
   private static <T> Outcome<T> asClientsSeeIt(Outcome<T> outcome) {
     return outcome instanceof Outcome.Done<T>(ByteString bytes) && AuctionMachine.isUndecided(bytes)
@@ -90,6 +95,7 @@ final class Gateway {
    */
   boolean hasWorkedSince(long time) {
     return process.isRunning()
+        && unknownAt < time
         && Math.max(troubledAt, network.singledOutAt(process.name)) < time - SETTLING_MILLIS;
   }
 

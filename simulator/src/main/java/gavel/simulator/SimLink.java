@@ -84,7 +84,12 @@ final class SimLink implements Link {
         return;
       }
     }
-    transmit(arrival);
+    long slowed = network.slowedNanos(process.name, peer());
+    if (slowed > 0) {
+      world.afterNanos(slowed, () -> transmit(arrival));
+    } else {
+      transmit(arrival);
+    }
   }
 
   @Override
@@ -194,9 +199,6 @@ final class SimLink implements Link {
                       peer(),
                       process.name,
                       TextFormat.printer().emittingSingleLine(true).printToString(message)));
-      if (peerRole() == Role.GATEWAY) {
-        network.heard(process, peer());
-      }
       listener.received(this, message);
     }
   }

@@ -6,17 +6,11 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Connects processes, and holds the conditions that every link obeys. */
 final class SimNetwork {
   private static final long DIAL_TIMEOUT_MILLIS = 1000;
-
-  /**
-   * A gateway that an owner has not heard for this long, while it heard another, is not working.
-   */
-  private static final long LOST_MILLIS = 1500;
 
   /**
    * What happens to messages.
@@ -30,16 +24,12 @@ final class SimNetwork {
   /** Nothing passes from any of one list to any of the other. */
   record Cut(List<String> from, List<String> to) {}
 
-  /** A time in which a node has heard a gateway without a long silence. */
-  private record Hearing(long since, long last) {}
-
   final World world;
   Weather weather;
-  Predicate<SimProcess> ownsLots = _ -> false;
 
   private final Map<String, SimProcess> processes = new LinkedHashMap<>();
   private final List<Cut> cuts = new ArrayList<>();
-  private final Map<SimProcess, Map<String, Hearing>> hearings = new HashMap<>();
+  private final Map<List<String>, Long> slowed = new HashMap<>();
   private final Map<String, Long> singledOutUntil = new HashMap<>();
 
   SimNetwork(World world, Weather weather) {
@@ -61,21 +51,6 @@ final class SimNetwork {
         .forEach(name -> singledOutUntil.put(name, world.time()));
     cuts.remove(cut);
     processes.values().forEach(process -> process.links.forEach(SimLink::retransmit));
-  }
-
-  /** Notes a gateway's message, and with it any gateway whose own link to that node has failed. */
-  void heard(SimProcess ledger, String gateway) {
-    long now = world.time();
-    Map<String, Hearing> gateways = hearings.computeIfAbsent(ledger, _ -> new LinkedHashMap<>());
-    Hearing before = gateways.get(gateway);
-    long since = before != null && now - before.last() < LOST_MILLIS ? before.since() : now;
-    gateways.put(gateway, new Hearing(since, now));
-    gateways.forEach(
-        (other, hearing) -> {
-          if (now - Math.max(since, hearing.last()) >= LOST_MILLIS && ownsLots.test(ledger)) {
-            singledOutUntil.put(other, now);
-          }
-        });
   }
 
   /** When a gateway was last cut off from a node that some other gateway could reach. */
@@ -109,6 +84,15 @@ final class SimNetwork {
     return !old.equals(processes.get(old.name))
         && passes(asker.name, old.name)
         && passes(old.name, asker.name);
+  }
+
+  /** From now on, adds this to the time that messages take in one direction. */
+  void slow(String from, String to, long millis) {
+    slowed.put(List.of(from, to), millis * World.MILLI);
+  }
+
+  long slowedNanos(String from, String to) {
+    return slowed.isEmpty() ? 0 : slowed.getOrDefault(List.of(from, to), 0L);
   }
 
   long delayNanos() {

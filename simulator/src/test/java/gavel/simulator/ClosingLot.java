@@ -38,7 +38,11 @@ abstract class ClosingLot {
   }
 
   void cutGateways(List<String> ledgers, long from, long until) {
-    List<String> gateways = cluster.gateways.stream().map(each -> each.process.name).toList();
+    cut(cluster.gateways, ledgers, from, until);
+  }
+
+  void cut(List<Gateway> which, List<String> ledgers, long from, long until) {
+    List<String> gateways = which.stream().map(each -> each.process.name).toList();
     var cuts =
         List.of(new SimNetwork.Cut(ledgers, gateways), new SimNetwork.Cut(gateways, ledgers));
     at(from, () -> cuts.forEach(cluster.network::cut));
@@ -96,24 +100,36 @@ abstract class ClosingLot {
             });
   }
 
-  /** Links a lane to the owner that says, for each beat, whatever it is told to. */
+  /**
+   * Links a lane to the owner that says, for each beat, whatever it is told to. For a minute after
+   * it is asked to stand down it has no clients, and so no bids to report.
+   */
   void addLane(UnaryOperator<Watermark.Builder> report) {
     new SimProcess(world, cluster.network, "odd", Link.Role.GATEWAY, () -> 0)
         .dial(
             owner().name,
             new Link.Listener() {
+              private long awayUntil;
+
               @Override
               public void opened(Link link) {}
 
               @Override
               public void received(Link link, Message message) {
+                if (message.getStandDown() && world.time() >= awayUntil) {
+                  awayUntil = world.time() + 60_000;
+                }
+                if (!message.hasBeat()) {
+                  return;
+                }
                 long clock = message.getBeat().getClock();
                 var mark = Watermark.newBuilder().setBeat(clock);
                 message
                     .getBeat()
                     .getOwnedList()
                     .forEach(o -> mark.addShardsBuilder().setShard(o.getShard()));
-                link.send(Message.newBuilder().setWatermark(report.apply(mark)).build());
+                var said = world.time() < awayUntil ? mark.setLeaving(true) : report.apply(mark);
+                link.send(Message.newBuilder().setWatermark(said).build());
               }
 
               @Override

@@ -25,7 +25,7 @@ class InTimeEdgesTest extends ClosingLot {
   void aHandOverDoesNotForgetThatGatewaysCouldNotReachTheOwner() {
     open(0);
     String owner = owner().name;
-    cutGateways(List.of(owner), -5000, 50_000);
+    cutGateways(ledgers(), -5000, 3000);
     at(1000, () -> drain(owner));
 
     assertThat(closed().getView().getEndsAt() - end).isGreaterThan(5000);
@@ -35,7 +35,7 @@ class InTimeEdgesTest extends ClosingLot {
   void aFailoverDoesNotForgetThatGatewaysCouldNotReachTheOwner() {
     open(0);
     Machine owner = owner();
-    cutGateways(List.of(owner.name), -12_000, 50_000);
+    cutGateways(ledgers(), -12_000, 0);
     at(-500, () -> owner.stop(true));
 
     assertThat(closed().getView().getEndsAt() - end).isGreaterThan(11_000);
@@ -45,7 +45,7 @@ class InTimeEdgesTest extends ClosingLot {
   void aBidThatWasTurnedAwayIsInTimeAfterTheUnreachableOwnerHandsOver() {
     open(0);
     String owner = owner().name;
-    cutGateways(List.of(owner), -5000, 50_000);
+    cutGateways(ledgers(), -5000, 14_000);
     ByteString bid = command(LOT.id(), 100).toByteString();
     List<Outcome<ByteString>> first = new ArrayList<>();
     List<Result> retried = new ArrayList<>();
@@ -87,7 +87,7 @@ class InTimeEdgesTest extends ClosingLot {
     open(0);
     Machine owner = owner();
     List<Machine> others = cluster.machines.stream().filter(each -> !each.equals(owner)).toList();
-    cutGateways(others.stream().map(each -> each.name).toList(), -12_000, 4000);
+    cutGateways(ledgers(), -12_000, 4000);
     for (int i = 0; i < others.size(); i++) {
       Machine other = others.get(i);
       at(-11_000 + 2000L * i, () -> other.stop(true));
@@ -140,6 +140,21 @@ class InTimeEdgesTest extends ClosingLot {
     at(-520, () -> cluster.network.cut(cut));
     at(700, () -> cluster.network.mend(cut));
     List<Result> inTime = bidAt(-500, 2);
+
+    closed();
+    assertThat(inTime).singleElement().matches(Result::hasReceipt);
+  }
+
+  @Test
+  void aGatewayIsWaitedForBeforeItHasAskedForTheSale() {
+    open(0);
+    Machine owner = owner();
+    List<String> seeds = ledgers().stream().filter(name -> !name.equals(owner.name)).toList();
+    cluster.gateways.add(gateway("gateway-3", seeds));
+    SimProcess process = Objects.requireNonNull(owner.running()).process();
+    at(-270, process::pause);
+    at(20, process::resume);
+    List<Result> inTime = bidAt(-250, 2);
 
     closed();
     assertThat(inTime).singleElement().matches(Result::hasReceipt);

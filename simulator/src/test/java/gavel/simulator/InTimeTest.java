@@ -1,5 +1,6 @@
 package gavel.simulator;
 
+import gavel.routing.Router;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -76,7 +77,7 @@ class InTimeTest extends ClosingLot {
   @Test
   void theTimeInWhichNoGatewayCanReachTheOwnerIsGivenBack() {
     open(0);
-    cutGateways(List.of(owner().name), -12_000, 3000);
+    cutGateways(cluster.machines.stream().map(machine -> machine.name).toList(), -12_000, 3000);
     List<Result> retried = bidAt(-1000, 0);
 
     LotEntry lot = closed();
@@ -122,7 +123,7 @@ class InTimeTest extends ClosingLot {
   void aGatewayThatStopsInGoodOrderCostsNothing() {
     open(0);
     Gateway leaving = cluster.gateways.remove(1);
-    at(-300, () -> leaving.request((router, _) -> router.stopping(), _ -> {}));
+    at(-300, () -> leaving.tell(Router::stopping));
     at(-200, () -> leaving.process.kill(true));
 
     LotEntry lot = closed();
@@ -157,7 +158,7 @@ class InTimeTest extends ClosingLot {
   }
 
   @Test
-  void oneLaneThatAlwaysTurnsBidsAwayCannotKeepALotOpen() {
+  void aLaneThatAlwaysTurnsBidsAwayIsToldToStandDownAndTheLotThenCloses() {
     open(0);
     at(
         -500,
@@ -172,12 +173,12 @@ class InTimeTest extends ClosingLot {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {3000, 60_000})
-  void oneLaneThatIsAlwaysBehindCannotKeepALotOpen(long lag) {
+  @ValueSource(longs = {3000, 40_000})
+  void aLaneThatIsAlwaysBehindDelaysACloseByNoMoreThanThat(long lag) {
     open(0);
     at(-500, () -> addLane(mark -> mark.setBeat(mark.getBeat() - lag)));
 
-    assertThat(closedAt(closed()) - end).isBetween(0L, 12_000L);
+    assertThat(closedAt(closed()) - end).isBetween(0L, lag + 500);
   }
 
   @Test

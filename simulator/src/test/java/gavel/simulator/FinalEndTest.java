@@ -1,0 +1,222 @@
+package gavel.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import gavel.protocol.auction.Command;
+import gavel.protocol.auction.LotEntry;
+import gavel.protocol.auction.Pause;
+import gavel.protocol.auction.Result;
+import gavel.protocol.auction.LowerReserve;
+import gavel.routing.Outcome;
+import gavel.routing.Router;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An end becomes final only on evidence, and a bid is judged by when it really came. */
+class FinalEndTest extends ClosingLot {
+  FinalEndTest() {
+    super(Scenario.calm(3));
+  }
+
+  @Test
+  void everyLostGatewayCostsAGapHoweverManyCameBefore() {
+    open(0);
+    for (int loss = 0; loss < 5; loss++) {
+      at(-300, () -> cluster.gateways.remove(1).process.kill(false));
+      long moved = lotAt(1300).getView().getEndsAt();
+      assertThat(moved - end).isBetween(2500L, 3500L);
+      end = moved;
+      cluster.gateways.add(gateway("spare-" + loss, ledgers()));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noLotClosesOnceTheLastGatewayHasStoppedTakingClients(boolean hasExited) {
+    open(0);
+    for (Gateway gateway : cluster.gateways) {
+      at(-700, () -> gateway.tell(Router::leaving));
+      at(hasExited ? -600 : 5000, () -> gateway.tell(Router::stopping));
+      at(hasExited ? -500 : 5100, () -> gateway.process.kill(true));
+    }
+    at(8000, () -> cluster.gateways.replaceAll(old -> cluster.newGateway(old.process.name)));
+    List<Result> retried = bidAt(10_000, 0);
+
+    closed();
+    assertThat(retried).singleElement().matches(Result::hasReceipt);
+  }
+
+  @Test
+  void aHandOverDoesNotExcuseAGatewayThatHasJustDied() {
+    open(0);
+    Machine owner = owner();
+    at(-300, () -> cluster.gateways.remove(1).process.kill(false));
+    at(850, () -> Objects.requireNonNull(owner.running()).node().agent().handOver(() -> {}));
+    List<Result> copy = bidAt(400, 0);
+
+    closed();
+    assertThat(copy).singleElement().matches(Result::hasReceipt);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void gatewaysThatCannotReachTheOwnerBidByWayOfAnotherNode(int cutOff) {
+    open(0);
+    cut(cluster.gateways.subList(0, cutOff), List.of(owner().name), -12_000, 600_000);
+    List<Outcome<ByteString>> outcomes = attemptAt(-300, 0);
+
+    LotEntry lot = closed();
+    assertThat(outcomes).singleElement().isInstanceOf(Outcome.Done.class);
+    assertThat(lot.getView().getPrice()).isEqualTo(amount);
+    assertThat(lot.getView().getEndsAt()).isEqualTo(end);
+    assertThat(cluster.gateways).allMatch(Gateway::isCurrent);
+  }
+
+  @Test
+  void aBidGetsNoErrorThoughItsLinkDiesAndEveryDialFails() {
+    open(0);
+    cut(cluster.gateways.subList(0, 1), List.of(owner().name), -8000, -3000);
+    List<Outcome<ByteString>> first = attemptAt(-7990, 0);
+    List<Outcome<ByteString>> afterwards = attemptAt(-2500, 0);
+
+    closed();
+    assertThat(first).singleElement().isInstanceOf(Outcome.Done.class);
+    assertThat(afterwards).singleElement().isInstanceOf(Outcome.Done.class);
+  }
+
+  @Test
+  void aBidThatFailedBeforeItsSaleWasLocatedHasItsTimeGivenBack() {
+    open(0);
+    Gateway fresh = gateway("gateway-3", ledgers());
+    cluster.gateways.add(fresh);
+    at(-2600, () -> ledgers().forEach(node -> cluster.network.slow(node, "gateway-3", 2500)));
+    attemptAt(-2500, 2);
+    List<Result> retried = bidAt(800, 0);
+
+    closed();
+    assertThat(retried).singleElement().matches(Result::hasReceipt);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLinkThatBecomesSlowMakesNoBidEarlierOrLater(boolean toTheOwner) {
+    open(0);
+    String owner = owner().name;
+    String gateway = cluster.gateways.get(1).process.name;
+    at(
+        -10_000,
+        () -> cluster.network.slow(toTheOwner ? gateway : owner, toTheOwner ? owner : gateway, 500));
+    List<Result> inTime = bidAt(-110, 1);
+    List<Result> late = bidAt(30, 1);
+
+    assertThat(closed().getView().getEndsAt()).isEqualTo(end);
+    assertThat(inTime).singleElement().matches(Result::hasReceipt);
+    assertThat(late.getFirst().getRefusal().getCode()).isEqualTo("closed");
+  }
+
+  @Test
+  void aBidThatALinkWhichWasNeverQuickCannotDateMovesTheEnd() {
+    open(0);
+    cluster.network.slow(owner().name, "gateway-3", 400);
+    cluster.gateways.add(gateway("gateway-3", ledgers()));
+    List<Result> vague = bidAt(200, 2);
+
+    LotEntry lot = closed();
+    assertThat(vague.getFirst().getReceipt().getAt()).isGreaterThan(end + 150);
+    assertThat(lot.getView().getEndsAt() - end).isBetween(2000L, 3000L);
+  }
+
+  @Test
+  void aBidThatLayUnreadInAStalledGatewayMovesTheEnd() {
+    open(0);
+    SimProcess stalled = cluster.gateways.get(1).process;
+    at(-1000, stalled::pause);
+    at(150, stalled::resume);
+    List<Result> unread = bidAt(-600, 1);
+
+    assertThat(closed().getView().getEndsAt() - end).isBetween(2000L, 2500L);
+    assertThat(unread).singleElement().matches(Result::hasReceipt);
+  }
+
+  @Test
+  void aLaneThatIsFarBehindIsStillWaitedFor() {
+    open(0);
+    at(-500, () -> addLane(mark -> mark.setBeat(mark.getBeat() - 20_000)));
+
+    LotEntry lot = closed();
+    assertThat(lot.getSettlement().getSettlement().getClosedAt() - end).isGreaterThan(19_000);
+    assertThat(lot.getView().getEndsAt()).isEqualTo(end);
+  }
+
+  @Test
+  void aHeldBidIsNotToldToRetryWhileAGapIsCommitting() {
+    open(0);
+    at(-300, () -> cluster.gateways.remove(1).process.kill(false));
+    // The gap is stamped about 1.2 s after the end, and commits over a second later.
+    at(1000, () -> cluster.machines.forEach(machine -> machine.disk.stall()));
+    at(2450, () -> cluster.machines.forEach(machine -> machine.disk.unstall()));
+    List<Result> held = bidAt(500, 0);
+
+    closed();
+    assertThat(held).singleElement().matches(Result::hasReceipt);
+  }
+
+  @Test
+  void aRivalCanAnswerABidThatWasSlowToCommit() {
+    open(500);
+    at(-250, () -> cluster.machines.forEach(machine -> machine.disk.stall()));
+    at(500, () -> cluster.machines.forEach(machine -> machine.disk.unstall()));
+    bidAt(-200, 0);
+    List<Result> answer = bidAt(600, 1);
+
+    closed();
+    assertThat(answer).singleElement().matches(Result::hasReceipt);
+  }
+
+  @Test
+  void staffAreNotToldThatALotHasClosedWhileItsEndMayMove() {
+    open(0);
+    at(-500, () -> cluster.gateways.remove(1).process.kill(false));
+    var lower = Command.newBuilder().setLowerReserve(LowerReserve.newBuilder().setLot(LOT.id()));
+    List<Result> answers = new ArrayList<>();
+    at(300, () -> clients.staff(LOT.sale(), lower, answers::add));
+
+    assertThat(closed().getView().getEndsAt()).isGreaterThan(end);
+    assertThat(answers).singleElement().matches(Result::hasLot);
+  }
+
+  @Test
+  void aPauseAfterTheEndDoesNotReviveTheLot() {
+    open(0);
+    SimProcess stalled = cluster.gateways.remove(1).process;
+    at(-200, stalled::pause);
+    at(700, stalled::resume);
+    var pause = Command.newBuilder().setPause(Pause.getDefaultInstance());
+    at(300, () -> clients.staff(LOT.sale(), pause, _ -> {}));
+    List<Result> late = bidAt(3000, 0);
+
+    lotAt(5000);
+    assertThat(late.getFirst().getRefusal().getCode()).isEqualTo("closed");
+  }
+
+  private List<String> ledgers() {
+    return cluster.machines.stream().map(machine -> machine.name).toList();
+  }
+
+  /** Bids once, with no retry. */
+  private List<Outcome<ByteString>> attemptAt(long fromEnd, int gateway) {
+    List<Outcome<ByteString>> outcomes = new ArrayList<>();
+    amount += 100;
+    ByteString bid = command(LOT.id(), amount).toByteString();
+    Gateway through = cluster.gateways.get(gateway);
+    at(
+        fromEnd,
+        () -> through.<ByteString>request((r, done) -> r.bid(LOT.sale(), bid, done), outcomes::add));
+    return outcomes;
+  }
+}
