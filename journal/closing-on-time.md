@@ -1,5 +1,7 @@
 # Closing on time: wait for the gateways, and give time back when that cannot help
 
+The limits chosen here were later removed: see [evidence for an end](evidence-for-an-end.md).
+
 ## The problem
 
 Only a change of owner, or 2 s between entries, counted as lost time. Any other delay between a gateway's read and the

@@ -257,9 +257,14 @@ public final class Agent {
     return node == null ? null : node.getAddress();
   }
 
-  /** The ledger nodes in this node's copy of the directory, but for those that have been drained. */
+  /**
+   * The ledger nodes in this node's copy of the directory, but for those that have been drained.
+   */
   public List<Node> nodes() {
-    return copy.nodes().stream().filter(node -> !node.getDraining() || !copy.shardsOn(node.getName()).isEmpty()).map(AddressBook::node).toList();
+    return copy.nodes().stream()
+        .filter(node -> !node.getDraining() || !copy.shardsOn(node.getName()).isEmpty())
+        .map(AddressBook::node)
+        .toList();
   }
 
   public @Nullable Node node(String name) {

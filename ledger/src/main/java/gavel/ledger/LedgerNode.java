@@ -1,10 +1,8 @@
 package gavel.ledger;
 
-import java.util.stream.LongStream;
 import gavel.auction.Cache;
 import gavel.consensus.Raft;
 import gavel.directory.Agent;
-import gavel.directory.Shards;
 import gavel.ledger.disk.Database;
 import gavel.ledger.disk.Disk;
 import gavel.ledger.disk.Journal;
@@ -23,6 +21,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -230,7 +230,8 @@ final class Owner {
             Math.clamp(lastStamp - toShardTime - command.readAt(), 0, Integer.MAX_VALUE));
       }
       long index = raft.propose(entry.build().toByteString());
-      inFlight.add(new Proposal(index, batch.subList(first, next), next == batch.size(), now - toShardTime));
+      inFlight.add(
+          new Proposal(index, batch.subList(first, next), next == batch.size(), now - toShardTime));
     } while (next < batch.size());
   }
 

@@ -1,12 +1,12 @@
 package gavel.ledger;
 
-import gavel.protocol.wire.Node;
-import gavel.protocol.wire.Roster;
 import gavel.ledger.Watches.Watch;
 import gavel.ports.Link;
 import gavel.ports.Loop;
 import gavel.protocol.wire.Beat;
 import gavel.protocol.wire.Message;
+import gavel.protocol.wire.Node;
+import gavel.protocol.wire.Roster;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;

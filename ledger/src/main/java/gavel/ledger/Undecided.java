@@ -129,7 +129,8 @@ final class Undecided {
       Command command = Command.parseFrom(waiting.command());
       ByteString view =
           command.hasBid() ? auction.view(command.getSale(), command.getBid().getLot()) : null;
-      return view != null && LotView.parseFrom(view).getEndsAt() > time + clock.now() - loop.millis();
+      return view != null
+          && LotView.parseFrom(view).getEndsAt() > time + clock.now() - loop.millis();
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException("an applied command or its lot cannot be decoded", e);
     }

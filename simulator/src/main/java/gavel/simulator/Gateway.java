@@ -29,7 +29,9 @@ final class Gateway {
   private long troubledAt;
   private boolean hasLinked;
 
-  /** When it last took a request before it had reached any ledger node, and so was known to none. */
+  /**
+   * When it last took a request before it had reached any ledger node, and so was known to none.
+   */
   private long unknownAt;
 
   Gateway(SimNetwork network, Evidence evidence, String name, List<String> seeds) {

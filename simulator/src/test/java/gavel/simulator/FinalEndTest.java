@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.LotEntry;
+import gavel.protocol.auction.LowerReserve;
 import gavel.protocol.auction.Pause;
 import gavel.protocol.auction.Result;
-import gavel.protocol.auction.LowerReserve;
 import gavel.routing.Outcome;
 import gavel.routing.Router;
 import java.util.ArrayList;
@@ -110,7 +110,8 @@ class FinalEndTest extends ClosingLot {
     String gateway = cluster.gateways.get(1).process.name;
     at(
         -10_000,
-        () -> cluster.network.slow(toTheOwner ? gateway : owner, toTheOwner ? owner : gateway, 500));
+        () ->
+            cluster.network.slow(toTheOwner ? gateway : owner, toTheOwner ? owner : gateway, 500));
     List<Result> inTime = bidAt(-110, 1);
     List<Result> late = bidAt(30, 1);
 
@@ -216,7 +217,8 @@ class FinalEndTest extends ClosingLot {
     Gateway through = cluster.gateways.get(gateway);
     at(
         fromEnd,
-        () -> through.<ByteString>request((r, done) -> r.bid(LOT.sale(), bid, done), outcomes::add));
+        () ->
+            through.<ByteString>request((r, done) -> r.bid(LOT.sale(), bid, done), outcomes::add));
     return outcomes;
   }
 }

@@ -1,12 +1,12 @@
 package gavel.simulator;
 
-import gavel.routing.Router;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import gavel.protocol.auction.LotEntry;
 import gavel.protocol.auction.Result;
 import gavel.routing.Outcome;
+import gavel.routing.Router;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;

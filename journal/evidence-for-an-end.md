@@ -1,0 +1,38 @@
+# Evidence for an end: no count or timeout closes a lot
+
+[Closing on time](closing-on-time.md) made an owner wait for its gateways, and then bounded the wait in six ways: three
+short gaps, ten pieces, 10 s behind, five minutes unheard, no link yet, and an empty roll. Each bound was there so that
+something could not hold a lot open. Separately run tests showed each of them selling a lot to the wrong bidder.
+
+## The invariant
+
+An end at T becomes final in only two ways. Either every lane on the roll has said that all bids it read before T, less
+80 ms, were answered and none turned away, and one of those lanes was taking clients. Or a committed gap has moved the end.
+A lane leaves the roll by notice, or by staying silent through a gap. `Hearing` states this, and its thresholds now choose
+only between waiting and a gap.
+
+## What replaced the bounds
+
+| The fear | Before | Now |
+|---|---|---|
+| A lane lags | A gap every 1.5 s, three at most; ignored at 10 s | The close waits for it, and no end moves |
+| A lane keeps refusing | Ignored after ten gaps | It stands down, and so has nothing to refuse |
+| A lane cannot reach the owner | Ignored after one gap | Its link goes through another node |
+| No gateway needs this node | Closes after five minutes | Every lane links to every node |
+| Owners flap | Three gaps | Lots stay open |
+
+A bid whose date is in doubt is the one case that neither waiting nor refusing settles. The owner logs a short gap, so that
+the bid counts and its rivals can answer.
+
+## What cannot be fixed
+
+- **A gateway that reaches no ledger node.** The owner sees exactly what it would see of a dead one, and a rule that waits
+  for the dead never closes a lot. Its bidders get one gap in which to move.
+- **Time before the socket.** A bid that the bidder's network delayed and one that was sent late are the same bytes at the same time.
+- **A token that cannot be checked.** Time given back for it would be given to any forger.
+- **Most of a shard's clocks wrong the same way.** The shard has no other source of time.
+
+## What it costs
+
+A healthy close still waits for nothing: `InTimeTest` holds it within 10 ms of simulated time, with no end moved. Under faults,
+a close is as late as the slowest lane that still speaks, where it used to be about 10 s at most.
