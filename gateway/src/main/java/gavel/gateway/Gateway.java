@@ -249,7 +249,10 @@ public final class Gateway implements AutoCloseable {
     }
     channel
         .pipeline()
-        .addLast("codec", new HttpServerCodec(new HttpDecoderConfig().setMaxHeaderSize(16 << 10)))
+        .addLast(
+            "codec",
+            new HttpServerCodec(
+                new HttpDecoderConfig().setMaxHeaderSize(16 << 10), HttpConnection.MAX_EARLY_PARTS))
         .addLast("http", new HttpConnection(lane, channel, admitted));
   }
 }

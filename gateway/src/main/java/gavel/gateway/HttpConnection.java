@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +47,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private static final int SMALL_BYTES = 16 << 10;
 
   /** Netty reads even a paused socket to its end once the client has half closed it. */
-  private static final int MAX_EARLY_PARTS = 1_024;
+  static final int MAX_EARLY_PARTS = 1_024;
 
   private static final Set<String> CHECKS = Set.of("/healthz", "/readyz", "/metrics");
 
@@ -60,8 +61,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  /** What a target in absolute form has before its path (RFC 9112, section 3.2.2). */
+  private static final Pattern ORIGIN = Pattern.compile("(?i)^https?://[^/?]*/?");
+
   private final Lane lane;
   private final SocketChannel channel;
+  private final Backlog backlog;
   private final boolean admitted;
   private final ArrayDeque<Early> early = new ArrayDeque<>(1);
 
@@ -84,6 +89,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     this.admitted = admitted;
     this.lane = lane;
     this.channel = channel;
+    backlog = new Backlog(channel);
   }
 
   @Override
@@ -167,6 +173,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void begin(HttpRequest request) {
+    if (!request.uri().startsWith("/")) {
+      request.setUri(ORIGIN.matcher(request.uri()).replaceFirst("/"));
+    }
     current = request;
     if (!admitted && !isCheck(request) && !isSmallBid(request)) {
       throw new Problem(503, "overloaded", "this gateway has no room for another connection");
@@ -299,6 +308,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 channel.eventLoop().schedule(this::resume, 0, TimeUnit.NANOSECONDS);
               }
             });
+    backlog.mark();
   }
 
   private void resume() {
@@ -336,7 +346,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private void closeAfter(long millis) {
     cancelDeadline();
     if (channel.isOpen()) {
-      deadline = channel.eventLoop().schedule(() -> channel.close(), millis, TimeUnit.MILLISECONDS);
+      deadline = channel.eventLoop().schedule(this::timeOut, millis, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void timeOut() {
+    if (backlog.isShrinking()) {
+      expectProgress();
+    } else {
+      channel.close();
     }
   }
 

@@ -40,6 +40,19 @@ class ProtocolDetailsTest extends GatewayFixture {
         .startsWith("HTTP/1.1 304");
   }
 
+  @Test
+  void aTargetInAbsoluteFormIsServed() throws IOException {
+    assertThat(exchange("GET http://localhost:80/v1/sales/s/lots/1 HTTP/1.1\r\n" + CLOSE))
+        .startsWith("HTTP/1.1 200");
+  }
+
+  @Test
+  void hundredsOfPipelinedRequestsAreAllAnswered() throws IOException {
+    String request = "GET /v1/sales/s/lots/1 HTTP/1.1\r\nHost: x\r\n";
+    String answers = exchange((request + "\r\n").repeat(999) + request + CLOSE);
+    assertThat(answers.split("HTTP/1.1 200", -1)).hasSize(1_001);
+  }
+
   /** The streams' own clock stands still, so only the kernel can give up on this client. */
   @Test
   void aStreamWhoseBytesAreNeverTakenIsEndedByTheKernel() throws Exception {
