@@ -133,7 +133,7 @@ export const CROSSINGS = {
     const page = await desk(world, "sales/twice/lots/1");
     await page.route(/adjustments/, (route) => route.fetch().then(() => route.abort()));
     await adjustToPaddle12(page);
-    await sees(page, ".fault", /\w/);
+    await sees(page, ".fault", "may or may not have been done");
     await page.unrouteAll({ behavior: "wait" });
     await page.keyboard.press("Enter");
     await sees(page, ".note", "Sold to b");
@@ -245,6 +245,13 @@ export const CROSSINGS = {
     await press(page, "Save");
     await page.getByRole("dialog").waitFor({ state: "detached" });
     assert.equal((await staff.get(ann)).email, null);
+  },
+
+  async "a total above 2^53 is shown to the penny"(world) {
+    const sale = await soldLot(world, "vast");
+    const hammer = Number.MAX_SAFE_INTEGER;
+    await world.cluster.staff.write("POST", `${sale.api}/lots/1/adjustments`, { hammer });
+    await sees(await desk(world, "sales/vast/invoices"), ".due", "£111,689,270,758,788.29");
   },
 
   async "printed invoices are those of the moment of printing"(world) {

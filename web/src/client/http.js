@@ -2,6 +2,7 @@ import { Attempts } from "./attempts.js";
 import { backoff } from "./backoff.js";
 
 const ATTEMPTS = 4;
+const SUMS = ["hammer", "premium", "tax", "total"];
 
 /**
  * @typedef {object} Retrying
@@ -42,6 +43,10 @@ export function isPassing(error) {
  * @param {boolean} inDoubt whether any attempt may have been recorded
  */
 function afterAllAttempts(last, method, inDoubt) {
+  if (last.status === 0 && method !== "GET") {
+    const detail = "No gateway answered, and this may or may not have been done";
+    return new Problem({ ...last.body, detail });
+  }
   if (!["no_quorum", "overloaded"].includes(last.code)) return last;
   const detail = "The saleroom is not answering";
   if (method === "GET") return new Problem({ ...last.body, detail });
@@ -51,6 +56,17 @@ function afterAllAttempts(last, method, inDoubt) {
     code: "outcome_unknown",
     detail: `${detail}, and this may or may not have been done`,
   });
+}
+
+/**
+ * Reads a sum of money that is too large for a number as a bigint.
+ * @param {string} name
+ * @param {unknown} value
+ * @param {{source?: string}} [context]
+ */
+function exactSums(name, value, context) {
+  const rounded = typeof value === "number" && value > Number.MAX_SAFE_INTEGER;
+  return rounded && SUMS.includes(name) && context?.source ? BigInt(context.source) : value;
 }
 
 /**
@@ -195,7 +211,7 @@ export class Http {
       });
       const isCsv = response.headers.get("content-type")?.startsWith("text/csv");
       // Anything else that is not JSON came from a proxy or a captive portal, and is no answer.
-      answer = await (isCsv ? response.blob() : response.json());
+      answer = isCsv ? await response.blob() : JSON.parse(await response.text(), exactSums);
     } catch {
       return new Problem({ status: 0, code: "unreachable", detail: "No gateway answered." });
     }

@@ -37,7 +37,7 @@ export class Money {
     return (isWhole ? this.#whole : this.#exact).format(this.#major(minor));
   }
 
-  /** @param {number} minor */
+  /** @param {number | bigint} minor */
   exact(minor) {
     return this.#exact.format(this.#major(minor));
   }
@@ -52,7 +52,7 @@ export class Money {
 
   /**
    * It stays text so that no amount is ever a fraction in binary.
-   * @param {number} minor
+   * @param {number | bigint} minor
    */
   #major(minor) {
     const digits = this.#sale.minor_digits;
