@@ -61,7 +61,7 @@ record Charge(
     return new Charge(
         settlement.getId(),
         settlement.getAdjusts().isEmpty() ? null : settlement.getAdjusts(),
-        settlement.getSequence(),
+        settlement.getPublicSequence() == 0 ? settlement.getSequence() : settlement.getPublicSequence(),
         settlement.getHouse(),
         settlement.getSale(),
         settlement.getLot(),

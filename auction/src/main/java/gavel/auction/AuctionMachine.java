@@ -164,6 +164,15 @@ public final class AuctionMachine implements StateMachine {
     return command(OwnerCommand.newBuilder().setBooksRead(epoch));
   }
 
+  /**
+   * Delivers the settlements of some of a sale's lots again. The Result has a page of no lots.
+   * Unless its {@code next} is empty, go on after that.
+   */
+  public static ByteString resend(String sale, String after) {
+    var resend = OwnerCommand.Resend.newBuilder().setSale(sale).setAfter(after);
+    return command(OwnerCommand.newBuilder().setResend(resend));
+  }
+
   /** Applies an entry for which nothing was delayed. */
   @Override
   public List<ByteString> apply(long token, long stamp, List<ByteString> entry) {
@@ -364,6 +373,9 @@ public final class AuctionMachine implements StateMachine {
       }
       case GAP -> shard.recordGap(command.getGap());
       case RECONCILED -> reconciliation.reconciled(command.getReconciled());
+      case RESEND -> {
+        return new Resending(books, outbox).step(command.getResend());
+      }
       case BOOKS_READ -> shard.booksRead(command.getBooksRead());
       case UPGRADE -> shard.upgrade(command.getUpgrade());
       case BODY_NOT_SET -> {}

@@ -168,7 +168,7 @@ final class Commands {
     return switch (command.getBodyCase()) {
       case REGISTER ->
           registry.register(sale, command.getActor().getSubject(), command.getRegister());
-      case USE_LINK -> Result.getDefaultInstance();
+      case USE_LINK -> useLink(command);
       case PUT_SALE -> sales.update(sale, command);
       case PAUSE -> sales.pause(sale, command);
       case RESUME -> sales.resume(sale, command);
@@ -202,6 +202,13 @@ final class Commands {
           onLot(sale, command.getAdjust().getLot(), lot -> settlements.adjust(sale, lot, command));
       case BID, OWNER, BODY_NOT_SET -> throw new IllegalStateException("handled elsewhere");
     };
+  }
+
+  /** The record that a link was used may have been lost, so none outlasts a recovery unused. */
+  private Result useLink(Command command) {
+    return command.getLinkEpoch() < books.shard.state.getRecovered()
+        ? Code.LINK_USED.result("this sign-in link may have been used; ask for a new one")
+        : Result.getDefaultInstance();
   }
 
   private Result onLot(Sale sale, String id, Function<Lot, Result> rule) {

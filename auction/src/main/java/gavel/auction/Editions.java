@@ -1,5 +1,6 @@
 package gavel.auction;
 
+import gavel.protocol.auction.SaleView;
 import gavel.protocol.auction.Edition;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.LotView;
@@ -18,6 +19,11 @@ public final class Editions {
   private static final int NAMED = 16;
 
   private Editions() {}
+
+  /** The epoch of a sale's shard, as its edition shows it. */
+  public static long epoch(SaleView sale) {
+    return sale.getEdition() >>> Shard.REVISION_BITS;
+  }
 
   /** Starts a new edition if this event of a lot, or with no id of the sale, makes one. */
   static void note(Shard shard, Sale sale, String lot, Event.Type event) {
@@ -48,7 +54,7 @@ public final class Editions {
         .setVersion(shard.version(sale.state.getEdition() + 1))
         .setEdition(
             Edition.newBuilder()
-                .setSale(Views.sale(sale))
+                .setSale(Views.sale(shard, sale))
                 .addAllRevised(sale.state.getRevisedList()))
         .build();
   }

@@ -29,7 +29,7 @@ final class History {
   /** Records something that has just happened to a lot, and has the lot saved. */
   void add(Sale sale, Lot lot, Event.Builder event) {
     var state = lot.state;
-    state.setEvents(state.getEvents() + 1);
+    state.setEvents(shard.next(state.getEvents()));
     lot.newEvents.add(
         event
             .setSequence(state.getEvents())
@@ -45,7 +45,7 @@ final class History {
   }
 
   void add(Sale sale, Event.Builder event) {
-    sale.state.setEvents(sale.state.getEvents() + 1);
+    sale.state.setEvents(shard.next(sale.state.getEvents()));
     sale.newEvents.add(event.setSequence(sale.state.getEvents()).setAt(shard.now()).build());
     Editions.note(shard, sale, "", event.getType());
   }

@@ -16,10 +16,30 @@ final class Outbox {
     this.shard = books.shard;
   }
 
-  /** Gives a settlement its sequence and its time, and queues it. */
+  /** Gives a settlement its sequences and its time, and queues it. */
   Settlement add(Sale sale, Settlement.Builder draft) {
+    if (shard.hasThirdRules()) {
+      var state = sale.state;
+      // Closes in an earlier format took the shard's sequences, which these must follow.
+      boolean follows = !state.hasPublicSequence() && sale.closedLots() > 0;
+      long last = follows ? shard.state.getSettlements() : state.getPublicSequence();
+      state.setPublicSequence(shard.next(last));
+      draft.setPublicSequence(state.getPublicSequence());
+    }
+    return queue(sale, draft.setClosedAt(shard.now()));
+  }
+
+  /** Queues one that was delivered, to be sent as the same bytes. Those of some are not known. */
+  void addAgain(Sale sale, Settlement sent) {
+    long known = sent.getPublicSequence() == 0 ? sent.getSequence() : sent.getPublicSequence();
+    if (known != 0 && isDelivered(sent.getSequence())) {
+      queue(sale, sent.toBuilder().setPublicSequence(known));
+    }
+  }
+
+  private Settlement queue(Sale sale, Settlement.Builder draft) {
     long sequence = shard.state.getSettlements() + 1;
-    Settlement settlement = draft.setSequence(sequence).setClosedAt(shard.now()).build();
+    Settlement settlement = draft.setSequence(sequence).build();
     records.put(key(sequence), settlement);
     shard.state.setSettlements(sequence);
     count(sale, 1);

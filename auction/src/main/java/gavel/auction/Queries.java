@@ -61,7 +61,7 @@ final class Queries {
     Actor actor = query.getActor();
     boolean staff = Access.hasRole(actor, Role.VIEWER) && Access.isOfHouse(actor, sale);
     return switch (query.getKind()) {
-      case SALE -> Result.newBuilder().setSale(Views.sale(sale)).build();
+      case SALE -> Result.newBuilder().setSale(Views.sale(books.shard, sale)).build();
       case LOT -> lot(sale, query.getLot(), staff);
       case LOTS -> lots(sale, query, lot -> Views.adjusted(views.entry(sale, lot, staff), lot));
       case RESULTS -> asStaff(sale, query, () -> atMoment(query, dated -> results(sale, dated)));
@@ -110,7 +110,7 @@ final class Queries {
   }
 
   private Result summary(Sale sale) {
-    var summary = Views.summary(sale).toBuilder();
+    var summary = Views.summary(books.shard, sale).toBuilder();
     summary.getSaleBuilder().setRevision(revisions.of(sale));
     return Result.newBuilder().setSummary(summary).build();
   }

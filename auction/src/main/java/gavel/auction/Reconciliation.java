@@ -165,7 +165,8 @@ final class Reconciliation {
   private Result adjusted(Sale sale, Lot lot, Settlement booking) {
     if (!lot.isClosed()) {
       // It overtook the settlement, which is lost. It replaces that charge, so nothing is owed.
-      close(sale, lot, booking.toBuilder().setId(booking.getAdjusts()).clearAdjusts().build());
+      var standIn = booking.toBuilder().setId(booking.getAdjusts()).clearAdjusts().clearSequence();
+      close(sale, lot, standIn.build());
     }
     if (!lot.is(LotStatus.SOLD)) {
       return Code.NOT_SOLD.result("the booking adjusts a lot that is not sold");
@@ -196,7 +197,8 @@ final class Reconciliation {
     if (booking.getOutcome() == LotStatus.SOLD) {
       registry.recover(sale, booking.getBuyer(), booking.getPaddle());
     }
-    return booking.toBuilder().clearSequence().build();
+    long told = shard.hasThirdRules() ? booking.getSequence() : 0;
+    return booking.toBuilder().clearSequence().setPublicSequence(told).build();
   }
 
   private Event.Builder event() {

@@ -75,8 +75,8 @@ final class Sales {
     return result(sale);
   }
 
-  private static Result result(Sale sale) {
-    return Result.newBuilder().setSale(Views.sale(sale)).build();
+  private Result result(Sale sale) {
+    return Result.newBuilder().setSale(Views.sale(books.shard, sale)).build();
   }
 
   private static SaleTerms withDefaults(SaleTerms given) {

@@ -195,6 +195,7 @@ final class Settlements {
         Adjustment.newBuilder()
             .setId(correction.getId())
             .setSequence(correction.getSequence())
+            .setPublicSequence(correction.getPublicSequence())
             .setSettlement(correction.getAdjusts())
             .setBuyer(correction.getBuyer())
             .setPaddle(correction.getPaddle())

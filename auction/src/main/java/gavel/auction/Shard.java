@@ -96,6 +96,11 @@ final class Shard {
     return (state.getEpoch() << REVISION_BITS) + revision;
   }
 
+  /** The next of a count that clients see as it is stored, and which must outrank lost ones. */
+  long next(long count) {
+    return (hasThirdRules() ? Math.max(count, version(0)) : count) + 1;
+  }
+
   long version(Lot lot) {
     return version(lot.state.getRevision());
   }
@@ -166,6 +171,9 @@ final class Shard {
   void recordRestore(long epoch) {
     pauseAll(0);
     enterEpoch(epoch);
+    if (hasThirdRules()) {
+      state.setRecovered(epoch);
+    }
   }
 
   /**
@@ -180,7 +188,7 @@ final class Shard {
     if (isNewVouch(token)) {
       upgrade(3);
       pauseAll(heard());
-      state.setVouched(epoch).setAwaitsBooks(true);
+      state.setRecovered(epoch).setAwaitsBooks(true);
     }
     boolean later = !hasFirstRules() && epoch > state.getEpoch();
     if (later) {
@@ -190,12 +198,12 @@ final class Shard {
   }
 
   boolean isNewVouch(long token) {
-    return (token & VOUCHED) != 0 && token >>> REVISION_BITS > state.getVouched();
+    return (token & VOUCHED) != 0 && token >>> REVISION_BITS > state.getRecovered();
   }
 
   /** Bookings that were gathered before the last vouch do not count. */
   void booksRead(long epoch) {
-    if (epoch >= state.getVouched()) {
+    if (epoch >= state.getRecovered()) {
       state.clearAwaitsBooks();
     }
   }

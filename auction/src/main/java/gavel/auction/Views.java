@@ -131,7 +131,7 @@ final class Views {
     return Result.newBuilder().setLot(entry(sale, lot, true)).build();
   }
 
-  static SaleView sale(Sale sale) {
+  static SaleView sale(Shard shard, Sale sale) {
     var state = sale.state;
     return SaleView.newBuilder()
         .setSale(sale.id)
@@ -144,15 +144,15 @@ final class Views {
         .setLots(state.getLots())
         .setOpenLots(state.getLots() - sale.closedLots())
         .setCreatedAt(sale.record().getCreatedAt())
-        .setEdition(state.getEdition())
+        .setEdition(shard.hasThirdRules() ? shard.version(state.getEdition()) : state.getEdition())
         .build();
   }
 
-  static SaleSummary summary(Sale sale) {
+  static SaleSummary summary(Shard shard, Sale sale) {
     var state = sale.state;
     var summary =
         SaleSummary.newBuilder()
-            .setSale(sale(sale))
+            .setSale(sale(shard, sale))
             .setSold(state.getSold())
             .setPassed(state.getPassed())
             .setWithdrawn(state.getWithdrawn())

@@ -1,5 +1,6 @@
 package gavel.auction;
 
+import gavel.protocol.auction.Event;
 import static gavel.auction.Saleroom.accepted;
 import static gavel.auction.Saleroom.at;
 import static gavel.auction.Saleroom.code;
@@ -148,6 +149,61 @@ class LostHistoryTest {
     readBooks(room);
 
     assertThat(room.ask(query(Query.Kind.SALE)).getSale().getPaused()).isFalse();
+  }
+
+  @Test
+  void editionsAndCursorsOutrankLostOnes() {
+    restore(copy);
+
+    assertThat(copy.ask(query(Query.Kind.SALE)).getSale().getEdition()).isGreaterThan(EPOCH << 32);
+    var afterALostEvent = query(Query.Kind.HISTORY).setLot("1").setAfter("50");
+    assertThat(copy.ask(afterALostEvent).getHistory().getEventsList())
+        .extracting(Event::getType)
+        .containsExactly(Event.Type.CLOSED);
+  }
+
+  @Test
+  void aLinkFromBeforeARecoveryIsRefused() {
+    var used = copy.bidder("ann").setKey("link 1").setUseLink("phone");
+    accepted(copy.send(used));
+    restore(copy);
+
+    accepted(copy.send(used));
+    var link = copy.bidder("ann").setKey("link 2").setUseLink("laptop");
+    assertThat(code(copy.send(link))).isEqualTo("link_used");
+    long epoch = Editions.epoch(copy.ask(query(Query.Kind.SALE)).getSale());
+    accepted(copy.send(link.setKey("link 3").setLinkEpoch(epoch)));
+  }
+
+  @Test
+  void whatWasSettledCanBeSentAgainAsItWas() {
+    restore(copy);
+    accepted(adjust(Adjust.newBuilder().setBidder("ann")));
+    Settlement adjustment = copy.machine.pendingSettlements(0, 10).getFirst();
+    copy.entry(AuctionMachine.settled(List.of(adjustment.getSequence())));
+
+    copy.entry(AuctionMachine.resend(Saleroom.SALE, ""));
+
+    Settlement first = booked.getFirst();
+    assertThat(copy.machine.pendingSettlements(0, 10))
+        .map(it -> it.toBuilder().clearSequence().build())
+        .containsExactly(
+            first.toBuilder().clearSequence().build(),
+            adjustment.toBuilder().clearSequence().build());
+  }
+
+  @Test
+  void sequencesCountWithinASale() {
+    var room = Saleroom.of(terms(), lot("1"), lot("2").setEndsAt(at("21:00:00")));
+    accepted(room.send(room.staff().setSale("other").setPutSale(terms())));
+    accepted(room.send(room.staff().setSale("other").setPutLot(lot("1"))));
+
+    room.runUntil(at("21:00:00"));
+
+    assertThat(room.machine.pendingSettlements(0, 10))
+        .filteredOn(it -> it.getSale().equals(Saleroom.SALE))
+        .extracting(Settlement::getPublicSequence)
+        .containsExactly(1L, 2L);
   }
 
   private static SaleTerms.Builder withPremium() {

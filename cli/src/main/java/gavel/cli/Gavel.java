@@ -1,5 +1,6 @@
 package gavel.cli;
 
+import gavel.cli.operator.ResendCommand;
 import gavel.cli.operator.BackupCommand;
 import gavel.cli.operator.DrainCommand;
 import gavel.cli.operator.RestartCommand;
@@ -44,6 +45,7 @@ public final class Gavel {
           VouchCommand.class,
           BackupCommand.class,
           RestoreCommand.class,
+          ResendCommand.class,
           ImportCommand.class,
           TokenCommand.class,
           LoadCommand.class,

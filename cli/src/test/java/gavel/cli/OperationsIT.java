@@ -97,8 +97,11 @@ class OperationsIT {
     byte[] bytes = Files.readAllBytes(backup);
     Path cut = Files.write(temp.resolve("cut"), Arrays.copyOf(bytes, bytes.length - 4));
     gavel("restore", cut, "--dir", dir).failedWithOneLine("damaged");
-    assertThat(gavel("restore", backup, "--dir", dir).succeeded())
-        .contains("Bookings reconciled: 2.");
+    long triedEpoch = epochIn(gavel("restore", backup, "--dir", dir).succeeded());
+    Files.move(folder.dataDir("ledger-1"), temp.resolve("first try"));
+    String restored = gavel("restore", backup, "--dir", dir).succeeded();
+    assertThat(restored).contains("Bookings reconciled: 2.");
+    assertThat(epochIn(restored)).isGreaterThan(triedEpoch);
     // A disk of the lost cluster that is put back by mistake must give way.
     Files.move(temp.resolve("ledger-3"), folder.dataDir("ledger-3"));
     gavel("up", "--dir", dir, "--detach").succeeded();
@@ -120,6 +123,19 @@ class OperationsIT {
     assertThat(accounts.get("/v1/settlements?sale=spring").body().findValuesAsString("lot"))
         .containsExactly("2");
     assertThat(accounts.get("/v1/conflicts?sale=spring").body().get("conflicts")).isEmpty();
+
+    JsonNode booked = accounts.get("/v1/settlements?sale=spring").body();
+    LocalCluster.stop(folder, "accounts");
+    Files.move(folder.dataDir("accounts"), temp.resolve("lost books"));
+    gavel("start", "accounts", "--dir", dir).succeeded();
+    gavel("resend", "--dir", dir).succeeded();
+    var books = new Api(cluster.accounts(), cluster.staffToken());
+    Poll.Condition whole = () -> booked.equals(books.get("/v1/settlements?sale=spring").body());
+    assertThat(Poll.until(PATIENCE, whole)).isTrue();
+  }
+
+  private static long epochIn(String printed) {
+    return Long.parseLong(printed.replaceAll("(?s).* as epoch (\\d+).*", "$1"));
   }
 
   @Test

@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
-/** Logs the bookings that an operator gives a shard's owner after a vouch. */
+/** Logs the bookings that an operator gives a shard's owner after a vouch, or a resend. */
 final class Reconciler {
   private final Reconcile request;
   private final Consumer<Answer> reply;
@@ -41,6 +41,14 @@ final class Reconciler {
       reply.accept(unavailable(request, "has no owner"));
     } else if (auction.format() < 3) {
       reply.accept(unavailable(request, "waits until every ledger node has been upgraded"));
+    } else if (!request.getResend().isEmpty()) {
+      owner.enqueue(
+          AuctionMachine.resend(request.getResend(), request.getAfter()),
+          (status, result) ->
+              reply.accept(
+                  status == Status.OK
+                      ? Answer.newBuilder().setNext(parse(result).getLots().getNext()).build()
+                      : unavailable(request, "changed its owner")));
     } else {
       new Reconciler(request, reply).log(owner);
     }
@@ -48,14 +56,17 @@ final class Reconciler {
 
   /** What an operator is told of a booking that was given to its shard, if anything. */
   static Optional<String> remark(Settlement booking, ByteString result) {
+    return Optional.of(parse(result))
+        .filter(Result::hasRefusal)
+        .map(
+            refused ->
+                "lot %s of sale %s (%s)"
+                    .formatted(booking.getLot(), booking.getSale(), refused.getRefusal().getDetail()));
+  }
+
+  private static Result parse(ByteString result) {
     try {
-      return Optional.of(Result.parseFrom(result))
-          .filter(Result::hasRefusal)
-          .map(
-              refused ->
-                  "lot %s of sale %s (%s)"
-                      .formatted(
-                          booking.getLot(), booking.getSale(), refused.getRefusal().getDetail()));
+      return Result.parseFrom(result);
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException("a result is unreadable", e);
     }

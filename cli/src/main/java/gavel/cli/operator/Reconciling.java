@@ -1,22 +1,21 @@
 package gavel.cli.operator;
 
+import java.util.TreeMap;
+import java.util.Set;
+import java.util.Map;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import gavel.cli.Failure;
-import gavel.cli.Poll;
 import gavel.directory.Vouching;
 import gavel.protocol.auction.Settlement;
-import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
-import gavel.protocol.directory.ClusterStatus.ShardView;
 import gavel.protocol.directory.Fact;
 import gavel.protocol.directory.FindSale;
 import gavel.protocol.directory.Reconcile;
 import java.io.PrintWriter;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Gatherers;
 
 /** Gives a running cluster the accounts system's bookings. Doing so again changes nothing. */
@@ -26,19 +25,21 @@ final class Reconciling {
 
   private final Ledgers ledgers;
   private final PrintWriter out;
-  private Survey survey;
-  private String excuse = "";
+  private final Survey survey;
+  private final Owners owners;
+  private final Map<Integer, String> failures = new TreeMap<>();
 
   Reconciling(Ledgers ledgers, PrintWriter out) {
     this.ledgers = ledgers;
     this.out = out;
     survey = ledgers.survey();
+    owners = new Owners(ledgers, survey);
   }
 
-  /** Then lets the shards that were waiting for the bookings go on. */
+  /** Then lets each shard that was waiting for the bookings go on, if it has had all of its own. */
   void give(List<Settlement> bookings) throws InterruptedException {
     long epoch = Vouching.lastEpoch(survey.statuses());
-    List<Integer> vouched = List.copyOf(Vouching.awaitingBooks(survey.statuses()));
+    Set<Integer> vouched = Vouching.awaitingBooks(survey.statuses());
     var bySale =
         bookings.stream().collect(groupingBy(Settlement::getSale, LinkedHashMap::new, toList()));
     for (List<Settlement> ofSale : bySale.values()) {
@@ -53,6 +54,9 @@ final class Reconciling {
     }
     for (int shard : vouched) {
       tell(Reconcile.newBuilder().setShard(shard).setEpoch(epoch));
+    }
+    if (!failures.isEmpty()) {
+      throw new Failure(String.join("; ", failures.values()));
     }
   }
 
@@ -73,28 +77,18 @@ final class Reconciling {
         .getShard();
   }
 
+  /** A shard that fails once is told no more, and does not hold the others up. */
   private void tell(Reconcile.Builder request) throws InterruptedException {
-    Ask ask = Ask.newBuilder().setReconcile(request).build();
-    if (!Poll.until(Ledgers.OWNER_WAIT, () -> tryOwner(ask))) {
-      throw new Failure(excuse);
+    if (failures.containsKey(request.getShard())) {
+      return;
     }
-  }
-
-  private boolean tryOwner(Ask ask) {
-    int shard = ask.getReconcile().getShard();
-    Optional<Answer> answer =
-        survey.cluster().getShardsList().stream()
-            .filter(view -> view.getRecord().getShard() == shard)
-            .map(ShardView::getOwner)
-            .flatMap(owner -> survey.node(owner).stream())
-            .findFirst()
-            .map(owner -> ledgers.ask(owner.getNode().getAddress(), ask).join());
-    if (answer.isPresent() && answer.get().getStatus() == Answer.Status.OK) {
-      answer.get().getRemarksList().forEach(remark -> out.println(Books.NOT_RESTORED + remark));
-      return true;
+    try {
+      owners
+          .ask(request.getShard(), Ask.newBuilder().setReconcile(request))
+          .getRemarksList()
+          .forEach(remark -> out.println(Books.NOT_RESTORED + remark));
+    } catch (Failure failure) {
+      failures.put(request.getShard(), String.valueOf(failure.getMessage()));
     }
-    excuse = answer.map(Answer::getDetail).orElse("shard " + shard + " has no owner");
-    survey = ledgers.survey();
-    return false;
   }
 }

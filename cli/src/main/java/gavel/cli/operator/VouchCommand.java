@@ -61,7 +61,8 @@ public final class VouchCommand implements Callable<Integer> {
       Map<String, NodeStatus> statuses = survey.statuses();
       var vouching =
           new Vouching(lost, statuses, survey.shards(), books.lastEpoch(), Instant.now());
-      if (vouching.shards().isEmpty() && Vouching.awaitingBooks(statuses).isEmpty()) {
+      boolean waiting = !vouching.shards().isEmpty() || !Vouching.awaitingBooks(statuses).isEmpty();
+      if (!waiting && (!lost.isEmpty() || !survey.serving())) {
         throw new Failure("no shard on the nodes that answer is waiting to be vouched for");
       }
       Optional<String> obstacle =
@@ -104,7 +105,7 @@ public final class VouchCommand implements Callable<Integer> {
       new Reconciling(ledgers, out).give(books.bookings());
     } catch (Failure failure) {
       throw new Failure(
-          "sales are held until their shards have the bookings, but %s. Vouch again"
+          "not every shard has the bookings: %s. Vouch again, with no --lost unless a shard still waits for one"
               .formatted(failure.getMessage()),
           failure);
     }

@@ -1,5 +1,7 @@
 package gavel.gateway.api;
 
+import gavel.auction.Editions;
+import java.util.Objects;
 import gavel.gateway.auth.Caller;
 import gavel.gateway.auth.Role;
 import gavel.gateway.auth.SignInLink;
@@ -66,7 +68,8 @@ final class TokenRoutes {
             sale.getHouse(),
             sale.getSale(),
             fields.id("bidder"),
-            call.lane().loop().wallMillis() + life(fields).toMillis());
+            call.lane().loop().wallMillis() + life(fields).toMillis(),
+ Editions.epoch(sale));
     String signed = link.sign(call.lane().config().tokenSecrets());
     call.reply(Responses.ok(out -> out.text("link", signed)));
   }
@@ -90,6 +93,7 @@ final class TokenRoutes {
                     .setRole(Actor.Role.BIDDER))
             .setSale(link.sale())
             .setKey("link " + link.id())
+            .setLinkEpoch(Objects.requireNonNullElse(link.epoch(), 0L))
             .setUseLink(fields.id("device"));
     var bidder =
         new Caller(link.house(), link.bidder(), Role.BIDDER, link.sale(), link.expiresAt());

@@ -1,5 +1,6 @@
 package gavel.gateway.auth;
 
+import org.jspecify.annotations.Nullable;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
@@ -17,8 +18,9 @@ import tools.jackson.databind.json.JsonMapper;
  * token: it is exchanged for one, once.
  *
  * @param expiresAt Unix milliseconds, for the link and the token alike
+ * @param epoch that of the sale's shard; a link from before version 0.4.0 has none
  */
-public record SignInLink(String id, String house, String sale, String bidder, long expiresAt) {
+public record SignInLink(String id, String house, String sale, String bidder, long expiresAt, @Nullable Long epoch) {
   /** Signs with the first of the token secrets. */
   public String sign(List<String> secrets) {
     var payload = new Payload(JsonMapper.shared().writeValueAsString(this));

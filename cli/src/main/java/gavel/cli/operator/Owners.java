@@ -1,0 +1,43 @@
+package gavel.cli.operator;
+
+import gavel.cli.Poll;
+import gavel.protocol.directory.Answer;
+import gavel.protocol.directory.Ask;
+import gavel.protocol.directory.ClusterStatus.ShardView;
+
+/** Asks shards' owners, and follows them through elections. */
+final class Owners {
+  private final Ledgers ledgers;
+  private Survey survey;
+  private Answer last = Answer.getDefaultInstance();
+
+  Owners(Ledgers ledgers, Survey survey) {
+    this.ledgers = ledgers;
+    this.survey = survey;
+  }
+
+  /** Repeats the request until the owner agrees, and fails if that takes too long. */
+  Answer ask(int shard, Ask.Builder ask) throws InterruptedException {
+    Poll.until(Ledgers.OWNER_WAIT, () -> attempt(shard, ask.build()));
+    return Ledgers.accepted(last);
+  }
+
+  private boolean attempt(int shard, Ask ask) {
+    last =
+        survey.cluster().getShardsList().stream()
+            .filter(view -> view.getRecord().getShard() == shard)
+            .map(ShardView::getOwner)
+            .flatMap(owner -> survey.node(owner).stream())
+            .findFirst()
+            .map(owner -> ledgers.ask(owner.getNode().getAddress(), ask).join())
+            .orElse(
+                Answer.newBuilder()
+                    .setStatus(Answer.Status.UNAVAILABLE)
+                    .setDetail("shard " + shard + " has no owner")
+                    .build());
+    if (last.getStatus() != Answer.Status.OK) {
+      survey = ledgers.survey();
+    }
+    return last.getStatus() == Answer.Status.OK;
+  }
+}

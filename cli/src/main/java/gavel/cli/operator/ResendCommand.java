@@ -1,0 +1,59 @@
+package gavel.cli.operator;
+
+import gavel.cli.Failure;
+import gavel.directory.Shards;
+import gavel.protocol.directory.Ask;
+import gavel.protocol.directory.Fact;
+import gavel.protocol.directory.Facts;
+import gavel.protocol.directory.Pull;
+import gavel.protocol.directory.Reconcile;
+import gavel.protocol.directory.SaleRecord;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "resend",
+    description = {
+      "Sends every settlement and adjustment again, for an accounts system that has lost some.",
+      "It books those that it lacks, and ignores the rest."
+    })
+public final class ResendCommand implements Callable<Integer> {
+  @Spec CommandSpec spec;
+  @Mixin Target target;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    try (Ledgers ledgers = target.connect()) {
+      Survey survey = ledgers.survey();
+      if (!survey.serving()) {
+        throw new Failure("the cluster is not serving; see 'gavel status'");
+      }
+      var owners = new Owners(ledgers, survey);
+      Facts page = Facts.getDefaultInstance();
+      do {
+        var pull = Ask.newBuilder().setPull(Pull.newBuilder().setSince(page.getThrough()));
+        page = owners.ask(Shards.DIRECTORY, pull).getFacts();
+        for (Fact fact : page.getFactsList()) {
+          if (fact.hasSale()) {
+            resend(owners, fact.getSale());
+          }
+        }
+      } while (page.getMore());
+    }
+    spec.commandLine()
+        .getOut()
+        .println("Queued. All are booked once 'gavel status' shows none as unsettled.");
+    return 0;
+  }
+
+  private static void resend(Owners owners, SaleRecord sale) throws InterruptedException {
+    var step = Reconcile.newBuilder().setShard(sale.getShard()).setResend(sale.getSale());
+    do {
+      step.setAfter(owners.ask(sale.getShard(), Ask.newBuilder().setReconcile(step)).getNext());
+    } while (!step.getAfter().isEmpty());
+  }
+}
