@@ -61,7 +61,9 @@ record Charge(
     return new Charge(
         settlement.getId(),
         settlement.getAdjusts().isEmpty() ? null : settlement.getAdjusts(),
-        settlement.getPublicSequence() == 0 ? settlement.getSequence() : settlement.getPublicSequence(),
+        settlement.getPublicSequence() == 0
+            ? settlement.getSequence()
+            : settlement.getPublicSequence(),
         settlement.getHouse(),
         settlement.getSale(),
         settlement.getLot(),

@@ -1,9 +1,9 @@
 package gavel.auction;
 
-import gavel.protocol.auction.SaleView;
 import gavel.protocol.auction.Edition;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.LotView;
+import gavel.protocol.auction.SaleView;
 import gavel.protocol.auction.store.Import;
 import java.util.List;
 

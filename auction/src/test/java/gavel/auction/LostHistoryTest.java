@@ -1,6 +1,5 @@
 package gavel.auction;
 
-import gavel.protocol.auction.Event;
 import static gavel.auction.Saleroom.accepted;
 import static gavel.auction.Saleroom.at;
 import static gavel.auction.Saleroom.code;
@@ -17,6 +16,7 @@ import gavel.ports.MemoryStore;
 import gavel.protocol.auction.Adjust;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.Command;
+import gavel.protocol.auction.Event;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.LotView;
 import gavel.protocol.auction.Query;

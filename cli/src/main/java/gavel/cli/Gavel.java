@@ -1,8 +1,8 @@
 package gavel.cli;
 
-import gavel.cli.operator.ResendCommand;
 import gavel.cli.operator.BackupCommand;
 import gavel.cli.operator.DrainCommand;
+import gavel.cli.operator.ResendCommand;
 import gavel.cli.operator.RestartCommand;
 import gavel.cli.operator.RestoreCommand;
 import gavel.cli.operator.StatusCommand;

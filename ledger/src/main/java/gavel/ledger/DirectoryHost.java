@@ -74,6 +74,7 @@ final class DirectoryHost implements Host {
       status.setFormat(auction.format());
       if (replica.owner() != null) {
         status.setOpenLots(auction.openLots()).setUnsettledLots(auction.unsettledLots());
+        status.setSettlementTrouble(Objects.requireNonNull(replica.owner()).settlementTrouble());
         status.setAwaitsBooks(auction.awaitsBooks()).setStarting(auction.isNewVouch(raft.term()));
       }
     }

@@ -61,7 +61,8 @@ final class Reconciler {
         .map(
             refused ->
                 "lot %s of sale %s (%s)"
-                    .formatted(booking.getLot(), booking.getSale(), refused.getRefusal().getDetail()));
+                    .formatted(
+                        booking.getLot(), booking.getSale(), refused.getRefusal().getDetail()));
   }
 
   private static Result parse(ByteString result) {

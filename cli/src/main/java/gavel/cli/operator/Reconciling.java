@@ -1,8 +1,5 @@
 package gavel.cli.operator;
 
-import java.util.TreeMap;
-import java.util.Set;
-import java.util.Map;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
@@ -16,6 +13,9 @@ import gavel.protocol.directory.Reconcile;
 import java.io.PrintWriter;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Gatherers;
 
 /** Gives a running cluster the accounts system's bookings. Doing so again changes nothing. */

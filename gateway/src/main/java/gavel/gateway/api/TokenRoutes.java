@@ -1,7 +1,6 @@
 package gavel.gateway.api;
 
 import gavel.auction.Editions;
-import java.util.Objects;
 import gavel.gateway.auth.Caller;
 import gavel.gateway.auth.Role;
 import gavel.gateway.auth.SignInLink;
@@ -14,6 +13,7 @@ import gavel.protocol.auction.Result;
 import gavel.protocol.auction.SaleView;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -69,7 +69,7 @@ final class TokenRoutes {
             sale.getSale(),
             fields.id("bidder"),
             call.lane().loop().wallMillis() + life(fields).toMillis(),
- Editions.epoch(sale));
+            Editions.epoch(sale));
     String signed = link.sign(call.lane().config().tokenSecrets());
     call.reply(Responses.ok(out -> out.text("link", signed)));
   }

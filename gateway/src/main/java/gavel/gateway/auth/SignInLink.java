@@ -1,6 +1,5 @@
 package gavel.gateway.auth;
 
-import org.jspecify.annotations.Nullable;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
@@ -11,6 +10,7 @@ import com.nimbusds.jose.crypto.MACVerifier;
 import gavel.gateway.json.Problem;
 import java.text.ParseException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -20,7 +20,8 @@ import tools.jackson.databind.json.JsonMapper;
  * @param expiresAt Unix milliseconds, for the link and the token alike
  * @param epoch that of the sale's shard; a link from before version 0.4.0 has none
  */
-public record SignInLink(String id, String house, String sale, String bidder, long expiresAt, @Nullable Long epoch) {
+public record SignInLink(
+    String id, String house, String sale, String bidder, long expiresAt, @Nullable Long epoch) {
   /** Signs with the first of the token secrets. */
   public String sign(List<String> secrets) {
     var payload = new Payload(JsonMapper.shared().writeValueAsString(this));
