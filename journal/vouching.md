@@ -62,5 +62,5 @@ forgets everything at the first fact of a new epoch.
 | The planted old rule | Caught at seed 59. A first patch that only excused silence took until seed 4,937, as blank disks still blocked it |
 | Real processes on a shared machine, two of three disks wiped, two runs | The command took 2.8 and 5.5 s. The running gateway took bids, and the receiver new settlements |
 
-**Left.** A vouch does not read the receiver's books, so after the loss of a quorum a lot that was sold can open again. An old
-disk that is not named gets a safe token, but its versions can repeat.
+**Since.** This left two holes: a booked lot could open again, and an old disk that was not named repeated versions. Every vouch now
+starts an epoch and reads the books, as [one recovery](one-recovery.md) with a restore.
