@@ -38,6 +38,7 @@ final class Operator {
   private final World world;
   private final SimProcess tool;
   private final List<String> ledgers;
+  private boolean hasVouched;
 
   Operator(SimNetwork network, List<String> ledgers) {
     this.world = network.world;
@@ -89,7 +90,12 @@ final class Operator {
         });
   }
 
+  boolean hasVouched() {
+    return hasVouched;
+  }
+
   void tell(String node, Vouch vouch) {
+    hasVouched = true;
     ask(node, Ask.newBuilder().setVouch(vouch), _ -> {});
   }
 

@@ -25,6 +25,7 @@ final class Recovery {
   }
 
   static void watch(Cluster cluster, Operator operator, Staff staff) {
+    staff.afterAVouch = operator::hasVouched;
     new Recovery(cluster, operator, staff).look();
   }
 

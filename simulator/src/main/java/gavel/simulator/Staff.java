@@ -11,6 +11,7 @@ import gavel.protocol.auction.Rostrum;
 import gavel.protocol.auction.SaleTerms;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** The house's staff: they set up sales, pause and resume them, and run the rostrum. */
@@ -19,6 +20,9 @@ final class Staff {
 
   /** Each bidder's spending limit in each sale. Busy lots reach it. */
   static final long LIMIT = 60 * INCREMENT;
+
+  /** Whether there has been a vouch, which refuses any import that began before it. */
+  BooleanSupplier afterAVouch = () -> false;
 
   private final World world;
   private final Clients clients;
@@ -116,6 +120,10 @@ final class Staff {
           if (result.getRefusal().getDetail().contains("ends_at")) {
             // It was held up until one of its closing times had passed.
             stock(sale, live, lengthMillis + 1000);
+            return;
+          }
+          if (result.getRefusal().getCode().equals("sale_changed") && afterAVouch.getAsBoolean()) {
+            stock(sale, live, lengthMillis);
             return;
           }
           requireAccepted(result);
