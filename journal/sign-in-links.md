@@ -14,8 +14,8 @@ Gateways keep no state, but a sale's log already gives each key one answer. The 
 first device may retry through a failover, and any other gets `key_reused`. No new record was needed. Links are signed with a key that differs from the tokens', so neither passes
 for the other.
 
-**Costs.** A second device needs a second link. Signing in needs the sale's quorum. A mail scanner that runs the page's scripts spends the link; a button to press first
-would stop that, but would leave a live link in the history of anyone who did not press it. A restore from backup revives links that were used after it was made. Signing out removes
+**Costs.** A second device needs a second link. Signing in needs the sale's quorum. A button must be pressed first, or a mail scanner would spend the link
+(bugs/scanner-spent-a-link.md). That leaves a live link in the history of anyone who does not press it. A restore from backup revives links that were used after it was made. Signing out removes
 the token from the device and does not revoke it.
 
 `#token=` remains, for identity providers and programs, whose tokens can be as short-lived as they like.

@@ -87,6 +87,7 @@ async function register({ cluster }, { staff, alice, bob }) {
   await sees(staff, "tr", /Bob Birch.*Approved/);
   await press(staff, "Sign-in link");
   await alice.goto(await staff.getByRole("textbox", { name: "Link" }).inputValue());
+  await press(alice, "Sign in on this device");
   await press(staff, "Cancel");
 }
 

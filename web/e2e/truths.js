@@ -252,6 +252,7 @@ async function tellOfAFailedLink(world) {
   for (const fragment of ["link=spent", "token=forged"]) {
     await page.goto("about:blank");
     await page.goto(`${sale.home}#${fragment}`);
+    if (fragment.startsWith("link")) await press(page, "Sign in on this device");
     await sees(page, ".obstacle", /link.*still signed in as Alice Arden/);
     await sees(page, ".who", "Alice Arden");
     assert.equal(await page.getByLabel("Your maximum").isVisible(), false);

@@ -73,12 +73,22 @@ export async function signOutForGood(world) {
   await press(staff, "Sign-in link");
   const link = await staff.getByRole("textbox", { name: "Link" }).inputValue();
 
+  /** @param {Page} each */
+  const use = async (each) => {
+    await each.goto(link);
+    await press(each, "Sign in on this device");
+  };
+
+  const scanner = await browser.device();
+  await scanner.goto(link);
+  await sees(scanner, "main", "This link works once");
+  await fits(scanner, "bidder-link");
   const tab = await page.context().newPage();
   for (const each of [page, tab]) {
-    await each.goto(link);
+    await use(each);
     await sees(each, ".account", "Alice Arden");
   }
-  await staff.goto(link);
+  await use(staff);
   await sees(staff, ".obstacle", "This sign-in link has already been used");
 
   await page.bringToFront();
@@ -86,7 +96,7 @@ export async function signOutForGood(world) {
   await fits(page, "bidder-sign-out");
   await page.getByRole("dialog").getByRole("button", { name: "Sign out" }).click();
   for (const each of [page, tab]) await sees(each, ".account", "Watching");
-  await page.goto(link);
+  await use(page);
   await sees(page, ".obstacle", "This sign-in link has already been used");
   assert.equal(await page.evaluate(() => localStorage.length + sessionStorage.length), 0);
 }

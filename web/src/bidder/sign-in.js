@@ -13,6 +13,16 @@ import { alone, patiently, signIn, takeFragment, useToken } from "../common/page
  * @property {() => boolean} hasLeft whether the page has given up its sign-in, and awaits a reload
  */
 
+/** A mail scanner may load a link and run its scripts, but presses nothing. */
+function awaitPerson() {
+  return new Promise((pressed) => {
+    const button = h("button", { class: "primary", onclick: pressed }, "Sign in on this device");
+    const why = "This link works once. Use it on the device from which you will bid.";
+    alone(h("h1", {}, "Sign in to bid"), h("p", {}, why), button);
+    button.focus();
+  }).then(() => alone(h("h1", {}, "Signing in")));
+}
+
 /**
  * Exchanges a `#link=` for a token, and returns why it could not, or "". The link is spent by the
  * first request to arrive, so the tab keeps what it sent until it has the answer.
@@ -22,6 +32,7 @@ import { alone, patiently, signIn, takeFragment, useToken } from "../common/page
  */
 async function useLink(http, sale, name) {
   const unanswered = `gavel.link.${sale}`;
+  if (new URLSearchParams(location.hash.slice(1)).get("link")) await awaitPerson();
   const link = takeFragment("link");
   const earlier = JSON.parse(sessionStorage.getItem(unanswered) ?? "null");
   const body = link ? { link, device: earlier?.device ?? newKey() } : earlier;

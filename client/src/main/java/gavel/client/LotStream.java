@@ -219,7 +219,12 @@ public final class LotStream implements AutoCloseable {
     if (watch != null && !watch.stale) {
       watch.stale = true;
       unheard.add(id);
-      listener.stale(id.sale(), id.lot());
+      try {
+        listener.stale(id.sale(), id.lot());
+      } catch (RuntimeException e) {
+        // Thrown on, it would end the periodic checks for good.
+        Thread.currentThread().getUncaughtExceptionHandler().uncaughtException(Thread.currentThread(), e);
+      }
     }
   }
 

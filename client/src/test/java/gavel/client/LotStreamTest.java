@@ -42,6 +42,7 @@ class LotStreamTest implements LotStream.Listener {
           this,
           thread);
   private Socket first;
+  private volatile boolean throwing;
 
   LotStreamTest() throws IOException {}
 
@@ -53,6 +54,9 @@ class LotStreamTest implements LotStream.Listener {
   @Override
   public void stale(String sale, String lot) {
     heard.add("stale");
+    if (throwing) {
+      throw new IllegalStateException("a listener's own bug");
+    }
   }
 
   @Override
@@ -146,6 +150,17 @@ class LotStreamTest implements LotStream.Listener {
       assertThat(List.of(next(scout, "lot"), next(scout, "lot"))).containsExactly("1", "2");
       send(scout, 7);
       assertThat(heard.take()).isEqualTo("version 7");
+    }
+  }
+
+  @Test
+  void aListenerThatThrowsIsStillToldOfTheNextSilence() throws Exception {
+    throwing = true;
+    for (int version = 2; version <= 3; version++) {
+      send(first, version);
+      assertThat(heard.take()).isEqualTo("version " + version);
+      thread.advance(LotStream.SILENCE);
+      assertThat(heard.remove()).isEqualTo("stale");
     }
   }
 
