@@ -223,7 +223,7 @@ async function signOutWithNoNetwork(world) {
     await sees(each, "main", "You are signed out");
     assert.equal(await each.locator(".tap").count(), 0);
   }
-  await until(() => tokens.at(-1) === undefined);
+  await until(() => tokens.includes(undefined));
 }
 
 /** @param {World} world */

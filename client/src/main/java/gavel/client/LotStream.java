@@ -223,7 +223,9 @@ public final class LotStream implements AutoCloseable {
         listener.stale(id.sale(), id.lot());
       } catch (RuntimeException e) {
         // Thrown on, it would end the periodic checks for good.
-        Thread.currentThread().getUncaughtExceptionHandler().uncaughtException(Thread.currentThread(), e);
+        Thread.currentThread()
+            .getUncaughtExceptionHandler()
+            .uncaughtException(Thread.currentThread(), e);
       }
     }
   }

@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 
 /** A stream stays signed in only for as long as its token would still be accepted. */
 class StreamKeyTest extends GatewayFixture {
-  private volatile JWKSet published;
+  private volatile JWKSet published = new JWKSet();
 
   @Test
   void aWithdrawnKeyStopsWorkingOnAStreamThatSignedInUnderIt() throws Exception {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import gavel.gateway.Limits;
 import gavel.gateway.auth.Tokens;
 import gavel.gateway.stream.Sweeper.Turn;
+import gavel.ports.Link;
 import gavel.ports.Loop;
 import gavel.protocol.wire.Topic;
 import gavel.routing.Router;
@@ -12,6 +13,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -41,14 +43,23 @@ class ScreenTest {
     }
   }
 
+  private static final Link NEVER_OPEN =
+      (Link)
+          Proxy.newProxyInstance(
+              Link.class.getClassLoader(),
+              new Class<?>[] {Link.class},
+              (_, method, _) -> {
+                throw new UnsupportedOperationException(method.getName());
+              });
+
   private final List<Runnable> soon = new ArrayList<>();
   private final Loop loop = new StoppedLoop();
   private final Streams lane =
       new Streams(
           loop,
-          new Router(loop, (_, _) -> null, List.of("nowhere:1")),
+          new Router(loop, (_, _) -> NEVER_OPEN, List.of("nowhere:1")),
           new Tokens(List.of("a secret of more than thirty-two bytes")),
-          null,
+          new BidRates(1, loop::nanos),
           Limits.DEFAULT,
           1,
           new StreamMetrics(new PrometheusRegistry()));
