@@ -23,6 +23,12 @@ final class Bidder extends Cached {
     return keyHashes == null || keyHashes.mayContain(key);
   }
 
+  void noteKey(String key) {
+    if (keyHashes != null) {
+      keyHashes.add(key);
+    }
+  }
+
   boolean isRegistered() {
     return state.getStatus() != RegistrationStatus.UNREGISTERED;
   }

@@ -18,10 +18,18 @@ final class BidderFiles {
   }
 
   /** What the import's next row changes in the bidder with this id. */
-  BidderSpec merge(Sale sale, String id, BidderSpec given, ImportRow.Builder row) {
+  BidderSpec merge(
+      Sale sale, String id, BidderSpec given, ImportRow.Builder row, Problems problems) {
     Import.Builder open = sale.state.getImportBuilder();
     BidderSpec written = given.toBuilder().setBidder(id).build();
     BidderSpec last = last(sale, id);
+    if (mayBeOldLimit(sale, written, last)) {
+      problems.conflict(
+          Code.BIDDER_EXISTS,
+          "limit",
+          "differs from one that an earlier version saved, which may be the newer;"
+              + " correct the cell, or give the bidder this limit by hand");
+    }
     BidderSpec listed = update(last, written);
     if (!listed.equals(last)) {
       row.setListed(listed);
@@ -59,6 +67,17 @@ final class BidderFiles {
     news.setDeclinedByFile(
         books.shard.hasThirdRules() && news.getStatus() == RegistrationStatus.DECLINED);
     return news.setBidder(row.getBidder()).build();
+  }
+
+  /** Before format 2 nothing kept what files said, so an echo cannot be told from a change. */
+  private boolean mayBeOldLimit(Sale sale, BidderSpec row, BidderSpec last) {
+    var present = books.bidder(sale, row.getBidder()).state;
+    return books.shard.hasThirdRules()
+        && present.getEdited() == 0
+        && present.hasLimit()
+        && !last.hasLimit()
+        && !last.getClearLimit()
+        && (row.hasLimit() ? row.getLimit() != present.getLimit() : row.getClearLimit());
   }
 
   private boolean isFilesDecline(Sale sale, BidderSpec last) {

@@ -148,6 +148,7 @@ final class Bidding {
         state.setPrice(Math.min(amount, needed));
       }
       lead(sale, lot, bidder, amount);
+      state.setChargeChanges(sale.state.getChargeChanges());
     }
     lot.meetReserve();
     // A new lead always moves the price, so this covers all that watchers can see.

@@ -172,9 +172,7 @@ final class Books {
   /** Stores a bid's answer under its key. */
   void putAnswer(Bidder bidder, String key, byte[] storeKey, byte[] answer) {
     records.store().put(storeKey, answer);
-    if (bidder.keyHashes != null) {
-      bidder.keyHashes.add(key);
-    }
+    bidder.noteKey(key);
   }
 
   /** The sales that the entry being applied may have changed. */

@@ -78,7 +78,7 @@ final class Catalogue {
     problems.require(first, "lot", "is listed twice");
     LotSpec before = lastGiven(books, sale, spec.getLot());
     if (before == null) {
-      checkNew(sale, spec, problems);
+      checkNew(sale, spec, books.shard.now(), problems);
       return Effect.CREATE;
     }
     if (before.equals(spec)) {
@@ -104,11 +104,11 @@ final class Catalogue {
     }
   }
 
-  void checkNew(Sale sale, LotSpec spec, Problems problems) {
+  void checkNew(Sale sale, LotSpec spec, long now, Problems problems) {
     checkFields(sale, spec, problems);
     // A mistyped date would close the lot for good.
-    if (sale.isTimed() && spec.getEndsAt() != 0 && spec.getEndsAt() <= books.shard.now()) {
-      problems.require(false, "ends_at", "must be after " + Bidding.time(books.shard.now()));
+    if (sale.isTimed() && spec.getEndsAt() != 0 && spec.getEndsAt() <= now) {
+      problems.require(false, "ends_at", "must be after " + Bidding.time(now));
     }
   }
 
@@ -138,6 +138,7 @@ final class Catalogue {
     sale.closedThrough = "";
     if (sale.isTimed()) {
       timers.file(sale, lot);
+      noteEndGiven(sale, lot);
     } else if (!sale.state.getStarted() && comesFirst(sale, lot)) {
       sale.setCurrentLot(lot.id());
     }
@@ -159,9 +160,17 @@ final class Catalogue {
     lot.revise(sale, before, spec);
     if (spec.getEndsAt() != before.getEndsAt()) {
       timers.refile(sale, lot);
+      noteEndGiven(sale, lot);
     }
     books.records.put(Keys.spec(sale.id, lot.id()), spec);
     books.history.add(sale, lot, History.byStaff(Event.Type.LOT_CHANGED, command));
+  }
+
+  private void noteEndGiven(Sale sale, Lot lot) {
+    if (books.shard.hasThirdRules()) {
+      lot.state.setShiftWhenGiven(
+          sale.isInstalling() ? sale.state.getImport().getShift() : sale.state.getShift());
+    }
   }
 
   private static void checkFields(Sale sale, LotSpec spec, Problems problems) {

@@ -77,15 +77,18 @@ final class CatalogueFiles {
       @Nullable LotSpec before,
       LotSpec.Builder spec) {
     Timetable.Builder table = sale.state.getImportBuilder().getTimetableBuilder();
+    boolean thirdRules = books.shard.hasThirdRules();
     if (first && file.hasFirstClose()) {
       table.setNext(file.getFirstClose());
-      table.setShift(before == null ? 0 : file.getFirstClose() - before.getEndsAt());
+      table.setShift(before == null || thirdRules ? 0 : file.getFirstClose() - before.getEndsAt());
     }
     if (spec.getEndsAt() != 0) {
       table.clearLastLot();
-    } else if (before != null && !(file.hasGapMs() && table.hasNext())) {
-      spec.setEndsAt(before.getEndsAt() + table.getShift());
-      follow(table, spec);
+      if (thirdRules && !file.hasFirstClose() && !file.hasGapMs()) {
+        table.setNext(spec.getEndsAt()).setLastLot(before == null ? "" : spec.getLot());
+      }
+    } else if (before != null) {
+      spec.setEndsAt(reschedule(sale, file, before, table));
     } else if (table.hasNext()) {
       if (!file.hasGapMs() && !table.getLastLot().isEmpty()) {
         // A pause or an outage may have moved that lot on from the end that staff gave it.
@@ -93,19 +96,49 @@ final class CatalogueFiles {
         table.setNext(Math.max(table.getNext(), end + gap(file, table))).clearLastLot();
       }
       spec.setEndsAt(table.getNext());
+      table.setBegun(thirdRules);
     }
     if (table.hasNext()) {
       table.setNext(table.getNext() + gap(file, table));
     }
   }
 
+  /** The end to give a lot that the sale has. One that stays where it is keeps the end it had. */
+  private long reschedule(Sale sale, CatalogueFile file, LotSpec before, Timetable.Builder table) {
+    long planned = planned(sale, before);
+    if (books.shard.hasThirdRules()) {
+      // Its turn is the one that it was given, from which only pauses and outages have moved it.
+      if (table.hasNext() && table.getNext() == before.getEndsAt()) {
+        table.setNext(planned);
+      }
+      if (!table.getBegun() && file.hasFirstClose()) {
+        table.setShift(table.getNext() - planned);
+      }
+      table.setBegun(true);
+    }
+    if (!file.hasGapMs() || !table.hasNext()) {
+      follow(table, before.getLot(), planned + table.getShift());
+    }
+    return table.getNext() == planned ? before.getEndsAt() : table.getNext();
+  }
+
+  /** A lot's end with the pauses and outages since it was given, but without its extensions. */
+  private long planned(Sale sale, LotSpec given) {
+    if (!books.shard.hasThirdRules() || sale.state.getShift() == 0) {
+      return given.getEndsAt();
+    }
+    var lot = books.lot(sale, given.getLot()).state;
+    long shifted = given.getEndsAt() + sale.state.getShift() - lot.getShiftWhenGiven();
+    return Math.min(shifted, lot.getEndsAt());
+  }
+
   /** Carries the timetable on from a lot that has kept its place. */
-  private static void follow(Timetable.Builder table, LotSpec.Builder spec) {
-    long gap = table.getLastEnd() == 0 ? 0 : spec.getEndsAt() - table.getLastEnd();
+  private static void follow(Timetable.Builder table, String lot, long end) {
+    long gap = table.getLastEnd() == 0 ? 0 : end - table.getLastEnd();
     if (gap > 0 && (table.getGap() == 0 || gap < table.getGap())) {
       table.setGap(gap);
     }
-    table.setNext(spec.getEndsAt()).setLastLot(spec.getLot()).setLastEnd(spec.getEndsAt());
+    table.setNext(end).setLastLot(lot).setLastEnd(end);
   }
 
   private static long gap(CatalogueFile file, Timetable.Builder table) {

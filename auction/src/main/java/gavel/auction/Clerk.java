@@ -51,6 +51,8 @@ final class Clerk {
             case CONFIRM -> close(sale, lot, LotStatus.SOLD, command);
             case UNSPECIFIED, UNRECOGNIZED -> throw new IllegalStateException("unchecked action");
           };
+    } else if (rostrum.getAction() == Rostrum.Action.BID) {
+      noteRefusedBid(sale, lot, bidder, command, refusal);
     }
     return refusal == null ? views.forStaff(sale, lot) : Code.result(refusal);
   }
@@ -115,15 +117,24 @@ final class Clerk {
 
   private Refusal.@Nullable Builder bid(
       Sale sale, Lot lot, @Nullable Bidder bidder, Command command) {
-    Rostrum rostrum = command.getRostrum();
-    boolean telephone = rostrum.getSource() == BidSource.TELEPHONE;
-    return bidding.place(
-        sale,
-        lot,
-        bidder,
-        History.byStaff(Event.Type.BID_ACCEPTED, command)
-            .setAmount(rostrum.getAmount())
-            .setSource(telephone ? BidSource.TELEPHONE : BidSource.FLOOR));
+    return bidding.place(sale, lot, bidder, bidEvent(Event.Type.BID_ACCEPTED, command));
+  }
+
+  /** Records a well-formed bid that the rostrum turned away before the bidding saw it. */
+  private void noteRefusedBid(
+      Sale sale, Lot lot, @Nullable Bidder bidder, Command command, Refusal.Builder refusal) {
+    boolean wellFormed = !sale.isTimed() && Limits.isAmount(command.getRostrum().getAmount());
+    if (wellFormed && books.shard.hasThirdRules()) {
+      var event = bidEvent(Event.Type.BID_REFUSED, command).setCode(refusal.getCode());
+      books.history.add(sale, lot, event.setBidder(bidder == null ? "" : bidder.id));
+    }
+  }
+
+  private static Event.Builder bidEvent(Event.Type type, Command command) {
+    boolean telephone = command.getRostrum().getSource() == BidSource.TELEPHONE;
+    return History.byStaff(type, command)
+        .setAmount(command.getRostrum().getAmount())
+        .setSource(telephone ? BidSource.TELEPHONE : BidSource.FLOOR);
   }
 
   private Refusal.@Nullable Builder setAsk(Sale sale, Lot lot, Command command) {

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks who sent a client's command and whether its key is known, then hands it to its rule. */
 final class Commands {
+  static final ByteString KEY_REUSED =
+      Code.KEY_REUSED.result("the key was used for another request").toByteString();
+
   private final Books books;
   private final Timers timers;
   private final Registry registry;
@@ -24,6 +27,7 @@ final class Commands {
   private final Clerk clerk;
   private final Corrections corrections;
   private final Revisions revisions;
+  private final Answers answers;
   private final OpenEnds openEnds;
 
   Commands(
@@ -42,6 +46,7 @@ final class Commands {
     onlineBids = new OnlineBids(books, bidding, registry);
     sales = new Sales(books);
     revisions = new Revisions(books);
+    answers = new Answers(books);
     openEnds = new OpenEnds(books);
     this.catalogue = catalogue;
     this.installer = installer;
@@ -129,11 +134,14 @@ final class Commands {
     boolean dryRun = dryList || Staging.isDryRun(command.getImportStep());
     CommandRecord known = dryRun ? null : books.records.find(key(command), CommandRecord.parser());
     if (known != null) {
-      return known.getDigest().equals(digest(command))
-          ? known.getResult()
-          : Code.KEY_REUSED.result("the key was used for another request").toByteString();
+      return known.getDigest().equals(digest(command)) ? answers.of(sale.id, known) : KEY_REUSED;
     }
-    if (sale.isInstalling() || (command.hasImportStep() && staging.mustWait(sale, command))) {
+    if (command.hasRegister() && onlineBids.isBidKey(sale, command)) {
+      return KEY_REUSED;
+    }
+    boolean urgent = command.hasPause() && books.shard.hasThirdRules();
+    if ((sale.isInstalling() && !urgent)
+        || (command.hasImportStep() && staging.mustWait(sale, command))) {
       return ImportSteps.WAIT;
     }
     if (openEnds.holdUp(sale, command, readAt)) {
@@ -143,10 +151,12 @@ final class Commands {
       return run(sale, command).toByteString();
     }
     if (command.hasRegister()) {
-      Result capped = registry.spendKey(sale, books.bidder(sale, command.getActor().getSubject()));
+      Bidder bidder = books.bidder(sale, command.getActor().getSubject());
+      Result capped = registry.spendKey(sale, bidder);
       if (capped != null) {
         return capped.toByteString();
       }
+      bidder.noteKey(command.getKey());
     }
     Result result = run(sale, command);
     timers.reindex(sale);
@@ -217,11 +227,8 @@ final class Commands {
   }
 
   private ByteString remember(Command command, Result result) {
-    ByteString answer = result.toByteString();
-    books.records.put(
-        key(command),
-        CommandRecord.newBuilder().setDigest(digest(command)).setResult(answer).build());
-    return answer;
+    answers.put(command.getSale(), key(command), digest(command), result);
+    return result.toByteString();
   }
 
   private static Keys key(Command command) {

@@ -45,7 +45,8 @@ final class Corrections {
     }
     LotSpec spec = newSpec(sale, lot, command.getReoffer());
     var problems = new Problems();
-    catalogue.checkNew(sale, spec, problems);
+    long clock = command.getReoffer().getEndsAt() == 0 ? clock(sale) : books.shard.now();
+    catalogue.checkNew(sale, spec, clock, problems);
     if (books.findLot(sale, spec.getLot()) != null) {
       problems.conflict(Code.LOT_EXISTS, "new_lot", "is already in the sale");
     }
@@ -96,6 +97,13 @@ final class Corrections {
     return over != null || seen == 0 ? over : Clerk.checkVersion(seen, books.shard.version(lot));
   }
 
+  /** The time on the lots' clocks, which a pause stops until the resume gives it all back. */
+  private long clock(Sale sale) {
+    return sale.isPaused() && books.shard.hasThirdRules()
+        ? sale.state.getPausedAt()
+        : books.shard.now();
+  }
+
   private LotSpec newSpec(Sale sale, Lot lot, Reoffer reoffer) {
     var spec = views.spec(sale, lot).setEndsAt(reoffer.getEndsAt());
     spec.setLot(reoffer.getNewLot().isEmpty() ? lot.id() + "-R" : reoffer.getNewLot());
@@ -103,7 +111,7 @@ final class Corrections {
       spec.setOpening(reoffer.getOpening());
     }
     if (sale.isTimed() && reoffer.getEndsAt() == 0) {
-      spec.setEndsAt(Math.max(lot.state.getEndsAt(), books.shard.now() + REOFFER_MS));
+      spec.setEndsAt(Math.max(lot.state.getEndsAt(), clock(sale) + REOFFER_MS));
     }
     return spec.build();
   }

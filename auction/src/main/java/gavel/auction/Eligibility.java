@@ -68,6 +68,9 @@ final class Eligibility {
     long room = leader.limit(sale) - (leader.state.getCommitted() - maximum);
     boolean mayBidLess = refusal.getCode().equals(Code.OVER_LIMIT.word());
     long affordable = mayBidLess ? sale.increments().floor(room) : 0;
+    if (affordable < lot.ask(sale) && books.shard.hasThirdRules()) {
+      affordable = price;
+    }
     return MaximumCut.newBuilder()
         .setMaximum(Math.max(price, affordable))
         .setCode(refusal.getCode())

@@ -2,8 +2,10 @@ package gavel.auction;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HexFormat;
 
 /**
  * Where each record lives in the store. A key is a letter, then its parts: text ends with a zero
@@ -56,6 +58,11 @@ final class Keys {
   /** A SaleState. */
   static Keys saleState(String sale) {
     return new Keys('s').text(sale);
+  }
+
+  /** The SaleTerms that were replaced after this many changes to the charges. */
+  static Keys formerTerms(String sale, int changes) {
+    return new Keys('t').text(sale).number(changes);
   }
 
   /** A ClockChange. */
@@ -133,6 +140,11 @@ final class Keys {
   /** A CommandRecord. A bidder and a member of staff may have the same id. */
   static Keys commandKey(String sale, boolean staff, String subject, String key) {
     return new Keys(staff ? 'Q' : 'R').text(sale).text(subject).text(key);
+  }
+
+  /** A Result that holds only what the answers to several commands have in common. */
+  static Keys bulk(String sale, ByteString digest) {
+    return new Keys('q').text(sale).text(HexFormat.of().formatHex(digest.toByteArray()));
   }
 
   Keys text(String text) {

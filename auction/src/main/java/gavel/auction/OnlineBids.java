@@ -9,6 +9,7 @@ import gavel.protocol.auction.Event;
 import gavel.protocol.auction.Receipt;
 import gavel.protocol.auction.Refusal;
 import gavel.protocol.auction.Result;
+import gavel.protocol.auction.store.CommandRecord;
 
 /** A bidder's keyed bid: the hot path. It costs one write, and at most one look-up. */
 final class OnlineBids {
@@ -41,6 +42,9 @@ final class OnlineBids {
               .result("the key was used for another amount, kind or lot")
               .toByteString();
     }
+    if (isRegistrationKey(sale, bidder, command.getKey())) {
+      return Commands.KEY_REUSED;
+    }
     if (!Limits.isAmount(bid.getAmount())) {
       return Code.INVALID.result("amount " + Limits.AMOUNT_RULE).toByteString();
     }
@@ -58,6 +62,23 @@ final class OnlineBids {
     return readAt < end
         ? books.shard.asOf(end - 1, () -> record(sale, lot, bidder, command, key, readAt))
         : UNDECIDED;
+  }
+
+  /** Whether the sender has used the command's key for a bid, and that bars its other uses. */
+  boolean isBidKey(Sale sale, Command command) {
+    Keys key = Keys.bidKey(sale.id, command.getActor().getSubject(), command.getKey());
+    return books.shard.hasThirdRules() && books.records.store().get(key.bytes()) != null;
+  }
+
+  /** A sign-in link's key is in the same table, but not among the bidder's hashes. */
+  private boolean isRegistrationKey(Sale sale, Bidder bidder, String key) {
+    if (!books.shard.hasThirdRules() || !bidder.mayHaveUsed(key)) {
+      return false;
+    }
+    var known =
+        books.records.find(Keys.commandKey(sale.id, false, bidder.id, key), CommandRecord.parser());
+    return known != null
+        && Records.parse(known.getResult().toByteArray(), Result.parser()).hasRegistration();
   }
 
   private ByteString record(

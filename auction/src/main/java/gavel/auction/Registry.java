@@ -77,10 +77,14 @@ final class Registry {
     var problems = new Problems();
     problems.line("name", request.getName());
     problems.line("email", request.getEmail());
+    Bidder bidder = books.bidder(sale, id);
+    if (books.shard.hasThirdRules()) {
+      requireSame("name", bidder.state.getName(), request.getName(), problems);
+      requireSame("email", bidder.state.getEmail(), request.getEmail(), problems);
+    }
     if (problems.any()) {
       return problems.refusal();
     }
-    Bidder bidder = books.bidder(sale, id);
     boolean created = !bidder.isRegistered();
     admitIfOpen(sale, bidder);
     if (!bidder.isRegistered()) {
@@ -94,6 +98,15 @@ final class Registry {
     }
     sale.changed(bidder);
     return result(sale, bidder, created);
+  }
+
+  private static void requireSame(String field, String present, String given, Problems problems) {
+    if (!present.isEmpty() && !given.isEmpty() && !given.equals(present)) {
+      problems.conflict(
+          Code.BIDDER_EXISTS,
+          field,
+          "differs from the registration's, which only staff can change");
+    }
   }
 
   Result putBidder(Sale sale, Command command) {
@@ -238,6 +251,7 @@ final class Registry {
     if (wanted.hasLimit()) {
       state.setLimit(wanted.getLimit());
     }
+    state.setEdited(Math.max(state.getEdited(), sale.state.getEdits().getBidders()));
     books.history.add(
         sale,
         History.byStaff(Event.Type.BIDDER_CHANGED, command)

@@ -28,6 +28,14 @@ final class Revisions {
     return books.shard.hasThirdRules() ? revision(sale.state.getEdits().getLast()) : 0;
   }
 
+  /**
+   * What the import under way is based on. It outlasts a recovery, along with the writes before it.
+   */
+  long basisOfImport(Sale sale) {
+    long basis = sale.state.getImportOrBuilder().getBasedOn();
+    return basis == 0 ? 0 : books.shard.version(basis % (1L << Shard.REVISION_BITS));
+  }
+
   /** Whether this write came after a revision. Every write outranks those of an earlier epoch. */
   boolean isAfter(long edit, long revision) {
     return revision(edit) > revision;

@@ -145,7 +145,7 @@ final class Staging {
       } else {
         BidderSpec spec = step.getBidders().getBidders(i);
         if (step.getBidders().getFromFile() && Limits.isId(id)) {
-          spec = bidderFiles.merge(sale, id, spec, row);
+          spec = bidderFiles.merge(sale, id, spec, row, problems);
         }
         checkBidder(sale, spec, first, row, problems);
       }
@@ -234,8 +234,8 @@ final class Staging {
   private void checkUnedited(Sale sale, String id, Problems problems) {
     var open = sale.state.getImportOrBuilder();
     if (open.getOfLots()
-        ? revisions.isLotEdited(sale, id, open.getBasedOn())
-        : revisions.isBidderEdited(sale, id, open.getBasedOn())) {
+        ? revisions.isLotEdited(sale, id, revisions.basisOfImport(sale))
+        : revisions.isBidderEdited(sale, id, revisions.basisOfImport(sale))) {
       String field = open.getOfLots() ? "lot" : "bidder";
       problems.conflict(Code.EDITED_MEANWHILE, field, Revisions.SAVED_MEANWHILE);
     }
@@ -298,12 +298,12 @@ final class Staging {
     Import.Builder open = sale.state.getImportBuilder();
     var problems = new Problems(open.getFaults());
     Import.Due due = open.getFirstDue();
-    if (!problems.any() && open.hasFirstDue() && due.getAt() <= books.shard.now()) {
+    if (!problems.any() && isOverdue(sale)) {
       problems.at(due.getIndex(), due.getLot());
       problems.conflict(Code.LOT_CONFLICT, "ends_at", "passed while the import was checked");
     }
     open.setPhase(Import.Phase.DISCARDING).clearFaults();
-    if (revisions.isMisread(sale, open.getBasedOn())
+    if (revisions.isMisread(sale, revisions.basisOfImport(sale))
         || (open.getOfLots() && !open.getTermsDigest().equals(termsDigest(sale)))) {
       return Code.SALE_CHANGED.result("the sale's terms changed meanwhile; nothing was imported");
     }
@@ -315,9 +315,26 @@ final class Staging {
       open.setPhase(Import.Phase.INSTALLING)
           .setClockChanges(sale.state.getClockChanges())
           .setShift(sale.state.getShift());
+      if (open.getOfLots() && books.shard.hasThirdRules()) {
+        open.setLotsAfter(sale.state.getLots() + counts.getCreated());
+      }
       books.shard.countOpenLots(sale, open.getOfLots() ? counts.getCreated() : 0);
     }
     return Result.newBuilder().setImported(counts).build();
+  }
+
+  /** Whether the time of a lot that the list creates or changes may be up. */
+  private boolean isOverdue(Sale sale) {
+    Import open = sale.state.getImport();
+    long now = books.shard.now();
+    if (!open.hasFirstDue() || open.getFirstDue().getAt() > now) {
+      return false;
+    }
+    // A bid may have extended that lot. Any that has closed instead was checked again as it did.
+    return !books.shard.hasThirdRules()
+        || sale.state.hasOverdueThrough()
+        || Ends.earliest(sale) <= now
+        || (open.hasFirstNewEnd() && open.getFirstNewEnd() <= now);
   }
 
   private static void keep(Sale sale, Problems problems) {

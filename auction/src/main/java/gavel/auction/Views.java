@@ -133,6 +133,7 @@ final class Views {
 
   static SaleView sale(Shard shard, Sale sale) {
     var state = sale.state;
+    long lots = Math.max(state.getLots(), state.getImport().getLotsAfter());
     return SaleView.newBuilder()
         .setSale(sale.id)
         .setHouse(sale.record().getHouse())
@@ -141,8 +142,8 @@ final class Views {
         .setPaused(sale.isPaused())
         .setPausedAt(state.getPausedAt())
         .setCurrentLot(state.getCurrentLot())
-        .setLots(state.getLots())
-        .setOpenLots(state.getLots() - sale.closedLots())
+        .setLots(lots)
+        .setOpenLots(lots - sale.closedLots())
         .setCreatedAt(sale.record().getCreatedAt())
         .setEdition(shard.hasThirdRules() ? shard.version(state.getEdition()) : state.getEdition())
         .build();

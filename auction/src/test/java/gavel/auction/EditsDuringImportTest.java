@@ -1,6 +1,7 @@
 package gavel.auction;
 
 import static gavel.auction.Saleroom.accepted;
+import static gavel.auction.Saleroom.at;
 import static gavel.auction.Saleroom.code;
 import static gavel.auction.Saleroom.list;
 import static gavel.auction.Saleroom.lot;
@@ -68,6 +69,30 @@ class EditsDuringImportTest {
     Command.Builder register = room.bidder("a").setRegister(Register.getDefaultInstance());
     assertThat(importAround(limits(), () -> accepted(room.send(register))).getImported())
         .isEqualTo(Imported.newBuilder().setCreated(1).setUpdated(1).setApproved(1).build());
+  }
+
+  @Test
+  void aPauseDoesNotWaitForTheRowsToMove() {
+    accepted(importAround(room.staff().setPutLots(list(lot("3"), lot("4"))), () -> {}));
+    assertThat(accepted(room.pause()).getSale().getLots()).isEqualTo(4);
+    assertThat(code(room.max("A", "4", 100))).isEqualTo("paused");
+    room.runUntil(at("19:05:00"));
+    accepted(room.resume());
+    assertThat(room.end("3")).isEqualTo(room.end("4")).isEqualTo(at("20:05:00"));
+  }
+
+  @Test
+  void aLotThatABidHasExtendedDoesNotRefuseTheList() {
+    accepted(room.put(limit("A", 1_000_000)));
+    room.runUntil(at("19:59:58"));
+    var later = lot("3").setEndsAt(at("21:00:00"));
+    accepted(
+        importAround(
+            room.staff().setPutLots(list(lot("1").setTitle("Urn"), later)),
+            () -> {
+              accepted(room.max("A", "1", 100));
+              room.runUntil(at("20:00:01"));
+            }));
   }
 
   @Test

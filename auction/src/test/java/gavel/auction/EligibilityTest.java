@@ -56,6 +56,16 @@ class EligibilityTest {
   }
 
   @Test
+  void aMaximumThatWouldBeCutToUnderTheAskIsCutToThePrice() {
+    var step = SaleTerms.Increment.newBuilder().setStep(pounds(10));
+    room = Saleroom.of(terms().addIncrements(step), lot("1"));
+    room.max("A", "1", 500);
+    room.put(bidder("A").setLimit(pounds(109)));
+    room.max("B", "1", 300);
+    assertThat(lead("1")).isEqualTo("B 110");
+  }
+
+  @Test
   void theBidAtThePriceStandsAndWatchersSeeNothingOfTheDecision() {
     room.max("A", "1", 500);
     room.max("B", "1", 200);

@@ -78,14 +78,15 @@ final class Twin {
   }
 
   /**
-   * The highest valid amount that the leader could bid now, between the price and their maximum.
+   * The highest valid amount that the leader could bid now, up to their maximum. A cut goes no
+   * lower than the ask, or else to the price.
    */
   long allowed(Item lot) {
     long amount = lot.maximum;
     while (amount > lot.price && !objection(lot, lot.leader, amount).isEmpty()) {
       amount = step > 0 ? amount - 1 : Objects.requireNonNull(LADDER.lower(amount));
     }
-    return Math.max(amount, lot.price);
+    return amount < lot.maximum && amount < next(lot.price) ? lot.price : amount;
   }
 
   private boolean sells(String bidder, Item lot) {

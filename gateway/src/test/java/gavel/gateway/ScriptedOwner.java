@@ -2,10 +2,12 @@ package gavel.gateway;
 
 import gavel.ports.Link;
 import gavel.protocol.auction.LotView;
+import gavel.protocol.auction.Result;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Control;
 import gavel.protocol.wire.Beat;
 import gavel.protocol.wire.Message;
+import gavel.protocol.wire.Reply;
 import gavel.protocol.wire.Request;
 import gavel.protocol.wire.Topic;
 import gavel.transport.Sockets;
@@ -30,6 +32,9 @@ final class ScriptedOwner extends StandInOwner {
   final Semaphore farewells = new Semaphore(0);
 
   volatile Answer idsAnswer = Answer.getDefaultInstance();
+
+  /** If set, the answer to every command and query. */
+  volatile @Nullable Result result;
 
   /** When each bid says that it was read. */
   final List<Long> readTimes = new CopyOnWriteArrayList<>();
@@ -140,7 +145,11 @@ final class ScriptedOwner extends StandInOwner {
 
   @Override
   void answer(Link link, Request request) {
-    if (holding) {
+    Result scripted = result;
+    if (scripted != null) {
+      var reply = Reply.newBuilder().setId(request.getId()).setToken(1);
+      link.send(Message.newBuilder().setReply(reply.setResult(scripted.toByteString())).build());
+    } else if (holding) {
       held.add(() -> super.answer(link, request));
       heldRequests.release();
     } else {

@@ -118,7 +118,7 @@ class ReimportApiTest extends ApiFixture {
         .containsExactly(
             "1 19:00:05", "2 19:00:15", "2A 19:00:25", "10 19:00:25", "11 19:00:35", "12 19:00:45");
     lots(AT_SEVEN + "&gap=1m", THREE + "2A,Jug,5").is(200);
-    assertThat(ends()).contains("2A 19:02:00", "10 19:03:00");
+    assertThat(ends()).contains("1 19:00:05", "2 19:01:05", "2A 19:02:05", "10 19:03:05");
     lots("", HEADER + "13,Pot,5")
         .is(
             422,

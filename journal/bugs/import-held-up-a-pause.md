@@ -1,0 +1,18 @@
+# A pause waited for an import, and an extended lot refused one
+
+**Found by** reading.
+
+**How it showed.** While the rows of a long list moved, bids went on but a pause waited for seconds. A list was also refused if the old end
+of a lot that it changed passed during the check, though a bid had extended the lot.
+
+**Cause.** Every command but a bid waited, since its answer might show half a list. The earliest end was noted once, when its row was
+checked.
+
+**Fix.** In format 3 a pause goes ahead, and its answer counts the whole list's lots. A passed end refuses the list only if some lot of the
+sale is overdue, or a new lot's end has passed.
+
+**Cost.** None seen.
+
+**Tests.** Two in `EditsDuringImportTest`.
+
+**Left.** Closes, lists and other staff commands still wait for the move. They are delayed, and never wrong.
