@@ -230,3 +230,20 @@ test("where tabs cannot see each other, a bid that one gives up is given up by b
   visit("a");
   assert.equal(first.pending[0].abandoned, true);
 });
+
+test("a bid is always retried within the 2 s for which a 503 holds its lot open", async (t) => {
+  const { sent, visit } = device(
+    t,
+    Array.from({ length: 9 }, () => problem(503, "no_quorum")),
+  );
+  t.mock.method(Math, "random", () => 0.999);
+  visit("a").place(BID);
+  for (let attempts = 1; attempts < 9; attempts++) {
+    await letRetriesRun(t);
+    assert.equal(sent.length, attempts);
+    for (let waited = 0; sent.length === attempts && waited < 1800; waited += 100) {
+      t.mock.timers.tick(100);
+      await new Promise(setImmediate);
+    }
+  }
+});

@@ -256,3 +256,20 @@ test("after a sleep that stopped the stopwatch, the time is unknown until the ne
   sockets[0].say({ type: "pong", id: 100, server_time: "2030-01-01T00:00:30.000Z" });
   assert.equal(stream.clock.now(), Date.parse("2030-01-01T00:00:30.000Z"));
 });
+
+test("the editions of a sale that was not there yet are asked for again", (t) => {
+  const { stream, sockets, pass } = connected(t);
+  stream.watchSale(() => {});
+  sockets[0].say({ type: "error", status: 404, code: "no_such_sale", sale: "s" });
+  pass(2100);
+  assert.equal(sockets[0].sent.filter(({ type }) => type === "watch_sale").length, 2);
+});
+
+test("an underbidder who is made the buyer has won, whatever their list had said", (t) => {
+  const { stream, sockets } = connected(t);
+  /** @type {any} */
+  const lot = { lot: "1", version: 8, status: "sold" };
+  stream.board.takeMyBids([{ standing: "lost", amount: 100, kind: "max", lot }]);
+  sockets[0].say({ type: "standing", lot: "1", version: 8, leads: true, adjustments: 1 });
+  assert.equal(stream.board.standing("1"), "won");
+});

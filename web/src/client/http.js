@@ -2,6 +2,8 @@ import { Attempts } from "./attempts.js";
 import { backoff } from "./backoff.js";
 
 const ATTEMPTS = 4;
+/** Keeps a bid's wait under the 2 s for which a 503 holds its lot open. */
+const URGENT_DOUBLINGS = 4;
 const SUMS = ["hammer", "premium", "tax", "total"];
 
 /**
@@ -185,7 +187,8 @@ export class Http {
         inDoubt ||= made.anyOpen;
         if (!passing || failures >= attempts) throw afterAllAttempts(answer, method, inDoubt);
         inDoubt ||= answer.status === 0 || answer.code === "outcome_unknown";
-        await made.pause(new Promise((resolve) => setTimeout(resolve, backoff(failures))));
+        const wait = backoff(copies ? Math.min(failures, URGENT_DOUBLINGS) : failures);
+        await made.pause(new Promise((resolve) => setTimeout(resolve, wait)));
         if (beforeRetry) await made.pause(Promise.resolve(beforeRetry()));
       }
     } finally {

@@ -198,6 +198,7 @@ export class Stream {
     } else if (quiet >= QUIET_MS || sincePing >= CLOCK_MS) {
       this.#ping();
       for (const lot of this.#absent) if (this.#watched.has(lot)) this.#subscribe(lot);
+      if (this.#absent.has(CURRENT) && this.#onedition) this.watchSale(this.#onedition);
       this.#absent.clear();
     }
   }

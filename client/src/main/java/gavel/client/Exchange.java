@@ -3,6 +3,7 @@ package gavel.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
+import java.net.ConnectException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -27,7 +28,18 @@ final class Exchange {
   record Ending(
       int gateway, @Nullable Answer answer, long retryAfter, @Nullable Throwable failure) {
     boolean isFinal() {
-      return answer != null && !Answer.isTemporary(answer.status());
+      return answer != null && (!Answer.isTemporary(answer.status()) || says("too_many_keys"));
+    }
+
+    /** Whether the request may have been carried out, for all that this ending tells. */
+    boolean leavesDoubt() {
+      boolean unsent = failure != null && failure.getCause() instanceof ConnectException;
+      return answer == null ? !unsent : says("outcome_unknown");
+    }
+
+    /** A proxy's answer need not be JSON. */
+    private boolean says(String code) {
+      return answer != null && answer.body().contains("\"code\":\"" + code + "\"");
     }
   }
 

@@ -80,7 +80,8 @@ public final class GavelClient implements AutoCloseable {
    * answer {@linkplain Answer#settles settles} it, an earlier copy may have won: send the same bid
    * again to find out.
    *
-   * @throws IOException if patience ran out with no answer, which leaves the outcome unknown
+   * @throws IOException if patience ran out and an attempt had no answer, which leaves the outcome
+   *     unknown
    */
   public Answer bid(String token, Bid bid) throws IOException, InterruptedException {
     try (RetryTurns.Ticket ticket = turns.ticket(token, bid.sale())) {
@@ -105,6 +106,8 @@ public final class GavelClient implements AutoCloseable {
   /**
    * Any other request. All its attempts carry one key, so a command takes effect at most once. The
    * body, if any, is sent as JSON.
+   *
+   * @throws IOException if patience ran out and an attempt had no answer, so it may have been done
    */
   public Answer call(String token, String method, String path, @Nullable Object body)
       throws IOException, InterruptedException {
@@ -156,6 +159,7 @@ public final class GavelClient implements AutoCloseable {
       throws InterruptedException {
     long began = stopwatch.nanos();
     LongSupplier left = () -> patience.toNanos() - (stopwatch.nanos() - began);
+    Ending told = null;
     for (int round = 1; ; round++) {
       int first = preferred.get();
       int copies = ticket == null ? 0 : MOST_COPIES;
@@ -168,19 +172,23 @@ public final class GavelClient implements AutoCloseable {
         return ending;
       }
       preferred.compareAndSet(first, (ending.gateway() + 1) % gateways.size());
+      // A later "not recorded" speaks only of its own attempt.
+      if (told == null || ending.leavesDoubt() || !told.leavesDoubt()) {
+        told = ending;
+      }
       Duration wait = Backoff.DEFAULT.after(round, ThreadLocalRandom.current());
       if (ending.answer() != null && ending.answer().status() == 429) {
         wait = wait.plusSeconds(ending.retryAfter());
       }
       if (wait.toNanos() >= left.getAsLong()) {
-        return attempts.lastWord(ending);
+        return attempts.lastWord(told);
       }
       stopwatch.sleep(wait);
       if (ticket != null) {
         ticket.awaitTurn(left.getAsLong());
       }
       if (left.getAsLong() <= 0) {
-        return attempts.lastWord(ending);
+        return attempts.lastWord(told);
       }
     }
   }

@@ -3,7 +3,11 @@ package gavel.client;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
-/** What everyone may see of a lot. Money is in minor units. */
+/**
+ * What everyone may see of a lot. Money is in minor units.
+ *
+ * @param pausedAt while the sale is paused, when the lot's clock stopped; count down from this
+ */
 public record LotState(
     String sale,
     String lot,
@@ -14,4 +18,8 @@ public record LotState(
     @Nullable Long ask,
     long bids,
     @Nullable Boolean reserveMet,
-    @Nullable Instant endsAt) {}
+    @Nullable Instant endsAt,
+    @Nullable Instant pausedAt,
+    @Nullable Instant fairWarningEndsAt,
+    @Nullable String reofferedAs,
+    @Nullable String reofferOf) {}

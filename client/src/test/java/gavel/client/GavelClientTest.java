@@ -83,7 +83,10 @@ class GavelClientTest {
             stalled.release();
             return;
           }
-          if (status != HANG_UP) {
+          if (status == 429) {
+            exchange.sendResponseHeaders(status, 0);
+            exchange.getResponseBody().write("{\"code\":\"too_many_keys\"}".getBytes(UTF_8));
+          } else if (status != HANG_UP) {
             exchange.sendResponseHeaders(status, -1);
           }
           exchange.close();
@@ -258,6 +261,22 @@ class GavelClientTest {
       assertThatThrownBy(() -> new Bid("s", "1", key, 1, Bid.Kind.MAX))
           .hasMessageContaining("printable ASCII");
     }
+  }
+
+  @Test
+  void aLaterRefusalDoesNotHideThatAnAttemptWentUnanswered() throws Exception {
+    script.addAll(List.of(HANG_UP, 503));
+    GavelClient client = client(Duration.ofMinutes(1));
+    Future<Answer> answer = threads.submit(() -> client.call("token", "POST", "/pause", null));
+    stopwatch.passSleeps(1);
+    stopwatch.awaitSleeps(1);
+    stopwatch.pass(Duration.ofMinutes(1));
+    assertThatThrownBy(answer::get).cause().isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void takesTooManyKeysAsFinal() throws Exception {
+    assertThat(bid(Duration.ofMinutes(1), 429).get().status()).isEqualTo(429);
   }
 
   @Test

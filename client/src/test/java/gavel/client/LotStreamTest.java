@@ -48,7 +48,7 @@ class LotStreamTest implements LotStream.Listener {
 
   @Override
   public void lot(LotState state) {
-    heard.add("version " + state.version());
+    heard.add("version " + state.version() + (state.pausedAt() == null ? "" : ", paused"));
   }
 
   @Override
@@ -162,6 +162,12 @@ class LotStreamTest implements LotStream.Listener {
       thread.advance(LotStream.SILENCE);
       assertThat(heard.remove()).isEqualTo("stale");
     }
+  }
+
+  @Test
+  void showsThatALotsClockHasStopped() throws Exception {
+    send(first, state("1", 2).replace("}", json(",'paused_at':'2029-01-01T00:00:00.000Z'}")));
+    assertThat(heard.take()).isEqualTo("version 2, paused");
   }
 
   @Test

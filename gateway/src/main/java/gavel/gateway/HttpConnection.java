@@ -219,6 +219,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             body,
             request.headers(),
             EmptyHttpHeaders.INSTANCE);
+    // A half close looks like a client's leaving, which must still cancel a read or an upload.
+    channel
+        .config()
+        .setAllowHalfClosure(
+            !request.method().equals(HttpMethod.GET) && body.readableBytes() <= SMALL_BYTES);
     head = null;
     body = Unpooled.EMPTY_BUFFER;
     answering = true;
@@ -294,7 +299,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         .addListener(
             written -> {
               giveBack();
-              if (!written.isSuccess()) {
+              channel.config().setAllowHalfClosure(false);
+              if (!written.isSuccess() || (channel.isInputShutdown() && early.isEmpty())) {
                 channel.close();
               } else if (!stay) {
                 linger();

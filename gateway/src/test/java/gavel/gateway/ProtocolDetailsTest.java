@@ -4,6 +4,7 @@ import static gavel.gateway.ScriptedOwner.lot;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.gateway.auth.Role;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
@@ -51,6 +52,25 @@ class ProtocolDetailsTest extends GatewayFixture {
     String request = "GET /v1/sales/s/lots/1 HTTP/1.1\r\nHost: x\r\n";
     String answers = exchange((request + "\r\n").repeat(999) + request + CLOSE);
     assertThat(answers.split("HTTP/1.1 200", -1)).hasSize(1_001);
+  }
+
+  @Test
+  void aClientThatHalfClosesAfterABidGetsItsReceipt() throws Exception {
+    owner.hold();
+    Socket socket = socket();
+    String token = TOKENS.issue("h", "a", Role.BIDDER, Duration.ofHours(1));
+    String bid =
+        "POST /v1/sales/s/lots/1/bids HTTP/1.1\r\nAuthorization: Bearer "
+            + token
+            + "\r\nIdempotency-Key: k\r\n"
+            + "Content-Length: 13\r\n\r\n{\"amount\":20}";
+    socket.getOutputStream().write(bid.getBytes(UTF_8));
+    socket.shutdownOutput();
+    owner.heldRequests.acquire();
+    expectNothing(stream());
+    owner.resume();
+    assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+        .startsWith("HTTP/1.1 201");
   }
 
   /** The streams' own clock stands still, so only the kernel can give up on this client. */
