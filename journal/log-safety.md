@@ -58,7 +58,7 @@ word. Dropping the cache with `posix_fadvise` is only advice. Writing the frame 
 append runs at a time and a failure stops the node, only the last frame can be in doubt.
 
 **Chosen.** A start writes the last frame again and syncs it. If that frame was acknowledged, a power cut within that one
-write could tear it. That looks like a torn tail after a reboot, when the node is [unproven](disk-recovery.md) anyway.
+write could tear it, so [a copy now covers it](bugs/start-could-tear-last-frame.md).
 
 The receiver needed no change: each start already copies SQLite's log into the database file and syncs that.
 

@@ -48,12 +48,14 @@ final class FrameWriter {
     return end;
   }
 
-  /** Writes a part of a file again as it now reads, so that the next sync must cover it. */
-  void rewrite(SegmentFile file, long from, long to) throws IOException {
-    for (long offset = from; offset < to; offset += BUFFER_BYTES) {
-      file.read(buffer.clear().limit((int) Math.min(BUFFER_BYTES, to - offset)), offset);
-      file.write(buffer.flip(), offset);
+  /** Copies a part of a file as it now reads, and syncs the copy. */
+  void copy(SegmentFile source, long from, SegmentFile target, long to, long length)
+      throws IOException {
+    for (long done = 0; done < length; done += BUFFER_BYTES) {
+      source.read(buffer.clear().limit((int) Math.min(BUFFER_BYTES, length - done)), from + done);
+      target.write(buffer.flip(), to + done);
     }
+    target.sync();
   }
 
   /** Takes the payload of the frame whose header is in the buffer. */

@@ -17,7 +17,9 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class SegmentLog implements Wal, AutoCloseable {
   private static final String SEGMENT = ".segment";
   private static final String SPARE = ".spare";
+  private static final String COPY = ".copy";
   private static final int SEGMENT_FILES = 3;
 
   private final Path folder;
@@ -65,6 +68,7 @@ public final class SegmentLog implements Wal, AutoCloseable {
   @Override
   public void replay(Consumer<WalBatch> reader) {
     try {
+      List<Path> copies = new ArrayList<>();
       try (var names = Files.list(Folders.create(folder))) {
         for (Path file : names.sorted().toList()) {
           if (file.toString().endsWith(SEGMENT)) {
@@ -72,8 +76,13 @@ public final class SegmentLog implements Wal, AutoCloseable {
           } else if (file.toString().endsWith(SPARE)) {
             spares.add(file);
             shrinkIfOvergrown(file);
+          } else if (file.toString().endsWith(COPY)) {
+            copies.add(file);
           }
         }
+      }
+      for (Path copy : copies) {
+        finishRewrite(copy);
       }
       long lastFrame = 0;
       for (Path segment : segments) {
@@ -87,9 +96,7 @@ public final class SegmentLog implements Wal, AutoCloseable {
         // Even a segment whose first frame was torn is resumed: any batch may start a segment
         // that has an older one before it, and a log's very first batch has a checkpoint.
         active = files.open(segments.getLast());
-        // A failed sync leaves its pages readable and marked clean, so another would skip them.
-        frames.rewrite(active, lastFrame, end);
-        active.sync();
+        rewrite(active, lastFrame);
       }
       while (segments.size() + spares.size() < SEGMENT_FILES) {
         spares.add(preallocate());
@@ -98,6 +105,35 @@ public final class SegmentLog implements Wal, AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /**
+   * Writes the last frame again: a failed sync leaves its pages readable and marked clean, so
+   * another would skip them. It may have been acknowledged, so a copy covers it while it could be
+   * torn.
+   */
+  private void rewrite(SegmentFile segment, long lastFrame) throws IOException {
+    Path copy = folder.resolve(lastFrame + COPY);
+    try (SegmentFile file = files.open(copy)) {
+      frames.copy(segment, lastFrame, file, 0, end - lastFrame);
+    }
+    Folders.sync(folder);
+    finishRewrite(copy);
+  }
+
+  /** A copy is named by its frame's place in the last segment. One that is torn was never used. */
+  private void finishRewrite(Path copy) throws IOException {
+    long offset = Long.parseLong(copy.getFileName().toString().replace(COPY, ""));
+    try (var channel = FileChannel.open(copy, READ);
+        var mapping = Arena.ofConfined()) {
+      if (!segments.isEmpty() && Frame.read(channel.map(READ_ONLY, 0, channel.size(), mapping), 0) != null) {
+        try (SegmentFile source = files.open(copy);
+            SegmentFile segment = files.open(segments.getLast())) {
+          frames.copy(source, 0, segment, offset, channel.size());
+        }
+      }
+    }
+    Files.delete(copy);
   }
 
   /** Finds the {@link #end} of the segment's frames, and returns where the last one starts. */

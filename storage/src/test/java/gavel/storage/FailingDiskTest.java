@@ -1,11 +1,13 @@
 package gavel.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.protocol.disk.Checkpoint;
 import gavel.protocol.disk.WalBatch;
 import gavel.storage.Platter.NextSync;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,6 +38,15 @@ class FailingDiskTest {
     run(NextSync.TEARS, 4);
     disk.reboot();
     assertThat(run(NextSync.WORKS)).containsExactly(1L, 2L, 3L).isEqualTo(acknowledged);
+  }
+
+  @Test
+  void aPowerCutWithinAStartLosesNoAcknowledgedBatch() throws IOException {
+    run(NextSync.WORKS, 1, 2, 3);
+    disk.set(NextSync.TEARS);
+    assertThatThrownBy(() -> run(NextSync.WORKS)).isInstanceOf(UncheckedIOException.class);
+    disk.reboot();
+    assertThat(run(NextSync.WORKS)).containsExactly(1L, 2L, 3L);
   }
 
   /** Starts, appends batches with these marks and stops. Returns the marks that it began with. */

@@ -28,6 +28,7 @@ final class Platter implements SegmentFile.Opener {
     TEARS
   }
 
+  /** The fate of the next sync of a segment. */
   void set(NextSync fate) {
     next = fate;
   }
@@ -55,8 +56,11 @@ final class Platter implements SegmentFile.Opener {
   private void writeBack(Path path, BitSet pages) throws IOException {
     byte[] cached = Files.readAllBytes(path);
     byte[] disk = Arrays.copyOf(stored.getOrDefault(path, cached), cached.length);
-    NextSync fate = next;
-    next = NextSync.WORKS;
+    NextSync fate = NextSync.WORKS;
+    if (path.toString().endsWith(".segment")) {
+      fate = next;
+      next = NextSync.WORKS;
+    }
     for (int page : pages.stream().toArray()) {
       switch (fate) {
         case WORKS -> System.arraycopy(cached, page * PAGE, disk, page * PAGE, PAGE);
