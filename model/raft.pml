@@ -12,11 +12,12 @@
  *          STANDERS, VICTIMS (the sets that may stand and may fail; everyone if undefined),
  *          ONE_ORDER (a survey is answered from the highest replica down, and in no other order),
  *          CHANGES (allow promotion, removal and tombstones),
+ *          GROW (replica 0 founds the group alone and adds the others; then a disk may go back),
  *          WITNESS (replica 0's disk is copied and swapped, and a witness judges it),
  *          VOUCH (an operator names each wiped disk as lost, so a survey may end without it).
  * Broken rules, each of which must fail:
  *          NO_RECOVERY, UNSPENT_VOTE, EARLY_READMIT, ASK_QUORUM, ASK_ONCE, OVERLAPPING_CHANGES,
- *          WITNESS_INDEX, WITNESS_COUNT, WAIVE_ANY.
+ *          WITNESS_INDEX, WITNESS_COUNT, WAIVE_ANY, OWN_WORD.
  */
 
 #define BIT(i) (1 << (i))
@@ -236,8 +237,15 @@ inline accept(t, e) {
 /* Never below the first number of voters, so that the damaged stay a minority. */
 #define MAY_REMOVE(n) (MAY_CHANGE(n) && SIZE(entry[TIP].voters & ~BIT(n)) >= VOTERS)
 
+/* The others join as learners, all in one entry to spare the search. */
+#define MAY_ADD (MAY_APPEND && SETTLED && entry[TIP].members != EVERYONE)
+
+#ifdef GROW
+#define MAY_RETIRE(e) false /* nobody is removed */
+#else
 #define MAY_RETIRE(e) \
   (HAS(sealed, e) && !HAS(entry[e].members, ME) && r[ME].tombstone == 0 && !NEWER(LAST(ME), e))
+#endif
 inline retire(e) {
   restart();
   raise(entry[e].term);
@@ -302,7 +310,12 @@ inline ask(n) {
 #else
 #define ENOUGH ((ASKED & ~r[ME].heard) == 0)
 #endif
-#define SURVEYED (r[ME].role == SURVEYING && ENOUGH && HAS(ASKED, ME))
+#define SURVEYED (r[ME].role == SURVEYING && ENOUGH && HAS(ASKED, ME) && ASKED != BIT(ME))
+#ifdef OWN_WORD
+#define SEEMS_ALONE (!r[ME].proven && entry[NEWEST(ME)].members == BIT(ME))
+#else
+#define SEEMS_ALONE false
+#endif
 #define MAY_FETCH(e) (SURVEYED && HOLDS(r[ME].best, e) && !HOLDS(r[ME].log, e))
 #define HAS_ADOPTED (SURVEYED && !NEWER(r[ME].best, r[ME].log))
 
@@ -315,7 +328,13 @@ inline ask(n) {
 #define MAY_FAIL (highest > 0 && HAS(VICTIMS, ME))
 #define countFault() skip
 #endif
-#define MAY_LOSE_DATA (MAY_FAIL && 2 * SIZE(damaged | BIT(ME)) < VOTERS)
+#ifdef GROW
+#define IS_FULL(e) (e <= made && HAS(sealed, e) && entry[e].voters == EVERYONE)
+#define GROWN (IS_FULL(4) || IS_FULL(5))
+#else
+#define GROWN true
+#endif
+#define MAY_LOSE_DATA (MAY_FAIL && GROWN && 2 * SIZE(damaged | BIT(ME)) < VOTERS)
 
 /* A new incarnation. A leader's unsynced entries are gone from it, but not from the network. */
 inline restart() {
@@ -325,7 +344,7 @@ inline restart() {
   for (i : 0 .. REPLICAS - 1) {
     if
     :: r[i].role == SURVEYING && !HAS(r[i].heard, ME) ->
-#ifdef CHANGES
+#if defined(CHANGES) || defined(GROW)
        r[i].unsteady = r[i].unsteady | BIT(ME)
 #else
        /* Everyone is a member, so that survey can only start again. */
@@ -361,6 +380,10 @@ inline wipe() {
   STEP(n < REPLICAS && MAY_PROMOTE(n), append(entry[TIP].voters | BIT(n), entry[TIP].members)) \
   STEP(n < REPLICAS && MAY_REMOVE(n), \
        append(entry[TIP].voters & ~BIT(n), entry[TIP].members & ~BIT(n)))
+#elif defined(GROW)
+#define CHANGE_STEPS(n) \
+  STEP(n == 0 && MAY_ADD, append(entry[TIP].voters, EVERYONE)) \
+  STEP(n < REPLICAS && MAY_PROMOTE(n), append(entry[TIP].voters | BIT(n), entry[TIP].members))
 #else
 #define CHANGE_STEPS(n)
 #endif
@@ -386,7 +409,7 @@ proctype replica() {
   STEP(HAS_WON, lead())
   STEP(MAY_APPEND, append(entry[TIP].voters, entry[TIP].members))
   STEP(r[ME].unsteady != 0, forget())
-  STEP(HAS_ADOPTED, prove())
+  STEP(HAS_ADOPTED || SEEMS_ALONE, prove())
   REPLICA_STEPS(0) REPLICA_STEPS(1) REPLICA_STEPS(2) REPLICA_STEPS(3) REPLICA_STEPS(4)
   ENTRY_STEPS(1) ENTRY_STEPS(2) ENTRY_STEPS(3) ENTRY_STEPS(4) ENTRY_STEPS(5)
   /* A process crashes. Only a leader has unsynced entries; in others a crash enables nothing. */
@@ -405,7 +428,11 @@ proctype replica() {
 
 init {
   atomic {
+#ifdef GROW
+    entry[0].path = 1; entry[0].voters = BIT(0); entry[0].members = BIT(0);
+#else
     entry[0].path = 1; entry[0].voters = BIT(VOTERS) - 1; entry[0].members = EVERYONE;
+#endif
     for (i : 0 .. REPLICAS - 1) {
       r[i].proven = 1;
       run replica()

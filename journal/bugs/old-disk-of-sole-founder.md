@@ -20,3 +20,6 @@ started on another machine, as another user or after a reboot, unless all its se
 **Wrong turns.** Going on when the seeds name nobody else would spare that vouch, but a founder's options need never have named the
 others. A log with no entries was first exempt, as a new group. The new storms refuted that at once: a disk can go back to the
 moment between its founding and its first entry. Now only the start that was told to found is exempt.
+
+The model first let newcomers join as voters, and found a loss: a lagging second voter agreed with the founder's old disk that there were
+just the two of them. The code adds a learner first, which both must commit, and a survey asks learners too. So that step is needed for safety.

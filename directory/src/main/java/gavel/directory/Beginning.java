@@ -50,7 +50,8 @@ final class Beginning {
       foundIfNew(status);
     }
     for (ReplicaStatus replica : status.getReplicasList()) {
-      if (!replica.getProven() && replica.getLeader().isEmpty() && replica.getVotersCount() > 0) {
+      boolean hasPast = replica.getVotersCount() > 0 || replica.getToken() > 0;
+      if (hasPast && !replica.getProven() && replica.getLeader().isEmpty()) {
         orient(replica);
       }
     }

@@ -17,9 +17,13 @@ final class CalmSale {
   }
 
   CalmSale(int seed, int replicas, boolean errorsExpected, int lengthMillis) {
+    this(seed, Scenario.calm(replicas), errorsExpected, lengthMillis);
+  }
+
+  CalmSale(int seed, Scenario scenario, boolean errorsExpected, int lengthMillis) {
     world = new World(seed, null);
     var evidence = new Evidence(world, true);
-    cluster = new Cluster(world, Scenario.calm(replicas), evidence);
+    cluster = new Cluster(world, scenario, evidence);
     clients = new Clients(world, cluster.gateways);
     bidders = new Bidders(world, clients, evidence, errorsExpected);
     staff = new Staff(world, clients, evidence);

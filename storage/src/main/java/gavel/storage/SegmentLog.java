@@ -126,7 +126,8 @@ public final class SegmentLog implements Wal, AutoCloseable {
     long offset = Long.parseLong(copy.getFileName().toString().replace(COPY, ""));
     try (var channel = FileChannel.open(copy, READ);
         var mapping = Arena.ofConfined()) {
-      if (!segments.isEmpty() && Frame.read(channel.map(READ_ONLY, 0, channel.size(), mapping), 0) != null) {
+      if (!segments.isEmpty()
+          && Frame.read(channel.map(READ_ONLY, 0, channel.size(), mapping), 0) != null) {
         try (SegmentFile source = files.open(copy);
             SegmentFile segment = files.open(segments.getLast())) {
           frames.copy(source, 0, segment, offset, channel.size());
