@@ -1,6 +1,7 @@
 package gavel.auction;
 
 import com.google.protobuf.ByteString;
+import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.store.CommandRecord;
 
@@ -17,11 +18,29 @@ final class Answers {
     this.books = books;
   }
 
-  void put(String sale, Keys key, ByteString digest, Result result) {
-    var record = CommandRecord.newBuilder().setDigest(digest);
+  static ByteString digest(Command command) {
+    if (command.hasImportStep()) {
+      return command.getImportStep().getDigest();
+    }
+    var request = command.toBuilder().clearActor().clearBasedOn().clearReadAt().clearAsSent();
+    return ByteString.copyFrom(Records.sha256(request.build().toByteArray()));
+  }
+
+  /** Whether a command is the one that first had its key. */
+  static boolean isCopy(Command command, CommandRecord first) {
+    if (first.hasReason() && !first.getReason().equals(command.getActor().getReason())) {
+      return false;
+    }
+    return first.getDigest().equals(digest(command))
+        || (!first.getAsSent().isEmpty() && first.getAsSent().equals(command.getAsSent()));
+  }
+
+  void put(Keys key, Command command, Result result) {
+    var record = CommandRecord.newBuilder().setDigest(digest(command));
     var rest = result.toBuilder();
     var bulk = Result.newBuilder();
     if (books.shard.hasThirdRules()) {
+      record.setAsSent(command.getAsSent()).setReason(command.getActor().getReason());
       if (result.getSale().getTerms().getSerializedSize() > LONG_BYTES) {
         bulk.getSaleBuilder().setTerms(result.getSale().getTerms());
         rest.getSaleBuilder().clearTerms();
@@ -32,7 +51,7 @@ final class Answers {
     }
     if (bulk.getBodyCase() != Result.BodyCase.BODY_NOT_SET) {
       record.setBulk(ByteString.copyFrom(Records.sha256(bulk.build().toByteArray())));
-      Keys bulkKey = Keys.bulk(sale, record.getBulk());
+      Keys bulkKey = Keys.bulk(command.getSale(), record.getBulk());
       if (books.records.find(bulkKey, Result.parser()) == null) {
         books.records.put(bulkKey, bulk.build());
       }

@@ -134,7 +134,7 @@ final class Commands {
     boolean dryRun = dryList || Staging.isDryRun(command.getImportStep());
     CommandRecord known = dryRun ? null : books.records.find(key(command), CommandRecord.parser());
     if (known != null) {
-      return known.getDigest().equals(digest(command)) ? answers.of(sale.id, known) : KEY_REUSED;
+      return Answers.isCopy(command, known) ? answers.of(sale.id, known) : KEY_REUSED;
     }
     if (command.hasRegister() && onlineBids.isBidKey(sale, command)) {
       return KEY_REUSED;
@@ -227,7 +227,7 @@ final class Commands {
   }
 
   private ByteString remember(Command command, Result result) {
-    answers.put(command.getSale(), key(command), digest(command), result);
+    answers.put(key(command), command, result);
     return result.toByteString();
   }
 
@@ -237,14 +237,5 @@ final class Commands {
         role(command) != Role.BIDDER,
         command.getActor().getSubject(),
         command.getKey());
-  }
-
-  static ByteString digest(Command command) {
-    if (command.hasImportStep()) {
-      return command.getImportStep().getDigest();
-    }
-    return ByteString.copyFrom(
-        Records.sha256(
-            command.toBuilder().clearActor().clearBasedOn().clearReadAt().build().toByteArray()));
   }
 }

@@ -44,7 +44,13 @@ final class Eligibility {
   }
 
   boolean sells(Sale sale, Lot lot, Bidder bidder) {
-    return !books.shard.hasFirstRules() && bidder.isConsignor(consignor(sale, lot));
+    if (books.shard.hasFirstRules()) {
+      return false;
+    }
+    String consignor = consignor(sale, lot);
+    // An id may begin or end with a space.
+    boolean byExactId = bidder.state.getConsignor().isEmpty() && bidder.id.equals(consignor);
+    return bidder.isConsignor(consignor) || (byExactId && books.shard.hasThirdRules());
   }
 
   /** It happens only if staff name the seller after the bid. */

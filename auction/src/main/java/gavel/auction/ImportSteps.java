@@ -61,7 +61,7 @@ public final class ImportSteps {
     }
     var step =
         ImportStep.newBuilder()
-            .setDigest(Commands.digest(whole))
+            .setDigest(Answers.digest(whole))
             .setRows(parts.stream().mapToInt(List::size).sum());
     List<ByteString> steps = new ArrayList<>();
     for (int number = 0; number <= parts.size() + 1; number++) {

@@ -66,6 +66,12 @@ class EligibilityTest {
   }
 
   @Test
+  void aSellerWhoseIdEndsInASpaceCannotBid() {
+    room = Saleroom.of(terms(), lot("1").setConsignor("A "));
+    assertThat(code(room.max("A ", "1", 500))).isEqualTo("own_lot");
+  }
+
+  @Test
   void theBidAtThePriceStandsAndWatchersSeeNothingOfTheDecision() {
     room.max("A", "1", 500);
     room.max("B", "1", 200);

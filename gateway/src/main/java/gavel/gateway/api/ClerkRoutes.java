@@ -77,7 +77,7 @@ final class ClerkRoutes {
             reoffer.setEndsAt(fields.time("ends_at", SaleJson.zone(sale)));
           }
           call.command(
-              request.command(fields).setReadAt(sale.getRevision()).setReoffer(reoffer).build(),
+              request.readBy(sale, request.command(fields).setReoffer(reoffer)),
               LotRoutes::fullEntry);
         });
   }

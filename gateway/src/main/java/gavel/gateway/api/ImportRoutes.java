@@ -62,7 +62,7 @@ final class ImportRoutes {
                   try {
                     Listing<T> listing = reader.read(call.request().body(), sale, hints);
                     Command whole =
-                        command.mergeFrom(listing.command()).setReadAt(sale.getRevision()).build();
+                        call.request().readBy(sale, command.mergeFrom(listing.command()));
                     return new Import(
                             call, whole, (result, changes) -> answer(listing, result, changes))
                         ::start;

@@ -85,11 +85,11 @@ final class LotRoutes {
     call.withSale(
         sale ->
             call.command(
-                request
-                    .command()
-                    .setReadAt(sale.getRevision())
-                    .setPutLot(LotJson.spec(request.lot(), fields, SaleJson.zone(sale)))
-                    .build(),
+                request.readBy(
+                    sale,
+                    request
+                        .command()
+                        .setPutLot(LotJson.spec(request.lot(), fields, SaleJson.zone(sale)))),
                 result ->
                     Responses.saved(
                         result.getCreated(), out -> LotJson.entry(out, result.getLot()))));
@@ -116,7 +116,7 @@ final class LotRoutes {
     for (Fields lot : Fields.parseArray(request.body(), Limits.MAX_LIST)) {
       lots.addLots(LotJson.spec(lot.id("lot"), lot, zone));
     }
-    return request.command().setReadAt(sale.getRevision()).setPutLots(lots).build();
+    return request.readBy(sale, request.command().setPutLots(lots));
   }
 
   private static FullHttpResponse imported(Result result, List<Change> changes) {

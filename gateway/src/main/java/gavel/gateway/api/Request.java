@@ -3,6 +3,7 @@ package gavel.gateway.api;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import gavel.gateway.auth.Caller;
 import gavel.gateway.auth.Role;
 import gavel.gateway.auth.Tokens;
@@ -12,12 +13,16 @@ import gavel.gateway.json.Fields;
 import gavel.gateway.json.Problem;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Query;
+import gavel.protocol.auction.SaleView;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -178,6 +183,25 @@ final class Request {
     Command.Builder command = command();
     command.getActorBuilder().setReason(fields.optionalText("reason", Fields.MAX_LINE_CHARS));
     return command;
+  }
+
+  /** Finishes a command whose amounts or times were read by these terms. It hashes the body. */
+  Command readBy(SaleView sale, Command.Builder command) {
+    return sale.getRevision() == 0
+        ? command.build()
+        : command.setReadAt(sale.getRevision()).setAsSent(digest()).build();
+  }
+
+  private ByteString digest() {
+    var query = new TreeMap<>(target.query());
+    query.remove("based_on");
+    try {
+      var sha = MessageDigest.getInstance("SHA-256");
+      sha.update((String.join("\0", target.segments()) + "\0" + query + "\0").getBytes(UTF_8));
+      return ByteString.copyFrom(sha.digest(body));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException(e);
+    }
   }
 
   /** The start of a query. On a route open to anyone, a token shows staff more. */

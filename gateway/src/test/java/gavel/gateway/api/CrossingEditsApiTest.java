@@ -1,5 +1,7 @@
 package gavel.gateway.api;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -40,6 +42,24 @@ class CrossingEditsApiTest extends ApiFixture {
     for (int copy = 0; copy < 2; copy++) {
       send("PUT", target, admin, "{\"limit\":5}", "Idempotency-Key", "k").is(200, "limit=5");
     }
+  }
+
+  @Test
+  void aCopyIsKnownThoughTheZoneHasChanged() {
+    String timed = "{'title':'T','currency':'GBP','time_zone':'Europe/London'}";
+    String lot = "{\"title\":\"V\",\"opening\":1,\"ends_at\":\"2035-07-01T18:00:00\"}";
+    String target = "/v1/sales/t/lots/1";
+    put("/v1/sales/t", admin, timed).is(201);
+    String first = send("PUT", target, admin, lot, "Idempotency-Key", "k").is(201).text();
+    put("/v1/sales/t", admin, timed.replace("London", "Paris")).is(200);
+    assertThat(send("PUT", target, admin, lot, "Idempotency-Key", "k").text()).isEqualTo(first);
+    send("PUT", target + "A", admin, lot, "Idempotency-Key", "k").is(422);
+  }
+
+  @Test
+  void anotherReasonIsAnotherRequest() {
+    send("POST", SALE + "/pause", admin, "{\"reason\":\"a\"}", "Idempotency-Key", "k").is(200);
+    send("POST", SALE + "/pause", admin, "{\"reason\":\"b\"}", "Idempotency-Key", "k").is(422);
   }
 
   @Test
