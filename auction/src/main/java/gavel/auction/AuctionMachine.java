@@ -230,6 +230,11 @@ public final class AuctionMachine implements StateMachine {
     return OnlineBids.UNDECIDED.equals(result);
   }
 
+  /** The answer for which {@link #isUndecided} holds. */
+  public static ByteString undecided() {
+    return OnlineBids.UNDECIDED;
+  }
+
   /** Whether a query may read many records. */
   public static boolean isList(Query query) {
     return switch (query.getKind()) {

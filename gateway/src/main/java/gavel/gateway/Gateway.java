@@ -35,7 +35,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -153,12 +153,18 @@ public final class Gateway implements AutoCloseable {
     long deadline = System.nanoTime() + LONGEST_LINKING.toNanos();
     lanes.forEach(
         (executor, lane) -> {
-          Callable<Boolean> linking = lane.api().router()::isLinking;
-          while (executor.submit(linking).syncUninterruptibly().getNow()
-              && System.nanoTime() - deadline < 0) {
-            LockSupport.parkNanos(5_000_000);
-          }
+          var linked = new CompletableFuture<Void>();
+          executor.execute(() -> whenLinked(lane.api(), deadline, linked));
+          linked.join();
         });
+  }
+
+  private static void whenLinked(Api.Lane lane, long deadline, CompletableFuture<Void> linked) {
+    if (lane.router().isLinking() && System.nanoTime() - deadline < 0) {
+      lane.loop().schedule(5_000_000, () -> whenLinked(lane, deadline, linked));
+    } else {
+      linked.complete(null);
+    }
   }
 
   private void warmUp() {

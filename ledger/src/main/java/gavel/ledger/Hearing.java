@@ -123,6 +123,11 @@ final class Hearing {
     strainedAt = clock.now();
   }
 
+  /** Whether the owner has lately been full or slow. */
+  boolean isStrained(Owner owner) {
+    return owner.isFull() || strainedAt >= clock.now() - STRAINED_MILLIS;
+  }
+
   /** Call on each turn. It costs a look at every lane, so it does that only when it may matter. */
   void drive(Owner owner) {
     long now = clock.now();
@@ -173,7 +178,7 @@ final class Hearing {
     if (survey.turnedAwayAt > runUntil + FORGIVEN_MILLIS) {
       piecesForFewLanes = 0;
     }
-    boolean fewLanes = 2 * survey.sound >= survey.lanes && strainedAt < now - STRAINED_MILLIS;
+    boolean fewLanes = 2 * survey.sound >= survey.lanes && !isStrained(owner);
     if (fewLanes && ++piecesForFewLanes >= PIECES_FOR_FEW_LANES) {
       survey.turningAway.forEach(Roll.Lane::standDown);
     }
@@ -234,24 +239,10 @@ final class Hearing {
       if (mark == null || (lost && madeGood >= heardAt + QUIET_MILLIS * 2)) {
         return;
       }
-      long answered =
-          mark.getBeat() > ownedAt ? mark.getBeat() + toShardTime : heard - SLACK_MILLIS;
-      if (mark.hasLocating()) {
-        answered = Math.min(answered, mark.getLocating() + toShardTime);
-      }
-      boolean turnsAway = false;
-      for (Watermark.Shard own : mark.getShardsList()) {
-        if (own.getShard() == shard) {
-          answered = own.hasOldest() ? Math.min(answered, own.getOldest() + toShardTime) : answered;
-          turnsAway = own.hasTurnedAwayAt() && isOwed(own.getTurnedAwayAt() + toShardTime);
-        }
-      }
-      for (Watermark.Sale sale : mark.getSalesList()) {
-        if (auction.view(sale.getSale(), "") != null) {
-          turnsAway |= isOwed(sale.getTurnedAwayAt() + toShardTime);
-        }
-      }
-      boolean serves = !mark.getLeaving() && !mark.getStopping();
+      LaneReport report = LaneReport.of(mark, shard, ownedAt, auction);
+      long answered = report.answered() + toShardTime;
+      boolean turnsAway = isOwed(report.turnedAwayAt() + toShardTime);
+      boolean serves = report.serves();
       lanes++;
       serving += serves ? 1 : 0;
       sound += serves && !turnsAway ? 1 : 0;

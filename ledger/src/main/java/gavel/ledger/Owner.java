@@ -43,6 +43,7 @@ final class Owner {
   private final @Nullable Hearing hearing;
   private final @Nullable Undecided undecided;
   private final @Nullable SlowNews slowNews;
+  private final @Nullable Hammers hammers;
   private long lastStamp;
   private long lastHeard;
   private int batchesInFlight;
@@ -66,6 +67,7 @@ final class Owner {
       hearing = new Hearing(auction, replica, services);
       undecided = new Undecided(auction, hearing, waiting, replica.clock(), services.loop());
       slowNews = new SlowNews(hearing, replica.clock());
+      hammers = new Hammers(auction, replica.shard(), waiting, services);
       closer = new Closer(auction, hearing, replica, services.loop());
       settler = new Settler(auction, replica, services);
       replica.watches().serve(auction, token, settler::created);
@@ -78,6 +80,7 @@ final class Owner {
       hearing = null;
       undecided = null;
       slowNews = null;
+      hammers = null;
       closer = null;
       settler = null;
       established = true;
@@ -98,7 +101,11 @@ final class Owner {
   }
 
   boolean awaitsWatermarks() {
-    return hearing != null && hearing.isUrgent();
+    return (hearing != null && hearing.isUrgent()) || (hammers != null && hammers.isHolding());
+  }
+
+  boolean isStrained() {
+    return hearing != null && hearing.isStrained(this);
   }
 
   /** Whether it is refusing commands for want of room. */
@@ -120,6 +127,9 @@ final class Owner {
       answer.fail(deposed ? Status.NOT_OWNER : Status.OVERLOADED);
     } else if (format < AuctionMachine.FORMAT && Formats.neededBy(command) > format) {
       answer.give(Status.OK, Formats.TOO_NEW);
+    } else if (hammers != null && readAt == Long.MAX_VALUE && Hammers.endsALot(command)) {
+      hammers.add(command, answer);
+      replica.wake();
     } else {
       waiting.offer(command, readAt, answer);
       replica.wake();
@@ -157,8 +167,9 @@ final class Owner {
     }
     boolean tickWanted = false;
     upgrade();
-    if (undecided != null) {
+    if (undecided != null && hammers != null) {
       undecided.expire();
+      hammers.drive(this);
     }
     if (established) {
       if (hearing != null && closer != null && settler != null) {
@@ -271,8 +282,9 @@ final class Owner {
   void depose() {
     deposed = true;
     inFlight.forEach(entry -> entry.commands().forEach(each -> each.answer().fail(Status.UNKNOWN)));
-    if (undecided != null) {
+    if (undecided != null && hammers != null) {
       undecided.abandon();
+      hammers.abandon();
     }
     waiting.abandon();
     reads.abandon();

@@ -1,6 +1,7 @@
 package gavel.ledger;
 
 import gavel.ports.Loop;
+import java.util.Arrays;
 
 /**
  * A shard's time on one replica. It runs on the monotonic clock and never goes back. It steps
@@ -13,9 +14,16 @@ final class ShardClock {
   /** A clock that is ahead loses one millisecond in this many. */
   private static final long SLEW_DIVISOR = 20;
 
+  /** Wall clocks that are this far apart are not all right. */
+  private static final long WRONG_MILLIS = 2000;
+
   private final Loop loop;
   private boolean set;
   private long offset;
+
+  /** The readings that this clock was set from, for as long as they do not settle the time. */
+  private long[] doubtful = {};
+
   private long latest;
   private long adjustedAt;
 
@@ -47,6 +55,9 @@ final class ShardClock {
     }
     long atLeast = offsets[offsets.length - quorum];
     long atMost = offsets[quorum - 1];
+    if (!set || doubtful.length > 0) {
+      doubtful = atMost - atLeast >= WRONG_MILLIS ? Arrays.copyOf(offsets, quorum) : new long[0];
+    }
     if (!set || offset < atLeast - TOLERANCE_MILLIS) {
       offset = atLeast;
       set = true;
@@ -55,8 +66,14 @@ final class ShardClock {
     }
   }
 
-  /** Carries on from an earlier owner's last stamp, if that is ahead of this clock. */
+  /**
+   * Carries on from an earlier owner's last stamp, if that is ahead of this clock. If the wall
+   * clocks disagree and this one was set by the slowest, the stamp can show that to be wrong.
+   */
   void continueFrom(long stamp) {
-    offset = Math.max(offset, stamp - loop.millis());
+    long stamped = stamp - loop.millis();
+    long plausible =
+        Arrays.stream(doubtful).filter(each -> each > stamped - WRONG_MILLIS).min().orElse(stamped);
+    offset = Math.max(offset, Math.max(stamped, plausible));
   }
 }

@@ -20,7 +20,7 @@ final class Undecided {
   private static final int MAX_HELD = 50_000;
 
   /** Longer than an owner waits for a lost gateway, and shorter than a gateway waits for a bid. */
-  private static final long LONGEST_MILLIS = 1800;
+  static final long LONGEST_MILLIS = 1800;
 
   /**
    * The answer to a bid whose lane could only date it within a span.

@@ -46,6 +46,20 @@ class ShardClockTest {
     assertThat(clock.now()).isBetween(RIGHT + 15_100, RIGHT + 15_105);
   }
 
+  @Test
+  void aClockThatIsBehindTheLogDoesNotSetTheTimeWhileOneReplicaIsDown() {
+    run(100, RIGHT - HOUR, RIGHT);
+    clock.continueFrom(RIGHT - 30_000);
+    assertThat(clock.now()).isEqualTo(RIGHT + 100);
+  }
+
+  @Test
+  void aFastClockDoesNotSetItEither() {
+    run(100, RIGHT, RIGHT + HOUR);
+    clock.continueFrom(RIGHT + 600);
+    assertThat(clock.now()).isEqualTo(RIGHT + 600);
+  }
+
   private void run(long millis, long... offsets) {
     Arrays.sort(offsets);
     for (long passed = 0; passed < millis; passed += 100) {

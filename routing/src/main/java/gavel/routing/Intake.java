@@ -92,7 +92,8 @@ public final class Intake {
     holds.removeIf(Hold::isOver);
   }
 
-  private boolean isCatchingUp(long now) {
+  /** Whether the lane has just stalled, so that its sockets may hold much that it has not read. */
+  boolean isCatchingUp(long now) {
     if (now - awakeAt >= STALL_MILLIS) {
       stalledAt = awakeAt;
       awakeAt = now;

@@ -433,11 +433,15 @@ class CommandRoutingTest extends RouterFixture {
 
   @Test
   void aLaneThatReachesNoLedgerRefusesBidsPromptly() {
+    router.bid("sale", BID, this::hear);
+    theRequestAt(a);
     Stream.of(a, b, c).forEach(node -> node.silent = true);
-    cluster.pass(Calls.OUTAGE_MILLIS);
+    cluster.pass(Calls.CUT_OFF_MILLIS + 50);
+    assertThat(heard).containsExactly("OUTCOME_UNKNOWN");
+
     router.bid("sale", BID, this::hear);
     cluster.pass(300);
-    assertThat(heard).containsExactly("NO_QUORUM");
+    assertThat(heard).containsExactly("OUTCOME_UNKNOWN", "NO_QUORUM");
   }
 
   private void bid() {

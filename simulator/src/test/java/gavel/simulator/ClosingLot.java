@@ -53,13 +53,7 @@ abstract class ClosingLot {
   void open(long softClose) {
     world.run(5000);
     end = world.time() + 15_000;
-    var terms =
-        SaleTerms.newBuilder()
-            .setTitle("Evening")
-            .setCurrency("GBP")
-            .setRegistration(SaleTerms.Admission.OPEN)
-            .setSoftCloseMs(softClose);
-    terms.addIncrementsBuilder().setStep(100);
+    var terms = terms().setSoftCloseMs(softClose);
     var lot = Command.newBuilder();
     lot.getPutLotBuilder().setLot(LOT.id()).setTitle("Vase").setOpening(100).setEndsAt(end);
     clients.staff(
@@ -67,6 +61,16 @@ abstract class ClosingLot {
         Command.newBuilder().setPutSale(terms),
         _ -> clients.staff(LOT.sale(), lot, _ -> cluster.gateways.forEach(g -> g.watch(LOT))));
     world.run(2000);
+  }
+
+  static SaleTerms.Builder terms() {
+    var terms =
+        SaleTerms.newBuilder()
+            .setTitle("Evening")
+            .setCurrency("GBP")
+            .setRegistration(SaleTerms.Admission.OPEN);
+    terms.addIncrementsBuilder().setStep(100);
+    return terms;
   }
 
   /** Bids above all earlier bids through one gateway, and again a second after each failure. */

@@ -89,17 +89,22 @@ class FinalEndTest extends ClosingLot {
     assertThat(afterwards).singleElement().isInstanceOf(Outcome.Done.class);
   }
 
-  @Test
-  void aBidThatFailedBeforeItsSaleWasLocatedHasItsTimeGivenBack() {
+  @ParameterizedTest
+  @ValueSource(strings = {"evening", "no-such-sale"})
+  void aBidThatFailedBeforeItsSaleWasLocatedHasItsTimeGivenBack(String sale) {
     open(0);
-    Gateway fresh = gateway("gateway-3", ledgers());
-    cluster.gateways.add(fresh);
-    at(-2600, () -> ledgers().forEach(node -> cluster.network.slow(node, "gateway-3", 2500)));
-    attemptAt(-2500, 2);
-    List<Result> retried = bidAt(800, 0);
+    at(
+        -3000,
+        () ->
+            addLane(
+                mark -> {
+                  if (world.time() > end - 500 && world.time() < end) {
+                    mark.addSalesBuilder().setSale(sale).setTurnedAwayAt(mark.getBeat());
+                  }
+                  return mark;
+                }));
 
-    closed();
-    assertThat(retried).singleElement().matches(Result::hasReceipt);
+    assertThat(closed().getView().getEndsAt() > end).isEqualTo(sale.equals(LOT.sale()));
   }
 
   @ParameterizedTest

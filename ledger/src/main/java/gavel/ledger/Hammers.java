@@ -1,0 +1,137 @@
+package gavel.ledger;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import gavel.auction.AuctionMachine;
+import gavel.ports.Loop;
+import gavel.protocol.auction.Command;
+import gavel.protocol.auction.Rostrum;
+import gavel.protocol.wire.Reply.Status;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A live lot ends when the clerk hammers or passes it. Such a command is logged only once the bids
+ * that were read before it have been, and those that were turned away have had time to come again.
+ * If one of them is accepted, the command then names a stale version. Times are the loop's.
+ */
+final class Hammers {
+  /** What a gap gives a timed lot's bidders, to retry or to move to another gateway. */
+  private static final long RETRY_MILLIS = AuctionMachine.OUTAGE_MILLIS;
+
+  /** A few lanes that hold a hammer up for this long must stand down. */
+  private static final long STAND_DOWN_MILLIS = 10_000;
+
+  private static final long REMEMBER_MILLIS = 30_000;
+  private static final int MAX_HELD = 4096;
+
+  private record Held(ByteString command, Answer answer, long firstCameAt, long cameAt) {}
+
+  private final AuctionMachine auction;
+  private final int shard;
+  private final Backlog backlog;
+  private final Publisher publisher;
+  private final Loop loop;
+  private final long ownedAt;
+  private final List<Held> held = new ArrayList<>();
+
+  /** For commands that were told to try again. A retry waits for no bids that came since. */
+  private final Map<ByteString, Long> firstCameAt = new LinkedHashMap<>();
+
+  private long reviewedAt = Long.MIN_VALUE;
+
+  Hammers(AuctionMachine auction, int shard, Backlog backlog, Services services) {
+    this.auction = auction;
+    this.shard = shard;
+    this.backlog = backlog;
+    publisher = services.publisher();
+    loop = services.loop();
+    ownedAt = loop.millis();
+  }
+
+  static boolean endsALot(ByteString command) {
+    if (QueueRoom.isBulk(command)) {
+      return false;
+    }
+    try {
+      Rostrum.Action action = Command.parseFrom(command).getRostrum().getAction();
+      return action == Rostrum.Action.HAMMER || action == Rostrum.Action.PASS;
+    } catch (InvalidProtocolBufferException _) {
+      return false;
+    }
+  }
+
+  void add(ByteString command, Answer answer) {
+    long now = loop.millis();
+    firstCameAt.values().removeIf(at -> now - at >= REMEMBER_MILLIS);
+    if (held.size() + firstCameAt.size() >= MAX_HELD) {
+      answer.fail(Status.OVERLOADED);
+    } else {
+      held.add(new Held(command, answer, firstCameAt.getOrDefault(command, now), now));
+      reviewedAt = Long.MIN_VALUE;
+    }
+  }
+
+  boolean isHolding() {
+    return !held.isEmpty();
+  }
+
+  /** Call on each turn. */
+  void drive(Owner owner) {
+    long now = loop.millis();
+    if (held.isEmpty() || now == reviewedAt) {
+      return;
+    }
+    reviewedAt = now;
+    long heard = survey(owner, now);
+    for (Held each : List.copyOf(held)) {
+      if (each.firstCameAt <= heard) {
+        held.remove(each);
+        firstCameAt.remove(each.command);
+        backlog.offer(each.command, Long.MAX_VALUE, each.answer);
+      } else if (now - each.cameAt >= Undecided.LONGEST_MILLIS) {
+        held.remove(each);
+        firstCameAt.put(each.command, each.firstCameAt);
+        each.answer.give(Status.OK, AuctionMachine.undecided());
+      }
+    }
+  }
+
+  void abandon() {
+    held.forEach(each -> each.answer.fail(Status.NOT_OWNER));
+  }
+
+  /** Returns the time up to which no bid is still on its way, and asks lanes that are behind. */
+  private long survey(Owner owner, long now) {
+    Roll roll = publisher.roll();
+    long heard = roll.isGathering() ? Long.MIN_VALUE : now;
+    List<Roll.Lane> turningAway = new ArrayList<>();
+    int sound = 0;
+    for (Roll.Lane lane : roll.lanes()) {
+      if (lane.watermark == null || now - lane.heardAt >= Hearing.WAIT_MILLIS + RETRY_MILLIS) {
+        continue;
+      }
+      LaneReport report = LaneReport.of(lane.watermark, shard, ownedAt, auction);
+      long through = report.answered() + Hearing.SLACK_MILLIS;
+      if (report.turnedAwayAt() != LaneReport.NEVER
+          && report.answered() < report.turnedAwayAt() + RETRY_MILLIS) {
+        through = Long.MIN_VALUE;
+        turningAway.add(lane);
+      } else if (report.serves()) {
+        sound++;
+      }
+      if (through < held.getLast().cameAt) {
+        publisher.ask(lane);
+      }
+      heard = Math.min(heard, through);
+    }
+    if (now - held.getFirst().firstCameAt >= STAND_DOWN_MILLIS
+        && 2 * sound >= roll.lanes().size()
+        && !owner.isStrained()) {
+      turningAway.forEach(Roll.Lane::standDown);
+    }
+    return heard;
+  }
+}
