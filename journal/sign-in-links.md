@@ -15,7 +15,7 @@ first device may retry through a failover, and any other gets `key_reused`. No n
 for the other.
 
 **Costs.** A second device needs a second link. Signing in needs the sale's quorum. A button must be pressed first, or a mail scanner would spend the link
-(bugs/scanner-spent-a-link.md). That leaves a live link in the history of anyone who does not press it. A restore from backup revives links that were used after it was made. Signing out removes
+(bugs/scanner-spent-a-link.md). That leaves a live link in the history of anyone who does not press it. A restore or a vouch [ends the links that are unused](bugs/restore-revives-link.md). Signing out removes
 the token from the device and does not revoke it.
 
 `#token=` remains, for identity providers and programs, whose tokens can be as short-lived as they like.

@@ -206,6 +206,17 @@ class LostHistoryTest {
         .containsExactly(1L, 2L);
   }
 
+  @Test
+  void anImportThatIsUnderWayOutlastsANewEpoch() {
+    List<ByteString> steps = ImportSteps.of(staff(copy).setPutLots(list(lot("3"))).build(), 1);
+    copy.entry(steps.getFirst());
+
+    copy.machine.apply(EPOCH << 32, copy.now, List.of());
+
+    steps.stream().skip(1).forEach(step -> accepted(parse(copy.entry(step).getFirst())));
+    assertThat(copy.machine.openLots()).isEqualTo(3);
+  }
+
   private static SaleTerms.Builder withPremium() {
     return terms().addPremium(SaleTerms.PremiumTier.newBuilder().setBps(2500));
   }

@@ -188,7 +188,9 @@ public final class Agent {
   }
 
   private Answer vouch(Vouch vouch) {
-    if (vouch.getShardsCount() == 0) {
+    // An older command would leave the sales open to be sold twice.
+    if (vouch.getShardsCount() == 0
+        || vouch.getShardsMap().values().stream().anyMatch(it -> Epochs.isUnmarked(it.getTerm()))) {
       return Answers.refused("vouch with the same version of gavel as the ledger nodes run");
     }
     if (!vouch.equals(lastVouch)) {

@@ -61,6 +61,11 @@ public final class Epochs {
     return start(epoch) + VOUCHED + Math.clamp(elections, 0, VOUCHED * 3 / 4);
   }
 
+  /** Whether this is a token, and not one by which a shard would know of a vouch. */
+  static boolean isUnmarked(long token) {
+    return token != 0 && (token & VOUCHED) == 0;
+  }
+
   /** The changes that give an empty directory these sales and shards, all on one node. */
   public static List<Change> rebuild(long epoch, List<Fact> facts, String node) {
     List<Change> changes = new ArrayList<>();

@@ -71,11 +71,11 @@ final class DirectoryHost implements Host {
               .setSuspectDisk(pulse != null && pulse.getSuspectDisk()));
     }
     if (replica.state().machine() instanceof AuctionMachine auction) {
-      status.setFormat(auction.format());
+      status.setFormat(auction.format()).setAwaitsBooks(auction.awaitsBooks());
       if (replica.owner() != null) {
         status.setOpenLots(auction.openLots()).setUnsettledLots(auction.unsettledLots());
         status.setSettlementTrouble(Objects.requireNonNull(replica.owner()).settlementTrouble());
-        status.setAwaitsBooks(auction.awaitsBooks()).setStarting(auction.isNewVouch(raft.term()));
+        status.setStarting(auction.isNewVouch(raft.term()));
       }
     }
     return status.build();

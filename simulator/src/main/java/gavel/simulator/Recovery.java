@@ -32,7 +32,7 @@ final class Recovery {
   private void look() {
     for (Machine machine : cluster.machines) {
       for (ReplicaStatus replica : Cluster.replicasOn(machine)) {
-        if (replica.getAwaitsBooks()) {
+        if (replica.getOwner() && replica.getAwaitsBooks()) {
           var request =
               Reconcile.newBuilder()
                   .setShard(replica.getShard())
