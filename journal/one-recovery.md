@@ -23,7 +23,7 @@ The command may die at any point: the shard stays held, the status says so, and 
 
 With a minority lost and the rest current, nothing is lost. But a vouch is needed precisely because the rest cannot prove that they are current, and
 a disk that was put back from a copy looks the same. So the books are always read, and staff always resume. An operator who has no books
-can give an empty file, and then has what a vouch gave before.
+can give an empty file with `--incomplete-bookings`, and then has what a vouch gave before.
 
 The ledgers cannot fetch the books themselves: a house's own receiver has only the webhook.
 
@@ -36,6 +36,6 @@ After a restore or a lost majority, some facts are on no disk that the cluster h
 | Receipts | Only the bidder has one. It is not signed, and it does not show a rival's maximum, so neither its truth nor the price could be rebuilt |
 | A close that was not yet booked | The history in which it happened and one in which it did not leave the same disks and the same books. The lot is open again. Nobody is charged twice, since the id is fixed and the first was never booked |
 | A settlement whose adjustment was booked first | Its figures are gone, and the adjustment replaces them. Invented ones could conflict for good |
-| Bookings that the export lacks | The lot may close again. The receiver then refuses the second body, and the status names it |
+| The latest bookings, if the export lacks only those | The lot may close again. The receiver then refuses the second body, and the status names it |
 
 Telling winners only once the receiver has booked the close would shrink the second to nothing, but would stop a sale whenever the accounts system is down.

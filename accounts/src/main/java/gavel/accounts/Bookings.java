@@ -45,7 +45,7 @@ public final class Bookings {
     if (!Files.exists(folder.resolve(Database.FILE))) {
       throw new NoSuchFileException(folder.resolve(Database.FILE).toString());
     }
-    try (Database database = Database.open(folder)) {
+    try (Database database = Database.openToRead(folder)) {
       return database.rows(sql, reader);
     } catch (SQLException | IllegalArgumentException e) {
       throw new IOException("cannot read the bookings in " + folder + ": " + e.getMessage(), e);

@@ -56,12 +56,42 @@ final class Database implements AutoCloseable {
     }
   }
 
+  /** Opens books that must already be there, changes nothing, and refuses any that are damaged. */
+  static Database openToRead(Path folder) throws IOException, SQLException {
+    var config = new SQLiteConfig();
+    config.setReadOnly(true);
+    var database =
+        new Database(config.createConnection("jdbc:sqlite:" + folder.resolve(FILE).toUri()));
+    try {
+      requireFormat(database.format());
+      String verdict = database.rows("PRAGMA integrity_check", row -> row.getString(1)).getFirst();
+      if (!verdict.equals("ok")
+          || WriteAheadLog.hidesCommits(folder.resolve(FILE + "-wal"), database)) {
+        throw new SQLException("they are damaged");
+      }
+      return database;
+    } catch (IOException | SQLException e) {
+      database.close();
+      throw e;
+    }
+  }
+
+  private int format() throws SQLException {
+    return rows("PRAGMA user_version", row -> row.getInt(1)).getFirst();
+  }
+
+  private static void requireFormat(int format) throws SQLException {
+    if (format != FORMAT) {
+      throw new SQLException("its format is " + format + ", and this version reads " + FORMAT);
+    }
+  }
+
   private void prepare(String schema) throws SQLException {
-    int format = rows("PRAGMA user_version", row -> row.getInt(1)).getFirst();
+    int format = format();
     if (format == 0) {
       transaction(() -> script(schema));
-    } else if (format != FORMAT) {
-      throw new SQLException("its format is " + format + ", and this version reads " + FORMAT);
+    } else {
+      requireFormat(format);
     }
     // A crash can leave a commit written but not synced, and a repeat would be told it is booked.
     rows("PRAGMA wal_checkpoint(FULL)", row -> row.getInt(1));

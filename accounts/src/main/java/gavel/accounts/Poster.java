@@ -19,7 +19,9 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
+import java.net.InetAddress;
 import java.net.URI;
+import java.net.UnknownHostException;
 import java.nio.channels.ClosedChannelException;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
@@ -52,9 +54,15 @@ final class Poster {
   private static final long LOOK_MILLIS = 100;
   private static final AttributeKey<Future<?>> EXPIRY = AttributeKey.valueOf("expiry");
 
+  /** Looks up all the addresses of a host. */
+  interface Names {
+    InetAddress[] addresses(String host) throws UnknownHostException;
+  }
+
   private record Call(FullHttpRequest request, Promise<Integer> status) {}
 
   private final URI url;
+  private final Names names;
   private final int port;
   private final EventLoop loop;
   private final Duration timeout;
@@ -64,11 +72,21 @@ final class Poster {
   private final Deque<Channel> idle = new ArrayDeque<>();
   private final OpenCalls<Promise<Integer>> calls = new OpenCalls<>();
   private int connections;
+
+  /** Picks one of the host's addresses, and moves on when that cannot be reached. */
+  private int addressTurn;
+
   private boolean looking;
 
-  Poster(URI url, Supplier<List<X509Certificate>> authorities, EventLoop loop, Duration timeout) {
+  Poster(
+      URI url,
+      Names names,
+      Supplier<List<X509Certificate>> authorities,
+      EventLoop loop,
+      Duration timeout) {
     boolean secure = "https".equals(url.getScheme());
     this.url = url;
+    this.names = names;
     this.port = url.getPort() >= 0 ? url.getPort() : secure ? 443 : 80;
     this.loop = loop;
     this.timeout = timeout;
@@ -79,7 +97,6 @@ final class Poster {
             .group(loop)
             .channel(NioSocketChannel.class)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) timeout.toMillis())
-            .remoteAddress(url.getHost(), port)
             .handler(new Pipeline());
   }
 
@@ -154,8 +171,17 @@ final class Poster {
   }
 
   private void connect(Call call) {
+    InetAddress[] addresses;
+    try {
+      addresses = names.addresses(url.getHost());
+    } catch (UnknownHostException e) {
+      call.status.tryFailure(e);
+      return;
+    }
     connections++;
-    ChannelFuture connecting = bootstrap.connect();
+    int attempt = addressTurn;
+    ChannelFuture connecting =
+        bootstrap.connect(addresses[Math.floorMod(attempt, addresses.length)], port);
     Channel channel = connecting.channel();
     connecting.addListener(
         _ -> {
@@ -163,6 +189,7 @@ final class Poster {
             send(channel, call);
             channel.closeFuture().addListener(_ -> gone(channel));
           } else {
+            addressTurn = Math.max(addressTurn, attempt + 1);
             call.status.tryFailure(connecting.cause());
             loop.execute(() -> gone(channel));
           }

@@ -12,6 +12,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
+import java.net.InetAddress;
 import java.net.URI;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
@@ -57,7 +58,7 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
     signatures = new Signatures(secrets);
     var thread = new DefaultThreadFactory("webhooks", /* daemon= */ true);
     loop = new MultiThreadIoEventLoopGroup(1, thread, NioIoHandler.newFactory()).next();
-    poster = new Poster(url, authorities, loop, timeout);
+    poster = new Poster(url, InetAddress::getAllByName, authorities, loop, timeout);
   }
 
   @Override

@@ -15,7 +15,12 @@ import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import gavel.ports.SettlementSink.Outcome;
+import io.netty.channel.EventLoop;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.Future;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
@@ -23,6 +28,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AfterEach;
@@ -209,6 +215,21 @@ class WebhookSinkTest {
       for (Socket socket : busy) {
         socket.close();
       }
+    }
+  }
+
+  @Test
+  void goesOnToTheHostsNextAddress() throws Exception {
+    URI url = serve(exchange -> exchange.sendResponseHeaders(204, -1));
+    InetAddress[] addresses = {InetAddress.ofLiteral("127.0.0.2"), ANY_PORT.getAddress()};
+    EventLoop loop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory()).next();
+    try {
+      var poster = new Poster(url, _ -> addresses, List::of, loop, Duration.ofMinutes(1));
+      Callable<Future<Integer>> post = () -> poster.post(poster.request(new byte[0]));
+      assertThat(loop.submit(post).get().await().isSuccess()).isFalse();
+      assertThat(loop.submit(post).get().get()).isEqualTo(204);
+    } finally {
+      loop.shutdownGracefully();
     }
   }
 

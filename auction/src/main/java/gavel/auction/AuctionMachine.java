@@ -310,6 +310,14 @@ public final class AuctionMachine implements StateMachine {
     return shard.state.getOpenLots();
   }
 
+  /** At least this many of the sale's lots have been booked by the accounts system. */
+  public long settledLots(String saleId) {
+    Sale sale = books.findSale(saleId);
+    long settled = sale == null ? 0 : sale.closedLots() - sale.state.getUnsettled();
+    books.trim();
+    return Math.max(0, settled);
+  }
+
   public long unsettledLots() {
     return shard.state.getUnsettled();
   }

@@ -169,7 +169,8 @@ final class Shard {
   }
 
   void recordRestore(long epoch) {
-    pauseAll(0);
+    // Ends that were not final at the backup fell in an outage, whose bids are gone.
+    pauseAll(hasThirdRules() ? previousHeard : 0);
     enterEpoch(epoch);
     if (hasThirdRules()) {
       state.setRecovered(epoch);

@@ -25,6 +25,7 @@ import gavel.protocol.auction.Resume;
 import gavel.protocol.auction.SaleTerms;
 import gavel.protocol.auction.Settlement;
 import gavel.protocol.auction.Withdraw;
+import gavel.protocol.disk.Batch;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -215,6 +216,24 @@ class LostHistoryTest {
 
     steps.stream().skip(1).forEach(step -> accepted(parse(copy.entry(step).getFirst())));
     assertThat(copy.machine.openLots()).isEqualTo(3);
+  }
+
+  @Test
+  void aLotThatFellDueInAnOutageAtTheBackupGetsItsTimeBack() {
+    var room = Saleroom.of(terms(), lot("1"));
+    room.runUntil(at("19:59:59"));
+    for (int second = 1; second <= 5; second++) {
+      room.now += Saleroom.SECOND;
+      var unheard = Batch.newBuilder().setStamp(room.now).setUnheardMs(second * Saleroom.SECOND);
+      room.machine.apply(1, unheard.build());
+    }
+
+    room.entry(AuctionMachine.restored(EPOCH));
+    room.now = at("21:00:00");
+    accepted(room.resume());
+    room.closeDue();
+
+    accepted(room.max("bob", "1", 500));
   }
 
   private static SaleTerms.Builder withPremium() {

@@ -163,7 +163,11 @@ class OperationsIT {
     assertThat(monitor("/metrics").body()).contains("gavel_shard_proven{shard=\"0\"} 0.0");
 
     gavel("vouch", "--lost", "ledger-9", "--dir", dir).failedWithOneLine("no answer from ledger-3");
-    gavel("vouch", "--lost", "ledger-3", "--dir", dir).succeeded();
+    Path none = Files.createFile(temp.resolve("no bookings"));
+    gavel("vouch", "--lost", "ledger-3", "--bookings", none, "--dir", dir)
+        .failedWithOneLine("the bookings are incomplete");
+    assertThat(gavel("status", "--dir", dir).out()).contains("SALES ARE HELD");
+    gavel("vouch", "--dir", dir).succeeded();
     assertThat(bid("di", "1", 4000, 201)).isEqualTo(receipt);
     assertThat(get(SALE).get("paused").asBoolean()).isTrue();
     assertThat(get(SHORT_SALE).get("paused").asBoolean()).isFalse();

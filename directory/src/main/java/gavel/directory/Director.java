@@ -46,6 +46,9 @@ final class Director {
   /** Whether the copy holds all that earlier owners logged. */
   private boolean ready;
 
+  /** One drain at a time, since each is checked against the records. */
+  private boolean draining;
+
   private boolean planning;
   private long nextPlan = Long.MIN_VALUE;
 
@@ -296,6 +299,10 @@ final class Director {
   }
 
   private void drain(Drain drain, Consumer<Answer> reply) {
+    if (draining) {
+      reply.accept(Answers.unavailable("another drain is being recorded"));
+      return;
+    }
     ShardRecord directory = records.shard(Shards.DIRECTORY);
     if (directory == null || records.node(drain.getNode()) == null) {
       reply.accept(Answers.refused("there is no ledger node named " + drain.getNode()));
@@ -313,7 +320,10 @@ final class Director {
                   .formatted(directory.getWantedCount(), others)));
       return;
     }
-    propose(List.of(Change.newBuilder().setDrain(drain).build()), answer(reply, () -> Answers.OK));
+    draining = true;
+    propose(
+        Change.newBuilder().setDrain(drain).build(),
+        answer(reply, () -> Answers.OK).andThen(_ -> draining = false));
   }
 
   /** Calls back with whether all were logged and are in the copy. */

@@ -8,7 +8,9 @@ import gavel.directory.ToyCluster.Group;
 import gavel.ports.Link;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
+import gavel.protocol.directory.Control;
 import gavel.protocol.directory.Drain;
+import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -161,6 +163,23 @@ class OperatingTest {
         300_000, () -> IntStream.range(0, 3).allMatch(i -> cluster.node(i).held.isEmpty()));
     IntStream.range(0, 3).forEach(index -> cluster.node(index).kill());
     assertThat(cluster.locate(5, "after", true).getReplicasCount()).isEqualTo(3);
+  }
+
+  @Test
+  void ofTwoDrainsAtOnceOnlyOneMayTakeTheLastSpareNode() {
+    ToyCluster cluster = serving(4, 3, 1);
+    List<Answer.Status> answers = new ArrayList<>();
+    var link =
+        new ToyCluster.Wire(
+            Link.Role.TOOL, reply -> answers.add(reply.getControl().getAnswer().getStatus()));
+
+    for (String node : List.of("n0002", "n0003")) {
+      var ask = Ask.newBuilder().setDrain(Drain.newBuilder().setNode(node));
+      cluster.node(0).agent.received(link, Control.newBuilder().setAsk(ask).build());
+    }
+    cluster.runUntil(1400, () -> answers.size() == 2);
+
+    assertThat(answers).containsOnlyOnce(Answer.Status.OK);
   }
 
   private static Answer drain(ToyCluster cluster, String node) {

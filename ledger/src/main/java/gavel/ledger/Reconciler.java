@@ -18,12 +18,14 @@ import java.util.function.Consumer;
 
 /** Logs the bookings that an operator gives a shard's owner after a vouch, or a resend. */
 final class Reconciler {
+  private final AuctionMachine auction;
   private final Reconcile request;
   private final Consumer<Answer> reply;
   private final Answer.Builder answer = Answer.newBuilder();
   private int unanswered;
 
-  private Reconciler(Reconcile request, Consumer<Answer> reply) {
+  private Reconciler(AuctionMachine auction, Reconcile request, Consumer<Answer> reply) {
+    this.auction = auction;
     this.request = request;
     this.reply = reply;
   }
@@ -50,7 +52,7 @@ final class Reconciler {
                       ? Answer.newBuilder().setNext(parse(result).getLots().getNext()).build()
                       : unavailable(request, "changed its owner")));
     } else {
-      new Reconciler(request, reply).log(owner);
+      new Reconciler(auction, request, reply).log(owner);
     }
   }
 
@@ -77,7 +79,7 @@ final class Reconciler {
     List<Settlement> bookings = request.getBookingsList();
     List<ByteString> commands = new ArrayList<>();
     bookings.forEach(booking -> commands.add(AuctionMachine.booked(booking)));
-    request.getSalesList().forEach(sale -> commands.add(AuctionMachine.reconciled(sale)));
+    commands.add(AuctionMachine.reconciled(request.getSale()));
     commands.add(AuctionMachine.booksRead(request.getEpoch()));
     unanswered = commands.size();
     for (int i = 0; i < commands.size(); i++) {
@@ -94,7 +96,7 @@ final class Reconciler {
       answer.mergeFrom(unavailable(request, "changed its owner"));
     }
     if (--unanswered == 0) {
-      reply.accept(answer.build());
+      reply.accept(answer.setSettledLots(auction.settledLots(request.getSale())).build());
     }
   }
 

@@ -80,8 +80,8 @@ public final class Restore {
     for (ShardRecord shard : Epochs.shards(facts)) {
       if (shard.getShard() != Shards.DIRECTORY && shard.getState() != ShardRecord.State.ABANDONED) {
         ShardState state = open(shard.getShard());
-        apply(state, AuctionMachine.upgrade());
-        apply(state, AuctionMachine.restored(epoch));
+        // In one entry, since the first makes every end before the backup's stamp final.
+        apply(state, AuctionMachine.upgrade(), AuctionMachine.restored(epoch));
         homes.add(shard.getShard());
       }
     }
@@ -128,6 +128,14 @@ public final class Restore {
     homes.forEach(shard -> apply(state(shard), AuctionMachine.booksRead(epoch)));
   }
 
+  /** How many lots of each sale are known to have been booked. */
+  public Map<String, Long> settledLots() {
+    Map<String, Long> counts = new TreeMap<>();
+    bySale.forEach(
+        (sale, state) -> counts.put(sale, ((AuctionMachine) state.machine()).settledLots(sale)));
+    return counts;
+  }
+
   /** The log's first batch. Write it once the spaces are durable: until then the disk is empty. */
   public WalBatch finish(long mark) {
     var checkpoint = Checkpoint.newBuilder().setFormat(Recovered.FORMAT).setNode(node);
@@ -157,8 +165,9 @@ public final class Restore {
     return state;
   }
 
-  private ByteString apply(ShardState state, ByteString command) {
-    Batch batch = Batch.newBuilder().setStamp(state.stamp()).addCommands(command).build();
+  private ByteString apply(ShardState state, ByteString... commands) {
+    Batch batch =
+        Batch.newBuilder().setStamp(state.stamp()).addAllCommands(List.of(commands)).build();
     // It has no term, or the machine would enter the epoch without pausing its sales.
     Entry.Builder entry = Entry.newBuilder().setIndex(state.index() + 1);
     return state.apply(entry.setCommand(batch.toByteString()).build()).getFirst();

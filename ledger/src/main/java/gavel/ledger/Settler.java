@@ -46,7 +46,8 @@ final class Settler {
             window.logged(sequences);
           });
     }
-    if (!confirming && window.hasWork(services.loop().millis())) {
+    // While the books are awaited they must not change, or they would seem to be incomplete.
+    if (!confirming && !auction.awaitsBooks() && window.hasWork(services.loop().millis())) {
       // An owner that has been replaced, and does not know it yet, fails this read.
       confirming = true;
       owner.read(

@@ -19,8 +19,10 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.zip.Deflater;
@@ -41,6 +43,8 @@ public final class BackupCommand implements Callable<Integer> {
   @Parameters(paramLabel = "FILE", description = "The file to create, with mode 0600.")
   Path file;
 
+  private final Set<String> shunned = new HashSet<>();
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (Files.exists(file)) {
@@ -48,9 +52,8 @@ public final class BackupCommand implements Callable<Integer> {
     }
     long sales;
     try (var draft = new Draft(file)) {
-      try (Ledgers ledgers = target.connect();
-          var out = new QuickGzip(Files.newOutputStream(draft.path()))) {
-        sales = write(ledgers, out);
+      try (Ledgers ledgers = target.connect()) {
+        sales = write(ledgers, draft.path());
       }
       draft.create();
     }
@@ -60,9 +63,20 @@ public final class BackupCommand implements Callable<Integer> {
     return 0;
   }
 
+  /** Two replicas' pieces do not fit together, so it begins again without a node that broke off. */
+  private long write(Ledgers ledgers, Path draft) throws IOException, InterruptedException {
+    while (true) {
+      try (var out = new QuickGzip(Files.newOutputStream(draft))) {
+        return write(ledgers, out);
+      } catch (BrokenOff broken) {
+        shunned.add(broken.source);
+        spec.commandLine().getOut().println(broken.source + " broke off. Starting again.");
+      }
+    }
+  }
+
   /** The directory comes last, so that it names every sale that a shard's copy holds. */
-  private static long write(Ledgers ledgers, OutputStream out)
-      throws IOException, InterruptedException {
+  private long write(Ledgers ledgers, OutputStream out) throws IOException, InterruptedException {
     var header =
         BackupPart.Header.newBuilder().setFormat(FORMAT).setTakenAt(System.currentTimeMillis());
     BackupPart.newBuilder().setHeader(header).build().writeDelimitedTo(out);
@@ -80,7 +94,7 @@ public final class BackupCommand implements Callable<Integer> {
   }
 
   /** Reads a follower, to spare the owner, if it has all that the owner had committed. */
-  private static void copyShard(Ledgers ledgers, Survey survey, ShardView shard, OutputStream out)
+  private void copyShard(Ledgers ledgers, Survey survey, ShardView shard, OutputStream out)
       throws IOException {
     int id = shard.getRecord().getShard();
     long committed =
@@ -93,6 +107,7 @@ public final class BackupCommand implements Callable<Integer> {
     sources.removeAll(shard.getBehindList());
     sources.remove(shard.getOwner());
     sources.add(shard.getOwner());
+    sources.removeAll(shunned);
 
     Export.Builder export = Export.newBuilder().setShard(id).setMinIndex(committed);
     Ask first = Ask.newBuilder().setExport(export.setFirst(true)).build();
@@ -112,7 +127,7 @@ public final class BackupCommand implements Callable<Integer> {
         answer = coming.join();
       }
       if (begun) {
-        break;
+        throw new BrokenOff(source);
       }
     }
     throw new Failure("shard " + id + " could not be read to its end; try again");
@@ -160,6 +175,16 @@ public final class BackupCommand implements Callable<Integer> {
               .formatted(shard.getRecord().getShard()));
     }
     return owner;
+  }
+
+  private static final class BrokenOff extends IOException {
+    private static final long serialVersionUID = 1;
+
+    final String source;
+
+    BrokenOff(String source) {
+      this.source = source;
+    }
   }
 
   private static final class QuickGzip extends GZIPOutputStream {

@@ -1,9 +1,16 @@
 package gavel.cli.operator;
 
 import gavel.cli.Poll;
+import gavel.directory.Shards;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.ClusterStatus.ShardView;
+import gavel.protocol.directory.Fact;
+import gavel.protocol.directory.Facts;
+import gavel.protocol.directory.Pull;
+import gavel.protocol.directory.SaleRecord;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Asks shards' owners, and follows them through elections. */
 final class Owners {
@@ -20,6 +27,18 @@ final class Owners {
   Answer ask(int shard, Ask.Builder ask) throws InterruptedException {
     Poll.until(Ledgers.OWNER_WAIT, () -> attempt(shard, ask.build()));
     return Ledgers.accepted(last);
+  }
+
+  /** Every sale that the directory has placed. */
+  List<SaleRecord> sales() throws InterruptedException {
+    List<SaleRecord> sales = new ArrayList<>();
+    Facts page = Facts.getDefaultInstance();
+    do {
+      var pull = Ask.newBuilder().setPull(Pull.newBuilder().setSince(page.getThrough()));
+      page = ask(Shards.DIRECTORY, pull).getFacts();
+      page.getFactsList().stream().filter(Fact::hasSale).map(Fact::getSale).forEach(sales::add);
+    } while (page.getMore());
+    return sales;
   }
 
   private boolean attempt(int shard, Ask ask) {

@@ -6,10 +6,12 @@ import static java.util.stream.Collectors.toList;
 import gavel.cli.Failure;
 import gavel.directory.Vouching;
 import gavel.protocol.auction.Settlement;
+import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Fact;
 import gavel.protocol.directory.FindSale;
 import gavel.protocol.directory.Reconcile;
+import gavel.protocol.directory.SaleRecord;
 import java.io.PrintWriter;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,7 +39,7 @@ final class Reconciling {
   }
 
   /** Then lets each shard that was waiting for the bookings go on, if it has had all of its own. */
-  void give(List<Settlement> bookings) throws InterruptedException {
+  void give(List<Settlement> bookings, Shortfall shortfall) throws InterruptedException {
     long epoch = Vouching.lastEpoch(survey.statuses());
     Set<Integer> vouched = Vouching.awaitingBooks(survey.statuses());
     var bySale =
@@ -48,10 +50,15 @@ final class Reconciling {
           ofSale.stream().gather(Gatherers.windowFixed(BOOKINGS_A_REQUEST)).toList()) {
         tell(Reconcile.newBuilder().setShard(shard).addAllBookings(part));
       }
-      if (vouched.contains(shard)) {
-        tell(Reconcile.newBuilder().setShard(shard).addSales(ofSale.getFirst().getSale()));
+    }
+    Map<String, Long> settled = new TreeMap<>();
+    for (SaleRecord sale : owners.sales()) {
+      if (vouched.contains(sale.getShard())) {
+        var request = Reconcile.newBuilder().setShard(sale.getShard()).setSale(sale.getSale());
+        settled.put(sale.getSale(), tell(request).getSettledLots());
       }
     }
+    shortfall.check(bookings, settled);
     for (int shard : vouched) {
       tell(Reconcile.newBuilder().setShard(shard).setEpoch(epoch));
     }
@@ -78,17 +85,16 @@ final class Reconciling {
   }
 
   /** A shard that fails once is told no more, and does not hold the others up. */
-  private void tell(Reconcile.Builder request) throws InterruptedException {
-    if (failures.containsKey(request.getShard())) {
-      return;
+  private Answer tell(Reconcile.Builder request) throws InterruptedException {
+    if (!failures.containsKey(request.getShard())) {
+      try {
+        Answer answer = owners.ask(request.getShard(), Ask.newBuilder().setReconcile(request));
+        answer.getRemarksList().forEach(remark -> out.println(Books.NOT_RESTORED + remark));
+        return answer;
+      } catch (Failure failure) {
+        failures.put(request.getShard(), String.valueOf(failure.getMessage()));
+      }
     }
-    try {
-      owners
-          .ask(request.getShard(), Ask.newBuilder().setReconcile(request))
-          .getRemarksList()
-          .forEach(remark -> out.println(Books.NOT_RESTORED + remark));
-    } catch (Failure failure) {
-      failures.put(request.getShard(), String.valueOf(failure.getMessage()));
-    }
+    return Answer.getDefaultInstance();
   }
 }

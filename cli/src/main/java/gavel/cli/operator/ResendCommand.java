@@ -1,11 +1,7 @@
 package gavel.cli.operator;
 
 import gavel.cli.Failure;
-import gavel.directory.Shards;
 import gavel.protocol.directory.Ask;
-import gavel.protocol.directory.Fact;
-import gavel.protocol.directory.Facts;
-import gavel.protocol.directory.Pull;
 import gavel.protocol.directory.Reconcile;
 import gavel.protocol.directory.SaleRecord;
 import java.io.IOException;
@@ -33,16 +29,9 @@ public final class ResendCommand implements Callable<Integer> {
         throw new Failure("the cluster is not serving; see 'gavel status'");
       }
       var owners = new Owners(ledgers, survey);
-      Facts page = Facts.getDefaultInstance();
-      do {
-        var pull = Ask.newBuilder().setPull(Pull.newBuilder().setSince(page.getThrough()));
-        page = owners.ask(Shards.DIRECTORY, pull).getFacts();
-        for (Fact fact : page.getFactsList()) {
-          if (fact.hasSale()) {
-            resend(owners, fact.getSale());
-          }
-        }
-      } while (page.getMore());
+      for (SaleRecord sale : owners.sales()) {
+        resend(owners, sale);
+      }
     }
     spec.commandLine()
         .getOut()

@@ -21,7 +21,9 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.function.LongSupplier;
 import java.util.zip.GZIPInputStream;
@@ -44,6 +46,7 @@ import picocli.CommandLine.Spec;
 public final class RestoreCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
   @Mixin ClusterFolder folder;
+  @Mixin Shortfall shortfall;
 
   @Parameters(paramLabel = "FILE", description = "A file written by 'gavel backup'.")
   Path file;
@@ -113,6 +116,9 @@ public final class RestoreCommand implements Callable<Integer> {
         }
         disk.breathe();
       }
+      Map<String, Long> settled = new TreeMap<>();
+      digest(() -> settled.putAll(disk.restore().settledLots()));
+      shortfall.check(booked, settled);
       digest(() -> disk.restore().releaseFinishedSales(disk::breathe));
       note(epoch, out);
       disk.finish();

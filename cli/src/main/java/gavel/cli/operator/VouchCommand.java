@@ -33,6 +33,7 @@ import picocli.CommandLine.Spec;
 public final class VouchCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
   @Mixin Target target;
+  @Mixin Shortfall shortfall;
 
   @Option(
       names = "--lost",
@@ -99,13 +100,13 @@ public final class VouchCommand implements Callable<Integer> {
     }
   }
 
-  private static void reconcile(Books books, Ledgers ledgers, PrintWriter out)
+  private void reconcile(Books books, Ledgers ledgers, PrintWriter out)
       throws InterruptedException {
     try {
-      new Reconciling(ledgers, out).give(books.bookings());
+      new Reconciling(ledgers, out).give(books.bookings(), shortfall);
     } catch (Failure failure) {
       throw new Failure(
-          "not every shard has the bookings: %s. Vouch again, with no --lost unless a shard still waits for one"
+          "the vouch is not finished: %s. Then run it again, with no --lost"
               .formatted(failure.getMessage()),
           failure);
     }

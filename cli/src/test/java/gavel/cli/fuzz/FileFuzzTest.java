@@ -60,7 +60,12 @@ class FileFuzzTest {
     var restore = new RestoreCommand();
     new CommandLine(restore)
         .setOut(new PrintWriter(new StringWriter()))
-        .parseArgs(file.toString(), "--name=a", "--data=" + data, "--bookings=" + bookings);
+        .parseArgs(
+            file.toString(),
+            "--name=a",
+            "--data=" + data,
+            "--bookings=" + bookings,
+            "--incomplete-bookings");
     try {
       return restore.call() == 0;
     } catch (Failure refusal) {

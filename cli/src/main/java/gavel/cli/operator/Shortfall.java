@@ -1,0 +1,38 @@
+package gavel.cli.operator;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toSet;
+
+import gavel.cli.Failure;
+import gavel.protocol.auction.Settlement;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import picocli.CommandLine.Option;
+
+/** Refuses bookings that lack what the ledgers know was booked, since they may lack more. */
+final class Shortfall {
+  @Option(
+      names = "--incomplete-bookings",
+      description =
+          "Go on although the bookings lack settled lots. Any later lot that they lack can be sold again.")
+  boolean accepted;
+
+  /** {@code settledLots} has, by sale, how many lots are known to have been booked. */
+  void check(List<Settlement> bookings, Map<String, Long> settledLots) {
+    Map<String, Set<String>> booked =
+        bookings.stream()
+            .collect(groupingBy(Settlement::getSale, mapping(Settlement::getLot, toSet())));
+    settledLots.forEach(
+        (sale, settled) -> {
+          int found = booked.getOrDefault(sale, Set.of()).size();
+          if (found < settled && !accepted) {
+            throw new Failure(
+                ("the bookings are incomplete: they have %d lots of sale %s, of which %d were"
+                        + " settled. Give whole ones, or if there are none, --incomplete-bookings")
+                    .formatted(found, sale, settled));
+          }
+        });
+  }
+}
