@@ -6,7 +6,6 @@ import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -16,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * Reads a file's amounts, written in major units, as minor units. Nothing is rounded or guessed.
  */
 final class Amounts {
+  static final Field CURRENCY = Field.of("currency", Field.Use.CHECKED, "Currency, Currency Code");
+
   private static final BigDecimal MOST = BigDecimal.valueOf(Limits.MAX_AMOUNT);
   private static final int MAX_CHARS = 50;
   private static final Pattern PARTS =
@@ -33,34 +34,42 @@ final class Amounts {
   /** A catalogue repeats a few hundred amounts. */
   private final Map<Cell, Long> known = new HashMap<>();
 
-  private final boolean told;
-  private final @Nullable Boolean decimalComma;
+  private final Table table;
+  private final List<Field> fields;
 
-  /** Whether 1,200 is twelve hundred: nothing suggests a decimal comma, nor three decimals. */
-  private final boolean commaGroups;
+  /** Whether the user said that the decimal mark is a comma. */
+  private final @Nullable Boolean told;
 
-  /**
-   * Takes the decimal mark from the hints, or else from those cells that can be read only one way.
-   */
+  /** The cells that can be read only with a decimal comma, and only with a decimal point. */
+  private final List<Cell> withComma;
+
+  private final List<Cell> withPoint;
+
   Amounts(Table table, List<Field> fields, SaleView sale, Hints hints) {
+    this.table = table;
+    this.fields = fields;
     currency = new Currencies(sale.getTerms().getCurrency());
     digits = sale.getMinorDigits();
-    told = hints.decimalComma() != null;
-    List<Boolean> shown =
-        table
-            .cells(fields)
-            .distinct()
-            .flatMap(Amounts::ends)
-            .map(Amounts::showsDecimalComma)
-            .filter(Objects::nonNull)
-            .distinct()
-            .toList();
-    decimalComma = (told || shown.size() != 1) ? hints.decimalComma() : shown.getFirst();
-    commaGroups = shown.isEmpty() && digits < 3;
+    told = hints.decimalComma();
+    List<Cell> written = table.cells(fields).distinct().flatMap(Amounts::ends).toList();
+    withComma = written.stream().filter(cell -> shows(cell, WITH_COMMA, WITH_POINT)).toList();
+    withPoint = written.stream().filter(cell -> shows(cell, WITH_POINT, WITH_COMMA)).toList();
     for (Field field : fields) {
-      String mark = Currencies.in(table.cell(table.header(), field).text());
-      if (mark != null && !currency.isOurs(mark)) {
-        table.refuse(table.header(), field, foreign());
+      Currencies.unitsOfHeading(table.cell(table.header(), field).text())
+          .filter(unit -> !currency.isOurs(unit))
+          .findFirst()
+          .ifPresent(_ -> table.refuse(table.header(), field, foreign()));
+    }
+    table.refuseSplitAmounts(fields);
+  }
+
+  /** Refuses a row with amounts whose own column names another currency. */
+  void requireOurCurrency(Row row) {
+    if (table.has(CURRENCY)
+        && fields.stream().anyMatch(field -> !table.cell(row, field).isEmpty())) {
+      String named = table.cell(row, CURRENCY).word();
+      if (Currencies.unitsOfHeading("(" + named + ")").anyMatch(unit -> !currency.isOurs(unit))) {
+        table.refuse(row, CURRENCY, "is not the sale's currency, " + currency.code());
       }
     }
   }
@@ -108,7 +117,8 @@ final class Amounts {
     if (cell.unit().equals("%")) {
       throw new Unreadable("is formatted as a percentage, not an amount");
     }
-    if (!cell.unit().isEmpty() && !currency.isOurs(cell.unit())) {
+    if (!cell.unit().isEmpty()
+        && !Stream.of(cell.unit().split(" ", 0)).allMatch(currency::isOurs)) {
       throw new Unreadable(foreign() + "; correct the amount or the cell's format");
     }
     requireOurs(parts.group(1));
@@ -117,7 +127,7 @@ final class Amounts {
     BigDecimal major = cell.kind() == Cell.Kind.NUMBER ? new BigDecimal(figures) : major(figures);
     BigDecimal minor = major.movePointRight(digits).stripTrailingZeros();
     if (minor.scale() > 0) {
-      throw new Unreadable("has more decimal places than " + currency.code());
+      throw new Unreadable(tooManyDecimals());
     }
     if (minor.compareTo(MOST) > 0) {
       throw new Unreadable("is too large");
@@ -128,16 +138,16 @@ final class Amounts {
   private BigDecimal major(String figures) throws Unreadable {
     BigDecimal point = reading(WITH_POINT, figures);
     BigDecimal comma = reading(WITH_COMMA, figures);
-    boolean twoWays = point != null && comma != null && point.compareTo(comma) != 0;
     BigDecimal value;
-    if (decimalComma != null && (told || twoWays)) {
-      value = decimalComma ? comma : point;
-    } else if (twoWays && !(commaGroups && figures.contains(","))) {
-      throw new Unreadable(
-          "could be %s or %s; say whether the decimal mark is a point or a comma"
-              .formatted(point, comma));
+    if (told != null) {
+      value = told ? comma : point;
+    } else if (point != null && comma != null && point.compareTo(comma) != 0) {
+      value = settle(figures.contains(","), point, comma);
     } else {
       value = point != null ? point : comma;
+      if (value != null && hasSpareDecimals(value) && (point == null || !withComma.isEmpty())) {
+        throw new Unreadable(tooManyDecimals() + "; correct it, or give the decimal mark");
+      }
     }
     if (value == null) {
       throw notAnAmount();
@@ -145,17 +155,47 @@ final class Amounts {
     return value;
   }
 
-  private static @Nullable Boolean showsDecimalComma(Cell cell) {
+  /**
+   * Chooses between the readings of 1,200 or of 1.200. Any other cell may be a slip, so none can
+   * make decimals of the thousands in a currency that has no third decimal.
+   */
+  private BigDecimal settle(boolean hasComma, BigDecimal point, BigDecimal comma)
+      throws Unreadable {
+    List<Cell> forDecimals = hasComma ? withComma : withPoint;
+    List<Cell> forThousands = hasComma ? withPoint : withComma;
+    if (forDecimals.isEmpty() && (!forThousands.isEmpty() || (hasComma && digits < 3))) {
+      return hasComma ? point : comma;
+    }
+    if (digits >= 3 && forThousands.isEmpty() && forDecimals.size() > (hasComma ? 1 : 0)) {
+      return hasComma ? comma : point;
+    }
+    String cause =
+        forDecimals.isEmpty() ? "" : ", since the file also has " + forDecimals.getFirst().text();
+    throw new Unreadable(
+        "could be %s or %s%s; say whether the decimal mark is a point or a comma"
+            .formatted(point, comma, cause));
+  }
+
+  /** Whether a cell is a sound amount in one style, and none in the other. */
+  private boolean shows(Cell cell, Pattern style, Pattern other) {
     if (cell.kind() != Cell.Kind.TEXT || cell.text().length() > MAX_CHARS) {
-      return null;
+      return false;
     }
     Matcher parts = PARTS.matcher(cell.text());
-    if (!parts.matches()) {
-      return null;
+    if (!parts.matches() || other.matcher(parts.group(2)).matches()) {
+      return false;
     }
-    boolean point = WITH_POINT.matcher(parts.group(2)).matches();
-    boolean comma = WITH_COMMA.matcher(parts.group(2)).matches();
-    return point == comma ? null : comma;
+    BigDecimal value = reading(style, parts.group(2));
+    return value != null && !hasSpareDecimals(value);
+  }
+
+  /** As in 25,0000, which is more likely a slip for 25,000 than a way to write 25. */
+  private boolean hasSpareDecimals(BigDecimal written) {
+    return written.scale() > Math.max(2, digits);
+  }
+
+  private String tooManyDecimals() {
+    return "has more decimal places than " + currency.code();
   }
 
   private static @Nullable BigDecimal reading(Pattern style, String figures) {
@@ -179,8 +219,7 @@ final class Amounts {
   }
 
   private Unreadable notAnAmount() {
-    return new Unreadable(
-        "is not an amount such as "
-            + (Boolean.TRUE.equals(decimalComma) ? "1.200,50" : "1,200.50"));
+    boolean comma = told != null ? told : !withComma.isEmpty() && withPoint.isEmpty();
+    return new Unreadable("is not an amount such as " + (comma ? "1.200,50" : "1,200.50"));
   }
 }

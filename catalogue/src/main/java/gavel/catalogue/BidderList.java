@@ -11,9 +11,10 @@ import gavel.protocol.auction.RegistrationStatus;
 import gavel.protocol.auction.SaleView;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a sale's bidders from a house's spreadsheet. An empty cell keeps what the sale has. */
 public final class BidderList {
@@ -44,8 +45,22 @@ public final class BidderList {
               + " Seller ID, Vendor Code, Vendor No, Vendor ID");
 
   private static final Headings HEADINGS =
-      new Headings(BIDDER, NAME, FIRST_NAME, LAST_NAME, EMAIL, PADDLE, STATUS, LIMIT, CONSIGNOR);
+      new Headings(
+          BIDDER,
+          NAME,
+          FIRST_NAME,
+          LAST_NAME,
+          EMAIL,
+          PADDLE,
+          STATUS,
+          LIMIT,
+          CONSIGNOR,
+          Amounts.CURRENCY);
   private static final Set<String> NO_LIMIT = Set.of("none", "no limit", "unlimited");
+
+  /** Headings that may be a status, but may as well be a date or a name. */
+  private static final Pattern LIKE_STATUS =
+      Pattern.compile("(?i)approv|registration|declin|block|banned|suspend");
 
   private final Table table;
   private final Amounts amounts;
@@ -56,6 +71,21 @@ public final class BidderList {
     this.table = table;
     amounts = new Amounts(table, List.of(LIMIT), sale, hints);
     ids = new Ids(table, BIDDER, /* lots= */ false);
+    if (!table.has(STATUS)) {
+      table.ignored().stream()
+          .filter(this::mayBeStatus)
+          .forEach(column -> table.refuseNearMiss(column, STATUS));
+    }
+    if (table.has(NAME)) {
+      table.ignore(FIRST_NAME, LAST_NAME);
+    }
+  }
+
+  private boolean mayBeStatus(int column) {
+    return LIKE_STATUS.matcher(table.name(column)).find()
+        && table.rows().stream()
+            .map(row -> row.cell(column).word())
+            .anyMatch(word -> !word.equals("1") && status(word) != null);
   }
 
   /** The file's bidders, in its order. */
@@ -78,15 +108,16 @@ public final class BidderList {
             .setName(name)
             .setEmail(table.text(row, EMAIL));
     table.value(row, PADDLE, cell -> bidder.setPaddle(paddle(cell, row)));
-    table.value(row, CONSIGNOR, cell -> bidder.setConsignor(cell.text()));
+    table.value(row, CONSIGNOR, cell -> bidder.setConsignor(Ids.code(cell)));
     table.value(row, STATUS, cell -> bidder.setStatus(status(cell)));
     table.value(
         row,
         LIMIT,
         cell ->
-            NO_LIMIT.contains(cell.text().toLowerCase(Locale.ROOT))
+            NO_LIMIT.contains(cell.word())
                 ? bidder.setClearLimit(true)
                 : bidder.setLimit(amounts.read(cell)));
+    amounts.requireOurCurrency(row);
     return bidder.build();
   }
 
@@ -104,12 +135,20 @@ public final class BidderList {
   }
 
   private static RegistrationStatus status(Cell cell) throws Unreadable {
-    return switch (cell.text().toLowerCase(Locale.ROOT)) {
+    RegistrationStatus status = status(cell.word());
+    if (status == null) {
+      throw new Unreadable("is not approved, pending or declined");
+    }
+    return status;
+  }
+
+  private static @Nullable RegistrationStatus status(String word) {
+    return switch (word) {
       case "approved", "accepted", "yes", "y", "true", "1" -> RegistrationStatus.APPROVED;
       case "pending", "waiting" -> RegistrationStatus.PENDING;
       case "declined", "rejected", "blocked", "no", "n", "false", "0" ->
           RegistrationStatus.DECLINED;
-      default -> throw new Unreadable("is not approved, pending or declined");
+      default -> null;
     };
   }
 }

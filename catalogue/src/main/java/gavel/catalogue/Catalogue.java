@@ -1,5 +1,6 @@
 package gavel.catalogue;
 
+import static gavel.catalogue.Field.Use.CHECKED;
 import static gavel.catalogue.Field.Use.GUARDED;
 import static gavel.catalogue.Field.Use.OPTIONAL;
 import static gavel.catalogue.Field.Use.REPEATED;
@@ -55,6 +56,7 @@ public final class Catalogue {
           "Ends At, Ends, End, End Time, Closes, Closes At, Closing, Closing Time, Close Time");
   private static final Field END_DATE =
       Field.of("end_date", OPTIONAL, "End Date, Closing Date, Close Date");
+  private static final Field ZONE = Field.of("zone", CHECKED, "Time Zone, TZ");
   private static final Field DESCRIPTION =
       Field.of("description", OPTIONAL, "Description, Lot Description, Long Description");
   private static final Field CONDITION =
@@ -80,7 +82,9 @@ public final class Catalogue {
           CONDITION,
           CONSIGNOR,
           TAX_CODE,
-          IMAGES);
+          IMAGES,
+          ZONE,
+          Amounts.CURRENCY);
 
   private record Entry(Row row, LotSpec.Builder lot, LotOrder order) {}
 
@@ -94,6 +98,15 @@ public final class Catalogue {
     amounts = new Amounts(table, List.of(OPENING, RESERVE, LOW, HIGH, ESTIMATE), sale, hints);
     times = new ClosingTimes(table.cells(List.of(ENDS, END_DATE)), zone(sale, hints), hints);
     ids = new Ids(table, LOT, /* lots= */ true);
+    if (table.has(LOW) && table.has(HIGH)) {
+      table.ignore(ESTIMATE);
+    } else if (table.has(ESTIMATE) && (table.has(LOW) || table.has(HIGH))) {
+      table.refuse(
+          table.header(), ESTIMATE, "may be the other end of the range; call it low or high");
+    }
+    if (sale.getTerms().getKind() != SaleTerms.Kind.TIMED) {
+      table.ignore(ENDS, END_DATE);
+    }
   }
 
   /** The file's lots: in its order, or for a timed sale in theirs. */
@@ -154,7 +167,7 @@ public final class Catalogue {
             .setReserve(amount(row, RESERVE, amounts::optional))
             .setDescription(table.text(row, DESCRIPTION))
             .setCondition(table.text(row, CONDITION))
-            .setConsignor(table.text(row, CONSIGNOR))
+            .setConsignor(Objects.requireNonNullElse(table.value(row, CONSIGNOR, Ids::code), ""))
             .setTaxCode(table.text(row, TAX_CODE))
             .addAllImages(table.texts(row, IMAGES));
     if (table.has(LOW) || table.has(HIGH)) {
@@ -166,6 +179,7 @@ public final class Catalogue {
     if (lot.getHighEstimate() != 0 && lot.getLowEstimate() > lot.getHighEstimate()) {
       table.refuse(row, table.has(LOW) ? LOW : ESTIMATE, "is above the high estimate");
     }
+    amounts.requireOurCurrency(row);
     return lot;
   }
 
@@ -186,8 +200,13 @@ public final class Catalogue {
     if (ends.isEmpty() || ends.size() > 2) {
       throw new Unreadable("is not a range such as 200-300");
     }
-    return lot.setLowEstimate(Objects.requireNonNullElse(amounts.optional(ends.getFirst()), 0L))
-        .setHighEstimate(Objects.requireNonNullElse(amounts.optional(ends.getLast()), 0L));
+    long low = Objects.requireNonNullElse(amounts.optional(ends.getFirst()), 0L);
+    long high = Objects.requireNonNullElse(amounts.optional(ends.getLast()), 0L);
+    // As in 3-500 and 8-12,000.
+    if (low > 0 && low * 100 < high) {
+      throw new Unreadable("may have left the zeros off its low end; write both ends in full");
+    }
+    return lot.setLowEstimate(low).setHighEstimate(high);
   }
 
   /** Reads the lots' own times. The sale gives the others theirs, in the order of lot numbers. */
@@ -204,10 +223,17 @@ public final class Catalogue {
       about.setGapMs(gap.toMillis());
     }
     entries.sort(Comparator.comparing(Entry::order));
+    Row header = table.header();
+    StatedZone headed =
+        StatedZone.in(table.cell(header, END_DATE).text() + " " + table.cell(header, ENDS).text());
+    Map<Cell, StatedZone> zones = new HashMap<>();
     for (Entry entry : entries) {
       Row row = entry.row();
       if (!table.cell(row, ENDS).isEmpty() || !table.cell(row, END_DATE).isEmpty()) {
-        entry.lot().setEndsAt(ownTime(row));
+        StatedZone stated =
+            zones.computeIfAbsent(
+                table.cell(row, ZONE), cell -> headed.and(StatedZone.in(cell.text())));
+        entry.lot().setEndsAt(ownTime(row, stated));
       }
     }
   }
@@ -215,7 +241,7 @@ public final class Catalogue {
   private @Nullable Long firstClose(Hints hints) {
     String text = hints.firstClose();
     try {
-      return text == null ? null : times.read(text);
+      return text == null ? null : times.read(text, StatedZone.NONE);
     } catch (Unreadable e) {
       table.add(Fault.ofRow(0, "the first close \"" + text + "\" " + e.getMessage()));
       return 0L;
@@ -223,10 +249,11 @@ public final class Catalogue {
   }
 
   /** The date and the time of day may be in one column or in two. */
-  private long ownTime(Row row) {
+  private long ownTime(Row row, StatedZone stated) {
     String written =
         (table.cell(row, END_DATE).text() + " " + table.cell(row, ENDS).text()).strip();
     Field blamed = table.cell(row, END_DATE).isEmpty() ? ENDS : END_DATE;
-    return Objects.requireNonNullElse(table.value(row, blamed, _ -> times.read(written)), 0L);
+    return Objects.requireNonNullElse(
+        table.value(row, blamed, _ -> times.read(written, stated)), 0L);
   }
 }

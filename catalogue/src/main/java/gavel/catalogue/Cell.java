@@ -1,13 +1,14 @@
 package gavel.catalogue;
 
 import java.text.Normalizer;
+import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
  * One cell, whatever kind of file it came from.
  *
- * @param unit the currency or the percent sign that a workbook's format shows beside it, or ""
+ * @param unit the signs of currencies and other units that a workbook's format shows beside it
  */
 record Cell(Kind kind, String text, String unit) {
   static final Cell EMPTY = new Cell(Kind.TEXT, "");
@@ -21,6 +22,11 @@ record Cell(Kind kind, String text, String unit) {
   private static final Pattern GROUPING = Pattern.compile("[,' ]");
   private static final Pattern FORMATTED_WHOLE =
       Pattern.compile("(\\d+|[1-9]\\d{0,2}(?:[,' ]\\d{3}){1,5})(?:[.,]00?)?");
+
+  /** No field takes more. Normalising, like changing case, can take quadratic time. */
+  private static final int MAX_SAVED_CHARS = 100_000;
+
+  private static final int MAX_WORD_CHARS = 30;
 
   enum Kind {
     TEXT,
@@ -61,7 +67,7 @@ record Cell(Kind kind, String text, String unit) {
 
   /** Gives one spelling to what looks the same: accents, spaces, line ends and wide digits. */
   private static String plain(String text) {
-    if (isPlain(text)) {
+    if (text.length() > MAX_SAVED_CHARS || isPlain(text)) {
       return text;
     }
     char[] chars = Normalizer.normalize(text, Normalizer.Form.NFC).toCharArray();
@@ -92,6 +98,11 @@ record Cell(Kind kind, String text, String unit) {
   /** The cell as its sheet shows it, for a message. */
   String shown() {
     return (unit.equals("%") ? text : unit + text).replace('\n', ' ');
+  }
+
+  /** The text in lower case, if it is short enough to be a word or two that a field knows. */
+  String word() {
+    return text.length() > MAX_WORD_CHARS ? "" : text.toLowerCase(Locale.ROOT);
   }
 
   /** The text, without any grouping or empty decimals that a number format gave a whole number. */

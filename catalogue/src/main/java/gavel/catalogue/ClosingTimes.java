@@ -1,13 +1,13 @@
 package gavel.catalogue;
 
 import java.time.DateTimeException;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.Month;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.regex.Matcher;
@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads a date with a time of day, as people and spreadsheets write them. */
 final class ClosingTimes {
   private static final int MAX_CHARS = 80;
+  private static final int DAY = 24 * 60 * 60;
   private static final Pattern DATE_AND_TIME =
       Pattern.compile(
           "(?i)'?(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*\\.?,?\\h+)?(?<date>.+?)(?:,?\\h+(?:at\\h+)?|T)"
@@ -37,23 +38,38 @@ final class ClosingTimes {
   private final @Nullable ZoneId zone;
   private final @Nullable Boolean dayFirst;
 
-  /** Takes the order of day and month from the hints, or else from any day after the twelfth. */
+  /** Whether 01.07.2030 is surely in July. */
+  private final boolean dotsAreDayFirst;
+
+  private final boolean told;
+
+  /**
+   * Takes the order of day and month from the hints, or else from the days after the twelfth. One
+   * such cell may be a slip, so it does not settle several others.
+   */
   ClosingTimes(Stream<Cell> cells, @Nullable ZoneId zone, Hints hints) {
     this.zone = zone;
-    List<Boolean> shown =
-        cells
-            .map(cell -> YEAR_LAST.matcher(cell.text()))
-            .filter(Matcher::lookingAt)
-            .map(date -> showsDayFirst(number(date, 1), number(date, 2)))
-            .filter(Objects::nonNull)
-            .distinct()
-            .toList();
-    dayFirst =
-        (hints.dayFirst() != null || shown.size() != 1) ? hints.dayFirst() : shown.getFirst();
+    int days = 0;
+    int months = 0;
+    int doubtful = 0;
+    for (var each = cells.iterator(); each.hasNext(); ) {
+      Matcher date = YEAR_LAST.matcher(each.next().text());
+      if (date.lookingAt() && number(date, 1) != number(date, 2)) {
+        Boolean shown = showsDayFirst(number(date, 1), number(date, 2));
+        days += Boolean.TRUE.equals(shown) ? 1 : 0;
+        months += Boolean.FALSE.equals(shown) ? 1 : 0;
+        doubtful += shown == null ? 1 : 0;
+      }
+    }
+    told = hints.dayFirst() != null;
+    boolean settled = (days == 0) != (months == 0) && (days + months > 1 || doubtful <= 1);
+    dayFirst = told || !settled ? hints.dayFirst() : Boolean.valueOf(days > 0);
+    boolean american = zone != null && zone.getId().matches("(America|US|Canada)/.*");
+    dotsAreDayFirst = months == 0 && (days > 0 || !american);
   }
 
-  /** Unix milliseconds. */
-  long read(String text) throws Unreadable {
+  /** Unix milliseconds. A time without an offset must agree with the zone that the file states. */
+  long read(String text, StatedZone stated) throws Unreadable {
     Matcher parts = DATE_AND_TIME.matcher(text);
     if (text.length() > MAX_CHARS || !parts.matches()) {
       throw notATime();
@@ -66,11 +82,29 @@ final class ClosingTimes {
     } catch (DateTimeException e) {
       throw notATime();
     }
+    Instant instant;
     try {
-      return LocalTimes.resolve(local, where).toEpochMilli();
+      instant = LocalTimes.resolve(local, where);
     } catch (DateTimeException e) {
       throw new Unreadable(String.valueOf(e.getMessage()));
     }
+    if (parts.group("utc") == null && parts.group("offset") == null) {
+      stated.require(instant.atZone(where));
+    } else if (where instanceof ZoneOffset offset && mayBeASpan(parts, local, offset)) {
+      throw new Unreadable(
+          "could be a span of time; give one time, or write UTC before the offset");
+    }
+    return instant.toEpochMilli();
+  }
+
+  /** As 10:00-11:00 and 7pm-9 are, unless the sale's own zone has that offset. */
+  private boolean mayBeASpan(Matcher parts, LocalDateTime local, ZoneOffset offset) {
+    return parts.group("utc") == null
+        && parts.group("second") == null
+        && parts.group().charAt(parts.start("hour") - 1) != 'T'
+        && -offset.getTotalSeconds()
+            > local.toLocalTime().toSecondOfDay() % (parts.group("half") == null ? DAY : DAY / 2)
+        && !(zone != null && zone.getRules().isValidOffset(local, offset));
   }
 
   private ZoneId zone(Matcher parts) throws Unreadable {
@@ -119,14 +153,20 @@ final class ClosingTimes {
     }
     int first = number(date, 1);
     int second = number(date, 2);
-    Boolean order = dayFirst != null ? dayFirst : showsDayFirst(first, second);
-    // Nobody writes the month first with dots between.
-    if (order == null && first != second && !text.contains(".")) {
+    Boolean order = told ? dayFirst : showsDayFirst(first, second);
+    if (order == null) {
+      order = text.contains(".") ? dotted() : dayFirst;
+    }
+    if (order == null && first != second) {
       throw new Unreadable("could have its day or its month first; say that dates are dmy or mdy");
     }
     return Boolean.FALSE.equals(order)
         ? LocalDate.of(year(date), first, second)
         : LocalDate.of(year(date), second, first);
+  }
+
+  private @Nullable Boolean dotted() {
+    return dotsAreDayFirst ? Boolean.TRUE : null;
   }
 
   private static @Nullable Boolean showsDayFirst(int first, int second) {

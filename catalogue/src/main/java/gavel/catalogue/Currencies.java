@@ -8,9 +8,11 @@ import java.util.HashSet;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The signs, codes and names that may stand beside a sale's amounts, or in their headings. */
@@ -25,6 +27,35 @@ public final class Currencies {
   private static final Map<String, String> SIGNS_BY_NAME =
       Map.of("POUNDS", "£", "DOLLARS", "$", "EURO", "€", "EUROS", "€", "YEN", "¥", "PENCE", "p");
 
+  /** Codes that are more often plain words. */
+  private static final Set<String> WORDS = Set.of("all", "All", "top", "Top", "try", "Try");
+
+  private static final Pattern WORD =
+      Pattern.compile("[\\p{L}\\p{Sc}]+|%|(?<![\\d#,.])(?:1[,.]?)?000s?(?=[])])");
+  private static final Pattern MULTIPLE =
+      Pattern.compile("(?i)k|m|mn|thousands?|millions?|[1,.]*000s?");
+  private static final Pattern FRACTION =
+      Pattern.compile("(?i)%|percent(age)?|pct|p|c|ct|cents?|centimes|pence|pennies|minor");
+
+  /** Loaded only for a file that has words beside its amounts. */
+  private static final class Known {
+    /** Signs such as kr and zł. */
+    static final Set<String> SIGNS =
+        CODES.stream().map(Currencies::narrowSign).collect(Collectors.toSet());
+
+    /** Names such as "us dollar", with their codes. */
+    static final Map<String, String> NAMES =
+        CODES.stream()
+            .collect(
+                Collectors.toMap(
+                    code ->
+                        Currency.getInstance(code)
+                            .getDisplayName(Locale.ENGLISH)
+                            .toLowerCase(Locale.ROOT),
+                    code -> code,
+                    (first, _) -> first));
+  }
+
   /** In a heading: a sign anywhere, or a code or a name at the end. */
   private static final Pattern IN_HEADING =
       Pattern.compile("\\p{Sc}|(?<=[\\s_(\\[])\\p{Alpha}{3,7}(?=[)\\]]?$)");
@@ -38,7 +69,15 @@ public final class Currencies {
     var currency = com.ibm.icu.util.Currency.getInstance(code);
     marks.add(normal(code));
     marks.add(normal(currency.getSymbol(Locale.ROOT)));
-    marks.add(normal(currency.getName(Locale.ENGLISH, NARROW_SYMBOL_NAME, null)));
+    String sign = narrowSign(code);
+    marks.add(sign);
+    marks.add(code.charAt(0) + sign);
+    marks.add(code.substring(0, 2) + sign);
+  }
+
+  private static String narrowSign(String code) {
+    var currency = com.ibm.icu.util.Currency.getInstance(code);
+    return normal(currency.getName(Locale.ENGLISH, NARROW_SYMBOL_NAME, null));
   }
 
   /** Whether ISO 4217 has this currency. */
@@ -51,7 +90,42 @@ public final class Currencies {
     return mark == null ? heading : heading.replace(mark, "");
   }
 
-  static @Nullable String in(String heading) {
+  /** Every currency, fraction or multiple that a heading or a format names. */
+  static Stream<String> units(String text) {
+    return WORD.matcher(text)
+        .results()
+        .map(MatchResult::group)
+        .filter(word -> !WORDS.contains(word) && isUnit(word));
+  }
+
+  /** Likewise, with currencies that are named in full. */
+  static Stream<String> unitsOfHeading(String heading) {
+    int remark = Math.max(heading.indexOf('('), heading.indexOf('['));
+    if (remark < 0) {
+      return units(heading);
+    }
+    String words = heading.substring(remark).toLowerCase(Locale.ROOT);
+    Stream<String> named =
+        Known.NAMES.entrySet().stream()
+            .filter(name -> name.getKey().contains(" ") && words.contains(name.getKey()))
+            .map(Map.Entry::getValue);
+    return Stream.concat(units(heading), named);
+  }
+
+  static boolean isMultiple(String unit) {
+    return MULTIPLE.matcher(unit).matches();
+  }
+
+  private static boolean isUnit(String word) {
+    return isMark(word)
+        || isMultiple(word)
+        || FRACTION.matcher(word).matches()
+        || word.chars().anyMatch(c -> Character.getType(c) == Character.CURRENCY_SYMBOL)
+        || word.equals("R")
+        || (word.length() > 1 && word.length() <= 4 && Known.SIGNS.contains(normal(word)));
+  }
+
+  private static @Nullable String in(String heading) {
     Matcher mark = IN_HEADING.matcher(heading);
     while (mark.find()) {
       if (isMark(mark.group())) {

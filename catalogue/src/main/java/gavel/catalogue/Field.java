@@ -15,7 +15,9 @@ record Field(String name, Use use, List<String> headings) {
     /** Optional, but costly to overlook: a heading that merely resembles it is refused. */
     GUARDED,
     /** Any number of columns, numbered or not. */
-    REPEATED
+    REPEATED,
+    /** Never saved, but it says what other columns mean, so it must agree with the sale. */
+    CHECKED
   }
 
   static Field of(String name, Use use, String headings) {

@@ -16,8 +16,16 @@ final class Headings {
   static final int SEARCHED_ROWS = 50;
 
   private static final int MAX_HEADING_CHARS = 60;
+
+  /** Changing the case of a long word can take quadratic time. */
+  private static final int MAX_READ_CHARS = 200;
+
   private static final Pattern REMARK = Pattern.compile("\\(.*\\)|\\[.*]");
   private static final Pattern PUNCTUATION = Pattern.compile("[^\\p{L}\\d]");
+
+  /** Words that hold "reserve" or "limit" and mean neither. */
+  private static final Pattern UNRELATED =
+      Pattern.compile("\\b(preserv|unreserved|unlimited|delimit)");
 
   private final List<Field> fields;
   private final Map<String, Field> byKey = new HashMap<>();
@@ -34,7 +42,7 @@ final class Headings {
   }
 
   @Nullable Field match(String heading) {
-    if (heading.length() > MAX_HEADING_CHARS) {
+    if (heading.isEmpty() || heading.length() > MAX_HEADING_CHARS) {
       return null;
     }
     String key = key(Currencies.without(heading));
@@ -42,12 +50,24 @@ final class Headings {
     return numbered != null && numbered.use() == Field.Use.REPEATED ? numbered : byKey.get(key);
   }
 
+  boolean isRequired(String heading) {
+    Field field = match(heading);
+    return field != null && field.use() == Field.Use.REQUIRED;
+  }
+
+  /** The number that ends a heading such as Image 3, or 0. */
+  static int number(String heading) {
+    String digits = key(heading).replaceFirst("^.*\\D", "");
+    return digits.isEmpty() || digits.length() > 9 ? 0 : Integer.parseInt(digits);
+  }
+
   /** The guarded field that an unknown heading may be meant for. */
   @Nullable Field resembled(String heading) {
-    String words = heading.toLowerCase(Locale.ROOT);
+    String opening = heading.substring(0, Math.min(heading.length(), MAX_READ_CHARS));
+    String words = UNRELATED.matcher(opening.toLowerCase(Locale.ROOT)).replaceAll("");
     return fields.stream()
         .filter(field -> field.use() == Field.Use.GUARDED)
-        .filter(field -> words.matches("(?s)(.*\\P{L})?" + key(field.label()) + ".*"))
+        .filter(field -> words.contains(key(field.label())))
         .findFirst()
         .orElse(null);
   }
@@ -58,6 +78,7 @@ final class Headings {
         row.cells().stream()
             .map(cell -> match(cell.text()))
             .filter(Objects::nonNull)
+            .filter(field -> field.use() != Field.Use.CHECKED)
             .distinct()
             .toList();
     return named.stream().anyMatch(field -> field.use() == Field.Use.REQUIRED) ? named.size() : 0;
@@ -99,7 +120,7 @@ final class Headings {
     return new BadFile(
         0,
         "no header was found; the file must be CSV, TSV or xlsx, with a row that names "
-            + missing(new Row(0, List.of(), false)).stream()
+            + missing(new Row(0, List.of(), 0, false)).stream()
                 .map(Field::label)
                 .collect(joining(", ")));
   }

@@ -1,5 +1,6 @@
 package gavel.catalogue;
 
+import gavel.auction.Limits;
 import gavel.auction.Respellings;
 import java.util.HashMap;
 import java.util.Locale;
@@ -23,6 +24,9 @@ final class Ids {
               "\\d\\d?:\\d\\d(:\\d\\d)? [ap]m"),
           Pattern.CASE_INSENSITIVE);
 
+  /** A spreadsheet keeps 15 digits of a number. */
+  private static final Pattern ROUNDED = Pattern.compile("0*[1-9]\\d{15,}");
+
   private static final Pattern NOT_AN_ID =
       Pattern.compile("(?i)(grand |sub-? ?)?totals?:?|n/a|nan|null|[^\\p{L}\\p{N}]+");
 
@@ -43,15 +47,32 @@ final class Ids {
     return id == null ? "" : id;
   }
 
-  private String read(Cell cell, Row row) throws Unreadable {
+  /** A consignor's code, which a spreadsheet changes as it does an id. Many rows may share one. */
+  static String code(Cell cell) throws Unreadable {
     // An apostrophe is how a spreadsheet is told to keep 007 as text.
-    String id = cell.text().startsWith("'0") ? cell.text().substring(1) : cell.bare();
+    return unchanged(cell, cell.text().startsWith("'0") ? cell.text().substring(1) : cell.bare());
+  }
+
+  private static String unchanged(Cell cell, String id) throws Unreadable {
+    if (cell.kind() == Cell.Kind.DATE
+        || MANGLED.matcher(id).matches()
+        || (cell.kind() == Cell.Kind.NUMBER && ROUNDED.matcher(id).matches())) {
+      throw new Unreadable(
+          "was changed by the spreadsheet; format the column as text and retype it");
+    }
+    return id;
+  }
+
+  private String read(Cell cell, Row row) throws Unreadable {
+    if (cell.text().codePointCount(0, cell.text().length()) > Limits.MAX_ID) {
+      throw new Unreadable("is over " + Limits.MAX_ID + " characters");
+    }
+    String id = table.isExport() ? unchanged(cell, cell.text()) : code(cell);
     if (NOT_AN_ID.matcher(id).matches()) {
       throw new Unreadable("is not an id; delete any row of totals or notes");
     }
-    if (cell.kind() == Cell.Kind.DATE || MANGLED.matcher(id).matches()) {
-      throw new Unreadable(
-          "was changed by the spreadsheet; format the column as text and retype it");
+    if (table.header().width() == 1 && id.endsWith(";")) {
+      throw new Unreadable("ends with a separator that the header lacks; delete it");
     }
     // Of bidders' ids, only those that are numbers can have been respelt.
     String key = lots ? id.toUpperCase(Locale.ROOT) : id;

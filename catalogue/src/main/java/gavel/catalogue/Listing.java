@@ -6,10 +6,13 @@ import java.util.List;
 
 /** What a file lists, one item for each row, and the way back from an item to its cells. */
 public final class Listing<T> {
+  private static final int CELL_BYTES = 80;
+
   private final Table table;
   private final List<Row> rows;
   private final List<T> items;
   private final Command command;
+  private final long heapBytes;
 
   Listing(Table table, List<Row> rows, List<T> items, Command.Builder command) throws BadFile {
     table.requireNoFaults();
@@ -17,6 +20,12 @@ public final class Listing<T> {
     this.rows = rows;
     this.items = items;
     this.command = command.build();
+    heapBytes =
+        rows.stream().mapToLong(Listing::heapBytes).sum() + 2L * this.command.getSerializedSize();
+  }
+
+  private static long heapBytes(Row row) {
+    return 4L * row.cells().size() + CELL_BYTES * row.filled() + 2 * row.chars();
   }
 
   public List<T> items() {
@@ -33,9 +42,14 @@ public final class Listing<T> {
     return rows.get(index).number();
   }
 
-  /** The headings that were not recognised. */
+  /** The columns that nothing is saved from, by their headings or else their letters. */
   public List<String> ignoredColumns() {
-    return table.ignored();
+    return table.ignored().stream().map(table::name).toList();
+  }
+
+  /** About how much heap this needs, with the two encodings of its command that sending makes. */
+  public long heapBytes() {
+    return heapBytes;
   }
 
   /** Says where a ledger's objection lies. */

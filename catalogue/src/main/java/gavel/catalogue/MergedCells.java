@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import javax.xml.stream.XMLInputFactory;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
 import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
@@ -21,20 +20,30 @@ final class MergedCells {
 
   private final TreeMap<Integer, Row> rows = new TreeMap<>();
   private int width;
-  private long room = Row.MAX_CELLS;
+  private long room = Rows.MAX_CELLS;
 
   private MergedCells(List<Row> all) {
     for (Row row : all) {
-      rows.put(row.number(), new Row(row.number(), new ArrayList<>(row.cells()), row.hidden()));
+      rows.put(
+          row.number(),
+          new Row(row.number(), new ArrayList<>(row.cells()), row.width(), row.hidden()));
       width = Math.max(width, row.cells().size());
     }
   }
 
-  static List<Row> spread(List<Row> rows, ZipFile zip, Sheet sheet)
-      throws IOException, XMLStreamException {
+  static List<Row> spread(List<Row> rows, ZipFile zip, String part)
+      throws IOException, XMLStreamException, BadFile {
     var merged = new MergedCells(rows);
-    read(zip, part(zip, sheet), "mergeCell", xml -> merged.spread(attribute(xml, "ref")));
-    return List.copyOf(merged.rows.values());
+    read(zip, part, "mergeCell", xml -> merged.spread(attribute(xml, "ref")));
+    var counted = new Rows();
+    for (Row row : merged.rows.values()) {
+      counted.begin(row.number());
+      for (int column = 0; column < row.cells().size(); column++) {
+        counted.put(column, row.cell(column));
+      }
+      counted.end(row.width(), row.hidden());
+    }
+    return counted.list();
   }
 
   private void spread(String range) {
@@ -63,7 +72,7 @@ final class MergedCells {
   }
 
   /** The name in the zip file of a sheet's XML. */
-  private static String part(ZipFile zip, Sheet sheet) throws IOException, XMLStreamException {
+  static String part(ZipFile zip, Sheet sheet) throws IOException, XMLStreamException {
     Map<String, String> targets = new TreeMap<>();
     Consumer<XMLStreamReader> note =
         xml -> {
@@ -93,10 +102,8 @@ final class MergedCells {
     if (entry == null) {
       throw new IOException("the workbook lacks " + part);
     }
-    XMLInputFactory factory = XMLInputFactory.newFactory();
-    factory.setProperty(XMLInputFactory.SUPPORT_DTD, false);
     try (InputStream bytes = zip.getInputStream(entry)) {
-      XMLStreamReader xml = factory.createXMLStreamReader(bytes);
+      XMLStreamReader xml = WorkbookScan.parser(bytes);
       while (xml.hasNext()) {
         if (xml.next() == XMLStreamReader.START_ELEMENT && xml.getLocalName().equals(element)) {
           visit.accept(xml);

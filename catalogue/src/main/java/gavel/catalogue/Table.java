@@ -1,10 +1,13 @@
 package gavel.catalogue;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.dhatim.fastexcel.reader.CellAddress;
@@ -14,8 +17,13 @@ import org.jspecify.annotations.Nullable;
 final class Table {
   private static final int MAX_FAULTS = 10_000;
   private static final int QUOTED_CHARS = 40;
-  private static final Pattern THOUSANDS =
-      Pattern.compile("\\D*[1-9]\\d{0,2},\\d{3}(\\.\\d+)?\\D*");
+
+  /** Only the export of a sale's results has this column. */
+  private static final String OF_EXPORT = "settlement_status";
+
+  /** The mark with which that export keeps a spreadsheet from running text as a formula. */
+  private static final Pattern EXPORT_GUARD =
+      Pattern.compile("(^|[;\\t\\n])'(?=[\\p{Z}\\s\"]*+[-=+@＝＋－＠])");
 
   /** Turns a cell that is not empty into a value. */
   interface Reader<T> {
@@ -25,13 +33,16 @@ final class Table {
   private final Row header;
   private final List<Row> rows;
   private final Map<String, List<Integer>> columns = new HashMap<>();
-  private final List<String> ignored = new ArrayList<>();
+  private final SortedSet<Integer> ignored = new TreeSet<>();
   private final List<Fault> faults = new ArrayList<>();
+  private final boolean export;
   private int unlisted;
+  private @Nullable TextShape shape;
 
   private Table(Row header, List<Row> rows) {
     this.header = header;
     this.rows = rows;
+    export = header.cells().contains(Cell.of(OF_EXPORT));
   }
 
   static Table read(byte[] file, Hints hints, Headings headings) throws BadFile {
@@ -41,21 +52,20 @@ final class Table {
     if (header == null) {
       throw headings.notFound();
     }
-    // Files that were joined, or printed in pages, repeat their header.
     var table =
         new Table(
             header,
-            all.stream()
-                .filter(row -> row.number() > header.number())
-                .filter(row -> !row.cells().equals(header.cells()))
-                .filter(row -> !(row.hidden() && Boolean.FALSE.equals(hints.withHidden())))
-                .toList());
+            new Layout(headings, header)
+                .data(all).stream()
+                    .filter(row -> !(row.hidden() && Boolean.FALSE.equals(hints.withHidden())))
+                    .toList());
     table.findColumns(headings);
     if (table.rows.isEmpty()) {
       throw new BadFile(header.number(), "there is nothing under the header");
     }
     if (text != null) {
-      table.refuseOverflow(text.separator());
+      table.shape = new TextShape(table, text);
+      table.shape.check();
     }
     if (hints.withHidden() == null) {
       table.rows.stream().filter(Row::hidden).forEach(table::refuseHidden);
@@ -67,24 +77,29 @@ final class Table {
     for (int column = 0; column < header.cells().size(); column++) {
       String heading = header.cell(column).text();
       Field field = headings.match(heading);
-      if (field == null && !heading.isEmpty()) {
-        ignored.add(heading);
-      } else if (field != null) {
+      if (!heading.isEmpty() && (field == null || field.use() == Field.Use.CHECKED)) {
+        ignored.add(column);
+      }
+      if (field != null) {
         List<Integer> found = columns.computeIfAbsent(field.name(), _ -> new ArrayList<>());
         if (!found.isEmpty() && field.use() != Field.Use.REPEATED) {
           String first = header.cell(found.getFirst()).text();
           refuse(header, column, "means the same as the column \"" + first + "\"; rename one");
         }
         found.add(column);
+        if (field.use() == Field.Use.REPEATED && Headings.number(heading) > found.size()) {
+          refuse(
+              header,
+              column,
+              "would be saved as number " + found.size() + "; put the columns before it first");
+        }
       }
     }
+    findUnheaded(headings);
     for (int column = 0; column < header.cells().size(); column++) {
       Field meant = headings.resembled(header.cell(column).text());
       if (meant != null && !has(meant)) {
-        refuse(
-            header,
-            column,
-            "may be the %s; call it just that, or something else".formatted(meant.label()));
+        refuseNearMiss(column, meant);
       }
     }
     for (Field field : headings.missing(header)) {
@@ -93,52 +108,42 @@ final class Table {
     requireNoFaults();
   }
 
-  /** An unquoted 1,200 would otherwise be read as 1, and push 200 into the next column. */
-  private void refuseOverflow(char separator) {
-    int named = header.cells().size();
-    while (header.cell(named - 1).isEmpty()) {
-      named--;
-    }
-    int usual = usualWidth(separator);
+  /** A column with data and no heading is left out, unless it is under a field's merged heading. */
+  private void findUnheaded(Headings headings) {
+    var filled = new BitSet();
     for (Row row : rows) {
-      int column = named;
-      while (column < row.cells().size() && row.cell(column).isEmpty()) {
-        column++;
+      for (int column = 0; column < row.cells().size(); column++) {
+        if (!row.cell(column).isEmpty()) {
+          filled.set(column);
+        }
       }
-      if (column < row.cells().size()) {
-        refuse(row, column, "is beyond the last heading; a cell with a separator needs quotes");
-      } else if (row.cells().size() > usual) {
-        add(
-            Fault.ofRow(
-                row.number(),
-                "the row has %d cells and the header %d; quote any cell with a separator, such as \"1,200\", or delete the separators at the end"
-                    .formatted(row.cells().size(), header.cells().size())));
+    }
+    int start = 0;
+    for (int column = 0; column < filled.length(); column++) {
+      start = header.cell(column).kind() == Cell.Kind.COVERED ? start : column;
+      if (filled.get(column) && header.cell(column).isEmpty()) {
+        ignored.add(column);
+        if (headings.match(header.cell(start).text()) != null) {
+          refuse(header, start, "is merged over several columns; give each its own heading");
+        }
       }
     }
   }
 
-  /**
-   * Some programs end every row but the header with a separator. It takes two rows to show that,
-   * and one of them must have no cells that could be the halves of an amount.
-   */
-  private int usualWidth(char separator) {
-    int least = rows.stream().mapToInt(row -> row.cells().size()).min().orElseThrow();
-    boolean habit =
-        least > header.cells().size()
-            && rows.size() > 1
-            && (separator != ',' || !rows.stream().allMatch(Table::maySplitAnAmount));
-    return habit ? least : header.cells().size();
+  void refuseNearMiss(int column, Field meant) {
+    refuse(
+        header,
+        column,
+        "may be the %s; call it just that, or something else".formatted(meant.label()));
   }
 
-  private static boolean maySplitAnAmount(Row row) {
-    for (int column = 1; column < row.cells().size(); column++) {
-      if (THOUSANDS
-          .matcher(row.cell(column - 1).text() + "," + row.cell(column).text())
-          .matches()) {
-        return true;
-      }
+  void refuseSplitAmounts(List<Field> amounts) {
+    if (shape != null) {
+      shape.refuseSplitAmounts(
+          amounts.stream()
+              .flatMap(field -> columns.getOrDefault(field.name(), List.of()).stream())
+              .toList());
     }
-    return false;
   }
 
   /** A filter hides rows that are still meant, and a person hides those that are not. */
@@ -153,8 +158,25 @@ final class Table {
     return rows;
   }
 
-  List<String> ignored() {
+  /** The columns that nothing is saved from. */
+  SortedSet<Integer> ignored() {
     return ignored;
+  }
+
+  void ignore(Field... unused) {
+    for (Field field : unused) {
+      ignored.addAll(columns.getOrDefault(field.name(), List.of()));
+    }
+  }
+
+  /** A column's heading, or its letter if it has none. */
+  String name(int column) {
+    String heading = header.cell(column).text();
+    return heading.isEmpty() ? "column " + CellAddress.convertNumToColString(column) : heading;
+  }
+
+  boolean isExport() {
+    return export;
   }
 
   boolean has(Field field) {
@@ -226,6 +248,9 @@ final class Table {
       if (cell.isEmpty() && field.use() == Field.Use.REQUIRED) {
         throw new Unreadable("must be filled in");
       }
+      if (export && cell.kind() == Cell.Kind.TEXT) {
+        cell = new Cell(cell.kind(), EXPORT_GUARD.matcher(cell.text()).replaceAll("$1"));
+      }
       return cell.isEmpty() ? null : reader.read(cell);
     } catch (Unreadable e) {
       refuse(row, column, String.valueOf(e.getMessage()));
@@ -238,7 +263,7 @@ final class Table {
     refuse(row, columns.getOrDefault(field.name(), List.of()).getFirst(), message);
   }
 
-  private void refuse(Row row, int column, String message) {
+  void refuse(Row row, int column, String message) {
     String text = row.cell(column).shown();
     String shown = text.length() > QUOTED_CHARS ? text.substring(0, QUOTED_CHARS) + "..." : text;
     add(fault(row, column, (text.isEmpty() ? "this cell " : "\"" + shown + "\" ") + message));

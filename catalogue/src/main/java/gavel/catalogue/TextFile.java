@@ -2,19 +2,22 @@ package gavel.catalogue;
 
 import com.glaforge.i18n.io.CharsetToolkit;
 import java.io.IOException;
+import java.io.StringReader;
 import java.io.UncheckedIOException;
 import java.nio.charset.Charset;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 import org.jspecify.annotations.Nullable;
 
-/** Reads CSV and its relatives. The separator is the one that reveals the header. */
-record TextFile(List<Row> rows, char separator) {
+/**
+ * Reads CSV and its relatives. The separator is the one that reveals the header.
+ *
+ * @param unendedRow the last row, if no line end follows it, or else 0
+ */
+record TextFile(List<Row> rows, char separator, int unendedRow) {
   private static final List<Character> SEPARATORS = List.of(',', '\t', ';', '|');
   private static final Charset WINDOWS = Charset.forName("windows-1252");
 
@@ -23,24 +26,25 @@ record TextFile(List<Row> rows, char separator) {
     String content = text.startsWith("\uFEFF") ? text.substring(1) : text;
     char best = ',';
     int bestScore = 0;
+    int bestWidth = 0;
     for (char separator : SEPARATORS) {
-      int score = headings.score(opening(content, separator));
-      if (score > bestScore) {
+      Row header = headings.find(opening(content, separator));
+      int score = header == null ? 0 : headings.score(header);
+      // Punctuation in a heading is ignored, so "Bidder;;" is one with any separator.
+      if (header != null
+          && (score > bestScore || (score == bestScore && header.width() > bestWidth))) {
         best = separator;
         bestScore = score;
+        bestWidth = header.width();
       }
     }
     if (bestScore == 0) {
       throw headings.notFound();
     }
-    CSVParser parser = parser(content, best);
-    try {
-      return new TextFile(Row.collect(rows(parser)), best);
-    } catch (UncheckedIOException e) {
-      throw new BadFile(
-          (int) parser.getRecordNumber() + 1,
-          "a cell that starts with a quote mark must end with one, and double any inside it");
-    }
+    var rows = new Rows();
+    int last = parse(content, best, rows, Integer.MAX_VALUE);
+    boolean ended = content.endsWith("\n") || content.endsWith("\r");
+    return new TextFile(rows.list(), best, ended ? 0 : last);
   }
 
   /** The library does not look at the last six bytes that it is given. */
@@ -50,36 +54,64 @@ record TextFile(List<Row> rows, char separator) {
 
   /** The first rows, as far as they can be read with this separator. */
   private static List<Row> opening(String text, char separator) {
-    var rows = new ArrayList<Row>();
+    var rows = new Rows();
     try {
-      rows(parser(text, separator))
-          .filter(row -> !row.isEmpty())
-          .limit(Headings.SEARCHED_ROWS)
-          .forEachOrdered(rows::add);
-    } catch (UncheckedIOException wrongSeparator) {
-      return rows;
+      parse(text, separator, rows, Headings.SEARCHED_ROWS);
+    } catch (BadFile wrongSeparator) {
+      return rows.list();
     }
-    return rows;
+    return rows.list();
   }
 
-  private static CSVParser parser(String text, char separator) {
+  /** Collects up to this many rows, and returns the number of the last that it came to. */
+  private static int parse(String text, char separator, Rows rows, int most) throws BadFile {
     CSVFormat format =
         CSVFormat.RFC4180.builder().setDelimiter(separator).setIgnoreSurroundingSpaces(true).get();
-    try {
-      return CSVParser.parse(text, format);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    var source = new Source(text);
+    int number = 0;
+    try (CSVParser parser = CSVParser.parse(source, format)) {
+      for (var records = parser.iterator(); rows.list().size() < most && records.hasNext(); ) {
+        CSVRecord record = records.next();
+        source.sinceRow = 0;
+        rows.begin(++number);
+        for (int column = 0; column < record.size(); column++) {
+          rows.put(column, record.get(column));
+        }
+        rows.end(record.size(), false);
+      }
+      return number;
+    } catch (IOException | UncheckedIOException e) {
+      String quotes =
+          "a cell that starts with a quote mark must end with one, and double any inside it";
+      throw source.isOver()
+          ? Rows.tooLarge(
+              number + 1, "a row may have %,d characters; " + quotes, Rows.MAX_ROW_CHARS)
+          : new BadFile(number + 1, quotes);
     }
   }
 
-  private static Stream<Row> rows(CSVParser parser) {
-    return parser.stream().map(TextFile::row);
-  }
+  /** Stops the library in a row that is too long, since it builds all of a row's cells at once. */
+  private static final class Source extends StringReader {
+    private static final int READ_AHEAD = 64 << 10;
 
-  private static Row row(CSVRecord record) {
-    return new Row(
-        (int) record.getRecordNumber(),
-        Arrays.stream(record.values()).map(Cell::of).toList(),
-        false);
+    private long sinceRow;
+
+    Source(String text) {
+      super(text);
+    }
+
+    boolean isOver() {
+      return sinceRow > Rows.MAX_ROW_CHARS + READ_AHEAD;
+    }
+
+    @Override
+    public int read(char[] into, int offset, int length) throws IOException {
+      if (isOver()) {
+        throw new IOException("the row is too long");
+      }
+      int read = super.read(into, offset, length);
+      sinceRow += read;
+      return read;
+    }
   }
 }

@@ -16,7 +16,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.ZipEntry;
@@ -44,10 +43,12 @@ final class Workbook {
   private static final Pattern ESCAPE = Pattern.compile("_x(\\p{XDigit}{4})_");
 
   private final ZipFile zip;
+  private final WorkbookScan scan;
   private final Map<String, NumberFormat> formats = new HashMap<>();
 
-  private Workbook(ZipFile zip) {
+  private Workbook(ZipFile zip) throws IOException, BadFile {
     this.zip = zip;
+    scan = new WorkbookScan(zip);
   }
 
   static boolean isOne(byte[] file) {
@@ -62,10 +63,11 @@ final class Workbook {
     }
     try (ZipFile zip = ZipFile.builder().setByteArray(file).get()) {
       requireSound(zip);
+      var workbook = new Workbook(zip);
       var options =
           new ReadingOptions(/* withCellFormat= */ true, /* cellInErrorIfParseError= */ true);
       try (var book = new ReadableWorkbook(new ByteArrayInputStream(file), options)) {
-        return new Workbook(zip).read(book.getSheets().toList(), sheet, headings);
+        return workbook.read(book.getSheets().toList(), sheet, headings);
       }
     } catch (IOException | XMLStreamException | RuntimeException e) {
       // The library reports damage with exceptions of many kinds.
@@ -107,10 +109,7 @@ final class Workbook {
       if (named == null
           ? sheet.getVisibility() == SheetVisibility.VISIBLE
           : sheet.getName().equalsIgnoreCase(named)) {
-        List<Row> opening;
-        try (Stream<Row> rows = rows(sheet)) {
-          opening = rows.filter(row -> !row.isEmpty()).limit(Headings.SEARCHED_ROWS).toList();
-        }
+        List<Row> opening = rows(sheet, Headings.SEARCHED_ROWS);
         if (headings.complete(opening)) {
           complete.add(sheet);
         } else if (nearest == null || headings.score(opening) > 1) {
@@ -126,35 +125,64 @@ final class Workbook {
     if (chosen == null) {
       throw new BadFile(0, "there is no such sheet; choose one of " + names(sheets));
     }
-    try (Stream<Row> rows = rows(chosen)) {
-      return MergedCells.spread(Row.collect(rows), zip, chosen);
-    }
+    return MergedCells.spread(rows(chosen, Integer.MAX_VALUE), zip, MergedCells.part(zip, chosen));
   }
 
   private static List<String> names(List<Sheet> sheets) {
     return sheets.stream().map(Sheet::getName).toList();
   }
 
-  private Stream<Row> rows(Sheet sheet) throws IOException {
-    return sheet
-        .openStream()
-        .map(
-            row -> new Row(row.getRowNum(), row.stream().map(this::cell).toList(), row.isHidden()));
+  /** Up to this many of the sheet's rows that are not empty. */
+  private List<Row> rows(Sheet sheet, int most) throws IOException, XMLStreamException, BadFile {
+    String part = MergedCells.part(zip, sheet);
+    var rows = new Rows();
+    try (var stream = sheet.openStream()) {
+      var each = stream.iterator();
+      for (int place = 1; rows.list().size() < most && each.hasNext(); place++) {
+        var row = each.next();
+        rows.begin(row.getRowNum());
+        for (var cell : row) {
+          if (cell != null) {
+            put(cell, scan.hasTextResult(part, place, cell.getColumnIndex()), rows);
+          }
+        }
+        rows.end(row.getCellCount(), row.isHidden());
+      }
+    } catch (IllegalStateException unknownType) {
+      if (scan.isoDate() == null) {
+        throw unknownType;
+      }
+      throw new BadFile(
+          0,
+          "cell %s has a date in the form of Strict Open XML; save it as plain xlsx, or as CSV"
+              .formatted(scan.isoDate()));
+    }
+    return rows.list();
   }
 
-  private Cell cell(org.dhatim.fastexcel.reader.@Nullable Cell cell) {
-    if (cell == null) {
-      return Cell.EMPTY;
+  private void put(org.dhatim.fastexcel.reader.Cell cell, boolean textResult, Rows rows)
+      throws BadFile {
+    int column = cell.getColumnIndex();
+    String raw = cell.getRawValue();
+    if (cell.getFormula() != null && !isResult(raw, textResult)) {
+      rows.put(column, new Cell(Cell.Kind.ERROR, "=" + cell.getFormula()));
+    } else if (cell.getType() == CellType.ERROR) {
+      rows.put(column, new Cell(Cell.Kind.ERROR, raw == null || raw.isEmpty() ? "#ERROR" : raw));
+    } else if (cell.getValue() instanceof BigDecimal number) {
+      rows.put(column, number(cell, number));
+    } else {
+      rows.put(column, unescape(cell.getText()));
     }
-    if (cell.getValue() instanceof BigDecimal number && cell.getType() != CellType.ERROR) {
-      return number(cell, number);
+  }
+
+  /** Programs that cannot calculate save no value, an empty one or 0 in place of the result. */
+  private boolean isResult(@Nullable String saved, boolean text) {
+    if (saved == null) {
+      return false;
     }
-    if (cell.getFormula() != null && cell.getRawValue() == null) {
-      return new Cell(Cell.Kind.ERROR, "=" + cell.getFormula());
-    }
-    return cell.getType() == CellType.ERROR
-        ? new Cell(Cell.Kind.ERROR, Objects.requireNonNullElse(cell.getRawValue(), "#ERROR"))
-        : Cell.of(unescape(cell.getText()));
+    return saved.isEmpty()
+        ? text && !scan.isUncalculated()
+        : !(saved.equals("0") && scan.isUncalculated());
   }
 
   private static String unescape(String text) {
@@ -170,21 +198,24 @@ final class Workbook {
     if (Math.abs(number.scale()) > 400) {
       return new Cell(Cell.Kind.ERROR, number.toString());
     }
-    String code = Objects.requireNonNullElse(cell.getDataFormatString(), "");
+    String code = cell.getDataFormatString();
+    if (code == null) {
+      code = NumberFormat.builtIn(Objects.requireNonNullElse(cell.getDataFormatId(), 0));
+    }
     NumberFormat format = formats.computeIfAbsent(code, NumberFormat::of);
     if (format.date()) {
-      return date(cell.asDate(), number, code);
+      return date(cell.asDate(), number, format);
     }
     BigDecimal shown = number.round(SHOWN_DIGITS).stripTrailingZeros();
     return new Cell(Cell.Kind.NUMBER, format.pad(shown), format.unit());
   }
 
-  private static Cell date(LocalDateTime stored, BigDecimal days, String format) {
+  private static Cell date(LocalDateTime stored, BigDecimal days, NumberFormat format) {
     LocalDateTime time = stored.plusNanos(500_000_000).truncatedTo(ChronoUnit.SECONDS);
     DateTimeFormatter parts = DateTimeFormatter.ISO_LOCAL_DATE_TIME;
     if (days.compareTo(BigDecimal.ONE) < 0) {
       parts = DateTimeFormatter.ISO_LOCAL_TIME;
-    } else if (days.stripTrailingZeros().scale() <= 0 && !format.matches(".*[hH].*")) {
+    } else if (days.stripTrailingZeros().scale() <= 0 && !format.hours()) {
       parts = DateTimeFormatter.ISO_LOCAL_DATE;
     }
     return new Cell(Cell.Kind.DATE, parts.format(time));

@@ -1,0 +1,72 @@
+package gavel.catalogue;
+
+import java.time.DateTimeException;
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
+import java.time.format.TextStyle;
+import java.util.List;
+import java.util.Locale;
+import java.util.TimeZone;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The zones that a heading or a column says that times are in, such as UTC, EST or Paris. */
+record StatedZone(List<String> names) {
+  static final StatedZone NONE = new StatedZone(List.of());
+
+  private static final String PLACES =
+      ZoneId.getAvailableZoneIds().stream()
+          .filter(id -> id.matches("(Africa|America|Asia|Australia|Europe|Pacific|US)/.*"))
+          .map(id -> id.substring(id.lastIndexOf('/') + 1).replace("_", "[_ ]"))
+          .collect(Collectors.joining("|"));
+
+  private static final Pattern NAME =
+      Pattern.compile(
+          String.join(
+              "|",
+              "(?<![\\p{L}\\d])(?:(?i:utc|gmt) ?(?:[+-] ?\\d[\\d:]*)?",
+              "[+-]\\d[\\d:]*",
+              "(?i:(?:africa|america|asia|atlantic|australia|europe|indian|pacific|etc|us)/[\\w/+-]+)",
+              "(?i:" + PLACES + "|uk|z|zulu|msk|mes?z|[a-z]{1,2}[sd]t|[ecmp]t|[cew]et)",
+              "[A-Z]{2,3}T)(?!\\p{L})"));
+
+  static StatedZone in(String text) {
+    return new StatedZone(
+        NAME.matcher(text).results().map(MatchResult::group).map(String::strip).toList());
+  }
+
+  StatedZone and(StatedZone other) {
+    return new StatedZone(Stream.concat(names.stream(), other.names.stream()).toList());
+  }
+
+  void require(ZonedDateTime read) throws Unreadable {
+    for (String name : names) {
+      if (!agrees(name, read)) {
+        throw new Unreadable(
+            "is said to be in %s, but would be read in %s; give the zone that is meant, or take %s out"
+                .formatted(name, read.getZone(), name));
+      }
+    }
+  }
+
+  private static boolean agrees(String name, ZonedDateTime read) {
+    String id = name.contains("/") ? name : name.replace(" ", "").toUpperCase(Locale.ROOT);
+    try {
+      ZoneId stated = ZoneId.of(id.equals("UK") ? "Europe/London" : id);
+      return stated.getRules().getOffset(read.toInstant()).equals(read.getOffset());
+    } catch (DateTimeException notAnId) {
+      ZoneId zone = read.getZone();
+      TimeZone named = TimeZone.getTimeZone(zone);
+      return Stream.of(
+              zone.getId(),
+              zone.getId().replaceFirst(".*/", "").replace('_', ' '),
+              zone.getDisplayName(TextStyle.SHORT, Locale.US),
+              zone.getDisplayName(TextStyle.FULL, Locale.US).replaceFirst(" .*", ""),
+              named.getDisplayName(false, TimeZone.SHORT, Locale.US),
+              named.getDisplayName(true, TimeZone.SHORT, Locale.US))
+          .anyMatch(name::equalsIgnoreCase);
+    }
+  }
+}
