@@ -43,11 +43,12 @@ class StreamKeyTest extends GatewayFixture {
     time.passForStreams(Duration.ofMinutes(11));
     // A second stream shows when the gateway has learnt of the withdrawal.
     BlockingStream fresh = stream();
-    for (String answer;
-        !(answer = answerTo(fresh, auth(signed(leaked)))).equals("unauthorized"); ) {
+    String answer = answerTo(fresh, auth(signed(leaked)));
+    while (!answer.equals("unauthorized")) {
       if (!answer.equals("pong")) {
         expect(fresh, "pong");
       }
+      answer = answerTo(fresh, auth(signed(leaked)));
     }
     stream.send(bid("2", 30));
     assertThat(next(stream)).isEqualTo("unauthorized 2");
