@@ -36,6 +36,10 @@ final class BidderFiles {
       open.setRelists(true);
     }
     BidderSpec news = news(sale, written, last);
+    if (books.shard.hasThirdRules()) {
+      String known = books.bidder(sale, id).state.getConsignor();
+      Respellings.consignor(news.getConsignor(), known, problems);
+    }
     if (isDeclined(sale, id) && liftsDecline(written) && !liftsDecline(news)) {
       Imported.Builder counts = open.getCountsBuilder();
       counts.setStillDeclined(counts.getStillDeclined() + 1);

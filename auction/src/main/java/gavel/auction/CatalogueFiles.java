@@ -30,6 +30,9 @@ final class CatalogueFiles {
     LotSpec before = Catalogue.lastGiven(books, sale, id);
     if (before != null) {
       keepUnsaid(file, before, spec);
+      if (books.shard.hasThirdRules()) {
+        Respellings.consignor(spec.getConsignor(), before.getConsignor(), problems);
+      }
       if (spec.getReserve() > before.getReserve()
           && spec.getReserve() == books.lot(sale, id).state.getSupersededReserve()) {
         spec.setReserve(before.getReserve());

@@ -49,9 +49,11 @@ public final class Respellings {
   /** The id of the lot that a file's row is for. */
   String lot(Sale sale, LotSpec row, Problems problems) {
     String id = row.getLot();
-    if (sale.state.getLots() == 0
-        || !Limits.isId(id)
-        || Catalogue.lastGiven(books, sale, id) != null) {
+    if (sale.state.getLots() == 0 || !Limits.isId(id)) {
+      return id;
+    }
+    LotSpec known = Catalogue.lastGiven(books, sale, id);
+    if (known != null && !mayBeItsTwin(row, known)) {
       return id;
     }
     List<LotRecord> alike = new ArrayList<>();
@@ -60,6 +62,10 @@ public final class Respellings {
     }
     List<LotRecord> same =
         alike.stream().filter(lot -> lot.getTitle().equals(row.getTitle())).toList();
+    if (known != null) {
+      same.stream().findFirst().ifPresent(twin -> refuse("lot", twin.getLot(), problems));
+      return id;
+    }
     if (same.size() == 1) {
       return same.getFirst().getLot();
     }
@@ -67,6 +73,24 @@ public final class Respellings {
       refuse("lot", alike.getFirst().getLot(), problems);
     }
     return id;
+  }
+
+  /** In a sale that has 1.1 and 1.10, a row for either comes back from a spreadsheet as 1.1. */
+  private boolean mayBeItsTwin(LotSpec row, LotSpec known) {
+    return books.shard.hasThirdRules()
+        && !row.getDistinct()
+        && !row.getTitle().equals(known.getTitle())
+        && DECIMAL.matcher(row.getLot()).matches();
+  }
+
+  /** Refuses a consignor's code that has lost its zeros, which would let the seller bid. */
+  static void consignor(String given, String known, Problems problems) {
+    if (!given.equals(known)
+        && DECIMAL.matcher(known).matches()
+        && !known.endsWith(".0")
+        && given.equals(trimmed(unpadded(known)))) {
+      refuse("consignor", known, problems);
+    }
   }
 
   /** The id of the bidder whom a file's row is for. Tokens tell case apart, so this does too. */

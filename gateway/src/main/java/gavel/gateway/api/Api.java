@@ -34,19 +34,25 @@ public final class Api implements AutoCloseable {
   private final Gatherings gatherings = new Gatherings(GATHERED_BYTES);
 
   /** Runs whatever would hold up a lane: large bodies, long pages and exports. */
-  private final ExecutorService workers =
-      new ThreadPoolExecutor(
-          WORKERS,
-          WORKERS,
-          0,
-          TimeUnit.SECONDS,
-          new ArrayBlockingQueue<>(WAITING_JOBS),
-          Thread.ofPlatform().name("api-worker-", 1).daemon().factory());
+  private final ExecutorService workers = pool("api-worker-");
+
+  /** Reads spreadsheets, each of which could keep a worker from everyone else for many seconds. */
+  private final ExecutorService fileReaders = pool("file-reader-");
 
   public Api(GatewayConfig config, Tokens tokens, BidRates bidRates) {
     this.bidRates = bidRates;
     this.config = config;
     this.tokens = tokens;
+  }
+
+  private static ExecutorService pool(String name) {
+    return new ThreadPoolExecutor(
+        WORKERS,
+        WORKERS,
+        0,
+        TimeUnit.SECONDS,
+        new ArrayBlockingQueue<>(WAITING_JOBS),
+        Thread.ofPlatform().name(name, 1).daemon().factory());
   }
 
   public static FullHttpResponse response(Problem problem) {
@@ -63,12 +69,14 @@ public final class Api implements AutoCloseable {
   }
 
   public Lane lane(Router router, Loop loop) {
-    return new Lane(config, tokens, bidRates, workers, uploads, gatherings, router, loop);
+    return new Lane(
+        config, tokens, bidRates, workers, fileReaders, uploads, gatherings, router, loop);
   }
 
   @Override
   public void close() {
     workers.shutdownNow();
+    fileReaders.shutdownNow();
   }
 
   /** The interface as one lane sees it. Used only on that lane's loop. */
@@ -77,6 +85,7 @@ public final class Api implements AutoCloseable {
       Tokens tokens,
       BidRates bidRates,
       Executor workers,
+      Executor fileReaders,
       Uploads uploads,
       Gatherings gatherings,
       Router router,

@@ -19,6 +19,7 @@ import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
+import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -215,6 +216,10 @@ final class Call {
 
   /** Does slow work on a worker, then carries on back on the lane. */
   <T> void offLane(Supplier<T> work, Consumer<T> next) {
+    offLane(lane.workers(), work, next);
+  }
+
+  <T> void offLane(Executor threads, Supplier<T> work, Consumer<T> next) {
     Runnable job =
         () -> {
           try {
@@ -225,7 +230,7 @@ final class Call {
           }
         };
     try {
-      lane.workers().execute(job);
+      threads.execute(job);
     } catch (RejectedExecutionException e) {
       throw Problem.of(Failure.OVERLOADED);
     }

@@ -17,6 +17,7 @@ import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Refusal;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.SaleView;
+import gavel.routing.Failure;
 import io.netty.handler.codec.http.FullHttpResponse;
 import java.util.Comparator;
 import java.util.List;
@@ -58,9 +59,13 @@ final class ImportRoutes {
     call.withSale(
         sale ->
             call.<Runnable>offLane(
+                call.lane().fileReaders(),
                 () -> {
                   try {
                     Listing<T> listing = reader.read(call.request().body(), sale, hints);
+                    if (!call.lane().uploads().grow(call.request().body(), listing.heapBytes())) {
+                      throw Problem.of(Failure.OVERLOADED);
+                    }
                     Command whole =
                         call.request().readBy(sale, command.mergeFrom(listing.command()));
                     return new Import(

@@ -1,7 +1,9 @@
 package gavel.gateway.api;
 
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Has lists of lots and bidders take turns at the heap. A list is held, decoded, until its sale has
@@ -24,6 +26,10 @@ final class Uploads {
   private record Waiting(long share, int bodyBytes, Runnable start) {}
 
   private final List<Waiting> waiting = new ArrayList<>();
+
+  /** What lists took beyond their shares, once they had been read. */
+  private final IdentityHashMap<byte[], Long> grown = new IdentityHashMap<>();
+
   private long waitingBytes;
   private long taken;
 
@@ -41,8 +47,25 @@ final class Uploads {
     return true;
   }
 
+  /**
+   * Takes more room for a file that came to more than its size suggested, if there is any. It
+   * cannot wait for that, since it holds its rows already.
+   */
+  synchronized boolean grow(byte[] body, long heapBytes) {
+    long more = Math.min(LARGEST, heapBytes) - share(body);
+    if (more <= 0) {
+      return true;
+    }
+    if (taken + more > ROOM) {
+      return false;
+    }
+    grown.put(body, more);
+    taken += more;
+    return true;
+  }
+
   synchronized void leave(byte[] body) {
-    taken -= share(body);
+    taken -= share(body) + Objects.requireNonNullElse(grown.remove(body), 0L);
     startWhatFits();
   }
 

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -69,6 +70,9 @@ class ApiFixture {
     }
   }
 
+  /** Where files are read. */
+  Executor fileReaders = job -> this.ledger.execute(job);
+
   final Api.Lane gateway(boolean demo) {
     List<String> seeds = List.of(InMemoryLedger.NODE.getAddress());
     var config =
@@ -91,6 +95,7 @@ class ApiFixture {
         tokens,
         new BidRates(config.limits().bidsPerSecond(), ledger::nanos),
         ledger::execute,
+        job -> fileReaders.execute(job),
         new Uploads(),
         gatherings,
         new Router(ledger, ledger, seeds),

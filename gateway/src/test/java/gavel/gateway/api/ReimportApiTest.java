@@ -155,6 +155,23 @@ class ReimportApiTest extends ApiFixture {
   }
 
   @Test
+  void aRespeltLotDoesNotOverwriteItsTwin() {
+    lots(AT_SEVEN, HEADER + "1.1,Vase,5\n1.10,Rug,5").is(200);
+    lots("", HEADER + "1.1,Rug,6").is(422, "errors/0/cell=A2");
+    lots("", HEADER + "1.1,Blue vase,6").is(200, "updated=1");
+  }
+
+  @Test
+  void aConsignorThatHasLostItsZerosIsRefused() {
+    String lot = "Lot,Title,Opening,Consignor\n1,Vase,50,";
+    lots(AT_SEVEN, lot + "123").is(200);
+    lots("", lot + "00123").is(200, "updated=1");
+    lots("", lot + "123.0").is(422, "errors/0/cell=D2");
+    bidders("", "Bidder,Consignor\nann,00123").is(200);
+    bidders("", "Bidder,Consignor\nann,123").is(422, "errors/0/cell=B2");
+  }
+
+  @Test
   void aRespeltBidderIsTheSameBidderOrIsRefused() {
     put(SALE + "/bidders/00123", admin, "{'name':'Ann','status':'declined'}").is(201);
     bidders("", "Bidder,Name\n123,Ann").is(200, "created=0", "unchanged=1");

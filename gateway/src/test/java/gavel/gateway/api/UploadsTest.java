@@ -38,6 +38,31 @@ class UploadsTest extends ApiFixture {
   }
 
   @Test
+  void aSmallFileThatComesToMuchTakesRoomForIt() {
+    List<byte[]> files = List.of(new byte[9], new byte[9], new byte[9]);
+    files.forEach(file -> enter("small", file));
+    assertThat(files)
+        .map(file -> uploads.grow(file, 500L << 20))
+        .containsExactly(true, true, false);
+    enter("large", LARGE);
+    assertThat(started).doesNotContain("large");
+    uploads.leave(files.getFirst());
+    assertThat(started).contains("large");
+  }
+
+  @Test
+  void aFileIsNotReadByTheWorkersThatOthersNeed() {
+    put(SALE, admin, "{'title':'T','currency':'GBP','kind':'live'}").is(201);
+    fileReaders =
+        job -> {
+          started.add("read");
+          ledger.execute(job);
+        };
+    post(SALE + "/catalogue", admin, FILE).is(200, "created=1");
+    assertThat(started).containsExactly("read");
+  }
+
+  @Test
   void onlySoMuchMayWait() {
     for (int n = 0; n < 2 + 32; n++) {
       assertThat(enter("waits", LARGE)).isTrue();
