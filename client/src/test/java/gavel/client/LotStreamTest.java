@@ -192,8 +192,11 @@ class LotStreamTest implements LotStream.Listener {
     stream.watch("s", "2");
     assertThat(List.of(next(first, "lot"), next(first, "lot"), next(first, "lot")))
         .containsExactly("1", "1", "2");
-    String error = "{'type':'error','sale':'s','lot':'2','status':%d,'code':'%s'}";
-    send(first, json(error.formatted(status, code)));
+    send(
+        first,
+        json(
+            "{'type':'error','sale':'s','lot':'2','status':%d,'code':'%s'}"
+                .formatted(status, code)));
   }
 
   private static String json(String withSingleQuotes) {
