@@ -12,7 +12,7 @@ import tempfile
 
 # name: (class, the rule as written, what replaces it)
 MUTATIONS = {
-    "plain Raft: trust any disk": ("Replica", "setProven(false)", "setProven(true)"),
+    "plain Raft: trust any disk": ("Replica", "if (saved.distrusted)", "if (false)"),
     "the vote is not spent": ("Replica", "setProven(true).setVote(self)", "setProven(true)"),
     "an unproven replica votes": ("Replica", "        proven()\n", "        true\n"),
     "an unproven copy counts": ("Peer", "proven ? match : 0", "match"),
@@ -21,7 +21,7 @@ MUTATIONS = {
     "ignore the echo": ("Replica", "message.getEcho() == settings.incarnation()", "true"),
     "ask a quorum": (
         "Recovering",
-        "!isAnswered(members)",
+        "!isAnswered(newest.last())",
         "!Members.isQuorum(members, v -> !v.equals(replica.self) && answers.containsKey(v))",
     ),
     "ask once": ("Recovering", "!sameIncarnations(members)", "false"),
@@ -30,6 +30,9 @@ MUTATIONS = {
         "members = newest.last().getMembership()",
         "members = (own().knowsMembers() ? own() : newest).last().getMembership()",
     ),
+    "take one's own word": ("Recovering", "!hasBearings(newest.last())", "false"),
+    "ignore the directory's members": ("Recovering", "listed.getIndex() >", "0 >"),
+    "follow another history": ("Replica", "if (contradicts(message))", "if (false)"),
     "count blank answers": ("Recovering", "mostVotersRemember(members) ||", "true ||"),
     "a vouch excuses any silence": (
         "Recovering",
