@@ -297,7 +297,7 @@ public final class Raft {
   }
 
   public static long heapBytes(Entry entry) {
-    return entry.getSerializedSize() + RaftLog.ENTRY_OVERHEAD;
+    return (long) entry.getSerializedSize() + RaftLog.ENTRY_OVERHEAD;
   }
 
   /** The heap that the entries in memory take. */

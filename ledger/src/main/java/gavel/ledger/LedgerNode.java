@@ -303,7 +303,10 @@ public final class LedgerNode implements Link.Listener {
 
   /** Shares wall clocks with every fellow member, which also keeps links ready for an election. */
   private void pulse() {
-    replicas.all().forEach(Replica::adjustClock);
+    for (Replica replica : replicas.all()) {
+      replica.adjustClock();
+      replica.setAbandoned(agent.isAbandoned(replica.shard()));
+    }
     agent.setSuspectDisk(replicas.diskHealth().isSuspect());
     sendPulses();
   }

@@ -61,6 +61,7 @@ final class Replica {
   private long commands;
   private boolean wasProven;
   private boolean crammed;
+  private boolean abandoned;
 
   Replica(int shard, Recovered.Shard saved, Services services, Consumer<Replica> scheduler) {
     this.shard = shard;
@@ -152,7 +153,16 @@ final class Replica {
     this.crammed = crammed;
   }
 
+  /** Says whether the directory has given the shard up, so that it needs no leader. */
+  void setAbandoned(boolean abandoned) {
+    this.abandoned = abandoned;
+  }
+
   void tick(DiskHealth disk, int electionTicks) {
+    if (abandoned && raft.leader() == null) {
+      wake();
+      return;
+    }
     int grace = services.crowding().graceFor(raft.leader(), raft.membership().getVotersList());
     int withGrace = (services.settings().electionMillis() + grace) / Replicas.TICK_MILLIS;
     raft.setElectionTicks(Math.max(electionTicks, withGrace));
