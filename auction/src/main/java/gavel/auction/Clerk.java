@@ -107,12 +107,25 @@ final class Clerk {
     if (last.is(LotStatus.OPEN)) {
       return Code.BLOCK_OCCUPIED.refusal("lot " + Limits.quote(last.id()) + " is on the block");
     }
+    if (books.shard.hasThirdRules() && isUnseen(last, command.getRostrum())) {
+      return Code.STALE_VERSION
+          .refusal("the last lot, " + Limits.quote(last.id()) + ", is not as it was seen")
+          .setVersion(books.shard.version(lot));
+    }
     if (last.is(LotStatus.HAMMERED)) {
       close(sale, last, LotStatus.SOLD, command);
     }
     sale.state.setStarted(true);
     sale.setCurrentLot(lot.id());
     return move(sale, lot, LotStatus.OPEN, Event.Type.OPENED, command);
+  }
+
+  /** Whether the clerk named the last lot to be offered, and it has changed or is another. */
+  private boolean isUnseen(Lot last, Rostrum rostrum) {
+    boolean seen =
+        last.id().equals(rostrum.getLastLot())
+            && books.shard.version(last) == rostrum.getLastVersion();
+    return !rostrum.getLastLot().isEmpty() && !last.is(LotStatus.UPCOMING) && !seen;
   }
 
   private Refusal.@Nullable Builder bid(

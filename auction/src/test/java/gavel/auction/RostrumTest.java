@@ -88,6 +88,26 @@ class RostrumTest {
   }
 
   @Test
+  void aLateOpenConfirmsNoHammerThatItsClerkNeverSaw() {
+    accepted(clerk(on("1", Rostrum.Action.OPEN).setLastLot("1").setLastVersion(1)));
+    room.exact("A", "1", 100);
+    clerk(on("1", Rostrum.Action.HAMMER));
+    var late = on("2", Rostrum.Action.OPEN).setLastLot("1");
+    late.setLastVersion(room.view("1").getVersion());
+    clerk(on("1", Rostrum.Action.REOPEN));
+    room.exact("B", "1", 110);
+    clerk(on("1", Rostrum.Action.HAMMER));
+
+    assertThat(code(clerk(late))).isEqualTo("stale_version");
+    late.setLastVersion(room.view("1").getVersion());
+    assertThat(code(clerk(late.clone().setLastLot("2")))).isEqualTo("stale_version");
+    assertThat(room.view("1").getStatus()).isEqualTo(LotStatus.HAMMERED);
+
+    accepted(clerk(late));
+    assertThat(room.view("1").getStatus()).isEqualTo(LotStatus.SOLD);
+  }
+
+  @Test
   void aLotUnderItsReserveCanBePassedButNotHammered() {
     clerk(on("2", Rostrum.Action.OPEN));
     assertThat(code(clerk(on("2", Rostrum.Action.HAMMER)))).isEqualTo("no_bids");

@@ -1083,6 +1083,11 @@ components:
         bidder: {$ref: "#/components/schemas/Id"}
         paddle: {type: integer, format: int64}
         source: {enum: [floor, telephone]}
+        last_lot: {$ref: "#/components/schemas/Id"}
+        last_version:
+          type: integer
+          format: int64
+          description: With open and last_lot, the current lot as the clerk saw it. If it has changed, nothing is confirmed or opened.
         reason: {type: string}
     Withdraw:
       type: object

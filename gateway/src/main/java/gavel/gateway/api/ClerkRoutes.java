@@ -32,6 +32,7 @@ final class ClerkRoutes {
     Fields fields = call.request().fields();
     Action action = fields.choice("action", ACTIONS);
     switch (action) {
+      case OPEN -> fields.only("action", "version", "reason", "last_lot", "last_version");
       case BID ->
           fields.only("action", "version", "reason", "amount", "bidder", "paddle", "source");
       case ASK -> fields.only("action", "version", "reason", "amount");
@@ -45,6 +46,11 @@ final class ClerkRoutes {
             .setVersion(fields.number("version", 1, Fields.MAX_MONEY))
             .setBidder(fields.optionalId("bidder"))
             .setPaddle(BidderJson.paddle(fields));
+    if (fields.has("last_lot") || fields.has("last_version")) {
+      rostrum
+          .setLastLot(fields.id("last_lot"))
+          .setLastVersion(fields.number("last_version", 1, Fields.MAX_MONEY));
+    }
     if (action == Action.BID || action == Action.ASK) {
       rostrum.setAmount(fields.money("amount"));
     }
