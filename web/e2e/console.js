@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { fits, sees } from "./browser.js";
 import { liveSale } from "./live-sale.js";
-import { holdUp } from "./timing.js";
+import { advance, holdUp } from "./timing.js";
 
 /** @import { Page } from "playwright-core" */
 /** @import { World } from "./pages.test.js" */
@@ -72,6 +72,7 @@ export async function keepEveryFigure(world) {
   await dialogGone(clerk);
   await clerk.keyboard.type("0b");
   await sees(clerk, "[role=alert]", "Not done");
+  await advance(clerk, 500);
   await records(clerk, "1600b", "£1,600");
 }
 

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { bidUpTo, fits, press, sees, tap } from "./browser.js";
-import { holdUp } from "./timing.js";
+import { advance, holdUp } from "./timing.js";
 
 /** @import { Page } from "playwright-core" */
 /** @import { World } from "./pages.test.js" */
@@ -177,6 +177,7 @@ async function sellFirstLot(world, { alice, bob, clerk, room }) {
   await sees(clerk, ".leader", "Bob Birch");
   await fits(clerk, "clerk");
 
+  await advance(clerk, 500);
   await clerk.keyboard.type("h");
   await sees(bob, ".clock", "Hammer down");
   await sees(bob, ".standing", "You are leading");
@@ -196,6 +197,7 @@ async function passSecondLot({ alice, clerk, room }) {
   await sees(clerk, ".leader", "Alice Arden");
   await clerk.keyboard.type("h");
   await sees(clerk, "[role=alert]", /Refused.*reserve/);
+  await advance(clerk, 500);
   await clerk.keyboard.type("p");
   await sees(alice, ".standing", "This lot was passed: its reserve was not met");
   await sees(clerk, ".block .badge", "Passed");
@@ -203,7 +205,10 @@ async function passSecondLot({ alice, clerk, room }) {
   await clerk.keyboard.type("g10\n");
   await sees(clerk, ".block header", /bureau.*On the block/);
   await clerk.getByRole("dialog").waitFor({ state: "detached" });
-  await clerk.keyboard.type("bbb");
+  for (const ask of ["£800", "£850", "£900"]) {
+    await sees(clerk, ".ask", ask);
+    await clerk.keyboard.type("b");
+  }
   await sees(room, ".price", "£900");
   await sees(clerk, ".price", "£900");
   await clerk.keyboard.type("v");

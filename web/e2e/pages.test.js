@@ -19,6 +19,7 @@ import {
   importThroughFaults,
   importWorkbook,
 } from "./imports.js";
+import { KEYS } from "./keys.js";
 import { listLotsClosedOutOfSight, searchLargeSale } from "./searches.js";
 import {
   advance,
@@ -167,6 +168,8 @@ test("a waiting bid whose token expired is not placed at the next sign-in", () =
 
 test("a sign-in link works once, and a sign-out reaches every tab", () =>
   signOutForGood({ cluster, browser }));
+
+for (const [name, check] of Object.entries(KEYS)) test(name, () => check({ cluster, browser }));
 
 for (const [name, check] of Object.entries(TRUTHS)) test(name, () => check({ cluster, browser }));
 

@@ -12,10 +12,11 @@ const POLL_MS = 1000;
 export class Pauses {
   element = h("p", { class: "note", role: "status", "data-tone": "paused" });
 
+  /** Called when staff may have changed something that no stream tells of. */
+  onrevision = () => {};
+
   /** @type {{revision?: number, sale: {paused: boolean}} | undefined} */
   #shown;
-  /** @type {Promise<unknown>} */
-  #last = Promise.resolve();
   #http;
   #api;
 
@@ -33,24 +34,30 @@ export class Pauses {
     poll();
   }
 
+  /** Whether every ledger knows the newest rules. Until then a sale has no revision. */
+  async isUpgraded() {
+    return (this.#shown ?? (await this.#read())).revision !== undefined;
+  }
+
   /**
-   * Takes its turn after earlier calls. It ends only the pause, or the run, that was on the screen.
+   * Returns a function that ends only the pause, or the run, that is on the screen now.
    * @param {boolean} paused
    */
-  set(paused) {
+  setter(paused) {
     const shown = this.#shown;
-    const send = async () => {
+    return async () => {
       const { revision } = shown?.sale.paused === !paused ? shown : await this.#read();
       const target = `${this.#api}/${paused ? "pause" : "resume"}`;
       await this.#http.write("POST", basedOn(target, revision));
       await this.#read().catch(() => {});
     };
-    return (this.#last = this.#last.then(send, send));
   }
 
   async #read() {
     const summary = await this.#http.get(`${this.#api}/summary`);
     if (summary.revision < (this.#shown?.revision ?? 0)) return summary;
+    if (summary.revision === undefined || summary.revision !== this.#shown?.revision)
+      this.onrevision();
     this.#shown = summary;
     setText(this.element, summary.sale.paused ? "The sale is paused. U resumes it." : "");
     return summary;

@@ -139,14 +139,18 @@ export function form(action, ...children) {
 }
 
 /**
- * Asks in a modal dialog, which closes once the action has succeeded.
+ * Asks in a modal dialog, which closes once the action has succeeded. A request that has been sent
+ * cannot be called back, so until the action ends the dialog stays open, and says why.
  * @param {string} title
  * @param {(Child | Child[])[]} body
  * @param {string} verb the confirming button's label
  * @param {(dialog: HTMLDialogElement) => unknown} action
+ * @param {{cancellable?: boolean}} options for an action that sends nothing once the dialog has closed
  */
-export function ask(title, body, verb, action) {
+export function ask(title, body, verb, action, { cancellable = false } = {}) {
   const dialog = h("dialog", { "aria-label": title });
+  const tooLate = h("p", { class: "note", role: "status", "data-tone": "pending" });
+  let acting = false;
   const dismiss = () => {
     if (!dialog.isConnected) return;
     dialog.close();
@@ -157,18 +161,33 @@ export function ask(title, body, verb, action) {
     focused.blur();
     focused.focus({ preventScroll: true });
   };
-  dialog.oncancel = dialog.onclose = dismiss;
+  /** @param {Event} event */
+  const cancel = (event) => {
+    event.preventDefault();
+    if (acting) setText(tooLate, "It is too late to cancel. Waiting for the answer…");
+    else dismiss();
+  };
+  dialog.oncancel = cancel;
+  dialog.onclose = () => (acting ? dialog.showModal() : dismiss());
+  // A browser lets a page refuse only the first of two cancel events in a row.
+  dialog.onkeydown = (event) => void (acting && event.key === "Escape" && cancel(event));
   const confirm = async () => {
-    await action(dialog);
+    acting = !cancellable;
+    try {
+      await action(dialog);
+    } finally {
+      acting = false;
+      setText(tooLate, "");
+    }
     dismiss();
   };
   const buttons = h(
     "div",
     { class: "buttons" },
-    h("button", { type: "button", onclick: dismiss }, "Cancel"),
+    h("button", { type: "button", onclick: cancel }, "Cancel"),
     h("button", { class: "primary" }, verb),
   );
-  dialog.append(form(confirm, h("h2", {}, title), ...body, buttons));
+  dialog.append(form(confirm, h("h2", {}, title), ...body, buttons, tooLate));
   document.body.append(dialog);
   dialog.showModal();
 }

@@ -7,6 +7,14 @@ import { headline } from "./words.js";
 /** @import { LotEntry, LotState } from "../client/types.js" */
 /** @import { Money } from "./money.js" */
 
+/**
+ * How a page that queues its commands has a correction take its turn.
+ * @typedef {(what: string, send: () => Promise<unknown>) => Promise<unknown>} Turn
+ */
+
+/** @type {Turn} */
+const atOnce = (_, send) => send();
+
 /** The corrections that staff make to a lot. Each asks first, and records a reason. */
 export class LotActions {
   #http;
@@ -27,43 +35,49 @@ export class LotActions {
     this.#revision = revision;
   }
 
-  /** @param {LotState} lot */
-  withdraw(lot) {
+  /**
+   * @param {LotState} lot
+   * @param {Turn} [turn]
+   */
+  withdraw(lot, turn) {
     const note = h("p", {}, "The lot closes unsold. This cannot be undone.");
-    this.#ask(lot, "withdraw", "Withdraw", [note], (version) => ({ version }));
+    this.#ask(lot, "withdraw", "Withdraw", [note], (version) => ({ version }), turn);
   }
 
-  /** @param {LotEntry} lot */
-  reoffer(lot) {
+  /**
+   * @param {LotEntry} lot
+   * @param {Turn} [turn]
+   */
+  reoffer(lot, turn, amount = lot.opening) {
     const note = h(
       "p",
       {},
       "Every bid on the lot is cancelled, and it is offered again as a new lot.",
     );
-    const opening = this.#amount(lot.opening);
+    const opening = this.#amount(amount);
     this.#ask(
       lot,
       "reoffer",
       "Void and re-offer",
       [note, field("Opening price", opening)],
-      (version) => ({
-        version,
-        opening: this.#money.parse(opening.value),
-      }),
+      (version) => ({ version, opening: this.#money.parse(opening.value) }),
+      turn,
     );
   }
 
-  /** @param {LotEntry} lot */
-  lowerReserve(lot) {
-    const reserve = this.#amount(lot.reserve ?? 0);
+  /**
+   * @param {LotEntry} lot
+   * @param {Turn} [turn]
+   */
+  lowerReserve(lot, turn, amount = lot.reserve ?? 0) {
+    const reserve = this.#amount(amount);
     this.#ask(
       lot,
       "reserve",
       "Lower reserve",
       [field("New reserve", reserve, "0 removes it.")],
-      () => ({
-        reserve: this.#money.parse(reserve.value),
-      }),
+      () => ({ reserve: this.#money.parse(reserve.value) }),
+      turn,
     );
   }
 
@@ -81,9 +95,15 @@ export class LotActions {
     }));
   }
 
-  /** @param {number} minor */
+  /**
+   * A box whose figure is replaced by what is typed, not joined to it.
+   * @param {number} minor
+   */
   #amount(minor) {
-    return h("input", { inputmode: "decimal", required: true, value: this.#money.plain(minor) });
+    const value = this.#money.plain(minor);
+    const box = h("input", { inputmode: "decimal", required: true, value });
+    box.onfocus = () => box.select();
+    return box;
   }
 
   /** @param {string} sale */
@@ -98,9 +118,9 @@ export class LotActions {
    * @param {string} route
    * @param {string} verb
    * @param {HTMLElement[]} fields
-   * @param {(version: number | undefined) => object} read
+   * @param {(version: number | undefined) => Record<string, number | undefined>} read
    */
-  #ask({ sale, lot, version }, route, verb, fields, read) {
+  #ask({ sale, lot, version }, route, verb, fields, read, turn = atOnce) {
     const reason = h("input", { required: true });
     const target = path`/v1/sales/${sale}/lots/${lot}`;
     /** @type {number | undefined} */
@@ -108,8 +128,8 @@ export class LotActions {
     let basis = this.#basis(sale).catch(() => null);
     /** The keys of requests that got no answer, by body. @type {Map<string, string>} */
     const inDoubt = new Map();
-    ask(`${verb}: lot ${lot}`, [...fields, field("Reason", reason)], verb, async () => {
-      const body = { ...read(seen), reason: reason.value };
+    /** @param {object} body */
+    const send = async (body) => {
       if ((await basis) === null) basis = Promise.resolve(await this.#basis(sale));
       const based = basedOn(`${target}/${route}`, await basis);
       const key = inDoubt.get(JSON.stringify(body)) ?? newKey();
@@ -127,6 +147,13 @@ export class LotActions {
         const again = `To go ahead whatever else is bid, press ${verb} again`;
         throw new Error(`The lot has changed. ${label} ${figure}. ${again}`, { cause: error });
       }
+    };
+    ask(`${verb}: lot ${lot}`, [...fields, field("Reason", reason)], verb, () => {
+      const values = read(seen);
+      const body = { ...values, reason: reason.value };
+      const amount = values.opening ?? values.reserve;
+      const what = amount === undefined ? verb : `${verb}, ${this.#money.short(amount)}`;
+      return turn(what, () => send(body));
     });
   }
 }

@@ -1,0 +1,223 @@
+import assert from "node:assert/strict";
+import { fits, press, sees } from "./browser.js";
+import { liveSale } from "./live-sale.js";
+import { advance, drawn, holdUp, stopStopwatch } from "./timing.js";
+
+/** @import { Page } from "playwright-core" */
+/** @import { World } from "./pages.test.js" */
+
+/**
+ * A console with lot 1 on the block, whose reserve is given in pounds. Alice, Bob and Carol have
+ * paddles 11, 12 and 13. Time passes for the clerk only by `look`.
+ * @param {World} world
+ * @param {string} id
+ */
+async function atTheRostrum(world, id, reserve = 0) {
+  const { staff } = world.cluster;
+  const sale = await liveSale(world, id);
+  const bidders = ["alice", "bob", "carol"].map((bidder, i) => ({ bidder, paddle: 11 + i }));
+  await staff.write("POST", `${sale.api}/bidders`, bidders);
+  if (reserve) await sale.revise(1, { reserve: reserve * 100 });
+  await sale.rostrum(1, "open");
+  const clerk = await world.browser.device();
+  await stopStopwatch(clerk);
+  await clerk.goto(`${sale.home}/clerk#token=${staff.token}`);
+  await sees(clerk, ".block .badge", "On the block");
+  return {
+    ...sale,
+    clerk,
+    /** Types as a clerk would, with a tab for Tab. @param {string} keys */
+    async type(keys) {
+      for (const key of keys)
+        await clerk.keyboard.press({ "\t": "Tab", "\n": "Enter" }[key] ?? key);
+    },
+    /** @param {number | string} lot */
+    entry: (lot) => staff.get(`${sale.api}/lots/${lot}/entry`),
+    /** Waits until no key is waiting for its answer. */
+    answered: () => clerk.locator(".waiting:empty").waitFor({ state: "attached" }),
+    look: () => advance(clerk, 500),
+  };
+}
+
+/** @param {Page} clerk */
+async function dialogGone(clerk) {
+  await clerk.getByRole("dialog").waitFor({ state: "detached" });
+  await drawn(clerk);
+}
+
+/** What the console's keys act on. @type {Record<string, (world: World) => Promise<void>>} */
+export const KEYS = {
+  async "a figure typed before or after V or L is the one that is used"(world) {
+    const { clerk, type, entry } = await atTheRostrum(world, "dialog-figures", 500);
+    await type("400l\twhy\n");
+    await dialogGone(clerk);
+    assert.equal((await entry(1)).reserve, 40_000);
+    await type("l300\twhy\n");
+    await dialogGone(clerk);
+    assert.equal((await entry(1)).reserve, 30_000);
+    await type("v80\twhy\n");
+    await dialogGone(clerk);
+    assert.equal((await entry("1-R")).opening, 8000);
+    await sees(clerk, ".block header", "Lot 1-R ");
+    await type("70v\twhy\n");
+    await dialogGone(clerk);
+    assert.equal((await entry("1-R-R")).opening, 7000);
+    await sees(clerk, ".log", /Void and re-offer, £70.*£80.*Lower reserve, £300.*£400$/);
+  },
+
+  async "a figure that a command cannot use has it refused, and none is joined to another"(world) {
+    const { clerk, type, entry, look, bidUpTo } = await atTheRostrum(world, "spare-figures");
+    await bidUpTo("bob", 1, 200);
+    await sees(clerk, ".leader", "Paddle 12");
+    const { version } = await entry(1);
+    await type("11h");
+    await sees(clerk, "[role=alert]", "Hammer takes no amount");
+    await look();
+    await type("\t11f");
+    await sees(clerk, "[role=alert]", "Fair warning takes no paddle");
+    await look();
+    await type("500\n600b");
+    await sees(clerk, "[role=alert]", /not by Enter.*not used/);
+    await look();
+    await type("500");
+    await clerk.locator(".block h2").click();
+    await type("600b");
+    await sees(clerk, "[role=alert]", "Two figures ran together");
+    await look();
+    await type("5w");
+    await look();
+    await type("chips\n");
+    await sees(clerk, "[role=alert]", /Withdraw takes no amount.*Press Escape/);
+    assert.equal((await entry(1)).version, version);
+    await clerk.keyboard.press("Escape");
+    await type("\t11\t300b");
+    await sees(clerk, ".log li", /^Lot 1: Floor bid, £300, paddle 11$/);
+  },
+
+  async "keys typed ahead do not sell a lot to a maximum that won a tie"(world) {
+    const { clerk, type, entry, answered, bidUpTo } = await atTheRostrum(world, "tie");
+    await bidUpTo("carol", 1, 200);
+    await sees(clerk, ".leader", "Paddle 13");
+    const bid = await holdUp(clerk, "rostrum", "request");
+    await type("200\t11bhn");
+    await bid.release();
+    await sees(clerk, ".log li", "Opened");
+    assert.equal((await entry(1)).status, "open");
+    await sees(clerk, "[role=alert]", /look at who leads.*not used/);
+    await type("h");
+    await answered();
+    assert.equal((await entry(1)).status, "open");
+  },
+
+  async "keys typed ahead run on while all goes as expected, but not into the next lot"(world) {
+    const { clerk, type, entry, answered } = await atTheRostrum(world, "run-on");
+    const first = await holdUp(clerk, "rostrum", "request");
+    await type("150a\t11bhn");
+    await first.release();
+    await sees(clerk, ".block header", /^Lot 2 .*On the block/);
+    const { status, price, leader } = await entry(1);
+    assert.deepEqual([status, price, leader], ["sold", 15_000, "alice"]);
+    await answered();
+    const second = await holdUp(clerk, "rostrum", "request");
+    await type("pn500b");
+    await second.release();
+    await sees(clerk, "[role=alert]", "Lot 3 was not yet on the screen");
+    assert.equal((await entry(3)).price, null);
+  },
+
+  async "a refusal drops the keys typed after it, however soon it comes"(world) {
+    const { clerk, type, entry, answered, look } = await atTheRostrum(world, "dropped");
+    await type("b");
+    await sees(clerk, ".leader", "In the room");
+    const hammer = await holdUp(clerk, "rostrum", "request");
+    await type("hn500b6");
+    await hammer.release();
+    await sees(clerk, ".log li", "£500");
+    assert.equal((await entry(1)).price, 10_000);
+    await look();
+    await type("00b");
+    await sees(clerk, "[role=alert]", "before you could see");
+
+    await look();
+    await type("h");
+    await sees(clerk, "[role=alert]", /Refused.*paddle/);
+    for (const key of "n500b") {
+      await advance(clerk, 499);
+      await type(key);
+    }
+    await answered();
+    assert.equal((await entry(1)).price, 10_000);
+
+    await look();
+    const next = await holdUp(clerk, "rostrum", "request");
+    await type("nwWoodworm\n");
+    await next.release();
+    await sees(clerk, "dialog [role=alert]", "Not done");
+    assert.equal((await entry(1)).status, "open");
+  },
+
+  async "a delayed N confirms no hammer that its clerk never saw"(world) {
+    const { clerk, type, entry, bidUpTo, rostrum } = await atTheRostrum(world, "late-next");
+    await bidUpTo("alice", 1, 100);
+    await rostrum(1, "hammer");
+    await sees(clerk, ".block", /Hammer down.*Paddle 11/);
+    const next = await holdUp(clerk, "rostrum", "request");
+    await type("n");
+    await next.reached();
+    await rostrum(1, "reopen");
+    await bidUpTo("bob", 1, 200);
+    await rostrum(1, "hammer");
+    await next.release();
+    await sees(clerk, ".log li", "Opened");
+    assert.equal((await entry(1)).status, "hammered");
+    await sees(clerk, "[role=alert]", "Refused. The lot changed just before");
+  },
+
+  async "the hammer does not fall to a leader whom the screen has yet to name"(world) {
+    const { clerk, type, entry, bidUpTo } = await atTheRostrum(world, "unnamed");
+    await holdUp(clerk, "entry", "request");
+    await bidUpTo("bob", 1, 200);
+    await sees(clerk, ".leader", "…");
+    await type("h");
+    await sees(clerk, ".log li", "Hammer");
+    assert.equal((await entry(1)).status, "open");
+  },
+
+  async "a waiting key is shown, and B again does not bid at an ask that was not"(world) {
+    const { clerk, type, entry, answered } = await atTheRostrum(world, "impatient");
+    const bid = await holdUp(clerk, "rostrum", "request");
+    await type("bbb");
+    await sees(clerk, "[role=status]", /Waiting for an answer.*Floor bid, £100/);
+    await fits(clerk, "clerk-waiting");
+    await bid.release();
+    await answered();
+    const { price, bids } = await entry(1);
+    assert.deepEqual([price, bids], [10_000, 1]);
+    await sees(clerk, "[role=alert]", "The ask had moved on to £110");
+  },
+
+  async "the console follows a change of paddle, and a lowered reserve that is not met"(world) {
+    const { staff } = world.cluster;
+    const { clerk, api, bidUpTo } = await atTheRostrum(world, "renumbered", 500);
+    await bidUpTo("alice", 1, 100);
+    await sees(clerk, ".leader", "Paddle 11");
+    await staff.write("PUT", `${api}/bidders/alice`, { paddle: 99 });
+    await sees(clerk, ".leader", "Paddle 99");
+    await staff.write("POST", `${api}/lots/1/reserve`, { reserve: 30_000 });
+    await sees(clerk, ".block .badge", "Reserve £300 not met");
+  },
+
+  async "a dialog whose request has gone does not pretend to cancel it"(world) {
+    const { clerk, type } = await atTheRostrum(world, "too-late");
+    const withdrawal = await holdUp(clerk, "withdraw", "request");
+    await type("wWoodworm\n");
+    await withdrawal.reached();
+    await press(clerk, "Cancel");
+    for (let i = 0; i < 3; i++) await clerk.keyboard.press("Escape");
+    assert.equal(await clerk.getByRole("dialog").count(), 1);
+    await sees(clerk, "dialog [role=status]", "too late to cancel");
+    await withdrawal.release();
+    await dialogGone(clerk);
+    await sees(clerk, ".log li", /^Lot 1: Withdraw$/);
+  },
+};
