@@ -17,7 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The import command, against a scripted gateway. */
 class ImportRetryIT {
-  private record Upload(String key, String file) {}
+  private record Upload(String key, String query, String file) {}
 
   private record Reply(int status, String body) {}
 
@@ -33,7 +33,9 @@ class ImportRetryIT {
     assertThat(importThrough(LOST, saved).succeeded()).contains("1 new");
     String key = uploads.getFirst().key();
     assertThat(key).isNotBlank();
-    assertThat(uploads).hasSize(2).containsOnly(new Upload(key, "Lot\n1\n"));
+    assertThat(uploads)
+        .hasSize(2)
+        .containsOnly(new Upload(key, "dry_run=false&based_on=7", "Lot\n1\n"));
   }
 
   @Test
@@ -49,6 +51,8 @@ class ImportRetryIT {
     var gateway = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     gateway.createContext(
         "/v1/sales/s/catalogue", exchange -> answer(exchange, script[uploads.size()]));
+    gateway.createContext(
+        "/v1/sales/s/summary", exchange -> reply(exchange, new Reply(200, "{\"revision\": 7}")));
     gateway.start();
     try {
       Path lots = Files.writeString(temp.resolve("lots.csv"), "Lot\n1\n");
@@ -62,9 +66,14 @@ class ImportRetryIT {
   }
 
   private void answer(HttpExchange exchange, Reply reply) throws IOException {
+    String file = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+    String key = exchange.getRequestHeaders().getFirst("Idempotency-Key");
+    uploads.add(new Upload(key, exchange.getRequestURI().getQuery(), file));
+    reply(exchange, reply);
+  }
+
+  private static void reply(HttpExchange exchange, Reply reply) throws IOException {
     try (exchange) {
-      String file = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
-      uploads.add(new Upload(exchange.getRequestHeaders().getFirst("Idempotency-Key"), file));
       exchange.getResponseHeaders().add("Content-Type", "application/json");
       exchange.sendResponseHeaders(reply.status(), 0);
       exchange.getResponseBody().write(reply.body().getBytes(UTF_8));
