@@ -36,3 +36,13 @@ the bid counts and its rivals can answer.
 
 A healthy close still waits for nothing: `InTimeTest` holds it within 10 ms of simulated time, with no end moved. Under faults,
 a close is as late as the slowest lane that still speaks, where it used to be about 10 s at most.
+
+`gavel load` with 10,000 bids and 500 watchers was alternated twice with 0.3.0, on 32 cores that other work kept at a load of
+70 to 105. That noise is larger than any difference, and the new build has other changes too.
+
+| | 0.3.0 | Now |
+|---|---|---|
+| `hard-close --closing 200`: close lateness p50 | 58, 160 ms | 93, 71 ms |
+| `evening --seconds 15`: close lateness p50 | 16, 12 ms | 28, 13 ms |
+| Its p99 | 127, 28 ms | 147, 45 ms |
+| Its lots extended by a gap | 0, 0 | 0, 0 |

@@ -163,9 +163,16 @@ class FinalEndTest extends ClosingLot {
   void aHeldBidIsNotToldToRetryWhileAGapIsCommitting() {
     open(0);
     at(-300, () -> cluster.gateways.remove(1).process.kill(false));
-    // The gap is stamped about 1.2 s after the end, and commits over a second later.
-    at(1000, () -> cluster.machines.forEach(machine -> machine.disk.stall()));
-    at(2450, () -> cluster.machines.forEach(machine -> machine.disk.unstall()));
+    // The gap is stamped about 1.2 s after the end. The owner's commits then come to take 1.3 s,
+    // so gradually that nobody calls an election.
+    String owner = owner().name;
+    for (int step = 0; step <= 26; step++) {
+      long delay = step * 50L;
+      at(
+          -4200 + step * 200L,
+          () -> ledgers().forEach(node -> cluster.network.slow(node, owner, delay)));
+    }
+    at(2600, () -> ledgers().forEach(node -> cluster.network.slow(node, owner, 0)));
     List<Result> held = bidAt(500, 0);
 
     closed();
@@ -208,6 +215,21 @@ class FinalEndTest extends ClosingLot {
 
     lotAt(5000);
     assertThat(late.getFirst().getRefusal().getCode()).isEqualTo("closed");
+  }
+
+  /**
+   * Expected to fail: to an owner, such a gateway is a dead one. This pins what happens instead.
+   */
+  @Test
+  void aGatewayThatReachesNoLedgerForLongIsKnownToLoseItsBidders() {
+    open(0);
+    cut(cluster.gateways.subList(1, 2), ledgers(), -6000, 3000);
+    List<Outcome<ByteString>> first = attemptAt(-500, 1);
+    List<Result> retried = bidAt(800, 0);
+
+    closed();
+    assertThat(first).singleElement().isInstanceOf(Outcome.Failed.class);
+    assertThat(retried.getFirst().getRefusal().getCode()).isEqualTo("closed");
   }
 
   private List<String> ledgers() {

@@ -63,9 +63,19 @@ class LiveHammerTest extends ClosingLot {
 
   @Test
   void aHammerWaitsForTheRetryOfABidThatWasTurnedAway() {
-    List<String> ledgers = cluster.machines.stream().map(machine -> machine.name).toList();
-    cut(cluster.gateways.subList(1, 2), ledgers, -2000, -300);
-    assertTheBidComesFirst(bidAt(-1900, 1));
+    at(
+        -3000,
+        () ->
+            addLane(
+                mark -> {
+                  long since = world.time() - (end - 500);
+                  if (since >= 0) {
+                    mark.getShardsBuilderList()
+                        .forEach(shard -> shard.setTurnedAwayAt(mark.getBeat() - since));
+                  }
+                  return mark;
+                }));
+    assertTheBidComesFirst(bidAt(500, 1));
   }
 
   @Test
