@@ -47,6 +47,7 @@ below its reserve, so a heading that resembles a missing reserve, status or limi
 server's locale would be a silent guess. Other cells usually settle it: one `2,50` proves a decimal comma, and one
 `13/07` proves that days come first. If they prove nothing, or both, the cell is refused. Two conventions are taken on
 trust: `1,200` is twelve hundred in a currency with two decimals, and a date with dots has its day first.
+Later, [one slip](bugs/one-slip-divided-all-amounts.md) showed that a cell can be a false witness, and the rules were narrowed.
 
 ## What a workbook shows, and its cells do not hold
 
@@ -62,7 +63,7 @@ trust: `1,200` is twelve hundred in a currency with two decimals, and a date wit
 `1,Vase,1,200,` under four headings pushes only an empty cell past the header, and the check had looked for a full one. Refusing
 every row wider than its header would also refuse programs that end each row with a separator. So a spare cell is allowed only if
 there are two rows or more, all have it, and one has no neighbours like `1` and `200`. Without the last comma that row has four
-cells, and nothing can tell it from an opening of 1 and a reserve of 200.
+cells, and only [the other rows](bugs/separators-and-quotes-misread.md) can tell it from an opening of 1 and a reserve of 200.
 
 ## What generated variants found
 

@@ -1,0 +1,14 @@
+# Text in other encodings is read as Windows-1252 (open)
+
+**Found by** reading the code, and by a separately run test of imports.
+
+**How it shows.** Mac Roman `Café` is saved as `CafŽ`. Cyrillic legacy files, and UTF-8 with one stray byte, are garbled likewise.
+Amounts with a `£` are then mostly refused, but titles and names are saved.
+
+**Cause.** Nearly any bytes are valid Windows-1252, and a file does not say its encoding.
+
+**Why it stays.** Requiring `--encoding` would refuse the file that Excel saves by default. The detectors that were
+[measured](../reading-spreadsheets.md#encodings) misread more ordinary files than this rule does. Decoding is kept to one library
+call, with no home-made detection around it.
+
+**Test.** `CatalogueTest.otherEncodingsAreStillMisread`, which expects the failure.
