@@ -63,7 +63,7 @@ final class ClosingTimes {
     }
     told = hints.dayFirst() != null;
     boolean settled = (days == 0) != (months == 0) && (days + months > 1 || doubtful <= 1);
-    dayFirst = told || !settled ? hints.dayFirst() : Boolean.valueOf(days > 0);
+    dayFirst = (told || !settled) ? hints.dayFirst() : Boolean.valueOf(days > 0);
     boolean american = zone != null && zone.getId().matches("(America|US|Canada)/.*");
     dotsAreDayFirst = months == 0 && (days > 0 || !american);
   }

@@ -73,6 +73,10 @@ public final class Currencies {
     marks.add(sign);
     marks.add(code.charAt(0) + sign);
     marks.add(code.substring(0, 2) + sign);
+    if (code.equals("INR")) {
+      // ICU has this only as the sign of other rupees.
+      marks.add("RS");
+    }
   }
 
   private static String narrowSign(String code) {

@@ -42,7 +42,7 @@ record TextFile(List<Row> rows, char separator, int unendedRow) {
       throw headings.notFound();
     }
     var rows = new Rows();
-    int last = parse(content, best, rows, Integer.MAX_VALUE);
+    int last = parse(content, format(best), rows, Integer.MAX_VALUE);
     boolean ended = content.endsWith("\n") || content.endsWith("\r");
     return new TextFile(rows.list(), best, ended ? 0 : last);
   }
@@ -52,24 +52,27 @@ record TextFile(List<Row> rows, char separator, int unendedRow) {
     return new CharsetToolkit(Arrays.copyOf(file, file.length + 6), WINDOWS).guessEncoding();
   }
 
-  /** The first rows, as far as they can be read with this separator. */
+  /** The first rows, as far as they can be read with this separator. Their numbers may be wrong. */
   private static List<Row> opening(String text, char separator) {
     var rows = new Rows();
     try {
-      parse(text, separator, rows, Headings.SEARCHED_ROWS);
+      parse(text, format(separator).setIgnoreEmptyLines(true), rows, Headings.SEARCHED_ROWS);
     } catch (BadFile wrongSeparator) {
       return rows.list();
     }
     return rows.list();
   }
 
+  private static CSVFormat.Builder format(char separator) {
+    return CSVFormat.RFC4180.builder().setDelimiter(separator).setIgnoreSurroundingSpaces(true);
+  }
+
   /** Collects up to this many rows, and returns the number of the last that it came to. */
-  private static int parse(String text, char separator, Rows rows, int most) throws BadFile {
-    CSVFormat format =
-        CSVFormat.RFC4180.builder().setDelimiter(separator).setIgnoreSurroundingSpaces(true).get();
+  private static int parse(String text, CSVFormat.Builder format, Rows rows, int most)
+      throws BadFile {
     var source = new Source(text);
     int number = 0;
-    try (CSVParser parser = CSVParser.parse(source, format)) {
+    try (CSVParser parser = CSVParser.parse(source, format.get())) {
       for (var records = parser.iterator(); rows.list().size() < most && records.hasNext(); ) {
         CSVRecord record = records.next();
         source.sinceRow = 0;

@@ -7,6 +7,7 @@ import static gavel.catalogue.Samples.lots;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.argumentSet;
 
 import gavel.protocol.auction.LotSpec;
@@ -164,6 +165,14 @@ class CatalogueTest {
         .singleElement()
         .asString()
         .startsWith("B2: \"S\uFFFDvres\" has a character that cannot be read");
+  }
+
+  /** Expected to fail, for this bug is open: such a file should be refused. */
+  @Test
+  void otherEncodingsAreStillMisread() {
+    byte[] file = "Lot,Title,Opening\n1,Ваза,5".getBytes(Charset.forName("windows-1251"));
+    List<String> faults = faults(() -> Catalogue.read(file, LIVE, hints()));
+    assertThatThrownBy(() -> assertThat(faults).isNotEmpty()).isInstanceOf(AssertionError.class);
   }
 
   @Test

@@ -152,6 +152,7 @@ class TwoReadingsTest {
       CAD | Reserve (C$)
       USD | Reserve (US dollars)
       SEK | Reserve (kr)
+      INR | Reserve (Rs.)
       """)
   void aHeadingInTheSalesMoneyIsRead(String code, String heading) throws BadFile {
     assertThat(lots("Lot|Title|Opening|" + heading + "\n1|a|5|80", in(code)))

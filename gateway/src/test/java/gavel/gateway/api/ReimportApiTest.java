@@ -1,6 +1,7 @@
 package gavel.gateway.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -169,6 +170,15 @@ class ReimportApiTest extends ApiFixture {
     lots("", lot + "123.0").is(422, "errors/0/cell=D2");
     bidders("", "Bidder,Consignor\nann,00123").is(200);
     bidders("", "Bidder,Consignor\nann,123").is(422, "errors/0/cell=B2");
+  }
+
+  /** Expected to fail, for this bug is open: an empty cell should keep what the bidder has. */
+  @Test
+  void anEmptyFirstNameStillShortensAName() {
+    bidders("", "Bidder,First Name,Last Name\nann,Ann,Lee").is(200);
+    bidders("", "Bidder,First Name,Last Name\nann,,Lee").is(200);
+    Reply ann = get(ANN, admin).is(200);
+    assertThatThrownBy(() -> ann.is(200, "name=Ann Lee")).isInstanceOf(AssertionError.class);
   }
 
   @Test
