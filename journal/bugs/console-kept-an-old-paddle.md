@@ -11,6 +11,9 @@
 [revision](../revisions.md) moves, which it already polls each second. A new edition for a lowered reserve was rejected: every bidder's
 page would read the lot again, and learn that a secret reserve had moved.
 
+The same poll reads the entry again while it is behind the lot's state. An old answer that replaced a newer one used to leave the leader as
+"…" until the next bid, which matters now that the hammer waits for a name.
+
 **Cost.** One more read for each bid that a console shows.
 
 **Test.** `web/e2e/keys.js`.

@@ -16,8 +16,13 @@ Dropping only the queue is not enough: a healthy cluster refuses H before the fi
 has been still for 500 ms. A dropped W is followed by its reason, in which "chips" would confirm, hammer and pass, so then the console
 waits for Escape. Demanding Escape every time was rejected, since a book bid answering the room is routine.
 
-**Cost.** `B B B` faster than the answers records one bid, not three. A bid with a paddle takes one more read before the next key goes.
+The version alone left a hole, found while using the fixed console. An internet bid that was drawn just before B fell made the room's £100
+a bid of £110, and one drawn just before H took the lot. So, as on the bidder's page, what someone else changed in the last 400 ms counts
+as unseen (`Glances`). A typed amount or paddle still goes through on the same lot. Two smaller cases came with it: U ended a colleague's
+pause that was not yet on the screen, and an Enter held down gave Withdraw its second confirmation.
 
-**Limit.** The screen may change just before a finger falls. The command then acts on what was drawn.
+**Cost.** While others bid more often than every 400 ms, the clerk must type the amount. `B B B` faster than the answers records one bid, not three. A bid with a paddle takes one more read before the next key goes.
+
+**Limit.** The console cannot tell whether the clerk looked. A key pressed after these pauses acts on what is drawn.
 
 **Tests.** `web/e2e/keys.js`. The evening's `B B B` now waits for each ask.

@@ -165,6 +165,7 @@ async function sellFirstLot(world, { alice, bob, clerk, room }) {
   await sees(alice, ".clock", "Fair warning");
   await sees(clerk, ".log", "Fair warning");
   await sees(clerk, ".block .badge", "Fair warning");
+  await advance(clerk, 400);
   await fits(room, "room");
   await fits(alice, "bidder-live");
   const hammer = await holdUp(clerk, "rostrum", "request");
@@ -195,6 +196,7 @@ async function passSecondLot({ alice, clerk, room }) {
   await sees(alice, ".panel h2", MARKUP);
   await bidUpTo(alice, "400");
   await sees(clerk, ".leader", "Alice Arden");
+  await advance(clerk, 400);
   await clerk.keyboard.type("h");
   await sees(clerk, "[role=alert]", /Refused.*reserve/);
   await advance(clerk, 500);

@@ -95,9 +95,10 @@ export const KEYS = {
   },
 
   async "keys typed ahead do not sell a lot to a maximum that won a tie"(world) {
-    const { clerk, type, entry, answered, bidUpTo } = await atTheRostrum(world, "tie");
+    const { clerk, type, entry, answered, look, bidUpTo } = await atTheRostrum(world, "tie");
     await bidUpTo("carol", 1, 200);
     await sees(clerk, ".leader", "Paddle 13");
+    await look();
     const bid = await holdUp(clerk, "rostrum", "request");
     await type("200\t11bhn");
     await bid.release();
@@ -157,10 +158,11 @@ export const KEYS = {
   },
 
   async "a delayed N confirms no hammer that its clerk never saw"(world) {
-    const { clerk, type, entry, bidUpTo, rostrum } = await atTheRostrum(world, "late-next");
+    const { clerk, type, entry, look, bidUpTo, rostrum } = await atTheRostrum(world, "late-next");
     await bidUpTo("alice", 1, 100);
     await rostrum(1, "hammer");
     await sees(clerk, ".block", /Hammer down.*Paddle 11/);
+    await look();
     const next = await holdUp(clerk, "rostrum", "request");
     await type("n");
     await next.reached();
@@ -174,13 +176,38 @@ export const KEYS = {
   },
 
   async "the hammer does not fall to a leader whom the screen has yet to name"(world) {
-    const { clerk, type, entry, bidUpTo } = await atTheRostrum(world, "unnamed");
+    const { clerk, type, entry, look, bidUpTo } = await atTheRostrum(world, "unnamed");
     await holdUp(clerk, "entry", "request");
     await bidUpTo("bob", 1, 200);
     await sees(clerk, ".leader", "…");
+    await look();
     await type("h");
     await sees(clerk, ".log li", "Hammer");
     assert.equal((await entry(1)).status, "open");
+  },
+
+  async "a key that falls just after the screen has changed does not act on the change"(world) {
+    const { clerk, type, entry, look, bidUpTo, rostrum } = await atTheRostrum(world, "reaction");
+    /** @type {(keys: string, line: RegExp) => Promise<void>} */
+    const tooSoon = async (keys, line) => {
+      await advance(clerk, 399);
+      await type(keys);
+      await sees(clerk, ".log li:first-child", line);
+      await look();
+    };
+    await bidUpTo("bob", 1, 100);
+    await sees(clerk, ".leader", "Paddle 12");
+    await tooSoon("b", /Floor bid, £110. Not done/);
+    await bidUpTo("carol", 1, 110);
+    await sees(clerk, ".leader", "Paddle 13");
+    await tooSoon("h", /Hammer. Not done/);
+    await type("h");
+    await sees(clerk, ".log li:first-child", /Hammer$/);
+    await look();
+    await rostrum(2, "open");
+    await sees(clerk, ".block header", /^Lot 2 .*On the block/);
+    await tooSoon("500b", /Floor bid, £500. Not done/);
+    assert.deepEqual([(await entry(1)).leader, (await entry(2)).price], ["carol", null]);
   },
 
   async "a waiting key is shown, and B again does not bid at an ask that was not"(world) {
@@ -219,5 +246,54 @@ export const KEYS = {
     await withdrawal.release();
     await dialogGone(clerk);
     await sees(clerk, ".log li", /^Lot 1: Withdraw$/);
+  },
+
+  async "the console names the leader again after an old answer has replaced a newer one"(world) {
+    const { clerk, entry, bidUpTo } = await atTheRostrum(world, "old-entry");
+    const old = await entry(1);
+    await clerk.route(/\/entry$/, (route) => route.fulfill({ json: old }));
+    await bidUpTo("bob", 1, 200);
+    await sees(clerk, ".leader", "…");
+    await clerk.unrouteAll({ behavior: "wait" });
+    await sees(clerk, ".leader", "Paddle 12");
+  },
+
+  async "U ends the clerk's own pause, but none that was not on the screen"(world) {
+    const { staff } = world.cluster;
+    const { clerk, api, type, answered } = await atTheRostrum(world, "unseen-pause");
+    await type("su");
+    await sees(clerk, ".log li:first-child", /^Sale resumed$/);
+    await answered();
+    const poll = await holdUp(clerk, "summary", "request");
+    await poll.reached();
+    await staff.write("POST", `${api}/pause`);
+    await type("u");
+    await poll.release();
+    await answered();
+    assert.equal((await staff.get(api)).paused, true);
+  },
+
+  async "an Enter that is held down does not give the second confirmation"(world) {
+    const { clerk, type, entry, bidUpTo } = await atTheRostrum(world, "held-enter");
+    await type("wWoodworm");
+    await bidUpTo("bob", 1, 200);
+    await clerk.keyboard.down("Enter");
+    await sees(clerk, "dialog [role=alert]", "The lot has changed");
+    await clerk.keyboard.down("Enter");
+    await clerk.locator("[aria-busy=true]").waitFor({ state: "detached" });
+    assert.equal((await entry(1)).status, "open");
+  },
+
+  async "long titles leave the price and a refusal on the console's screen"(world) {
+    const { clerk, type, revise } = await atTheRostrum(world, "long-titles");
+    await revise(1, { title: "A very fine jug ".repeat(50).trim() });
+    await sees(clerk, ".block h2", "A very fine jug");
+    await type("a");
+    for (const part of [".price", ".rostrum [role=alert]"]) {
+      const { top, bottom } = await clerk
+        .locator(part)
+        .evaluate((it) => it.getBoundingClientRect().toJSON());
+      assert.ok(top >= 0 && bottom <= 800, `${part} is from ${top} to ${bottom}`);
+    }
   },
 };

@@ -13,6 +13,7 @@ import { Dropped, Turns } from "./turns.js";
 /** @typedef {{action: string, amount?: number, paddle?: number, source?: string}} Command */
 
 const LOG_LINES = 8;
+const CHANGED = "The lot changed just before. Look again.";
 
 /** @param {unknown} error */
 function outcomeOf(error) {
@@ -22,7 +23,8 @@ function outcomeOf(error) {
 }
 
 /** @param {Known} lot */
-function checkLeaderKnown({ price, leaderKnown }) {
+function checkLeaderKnown({ price, leaderKnown, justChanged }) {
+  if (justChanged) throw new Error(CHANGED);
   if (price !== null && !leaderKnown) throw new Error("The screen had yet to say who leads");
 }
 
@@ -89,6 +91,7 @@ export class Commands {
       typed?.seen.lot === seen.lot && typed.seen.ask === seen.ask && this.turns.isAhead(seen);
     const { amount = unshown ? typed.amount : seen.ask, paddle } = command;
     this.#take(this.#describe(seen, what, { amount, paddle }), seen, async (lot) => {
+      if (command.amount === undefined && lot.justChanged) throw new Error(CHANGED);
       if (command.amount === undefined && amount !== lot.ask)
         throw new Error(`The ask had moved on to ${this.#money.short(lot.ask)}`);
       const after = await this.#write(lot, { ...command, amount });
@@ -150,10 +153,7 @@ export class Commands {
   #take(text, seen, act) {
     this.#logged(text, this.turns.take(text, seen, act)).catch((error) => {
       if (error instanceof Dropped) return this.ondrop();
-      const why =
-        error.code === "stale_version"
-          ? "The lot changed just before. Look again."
-          : explain(error);
+      const why = error.code === "stale_version" ? CHANGED : explain(error);
       this.onupset(`${outcomeOf(error)}. ${why}`);
     });
   }

@@ -12,11 +12,15 @@ const POLL_MS = 1000;
 export class Pauses {
   element = h("p", { class: "note", role: "status", "data-tone": "paused" });
 
-  /** Called when staff may have changed something that no stream tells of. */
-  onrevision = () => {};
+  /**
+   * Called after each read, with whether staff may have changed something that no stream tells of.
+   * @type {(revised: boolean) => void}
+   */
+  onread = () => {};
 
   /** @type {{revision?: number, sale: {paused: boolean}} | undefined} */
   #shown;
+  #ownPauses = 0;
   #http;
   #api;
 
@@ -40,15 +44,18 @@ export class Pauses {
   }
 
   /**
-   * Returns a function that ends only the pause, or the run, that is on the screen now.
+   * Returns a function that pauses or resumes the sale. It ends no pause but the one that is on the
+   * screen now, or one that this console makes first.
    * @param {boolean} paused
    */
   setter(paused) {
-    const shown = this.#shown;
+    const [shown, ownPauses] = [this.#shown, this.#ownPauses];
     return async () => {
-      const { revision } = shown?.sale.paused === !paused ? shown : await this.#read();
+      const known = ownPauses === this.#ownPauses ? shown : this.#shown;
+      const { revision } = !known || (paused && known.sale.paused) ? await this.#read() : known;
       const target = `${this.#api}/${paused ? "pause" : "resume"}`;
       await this.#http.write("POST", basedOn(target, revision));
+      if (paused) this.#ownPauses++;
       await this.#read().catch(() => {});
     };
   }
@@ -56,8 +63,7 @@ export class Pauses {
   async #read() {
     const summary = await this.#http.get(`${this.#api}/summary`);
     if (summary.revision < (this.#shown?.revision ?? 0)) return summary;
-    if (summary.revision === undefined || summary.revision !== this.#shown?.revision)
-      this.onrevision();
+    this.onread(summary.revision === undefined || summary.revision !== this.#shown?.revision);
     this.#shown = summary;
     setText(this.element, summary.sale.paused ? "The sale is paused. U resumes it." : "");
     return summary;

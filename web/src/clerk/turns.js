@@ -4,10 +4,16 @@ import { h, setText } from "../common/dom.js";
 
 /**
  * A lot as the clerk knows it, from the screen or from their own commands since.
- * @typedef {LotState & {leaderKnown?: boolean}} Known
+ * @typedef {LotState & Sight} Known
+ *
+ * @typedef {object} Sight
+ * @property {boolean} [leaderKnown]
+ * @property {LotState} [earlier] what the screen showed too short a time ago for anyone to react
+ * @property {boolean} [justChanged] whether someone else has changed the bidding since then
  */
 
 const MOST_WAITING = 4;
+const BIDDING = /** @type {const} */ (["status", "price", "ask", "bids"]);
 
 /** Says that a command was not sent, because one before it did not end as the clerk expected. */
 export class Dropped extends Error {
@@ -65,7 +71,7 @@ export class Turns {
    * @param {Known | undefined} seen
    */
   reserve(seen) {
-    const turn = this.take("", seen, async (lot) => lot);
+    const turn = this.take("", seen && { ...seen, earlier: undefined }, async (lot) => lot);
     // A dialog that is cancelled never asks.
     turn.catch(() => {});
     return turn;
@@ -101,7 +107,15 @@ export class Turns {
   #follow(seen) {
     const lot = this.#run?.lot ?? seen;
     if (lot.lot !== seen.lot) throw new Error(`Lot ${lot.lot} was not yet on the screen`);
-    return this.#covers(seen) ? { ...lot, leaderKnown: lot.leaderKnown || seen.leaderKnown } : seen;
+    const { earlier = seen } = seen;
+    const own = this.#covers(seen);
+    if (earlier.lot !== seen.lot && !own) throw new Error(`Lot ${seen.lot} has only just come up`);
+    const justChanged =
+      earlier.lot === seen.lot &&
+      BIDDING.some((part) => earlier[part] !== seen[part]) &&
+      !(own && this.#covers(earlier));
+    const leaderKnown = seen.leaderKnown || (own && lot.leaderKnown);
+    return { ...(own ? lot : seen), leaderKnown, justChanged };
   }
 
   /** @param {Known | undefined} seen */

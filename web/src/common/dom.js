@@ -169,8 +169,11 @@ export function ask(title, body, verb, action, { cancellable = false } = {}) {
   };
   dialog.oncancel = cancel;
   dialog.onclose = () => (acting ? dialog.showModal() : dismiss());
-  // A browser lets a page refuse only the first of two cancel events in a row.
-  dialog.onkeydown = (event) => void (acting && event.key === "Escape" && cancel(event));
+  dialog.onkeydown = (event) => {
+    // A browser lets a page refuse only the first of two cancel events in a row.
+    if (acting && event.key === "Escape") cancel(event);
+    if (event.repeat && event.key === "Enter") event.preventDefault();
+  };
   const confirm = async () => {
     acting = !cancellable;
     try {
