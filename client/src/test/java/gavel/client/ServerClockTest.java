@@ -16,7 +16,7 @@ class ServerClockTest {
     assertThat(clock.uncertainty()).isGreaterThan(Duration.ofDays(365));
     clock.observe(ofEpochMilli(0), ofEpochMilli(10_001), ofEpochMilli(3));
     origin = origin.plusSeconds(600);
-    assertThat(clock.uncertainty()).isGreaterThan(Duration.ofSeconds(600));
+    assertThat(clock.uncertainty()).isGreaterThan(Duration.ofMinutes(10));
     clock.observe(ofEpochMilli(600_000), ofEpochMilli(10_001), ofEpochMilli(600_003));
     assertThat(clock.uncertainty()).isEqualTo(Duration.ofMillis(2));
   }
