@@ -20,6 +20,9 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Logs that an older build left unapplied](old-logs.md)
 - [New rules for an old log](rule-formats.md)
 - [What a vouch may skip, and what it must outrank](vouching.md)
+- [Lives: peers remember what a witness cannot](lives.md)
+- [Why a shard waits for a lost minority after reboots](waiting-for-a-minority.md)
+- [A restore and a vouch are one recovery](one-recovery.md)
 - [Shard time comes from a quorum of clocks](shard-time.md)
 
 ## The rules
@@ -27,6 +30,8 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Every command has a key, and the answer is the record](keys.md)
 - [Timers in sale time, and outages that fold in lazily](timer-index.md)
 - [Closing on time: wait for the gateways, or give time back](closing-on-time.md)
+- [Evidence for an end: no count or timeout closes a lot](evidence-for-an-end.md)
+- [Writes that name what they were based on](revisions.md)
 - [Maximums of bidders who may no longer bid](barred-bidders.md)
 - [Budgeting memory in bytes, for the whole process](memory-budgets.md)
 - [What one bid costs the rules](bid-hot-path.md)
@@ -88,6 +93,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 
 ## Checking it
 
+- [What the fixes of 0.4.0 cost the storm](cost-of-fixes.md)
 - [Checking the Raft core](checking-raft.md)
 - [The cluster simulator, and what it found](cluster-simulator.md)
 - [The checker and the faults](checker.md)
@@ -95,3 +101,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Reading the code against the promises](review.md)
 - [Taking chance out of the tests](steady-tests.md)
 - [Tests that passed with their own fault planted](tests-that-cannot-fail.md)
+
+## Bugs
+
+[bugs/](bugs) has one file for each bug since 0.3.0: how it showed, its cause, the fix, its cost and its test.

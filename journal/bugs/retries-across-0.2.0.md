@@ -1,0 +1,15 @@
+# Keyed commands that 0.2.0 answered get other bytes after an upgrade
+
+**Found by** a separately run test of the operator's tools. **Still open.**
+
+**How it shows.** After an upgrade from 0.2.0, a copy of a keyed import gets 422 `key_reused`, a sale's answer gains `"edition":0`, and a
+`closed` that an old gateway gave gains `received_at`. Nothing is applied twice.
+
+**Cause.** An import's digest covers what the gateway builds from the file, which changed in 0.3.0. Stored answers are rendered by
+the present gateway.
+
+**What was tried.** Rendering only stored members cannot work for these two: 0.2.0 and 0.3.0 gave different bytes for one stored record,
+so no later release can match both. Accepting the old digest would mean keeping 0.2.0's reader of files. Neither was built.
+
+From 0.3.0 on, no command's answer has gained a member, and new fields stay out of the digest. Sixteen kinds of keyed command that 0.3.0
+answered gave the same bytes after a rolling upgrade, on a build with part of 0.4.0's changes.
