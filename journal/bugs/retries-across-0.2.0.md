@@ -12,4 +12,4 @@ the present gateway.
 so no later release can match both. Accepting the old digest would mean keeping 0.2.0's reader of files. Neither was built.
 
 From 0.3.0 on, no command's answer has gained a member, and new fields stay out of the digest. Sixteen kinds of keyed command that 0.3.0
-answered gave the same bytes after a rolling upgrade, on a build with part of 0.4.0's changes.
+answered gave the same bytes after a rolling upgrade to `5a85057`.
