@@ -8,6 +8,9 @@
 
 **Fix.** It pauses them at that time, as a vouch does. The step to format 3 shares the restore's entry, since an entry before it would have made those ends final.
 
+The first version of the fix gave the time back twice if the restore's entry also recorded a gap: once for the gap, and once for a pause that began with it.
+`LostTimeTest.aRestoreOutranksEveryVersionAndHoldsSalesUntilStaffResume` caught that. Such a pause now begins where the gap ends.
+
 **Cost.** None.
 
 **Tests.** `LostHistoryTest.aLotThatFellDueInAnOutageAtTheBackupGetsItsTimeBack`.

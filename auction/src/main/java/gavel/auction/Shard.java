@@ -170,7 +170,8 @@ final class Shard {
 
   void recordRestore(long epoch) {
     // Ends that were not final at the backup fell in an outage, whose bids are gone.
-    pauseAll(hasThirdRules() ? previousHeard : 0);
+    // A gap in this entry has already given that time back.
+    pauseAll(hasThirdRules() && !gapInEntry ? previousHeard : 0);
     enterEpoch(epoch);
     if (hasThirdRules()) {
       state.setRecovered(epoch);
