@@ -14,19 +14,26 @@ class ReturningOwnerTest {
   @Test
   void itHandsOverToTheSurvivorWhichStillGivesBackTheLostTime() {
     int farBehind = 0;
+    int played = 0;
     // About two seeds in five are far behind, and any change to the traffic picks different ones.
-    for (int seed = 0; seed < 10 || (farBehind <= 2 && seed < 30); seed++) {
-      farBehind += returnsFarBehind(seed) ? 1 : 0;
+    for (int seed = 0; played < 10 || (farBehind <= 2 && seed < 30); seed++) {
+      var sale = new CalmSale(seed, 3, true, 30_000);
+      Lot lot =
+          sale.staff.lots().stream()
+              .max(Comparator.comparingLong(l -> endOf(sale, l)))
+              .orElseThrow();
+      long end = endOf(sale, lot);
+      // The burst begins 2 s before the end, and the world cannot be run backwards.
+      if (end - 2000 >= sale.world.time()) {
+        played++;
+        farBehind += returnsFarBehind(seed, sale, lot, end) ? 1 : 0;
+      }
     }
     assertThat(farBehind).isGreaterThan(2);
   }
 
   /** A crash loses a random part of the applied state. Returns whether the burst was lost. */
-  private static boolean returnsFarBehind(int seed) {
-    var sale = new CalmSale(seed, 3, true, 30_000);
-    Lot lot =
-        sale.staff.lots().stream().max(Comparator.comparingLong(l -> endOf(sale, l))).orElseThrow();
-    long end = endOf(sale, lot);
+  private static boolean returnsFarBehind(int seed, CalmSale sale, Lot lot, long end) {
     sale.world.run(end - 2000 - sale.world.time());
     Machine owner = sale.owner();
     ReplicaStatus before =
