@@ -10,6 +10,7 @@
 
 The first version of the fix gave the time back twice if the restore's entry also recorded a gap: once for the gap, and once for a pause that began with it.
 `LostTimeTest.aRestoreOutranksEveryVersionAndHoldsSalesUntilStaffResume` caught that. Such a pause now begins where the gap ends.
+`gavel restore` could not reach it, since its entry has the backup's own stamp.
 
 **Cost.** None.
 

@@ -51,6 +51,20 @@ final class KeptBookings {
     return bookings;
   }
 
+  /** Those of the lots after one, until there are {@code enough}. A lot's are never split. */
+  List<Settlement> after(String sale, String lot, int enough) {
+    List<Settlement> bookings = new ArrayList<>();
+    records.scanAfter(
+        Keys.keptBookings(sale),
+        Keys.keptBookings(sale).text(lot),
+        (_, value) -> {
+          Settlement booking = Records.parse(value, Settlement.parser());
+          return (bookings.size() < enough || booking.getLot().equals(bookings.getLast().getLot()))
+              && bookings.add(booking);
+        });
+    return bookings;
+  }
+
   private void count(int more) {
     shard.state.setKeptBookings(shard.state.getKeptBookings() + more);
   }

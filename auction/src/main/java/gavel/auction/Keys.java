@@ -45,6 +45,11 @@ final class Keys {
     return new Keys('P');
   }
 
+  /** The id of a pending Settlement that is a kept booking, and so counts in no sale. */
+  static Keys pendingKept(long sequence) {
+    return new Keys('p').number(sequence);
+  }
+
   /** By lot, sequence and id: a booked Settlement of a lot that the sale does not have. */
   static Keys keptBookings(String sale) {
     return new Keys('b').text(sale);

@@ -37,12 +37,24 @@ final class Outbox {
     }
   }
 
+  /**
+   * Queues a kept booking as it was booked. Its sale may not exist, so only the shard counts it.
+   */
+  void addKept(Settlement booking) {
+    Settlement queued = queue(booking.toBuilder().setPublicSequence(booking.getSequence()));
+    records.putId(Keys.pendingKept(queued.getSequence()), queued.getId());
+  }
+
   private Settlement queue(Sale sale, Settlement.Builder draft) {
+    count(sale, 1);
+    return queue(draft);
+  }
+
+  private Settlement queue(Settlement.Builder draft) {
     long sequence = shard.state.getSettlements() + 1;
     Settlement settlement = draft.setSequence(sequence).build();
     records.put(key(sequence), settlement);
-    shard.state.setSettlements(sequence);
-    count(sale, 1);
+    shard.state.setSettlements(sequence).setUnsettled(shard.state.getUnsettled() + 1);
     return settlement;
   }
 
@@ -66,7 +78,12 @@ final class Outbox {
       Settlement settlement = records.find(key(sequence), Settlement.parser());
       if (settlement != null) {
         records.delete(key(sequence));
-        count(books.saleToChange(settlement.getSale()), -1);
+        shard.state.setUnsettled(shard.state.getUnsettled() - 1);
+        if (records.findId(Keys.pendingKept(sequence)).isEmpty()) {
+          count(books.saleToChange(settlement.getSale()), -1);
+        } else {
+          records.delete(Keys.pendingKept(sequence));
+        }
       }
     }
     List<Settlement> first = pending(0, 1);
@@ -79,9 +96,8 @@ final class Outbox {
         || records.store().get(key(sequence).bytes()) == null;
   }
 
-  private void count(Sale sale, int more) {
+  private static void count(Sale sale, int more) {
     sale.state.setUnsettled(sale.state.getUnsettled() + more);
-    shard.state.setUnsettled(shard.state.getUnsettled() + more);
   }
 
   private static Keys key(long sequence) {

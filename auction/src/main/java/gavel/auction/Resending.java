@@ -13,6 +13,9 @@ import java.util.List;
 final class Resending {
   private static final int LOTS_A_STEP = 200;
 
+  /** Begins a cursor that is among the kept bookings. No lot's id has a control character. */
+  private static final String AMONG_KEPT = "\t";
+
   private final Books books;
   private final Outbox outbox;
 
@@ -21,15 +24,32 @@ final class Resending {
     this.outbox = outbox;
   }
 
+  /** Kept bookings come first, so that none is missed if its lot is entered between two steps. */
   Result step(OwnerCommand.Resend resend) {
-    Sale sale = books.findSaleToChange(resend.getSale());
-    if (sale == null || !books.shard.hasThirdRules()) {
+    if (!books.shard.hasThirdRules() || !Limits.isId(resend.getSale())) {
+      return Result.getDefaultInstance();
+    }
+    String after = resend.getAfter();
+    if (!after.isEmpty() && !after.startsWith(AMONG_KEPT)) {
+      return resendLots(resend.getSale(), after);
+    }
+    List<Settlement> kept =
+        new KeptBookings(books).after(resend.getSale(), after.replace(AMONG_KEPT, ""), LOTS_A_STEP);
+    kept.forEach(outbox::addKept);
+    return kept.size() < LOTS_A_STEP
+        ? resendLots(resend.getSale(), "")
+        : goOnAfter(AMONG_KEPT + kept.getLast().getLot());
+  }
+
+  private Result resendLots(String saleId, String after) {
+    Sale sale = books.findSaleToChange(saleId);
+    if (sale == null) {
       return Result.getDefaultInstance();
     }
     List<LotRecord> lots = new ArrayList<>();
     books.records.scanAfter(
         Keys.lots(sale.id),
-        Keys.lots(sale.id).lot(resend.getAfter()),
+        Keys.lots(sale.id).lot(after),
         (_, value) -> {
           lots.add(Records.parse(value, LotRecord.parser()));
           return lots.size() < LOTS_A_STEP;
@@ -41,7 +61,10 @@ final class Resending {
             .forEach(adjustment -> outbox.addAgain(sale, asSent(lot.getSettlement(), adjustment)));
       }
     }
-    String next = lots.size() < LOTS_A_STEP ? "" : lots.getLast().getLot();
+    return goOnAfter(lots.size() < LOTS_A_STEP ? "" : lots.getLast().getLot());
+  }
+
+  private static Result goOnAfter(String next) {
     return Result.newBuilder().setLots(LotPage.newBuilder().setNext(next)).build();
   }
 

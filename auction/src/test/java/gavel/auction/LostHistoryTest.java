@@ -189,8 +189,50 @@ class LostHistoryTest {
     assertThat(copy.machine.pendingSettlements(0, 10))
         .map(it -> it.toBuilder().clearSequence().build())
         .containsExactly(
+            booked.getLast().toBuilder().clearSequence().build(),
             first.toBuilder().clearSequence().build(),
             adjustment.toBuilder().clearSequence().build());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theBookingsOfALostSaleAreSentAgain(boolean enteredMeanwhile) {
+    var empty = new Saleroom();
+    restore(empty);
+
+    empty.entry(AuctionMachine.resend(Saleroom.SALE, ""));
+
+    List<Settlement> pending = empty.machine.pendingSettlements(0, 10);
+    assertThat(pending)
+        .map(it -> it.toBuilder().clearSequence().build())
+        .isEqualTo(booked.stream().map(it -> it.toBuilder().clearSequence().build()).toList());
+    if (enteredMeanwhile) {
+      empty.open(terms(), lot("1"));
+    }
+    empty.entry(AuctionMachine.settled(pending.stream().map(Settlement::getSequence).toList()));
+    assertThat(empty.machine.unsettledLots()).isZero();
+    assertThat(empty.machine.settledLots(Saleroom.SALE)).isEqualTo(enteredMeanwhile ? 1 : 0);
+  }
+
+  @Test
+  void aResendInStepsSendsEachKeptBookingAndEachLotOnce() {
+    restore(copy);
+    for (int lot = 100; lot < 550; lot++) {
+      var lost = booked.getFirst().toBuilder().setLot("" + lot);
+      copy.entry(
+          AuctionMachine.booked(lost.setId(Settlements.id(Saleroom.SALE, "" + lot)).build()));
+    }
+
+    String after = "";
+    do {
+      var step = copy.entry(AuctionMachine.resend(Saleroom.SALE, after));
+      after = parse(step.getFirst()).getLots().getNext();
+    } while (!after.isEmpty());
+
+    assertThat(copy.machine.pendingSettlements(0, 1000))
+        .extracting(Settlement::getLot)
+        .hasSize(452)
+        .doesNotHaveDuplicates();
   }
 
   @Test
