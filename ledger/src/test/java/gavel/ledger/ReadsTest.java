@@ -38,11 +38,13 @@ class ReadsTest {
   }
 
   @Test
-  void shortAnswersAllShareOneTurn() {
-    add(reads, 2000, 200, 0);
+  void shortAnswersAllShareOneRound() {
+    add(reads, 10_000, 200, 0);
     reads.confirmed(1);
-    turns.turn();
-    assertThat(answers).hasSize(2000);
+    for (int turn = 0; turn < 4; turn++) {
+      turns.turn();
+    }
+    assertThat(answers).hasSize(10_000).containsOnly(Status.OK);
   }
 
   @Test

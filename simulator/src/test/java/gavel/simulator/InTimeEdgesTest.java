@@ -26,6 +26,7 @@ class InTimeEdgesTest extends ClosingLot {
     open(0);
     String owner = owner().name;
     cutGateways(ledgers(), -5000, 3000);
+    cutGateways(List.of(owner), -5000, 50_000);
     at(1000, () -> drain(owner));
 
     assertThat(closed().getView().getEndsAt() - end).isGreaterThan(5000);
@@ -36,6 +37,7 @@ class InTimeEdgesTest extends ClosingLot {
     open(0);
     Machine owner = owner();
     cutGateways(ledgers(), -12_000, 0);
+    cutGateways(List.of(owner.name), -12_000, 50_000);
     at(-500, () -> owner.stop(true));
 
     assertThat(closed().getView().getEndsAt() - end).isGreaterThan(11_000);
@@ -46,6 +48,7 @@ class InTimeEdgesTest extends ClosingLot {
     open(0);
     String owner = owner().name;
     cutGateways(ledgers(), -5000, 14_000);
+    cutGateways(List.of(owner), -5000, 50_000);
     ByteString bid = command(LOT.id(), 100).toByteString();
     List<Outcome<ByteString>> first = new ArrayList<>();
     List<Result> retried = new ArrayList<>();

@@ -173,12 +173,14 @@ class InTimeTest extends ClosingLot {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {3000, 40_000})
+  @ValueSource(longs = {3000, 60_000})
   void aLaneThatIsAlwaysBehindDelaysACloseByNoMoreThanThat(long lag) {
     open(0);
     at(-500, () -> addLane(mark -> mark.setBeat(mark.getBeat() - lag)));
 
-    assertThat(closedAt(closed()) - end).isBetween(0L, lag + 500);
+    var lot = lotAt(Math.max(60_000, lag + 5000));
+    assertThat(lot.getView().getStatus()).matches(Messages::isClosed);
+    assertThat(closedAt(lot) - end).isBetween(0L, lag + 500);
   }
 
   @Test

@@ -41,7 +41,9 @@ class VouchTest {
     evening.world.run(500 + 200L * seed);
     evening.reboot(evening.b);
 
-    assertThat(evening.version()).isGreaterThan(version);
+    long lift = Epochs.start(Epochs.of(evening.version()) - Epochs.of(version));
+    assertThat(lift).isPositive();
+    assertThat(evening.version() - version - lift).as("a pause, and its end").isBetween(1L, 2L);
     evening.assertNothingIsLost();
   }
 
