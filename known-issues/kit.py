@@ -58,14 +58,19 @@ class Site:
         self.secrets = folder / "secrets"
         self.ledgers = [f"l{n}" for n in range(1, ledgers + 1)]
         self.ports = {name: base + n for n, name in enumerate(["books", "g1", *self.ledgers], 1)}
-        self.seeds = ",".join(map(self.address, self.ledgers))
+        self.ports["g2"] = base + PORTS - 1  # Started only by a script that needs it.
+        self.advertised = {name: self.address(name) for name in self.ledgers}
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.tokens: dict[str, str] = {}
         self.admin = ""
 
+    @property
+    def seeds(self) -> str:
+        return ",".join(self.advertised.values())
+
     def found(self) -> None:
         self.run("secrets", self.secrets)
-        founders = ",".join(f"{name}={self.address(name)}" for name in self.ledgers)
+        founders = ",".join(f"{name}={self.advertised[name]}" for name in self.ledgers)
         self.start(*self.ledgers, more=("--found", founders, "--shards-per-node", "1"))
         self.start("books", "g1")
         staff = ["staff", "--role", "admin", "--house", "north"]
@@ -91,12 +96,13 @@ class Site:
             data = str(self.dir / name)
             if name == "books":
                 words = ["accounts", "--data", data]
-            elif name == "g1":
+            elif name.startswith("g"):
                 words = ["gateway", "--name", name, "--ledger", self.seeds]
                 words += ["--lanes", "1", "--no-warm-up"]
             else:
                 words = ["ledger", "--name", name, "--data", data, "--witness", f"{data}.witness"]
                 words += ["--seed", self.seeds, "--monitor", f"127.0.0.1:{self.ports[name] + 3}"]
+                words += ["--advertise", self.advertised[name]]
                 words += ["--accounts", f"http://{self.address('books')}/v1/settlements"]
             words += ["--listen", self.address(name), "--secrets", str(self.secrets), *more]
             with open(f"{data}.log", "ab") as log:
@@ -231,7 +237,7 @@ def free_ports() -> Iterator[int]:
     raise CannotJudge("no free ports")
 
 
-def main(check: Callable[[Site], str | None], ledgers: int = 3) -> NoReturn:
+def main(check: Callable[[Site], str | None], ledgers: int = 3, founded: bool = True) -> NoReturn:
     """`check` says how the bug showed. Exits 1 if it did, 0 if not, and 2 if it cannot judge."""
 
     def interrupt(*_: object) -> None:
@@ -244,7 +250,8 @@ def main(check: Callable[[Site], str | None], ledgers: int = 3) -> NoReturn:
         with free_ports() as base, tempfile.TemporaryDirectory(prefix="gavel-known-") as folder:
             site = Site(Path(folder), base, ledgers)
             try:
-                site.found()
+                if founded:
+                    site.found()
                 shown = check(site)
             finally:
                 site.kill(*site.processes)

@@ -22,6 +22,7 @@
         <include>bench/**/README.md</include>
         <include>checker/README.md</include>
         <include>experiments/**/README.md</include>
+        <include>known-issues/expected-failures.txt</include>
         <include>model/README.md</include>
       </includes>
     </fileSet>
