@@ -22,7 +22,7 @@ What it does not give:
 
 - Every holder of the secret is trusted to state its own name and role.
 - A stranger who connects is sent a greeting and one proof, and could guess at the secret offline.
-  Generated secrets are too long for that; a memorable one would not be.
+  Generated secrets are too long for that, and [short ones are refused](bugs/guessable-cluster-secret.md).
 - Each end decides on TLS by whether the listener's address is loopback, so a port forwarded from
   loopback to another interface fails the handshake.
 

@@ -1,7 +1,15 @@
-# A dropped provider's ids fall to the house's first provider
+# A dropped provider's ids fell to the house's first provider
 
-**Found by** a separately run test of the fixes to tokens. **Still open; no fix has been tried, and it has no test.**
+**Found by** a separately run test of the fixes to tokens.
 
-**How it shows.** A house drops a provider with `ids=club-`. Its first provider's user `club-1001` then reads the maximum of the club's 1001.
+**How it showed.** A house dropped a provider with `ids=club-`. Its first provider's user `club-1001` then read the maximum of the club's 1001.
 
-**Cause.** `ProviderIds` guards only the prefixes in the gateway's own options. Those that the directory remembers never reach it.
+**Cause.** `ProviderIds` guarded only the prefixes in the gateway's own options. The directory [remembered the rest](provider-order.md), but
+answered a gateway's claim with a bare yes.
+
+**Fix.** The answer carries every prefix that the house has had, and the gateway refuses a subject that begins with a longer one than its
+provider's own. No provider's token is taken before that answer, so no earlier verdict is cached.
+
+**Cost.** None on a bid's path. A running gateway learns of a prefix that another gateway has just added only when it is restarted with the new list.
+
+**Tests.** `TokensTest.aDroppedProvidersIdsFallToNobody` and `IdClaimTest.aGatewayIsToldThePrefixesOfDroppedProviders`.

@@ -57,8 +57,15 @@ public final class Secrets {
     }
   }
 
+  /** Strangers see what the first one signs, and can try guesses against that at leisure. */
   public List<String> cluster() {
-    return entry("cluster");
+    List<String> secrets = entry("cluster");
+    if (secrets.getFirst().length() < SECRET_BYTES) {
+      throw new Failure(
+          "%s has a 'cluster' secret of under %d characters, which could be guessed; 'gavel secrets' writes a random one"
+              .formatted(file, SECRET_BYTES));
+    }
+    return secrets;
   }
 
   /** What vouches for the certificates that nodes issue to themselves: one for each secret. */

@@ -171,7 +171,7 @@ public final class Agent {
     } else if (ask.hasFindSale() && fromCopy(ask.getFindSale()) != null) {
       reply.accept(Answers.of(copy.route(ask.getFindSale().getSale())));
     } else if (ask.hasClaimIds() && new IdClaim(copy, ask.getClaimIds()).isRecorded()) {
-      reply.accept(Answers.OK);
+      reply.accept(new IdClaim(copy, ask.getClaimIds()).answer());
     } else if (!ask.getDirect()) {
       client.ask(ask, reply);
     } else if (director == null) {

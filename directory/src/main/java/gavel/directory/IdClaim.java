@@ -52,10 +52,12 @@ final class IdClaim {
         .build();
   }
 
-  /** For a claim that has been logged. */
+  /** For a claim that has been logged, or that says nothing new. */
   Answer answer() {
     String conflict = conflict();
-    return conflict == null ? Answers.OK : Answer.newBuilder().setIdsConflict(conflict).build();
+    return conflict == null
+        ? Answer.newBuilder().setIds(recorded).build()
+        : Answer.newBuilder().setIdsConflict(conflict).build();
   }
 
   private List<Provider> news() {

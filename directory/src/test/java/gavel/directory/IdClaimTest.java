@@ -35,17 +35,30 @@ class IdClaimTest {
     assertThat(claim("north", listed("new", ""), listed("club", "club|"))).isEmpty();
   }
 
+  @Test
+  void aGatewayIsToldThePrefixesOfDroppedProviders() {
+    var dropped = listed("shop", "shop|").build();
+    assertThat(answer("north", listed("old", "")).getIds().getProvidersList()).contains(dropped);
+    assertThat(
+            answer("north", listed("old", ""), listed("club", "club|")).getIds().getProvidersList())
+        .contains(dropped);
+  }
+
   private static Provider.Builder listed(String issuer, String prefix) {
     return Provider.newBuilder().setIssuer(issuer).setPrefix(prefix);
   }
 
   private String claim(String house, Provider.Builder... providers) {
+    return answer(house, providers).getIdsConflict();
+  }
+
+  private Answer answer(String house, Provider.Builder... providers) {
     var ids = HouseIds.newBuilder().setHouse(house);
     for (Provider.Builder provider : providers) {
       ids.addProviders(provider);
     }
     Answer answer = cluster.ask(0, Link.Role.TOOL, Ask.newBuilder().setClaimIds(ids));
     assertThat(answer.getStatus()).isEqualTo(Answer.Status.OK);
-    return answer.getIdsConflict();
+    return answer;
   }
 }

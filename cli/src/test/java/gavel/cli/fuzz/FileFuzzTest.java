@@ -91,7 +91,7 @@ class FileFuzzTest {
   void aSecretsFileNeverYieldsAnEmptySecret() throws IOException {
     Path file = temp.resolve("secrets");
     for (int round = 0; round < Damage.rounds(1_000); round++) {
-      String text = damage.text("token=one\ncluster=new, old\n");
+      String text = damage.text("token=one\ncluster=" + "new".repeat(12) + ", old\n");
       Files.writeString(file, text, ISO_8859_1);
       try {
         assertThat(Secrets.read(file).cluster()).as(text).isNotEmpty().doesNotContain("");

@@ -63,7 +63,7 @@ public final class IdsCheck {
       log.error("Refusing identity providers' tokens: {}", answer.getIdsConflict());
       conflict.complete(answer.getIdsConflict());
     } else {
-      tokens.trust(house);
+      tokens.trust(house, answer.getIds());
       if (--unanswered == 0) {
         conflict.complete("");
       }

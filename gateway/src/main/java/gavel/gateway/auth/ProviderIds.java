@@ -6,26 +6,39 @@ import gavel.protocol.directory.HouseIds;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArraySet;
 
 /**
  * Turns one provider's subjects into its house's ids. A subject is unique only within its issuer,
  * so every issuer but the house's first has a prefix, unless the house has chosen otherwise.
  */
 final class ProviderIds {
+  private final String house;
   private final String prefix;
 
-  /** The longer prefixes of the house's other providers, with which a subject could be made up. */
-  private final List<String> taken;
+  /** Longer prefixes that the house has or once had, with which a subject could be made up. */
+  private final Set<String> taken = new CopyOnWriteArraySet<>();
 
   ProviderIds(IdentityProvider provider, List<IdentityProvider> all) {
     List<IdentityProvider> ofHouse =
         all.stream().filter(other -> other.house().equals(provider.house())).toList();
+    house = provider.house();
     prefix = prefix(provider, ofHouse.getFirst());
-    taken =
-        ofHouse.stream()
-            .map(other -> prefix(other, ofHouse.getFirst()))
-            .filter(other -> other.length() > prefix.length())
-            .toList();
+    ofHouse.forEach(other -> avoid(prefix(other, ofHouse.getFirst())));
+  }
+
+  /** Keeps clear of a house's recorded prefixes too, since dropped providers' bidders remain. */
+  void avoid(HouseIds recorded) {
+    if (recorded.getHouse().equals(house)) {
+      recorded.getProvidersList().forEach(other -> avoid(other.getPrefix()));
+    }
+  }
+
+  private void avoid(String other) {
+    if (other.length() > prefix.length()) {
+      taken.add(other);
+    }
   }
 
   /** Each house's prefixes, as the directory is asked to remember them. */

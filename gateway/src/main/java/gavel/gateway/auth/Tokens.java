@@ -11,6 +11,7 @@ import com.nimbusds.jose.util.Base64URL;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import gavel.gateway.json.Problem;
+import gavel.protocol.directory.HouseIds;
 import java.text.ParseException;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -38,7 +39,8 @@ public final class Tokens {
 
   private final MACSigner signer;
   private final List<MACVerifier> verifiers = new ArrayList<>();
-  private final List<ProviderVerifier> providers;
+  private final List<ProviderVerifier> providers = new ArrayList<>();
+  private final List<ProviderIds> ids = new ArrayList<>();
   private final InstantSource clock;
 
   /** By house, why none of its providers' tokens is taken just now. */
@@ -76,13 +78,10 @@ public final class Tokens {
       Duration fetchTimeout) {
     this.clock = clock;
     IdentityProvider.requireDistinct(providers);
-    this.providers =
-        providers.stream()
-            .map(
-                each ->
-                    new ProviderVerifier(
-                        each, new ProviderIds(each, providers), clock, fetchTimeout))
-            .toList();
+    for (IdentityProvider each : providers) {
+      ids.add(new ProviderIds(each, providers));
+      this.providers.add(new ProviderVerifier(each, ids.getLast(), clock, fetchTimeout));
+    }
     try {
       signer = new MACSigner(secrets.getFirst());
       for (String secret : secrets) {
@@ -151,7 +150,8 @@ public final class Tokens {
     doubts.put(house, why);
   }
 
-  void trust(String house) {
+  void trust(String house, HouseIds recorded) {
+    ids.forEach(each -> each.avoid(recorded));
     doubts.remove(house);
   }
 

@@ -21,6 +21,7 @@ import com.nimbusds.jwt.PlainJWT;
 import com.nimbusds.jwt.SignedJWT;
 import com.sun.net.httpserver.HttpServer;
 import gavel.gateway.json.Problem;
+import gavel.protocol.directory.HouseIds;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -195,6 +196,18 @@ class TokensTest {
         .containsOnly("1001");
     assertThat(status(signed(key, claims().issuer("b").subject("shop-1001")))).isEqualTo(401);
     assertThat(status(signed(key, claims().issuer("a").subject("1".repeat(124))))).isEqualTo(401);
+  }
+
+  @Test
+  void aDroppedProvidersIdsFallToNobody() throws Exception {
+    trust("h,a,gavel,URL", "north,c,gavel,URL");
+    var recorded = HouseIds.newBuilder().setHouse("h");
+    recorded.addProvidersBuilder().setIssuer("a");
+    recorded.addProvidersBuilder().setIssuer("club").setPrefix("club-");
+    tokens.trust("h", recorded.build());
+    assertThat(name("a", "gavel", "1001")).isEqualTo("1001");
+    assertThat(status(signed(key, claims().issuer("a").subject("club-1001")))).isEqualTo(401);
+    assertThat(name("c", "gavel", "club-1001")).as("in another house").isEqualTo("club-1001");
   }
 
   private String name(String issuer, String audience, String subject) throws Exception {
