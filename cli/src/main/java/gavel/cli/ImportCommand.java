@@ -87,7 +87,7 @@ final class ImportCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (Files.isDirectory(file) || Files.size(file) > MAX_FILE_BYTES) {
-      throw new Failure(file + " must be a file of at most 32 MB");
+      throw new Failure(file + " must be a file of at most 32 MiB");
     }
     byte[] content = Files.readAllBytes(file);
     String salePath = "/v1/sales/" + encode(sale);

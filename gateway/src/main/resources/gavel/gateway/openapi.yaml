@@ -1148,7 +1148,7 @@ components:
         sale: {$ref: "#/components/schemas/Id"}
         house: {type: string}
         minor_digits: {type: integer, format: int64}
-        edition: {type: integer, format: int64, description: "Rises with each change to the terms or to a lot's entry."}
+        edition: {type: integer, format: int64, description: "Rises with each change to the terms or to a lot's entry, each new lot and each adjustment."}
         paused: {type: boolean}
         current_lot: {type: [string, "null"]}
         lots: {type: integer, format: int64}
