@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { bidUpTo, fits, press, sees } from "./browser.js";
 import { liveSale } from "./live-sale.js";
-import { advance, drawn, stopStopwatch } from "./timing.js";
+import { advance, drawn, holdUp, stopStopwatch } from "./timing.js";
 
 /** @import { World } from "./pages.test.js" */
 
@@ -22,6 +22,20 @@ export async function followThePremium(world) {
   await press(page, "Confirm");
   await sees(page, ".standing", "You are leading");
   await sees(page, ".toasts", "The buyer's premium or tax has changed");
+}
+
+/** @param {World} world */
+export async function raiseThePremiumUnderABid(world) {
+  const sale = await liveSale(world, "overtaken");
+  await sale.rostrum(1, "open");
+  const page = await sale.open("a");
+  const bid = await holdUp(page, "bids", "request");
+  await bidUpTo(page, "100");
+  await bid.reached();
+  await sale.setPremium(4000);
+  await bid.release();
+  await sees(page, ".answer", /was refused. The buyer's premium or tax rose/);
+  assert.equal((await sale.state(1)).bids, 0);
 }
 
 /** @param {World} world */

@@ -8,6 +8,7 @@ import {
   keepOutbidInSight,
   listMyBids,
   tellTheWinner,
+  raiseThePremiumUnderABid,
 } from "./changes.js";
 import { startCluster } from "./cluster.js";
 import { keepEveryFigure, offerNewLotsInTurn, withdrawDespiteBids } from "./console.js";
@@ -157,6 +158,9 @@ test("a bidder is told of a win although the clerk has moved on", () =>
 
 test("a bidder is told of being outbid although the panel's line is off the screen", () =>
   keepOutbidInSight({ cluster, browser }));
+
+test("a bid that waits is not charged more than was confirmed", () =>
+  raiseThePremiumUnderABid({ cluster, browser }));
 
 test("a bidder is told of no bids only if there are none", () => listMyBids({ cluster, browser }));
 

@@ -124,11 +124,11 @@ export class Http {
    * @param {"PUT" | "POST"} method
    * @param {string} target
    * @param {unknown} body or a function that gives it afresh for each attempt
-   * @param {{key?: string} & Retrying} options
+   * @param {{key?: string, more?: Record<string, string>} & Retrying} options `more` has further headers
    * @returns {Promise<any>}
    */
-  write(method, target, body = {}, { key = newKey(), ...retrying } = {}) {
-    const headers = { "content-type": "application/json", "idempotency-key": key };
+  write(method, target, body = {}, { key = newKey(), more, ...retrying } = {}) {
+    const headers = { "content-type": "application/json", "idempotency-key": key, ...more };
     const json = () => JSON.stringify(typeof body === "function" ? body() : body);
     return this.#send(method, target, { headers, body: json }, retrying);
   }

@@ -126,10 +126,11 @@ export class Outbox {
   /** @param {Attempt} attempt */
   async #deliver(attempt) {
     const { bid } = attempt;
-    const { sale, lot, key, amount, kind } = bid;
+    const { sale, lot, key, amount, kind, total } = bid;
     this.#sending.set(key, attempt);
     const body = () => ({ amount, kind, abandon: this.#isAbandoned(attempt) || undefined });
     const target = path`/v1/sales/${sale}/lots/${lot}/bids`;
+    const more = Number.isSafeInteger(total) ? { "max-total": `${total}` } : undefined;
     /** @type {Promise<unknown> | undefined} */
     let turn;
     const beforeRetry = () => {
@@ -138,7 +139,7 @@ export class Outbox {
     };
     /** @type {Promise<any>} */
     const answered = this.#http
-      .write("POST", target, body, { key, attempts: Infinity, copies: 2, beforeRetry })
+      .write("POST", target, body, { key, more, attempts: Infinity, copies: 2, beforeRetry })
       .catch((/** @type {Problem} */ problem) => problem);
     const answer = await answered;
     this.#sending.delete(key);

@@ -61,7 +61,8 @@
  * @typedef {Omit<Sale, "paused" | "current_lot" | "lots" | "open_lots"> &
  *   {revised: string[], read_within_ms: number}} Edition
  *
- * @typedef {{sale: string, lot: string, amount: number, kind: "exact" | "max", label?: string}} Bid
+ * @typedef {{sale: string, lot: string, amount: number, kind: "exact" | "max", label?: string,
+ *   total?: number}} Bid `total` is what the bidder was shown, with premium and tax
  * @typedef {Bid & {key: string}} KeyedBid
  * @typedef {KeyedBid & {receipt: string, standing: "leading" | "outbid", price: number,
  *   version: number, at: string}} Receipt

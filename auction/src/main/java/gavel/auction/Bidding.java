@@ -18,10 +18,12 @@ final class Bidding {
 
   private final Books books;
   private final Eligibility eligibility;
+  private final Charges charges;
 
   Bidding(Books books) {
     this.books = books;
     eligibility = new Eligibility(books);
+    charges = new Charges(books);
   }
 
   /**
@@ -29,10 +31,17 @@ final class Bidding {
    *
    * @param bidder null for a hand in the room whose paddle the clerk does not know
    * @param event the history's event, with the bid's amount, kind and key
+   * @param readAt when a gateway read it
+   * @param maxTotal the most that its amount may come to, or 0
    * @return the refusal, or null if the bid is accepted
    */
   Refusal.@Nullable Builder place(
-      Sale sale, Lot lot, @Nullable Bidder bidder, Event.Builder event) {
+      Sale sale,
+      Lot lot,
+      @Nullable Bidder bidder,
+      Event.Builder event,
+      long readAt,
+      long maxTotal) {
     long amount = event.getAmount();
     BidKind kind = event.getKind();
     boolean leading = leads(bidder, lot);
@@ -45,11 +54,18 @@ final class Bidding {
     if (refusal == null) {
       refusal = leading ? checkRaise(sale, lot, amount, kind) : checkAmount(sale, lot, amount);
     }
+    int terms = charges.ofBid(sale, lot, amount, readAt);
+    if (refusal == null && maxTotal != 0 && books.shard.hasThirdRules()) {
+      refusal = checkTotal(sale, charges.total(sale, lot, terms, amount), maxTotal);
+    }
     if (refusal == null) {
       if (!leading) {
         eligibility.cutMaximum(sale, lot);
       }
       event.setType(Event.Type.BID_ACCEPTED).setLeading(accept(sale, lot, bidder, amount, kind));
+      if (event.getLeading()) {
+        lot.state.setChargeChanges(terms);
+      }
     } else {
       event.setType(Event.Type.BID_REFUSED).setCode(refusal.getCode());
     }
@@ -97,6 +113,12 @@ final class Bidding {
     return amount < ask
         ? Code.TOO_LOW.refusal("the ask is " + sale.money(ask))
         : checkRung(sale, lot, amount);
+  }
+
+  private static Refusal.@Nullable Builder checkTotal(Sale sale, long total, long maxTotal) {
+    return total > maxTotal
+        ? Code.CHARGES_CHANGED.refusal("with premium and tax it now comes to " + sale.money(total))
+        : null;
   }
 
   private static Refusal.@Nullable Builder checkRaise(
@@ -148,7 +170,6 @@ final class Bidding {
         state.setPrice(Math.min(amount, needed));
       }
       lead(sale, lot, bidder, amount);
-      state.setChargeChanges(sale.state.getChargeChanges());
     }
     lot.meetReserve();
     // A new lead always moves the price, so this covers all that watchers can see.

@@ -65,7 +65,7 @@ final class Keys {
     return new Keys('s').text(sale);
   }
 
-  /** The SaleTerms that were replaced after this many changes to the charges. */
+  /** The FormerCharges that were replaced after this many changes to the charges. */
   static Keys formerTerms(String sale, int changes) {
     return new Keys('t').text(sale).number(changes);
   }

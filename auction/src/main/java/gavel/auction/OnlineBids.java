@@ -88,18 +88,19 @@ final class OnlineBids {
       return capped.toByteString();
     }
     registry.admitIfOpen(sale, bidder);
-    byte[] answer =
-        decide(sale, lot, bidder, command.getKey(), command.getBid(), readAt).toByteArray();
+    byte[] answer = decide(sale, lot, bidder, command, readAt).toByteArray();
     books.putAnswer(bidder, command.getKey(), key, answer);
     return UnsafeByteOperations.unsafeWrap(answer);
   }
 
-  private Result decide(Sale sale, Lot lot, Bidder bidder, String key, Bid bid, long readAt) {
+  private Result decide(Sale sale, Lot lot, Bidder bidder, Command command, long readAt) {
+    String key = command.getKey();
+    Bid bid = command.getBid();
     var event = Event.newBuilder().setKey(key).setAmount(bid.getAmount()).setKind(bid.getKind());
     Refusal.Builder refusal =
         bid.getAbandon()
             ? abandon(sale, lot, bidder, event)
-            : bidding.place(sale, lot, bidder, event);
+            : bidding.place(sale, lot, bidder, event, readAt, command.getMaxTotal());
     if (refusal != null) {
       if (!books.shard.hasFirstRules() && lot.isOver(sale, event.getAt())) {
         refusal.setReceivedAt(readAt);

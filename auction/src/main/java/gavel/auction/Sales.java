@@ -20,9 +20,11 @@ final class Sales {
   private static final Pattern CURRENCY = Pattern.compile("[A-Z]{3}");
 
   private final Books books;
+  private final Charges charges;
 
   Sales(Books books) {
     this.books = books;
+    charges = new Charges(books);
   }
 
   Result create(Command command) {
@@ -52,29 +54,12 @@ final class Sales {
       return problems.refusal();
     }
     if (!terms.equals(sale.terms())) {
-      keepChargesOfBids(sale, terms);
+      charges.replace(sale, terms);
       sale.setTerms(terms);
       books.records.put(Keys.sale(sale.id), sale.record());
       books.history.add(sale, History.byStaff(Event.Type.SALE_CHANGED, command));
     }
     return result(sale);
-  }
-
-  /** No buyer pays more than the terms at their bid allowed, so those must be at hand. */
-  private void keepChargesOfBids(Sale sale, SaleTerms next) {
-    SaleTerms charges = charges(sale.terms());
-    if (books.shard.hasThirdRules() && sale.state.getHasBids() && !charges.equals(charges(next))) {
-      books.records.put(Keys.formerTerms(sale.id, sale.state.getChargeChanges()), charges);
-      sale.state.setChargeChanges(sale.state.getChargeChanges() + 1);
-    }
-  }
-
-  private static SaleTerms charges(SaleTerms terms) {
-    return SaleTerms.newBuilder()
-        .addAllPremium(terms.getPremiumList())
-        .setTaxBps(terms.getTaxBps())
-        .addAllTaxCodes(terms.getTaxCodesList())
-        .build();
   }
 
   Result pause(Sale sale, Command command) {

@@ -7,7 +7,6 @@ import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.Result;
-import gavel.protocol.auction.SaleTerms;
 import gavel.protocol.auction.Settlement;
 import gavel.protocol.auction.SettlementView;
 import gavel.protocol.auction.store.ChargeTerms;
@@ -22,6 +21,7 @@ final class Settlements {
   private static final int ID_BYTES = 16;
 
   private final Books books;
+  private final Charges charges;
   private final Timers timers;
   private final Registry registry;
   private final Outbox outbox;
@@ -29,6 +29,7 @@ final class Settlements {
 
   Settlements(Books books, Timers timers, Registry registry, Outbox outbox) {
     this.books = books;
+    charges = new Charges(books);
     this.timers = timers;
     this.registry = registry;
     this.outbox = outbox;
@@ -55,7 +56,7 @@ final class Settlements {
             .setCurrency(sale.terms().getCurrency());
     if (outcome == LotStatus.SOLD) {
       Bidder buyer = books.bidder(sale, lot.state.getLeader());
-      charge(settlement, buyer, Money.charge(closingTerms(sale, lot), lot.state.getPrice()));
+      charge(settlement, buyer, Money.charge(charges.ofClose(sale, lot), lot.state.getPrice()));
     }
     recordClose(sale, lot, outbox.add(sale, settlement), event);
   }
@@ -70,7 +71,7 @@ final class Settlements {
       books.bidder(sale, state.getLeader()).commit(sale, -state.getMaximum());
     }
     if (settlement.getOutcome() == LotStatus.SOLD) {
-      state.setLeader(settlement.getBuyer()).setCharges(closingTerms(sale, lot));
+      state.setLeader(settlement.getBuyer()).setCharges(charges.ofClose(sale, lot));
       bill(sale, lot, settlement.getBuyer(), 1, amounts(settlement));
     }
     state.setStatus(settlement.getOutcome()).setSettlement(settlement).clearFairWarningEndsAt();
@@ -235,21 +236,6 @@ final class Settlements {
         .setTax(settlement.getTax())
         .setTotal(settlement.getTotal())
         .build();
-  }
-
-  /** The sale's terms, or those at the leading bid if they charge less. */
-  private ChargeTerms closingTerms(Sale sale, Lot lot) {
-    ChargeTerms now = chargeTerms(sale, lot);
-    int changes = lot.state.getChargeChanges();
-    if (changes == sale.state.getChargeChanges() || !lot.hasBids()) {
-      return now;
-    }
-    SaleTerms former = books.records.get(Keys.formerTerms(sale.id, changes), SaleTerms.parser());
-    ChargeTerms atBid = Money.chargeTerms(former, lot.state.getTaxCode());
-    long price = lot.state.getPrice();
-    return Money.charge(atBid, price).getTotal() < Money.charge(now, price).getTotal()
-        ? atBid
-        : now;
   }
 
   private static ChargeTerms chargeTerms(Sale sale, Lot lot) {

@@ -5,10 +5,14 @@ import static gavel.auction.Saleroom.at;
 import static gavel.auction.Saleroom.lot;
 import static gavel.auction.Saleroom.pounds;
 import static gavel.auction.Saleroom.terms;
+import static gavel.protocol.auction.BidKind.MAX;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.protocol.auction.Adjust;
+import gavel.protocol.auction.Command;
+import gavel.protocol.auction.Result;
 import gavel.protocol.auction.SaleTerms;
+import gavel.protocol.disk.Batch;
 import org.junit.jupiter.api.Test;
 
 class ChargesAtTheBidTest {
@@ -50,5 +54,35 @@ class ChargesAtTheBidTest {
     accepted(room.max("A", "1", 300));
     room.runUntil(at("20:00:00"));
     assertThat(total("1")).isEqualTo(pounds(130));
+  }
+
+  @Test
+  void aBidThatWaitedInsideGavelIsChargedAsWhenItWasRead() {
+    long readAt = room.now + 100;
+    room.now += 200;
+    setPremium(30);
+    room.now += 200;
+    setPremium(40);
+    accepted(bidReadAt(readAt, room.bid("A", "1", pounds(100), MAX).setMaxTotal(pounds(110))));
+    accepted(bidReadAt(readAt + 200, room.bid("A", "2", pounds(100), MAX)));
+    room.runUntil(at("20:00:00"));
+    assertThat(total("1")).isEqualTo(pounds(110));
+    assertThat(total("2")).isEqualTo(pounds(130));
+  }
+
+  @Test
+  void aRaiseAboveItsTotalLeavesTheEarlierMaximumAndItsCharges() {
+    accepted(room.max("A", "1", 200));
+    setPremium(30);
+    var raise = room.bid("A", "1", pounds(300), MAX).setMaxTotal(pounds(330));
+    assertThat(Saleroom.code(room.send(raise))).isEqualTo("charges_changed");
+    room.runUntil(at("20:00:00"));
+    assertThat(total("1")).isEqualTo(pounds(110));
+  }
+
+  private Result bidReadAt(long readAt, Command.Builder bid) {
+    var entry = Batch.newBuilder().setStamp(room.now).addCommands(bid.build().toByteString());
+    entry.addWaitedMs((int) (room.now - readAt));
+    return Saleroom.parse(room.machine.apply(1, entry.build()).getFirst());
   }
 }

@@ -19,6 +19,12 @@ class FormatsTest {
   }
 
   @Test
+  void aBidsTotalDoesNotMakeItWaitForAnUpgrade() {
+    assertThat(needed(Command.newBuilder().setBid(Bid.getDefaultInstance()).setMaxTotal(5)))
+        .isOne();
+  }
+
+  @Test
   void aNewerFieldCountsAtAnyDepth() {
     var file = PutLots.newBuilder().setFile(CatalogueFile.getDefaultInstance());
     var seller = PutBidders.newBuilder().addBidders(BidderSpec.newBuilder().setConsignor(""));

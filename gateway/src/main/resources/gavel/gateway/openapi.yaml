@@ -22,6 +22,10 @@ paths:
       security: [bearer: [bidder]]
       parameters:
         - $ref: "#/components/parameters/bid_key"
+        - name: Max-Total
+          in: header
+          description: What the bidder was told that the amount comes to, with premium and tax. If it is now more, the bid is refused as charges_changed.
+          schema: {type: integer, format: int64, minimum: 1}
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/Bid"}}}
       responses:

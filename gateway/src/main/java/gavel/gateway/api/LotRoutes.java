@@ -19,9 +19,11 @@ import gavel.protocol.wire.Topic;
 import io.netty.handler.codec.http.FullHttpResponse;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 
 /** Cataloguing lots, reading them and bidding on them. */
 final class LotRoutes {
+  private static final Pattern TOTAL = Pattern.compile("[1-9][0-9]{0,17}");
 
   private LotRoutes() {}
 
@@ -32,8 +34,14 @@ final class LotRoutes {
       throw Problem.invalid("a bid needs an Idempotency-Key header");
     }
     Fields fields = request.fields().only("amount", "kind", "abandon");
+    Command bid = Bids.command(request.caller(), request.sale(), request.lot(), key, fields);
+    // Not in the body, where a gateway of version 0.3.0 would refuse it.
+    String maxTotal = request.header("max-total");
+    if (maxTotal != null && !TOTAL.matcher(maxTotal).matches()) {
+      throw Problem.invalid("Max-Total must be a whole number of minor units, above 0");
+    }
     call.bid(
-        Bids.command(request.caller(), request.sale(), request.lot(), key, fields),
+        maxTotal == null ? bid : bid.toBuilder().setMaxTotal(Long.parseLong(maxTotal)).build(),
         result -> Responses.of(Answer.of(result.getReceipt())));
   }
 

@@ -19,13 +19,14 @@ public final class Bids {
 
   private Bids() {}
 
-  /** Checks the caller's right to bid, and reads {@code amount} and {@code kind}. */
+  /** Checks the caller's right to bid, and reads the bid. */
   public static Command command(Caller caller, String sale, String lot, String key, Fields fields) {
     caller.require(Role.BIDDER, sale);
     return Command.newBuilder()
         .setActor(caller.actor())
         .setSale(sale)
         .setKey(Fields.checkText("the key", key, MAX_KEY_CHARS))
+        .setMaxTotal(fields.optionalMoney("max_total"))
         .setBid(
             Bid.newBuilder()
                 .setLot(lot)

@@ -99,4 +99,29 @@ class BiddingApiTest extends ApiFixture {
     get("/readyz", NOBODY).is(503);
     get("/healthz", NOBODY).is(200);
   }
+
+  @Test
+  void aBidIsRefusedIfItWouldCostMoreThanItsBidderWasTold() {
+    put(
+            SALE,
+            admin,
+            "{'title':'T','currency':'GBP','registration':'open','premium':[{'from':0,'bps':4000}]}")
+        .is(200);
+    String refusal = bidWithin("k", "12880").is(409, "code=charges_changed").text();
+    assertThat(bid("a", "k", "{'amount':10000}").text()).isEqualTo(refusal);
+    bidWithin("l", "140.00").is(400);
+    bidWithin("l", "14000").is(201);
+  }
+
+  private Reply bidWithin(String key, String total) {
+    return send(
+        "POST",
+        LOT + "/bids",
+        bidder("a"),
+        "{\"amount\":10000}",
+        "Idempotency-Key",
+        key,
+        "Max-Total",
+        total);
+  }
 }
