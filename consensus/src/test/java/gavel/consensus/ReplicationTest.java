@@ -49,6 +49,26 @@ class ReplicationTest {
   }
 
   @Test
+  void aFollowerTakesNothingFromALeaderOfAnEarlierTerm() {
+    group.cut("A", "BC");
+    group.run(4 * ELECTION_TICKS, "BC");
+    String follower = group.leaders().contains("B") ? "C" : "B";
+    long term = group.raft(follower).term();
+    assertThat(term).isGreaterThan(group.raft("A").term());
+
+    group.heal();
+    group.cut("A", follower.equals("B") ? "C" : "B");
+    group.delayed = packet -> packet.to().equals("A");
+    long index = group.propose("A", "stale");
+
+    assertThat(group.network).isNotEmpty().allMatch(p -> p.message().hasHeartbeatReply());
+    group.delayed = _ -> false;
+    group.settle();
+    assertThat(group.raft("A").commitIndex()).isLessThan(index);
+    assertThat(group.raft("A").term()).isEqualTo(term);
+  }
+
+  @Test
   void appendsArePipelinedUpToTheLimit() {
     group.delayed = packet -> packet.to().equals("C");
     for (int i = 0; i < 10; i++) {

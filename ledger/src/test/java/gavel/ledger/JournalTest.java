@@ -11,6 +11,7 @@ import gavel.ledger.disk.Spaces;
 import gavel.protocol.disk.Checkpoint;
 import gavel.protocol.disk.ShardSave;
 import gavel.protocol.disk.WalBatch;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -73,6 +74,26 @@ class JournalTest {
     unapplied = List.of(entries(1, 60, 100));
     log(3);
     assertThat(disk.batches).filteredOn(WalBatch::hasCheckpoint).hasSize(2);
+  }
+
+  @Test
+  void aSaveIsReportedOnlyOnceItsSyncHasEnded() {
+    List<Runnable> syncs = new ArrayList<>();
+    disk.onSync = syncs::add;
+    log(1);
+    assertThat(synced).isZero();
+
+    syncs.removeFirst().run();
+    assertThat(synced).isOne();
+  }
+
+  @Test
+  void theLogIsTrimmedOnlyOnceTheStateIsDurable() {
+    log(1);
+    assertThat(disk.trims).isZero();
+
+    finishFlush();
+    assertThat(disk.trims).isOne();
   }
 
   private void log(int mebibytes) {

@@ -25,7 +25,11 @@ final class ScriptedDisk implements Wal, Database, Witness {
 
   final List<WalBatch> batches = new ArrayList<>();
   final List<Runnable> flushes = new ArrayList<>();
+  final List<Runnable> background = new ArrayList<>();
+  final List<Long> spaces = new ArrayList<>();
+  Consumer<Runnable> onSync = Runnable::run;
   long applied;
+  int trims;
 
   /** A save of entries that each take nearly a mebibyte. */
   static ShardSave entries(long term, long first, long last) {
@@ -48,7 +52,7 @@ final class ScriptedDisk implements Wal, Database, Witness {
   @Override
   public void append(WalBatch batch, Runnable synced) {
     batches.add(batch);
-    synced.run();
+    onSync.accept(synced);
   }
 
   @Override
@@ -57,7 +61,9 @@ final class ScriptedDisk implements Wal, Database, Witness {
   }
 
   @Override
-  public void keepNewest(int segments) {}
+  public void keepNewest(int segments) {
+    trims++;
+  }
 
   @Override
   public byte[] get(long space, byte[] key) {
@@ -66,7 +72,7 @@ final class ScriptedDisk implements Wal, Database, Witness {
 
   @Override
   public List<Long> spaces() {
-    return List.of();
+    return List.copyOf(spaces);
   }
 
   @Override
@@ -90,12 +96,13 @@ final class ScriptedDisk implements Wal, Database, Witness {
 
   @Override
   public void inBackground(Runnable work, Runnable done) {
-    throw new UnsupportedOperationException();
+    background.add(work);
+    background.add(done);
   }
 
   @Override
   public void clear(long space) {
-    throw new UnsupportedOperationException();
+    spaces.remove(Long.valueOf(space));
   }
 
   @Override

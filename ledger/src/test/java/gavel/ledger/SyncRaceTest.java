@@ -72,6 +72,30 @@ class SyncRaceTest {
   }
 
   @Test
+  void aSyncIsSlowFromFourTimesTheOthersAndNoSooner() {
+    for (int tick = 0; tick < 399; tick++) {
+      tick(true, 100);
+    }
+    assertThat(race.isBehind()).isFalse();
+    assertThat(race.isOutrunBy(100)).isFalse();
+
+    tick(true, 100);
+    assertThat(race.isBehind()).isTrue();
+    assertThat(race.isOutrunBy(100)).isTrue();
+  }
+
+  @Test
+  void aSyncIsSlowFromAFifthOfASecond() {
+    sync(200 / Replicas.TICK_MILLIS - 1, 0);
+    assertThat(race.isBehind()).isFalse();
+
+    for (int tick = 0; tick < 200 / Replicas.TICK_MILLIS; tick++) {
+      tick(true, 0);
+    }
+    assertThat(race.isBehind()).isTrue();
+  }
+
+  @Test
   void theLastSlowSyncIsNoLossWhenTheOthersRecoverFirst() {
     sync(38, 38);
     sync(38, 0);

@@ -20,16 +20,25 @@ final class Audit {
   private final Evidence evidence;
   private final Receiver receiver;
   private final List<Bidders.Bid> bids;
+  private final Restrictions restrictions;
+  private final Map<String, Long> madeAt = new HashMap<>();
   private final Map<String, Long> spent = new HashMap<>();
   private int audited;
 
   Audit(
-      World world, Clients clients, Evidence evidence, Receiver receiver, List<Bidders.Bid> bids) {
+      World world,
+      Clients clients,
+      Evidence evidence,
+      Receiver receiver,
+      List<Bidders.Bid> bids,
+      Restrictions restrictions) {
     this.world = world;
     this.clients = clients;
     this.evidence = evidence;
     this.receiver = receiver;
     this.bids = bids;
+    this.restrictions = restrictions;
+    bids.forEach(bid -> madeAt.put(bid.command.getKey(), bid.madeAt));
   }
 
   /** How many lots have been found closed, settled and in order. */
@@ -67,6 +76,7 @@ final class Audit {
             return;
           }
           checkBids(lot, events);
+          restrictions.check(lot, events, madeAt);
           checkClose(lot, view, events);
           checkSettlement(lot, view, settlement, events);
           audited++;

@@ -33,6 +33,11 @@ final class Bidders {
     /** Attempts that were not, or not yet, answered with "not recorded". */
     int possiblyRecorded;
 
+    /** Those of them that could place the bid, as one that abandons it cannot. */
+    int possiblyPlaced;
+
+    boolean abandoned;
+
     /** The gateways that its attempts went to, until it was answered. */
     final Set<Gateway> gateways = new HashSet<>();
 
@@ -123,36 +128,60 @@ final class Bidders {
                 () -> "a key was taken for a second amount: " + result));
   }
 
+  /** Gives up the newest bid that has no answer, whether it has failed or is still on its way. */
+  void abandonOne() {
+    for (Bid bid : bids.reversed()) {
+      if (bid.answer == null && !bid.abandoned) {
+        abandon(bid);
+        return;
+      }
+    }
+  }
+
+  void abandon(Bid bid) {
+    bid.abandoned = true;
+    Command.Builder copy = bid.command.toBuilder();
+    copy.getBidBuilder().setAbandon(true);
+    send(bid, copy.build());
+  }
+
   /** Repeats every bid that was answered or is in doubt, until it is answered. */
   void repeatAll() {
     for (Bid bid : bids) {
       if (bid.possiblyRecorded > 0) {
+        bid.possiblyPlaced++;
         clients.insist(bid.command, result -> answered(bid, result));
       }
     }
   }
 
   private void attempt(Bid bid) {
+    bid.possiblyPlaced++;
+    send(bid, bid.command);
+  }
+
+  private void send(Bid bid, Command copy) {
     bid.possiblyRecorded++;
     Gateway gateway =
         clients.attempt(
-            bid.command,
+            copy,
             outcome -> {
               switch (outcome) {
                 case Outcome.Done<ByteString>(ByteString bytes) ->
                     answered(bid, Messages.parse(Result.parser(), bytes));
-                case Outcome.Failed<ByteString>(Failure why) -> failed(bid, why);
+                case Outcome.Failed<ByteString>(Failure why) -> failed(bid, copy, why);
               }
             });
     bid.gateways.add(gateway);
   }
 
-  private void failed(Bid bid, Failure why) {
+  private void failed(Bid bid, Command copy, Failure why) {
     world.note(() -> bid.command.getKey() + " failed: " + why);
     Check.RECEIPT_KEPT.require(why != Failure.NO_SUCH_SALE, () -> bid.lot.sale() + " is gone");
     Check.NO_ERROR.require(errorsExpected, () -> bid.command.getKey() + " got " + why);
     if (why != Failure.OUTCOME_UNKNOWN) {
       bid.possiblyRecorded--;
+      bid.possiblyPlaced -= copy.getBid().getAbandon() ? 0 : 1;
     }
     if (bid.insistent && bid.answer == null) {
       world.after(world.spread(1, RETRY_AFTER_MILLIS), () -> attempt(bid));
@@ -165,6 +194,9 @@ final class Bidders {
     Check.RECEIPT_KEPT.require(
         result.hasReceipt() || result.getRefusal().getStatus() == 409,
         () -> "a bid on " + bid.lot + " got " + result);
+    Check.HONEST_REFUSAL.require(
+        result.getRefusal().getCode().equals("abandoned") ? bid.abandoned : bid.possiblyPlaced > 0,
+        () -> "no copy that was sent can have got " + result);
     Result first = bid.answer;
     Check.SAME_ANSWER.require(
         first == null || first.equals(result), () -> "one key got " + first + " then " + result);

@@ -17,7 +17,6 @@ import java.util.function.Consumer;
 /** One run of a gateway: the production router, and a screen for each lot that it watches. */
 final class Gateway {
   private static final long PROMISED_MILLIS = 3000;
-  private static final long SETTLING_MILLIS = 1500;
 
   final SimProcess process;
 
@@ -26,13 +25,7 @@ final class Gateway {
   private final Evidence evidence;
   private final Router router;
   private final Map<Lot, Screen> screens = new LinkedHashMap<>();
-  private long troubledAt;
-  private boolean hasLinked;
-
-  /**
-   * When it last took a request before it had reached any ledger node, and so was known to none.
-   */
-  private long unknownAt;
+  private long stalledAt;
 
   Gateway(SimNetwork network, Evidence evidence, String name, List<String> seeds) {
     this.world = network.world;
@@ -41,14 +34,11 @@ final class Gateway {
     process = new SimProcess(world, network, name, Link.Role.GATEWAY, () -> clockError);
     router = new Router(process, process, seeds);
     this.network = network;
-    troubledAt = world.time();
-    process.onRunning = _ -> troubledAt = world.time();
+    process.onRunning = _ -> stalledAt = world.time();
   }
 
   /** Makes one request. A client whose gateway has died or frozen cannot know what became of it. */
   <T> void request(BiConsumer<Router, Consumer<Outcome<T>>> request, Consumer<Outcome<T>> done) {
-    hasLinked |= router.isConnected();
-    unknownAt = hasLinked ? unknownAt : world.time();
     var exchange =
         new Object() {
           final int pausesBefore = process.isRunning() ? process.pauses() : -1;
@@ -91,14 +81,9 @@ final class Gateway {
         : outcome;
   }
 
-  /**
-   * Whether it has run, and reached the ledgers as well as any other gateway, since that time and
-   * for long enough before it to have its links.
-   */
+  /** Whether it has run, and could reach some ledger node if any gateway could, since that time. */
   boolean hasWorkedSince(long time) {
-    return process.isRunning()
-        && unknownAt < time
-        && Math.max(troubledAt, network.singledOutAt(process.name)) < time - SETTLING_MILLIS;
+    return process.isRunning() && Math.max(stalledAt, network.strandedAt(process.name)) < time;
   }
 
   void watch(Lot lot) {

@@ -28,7 +28,11 @@ final class SimDatabase implements Database {
     private final List<List<Changes>> undo = new ArrayList<>();
 
     void interrupt(World world) {
-      int kept = world.chance(0.5) ? 0 : world.between(0, undo.size());
+      keep(world.chance(0.5) ? 0 : world.between(0, undo.size()));
+    }
+
+    /** Loses all but so many of the writes that were not durable. */
+    void keep(int kept) {
       while (undo.size() > kept) {
         undo.removeLast().reversed().forEach(this::apply);
       }
@@ -209,7 +213,7 @@ final class SimDatabase implements Database {
             }
             file.put(pair.getKey(), pair.getValue());
           }
-          if (last || world.chance(CHUNK_FILLS_A_FILE)) {
+          if (last || (disk.chunksFillFiles && world.chance(CHUNK_FILLS_A_FILE))) {
             contents.apply(new Changes(space, file.entrySet()));
             unfinishedFiles.remove(space);
           }

@@ -10,6 +10,9 @@ final class SimDisk implements Witness {
   /** The data folder as a power cut at some moment would have left it. */
   record Image(SimWal.Contents log, SimDatabase.Contents state) {}
 
+  /** Whether a snapshot's chunk may finish a file before the last does. */
+  boolean chunksFillFiles = true;
+
   private final World world;
   private final long slowestNanos;
   private final Queue<Runnable> stalledWork = new ArrayDeque<>();
@@ -76,6 +79,11 @@ final class SimDisk implements Witness {
     if (!machineLives) {
       mark = NONE;
     }
+  }
+
+  /** Settles what the next {@link #interrupt} would leave to chance in the database. */
+  void keepUndurableState(boolean all) {
+    state.keep(all ? Integer.MAX_VALUE : 0);
   }
 
   Image backUp() {

@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 
 /** Connects processes, and holds the conditions that every link obeys. */
 final class SimNetwork {
@@ -30,7 +29,7 @@ final class SimNetwork {
   private final Map<String, SimProcess> processes = new LinkedHashMap<>();
   private final List<Cut> cuts = new ArrayList<>();
   private final Map<List<String>, Long> slowed = new HashMap<>();
-  private final Map<String, Long> singledOutUntil = new HashMap<>();
+  private final Map<String, Long> strandedUntil = new HashMap<>();
 
   SimNetwork(World world, Weather weather) {
     this.world = world;
@@ -38,36 +37,44 @@ final class SimNetwork {
   }
 
   void add(SimProcess process) {
+    beforeChange();
     processes.put(process.name, process);
   }
 
   void cut(Cut cut) {
+    beforeChange();
     cuts.add(cut);
   }
 
   void mend(Cut cut) {
-    processes.keySet().stream()
-        .filter(name -> singlesOut(cut, name))
-        .forEach(name -> singledOutUntil.put(name, world.time()));
+    beforeChange();
     cuts.remove(cut);
     processes.values().forEach(process -> process.links.forEach(SimLink::retransmit));
   }
 
-  /** When a gateway was last cut off from a node that some other gateway could reach. */
-  long singledOutAt(String gateway) {
-    return cuts.stream().anyMatch(cut -> singlesOut(cut, gateway))
-        ? world.time()
-        : singledOutUntil.getOrDefault(gateway, 0L);
+  /** Call before anything changes who can reach whom. */
+  void beforeChange() {
+    List<SimProcess> gateways =
+        processes.values().stream().filter(p -> p.role == Link.Role.GATEWAY).toList();
+    if (gateways.stream().anyMatch(this::reachesALedger)) {
+      gateways.stream()
+          .filter(gateway -> !reachesALedger(gateway))
+          .forEach(gateway -> strandedUntil.put(gateway.name, world.time()));
+    }
   }
 
-  private boolean singlesOut(Cut cut, String gateway) {
-    List<String> gateways =
-        processes.values().stream()
-            .filter(p -> p.role == Link.Role.GATEWAY)
-            .map(p -> p.name)
-            .toList();
-    return Stream.of(cut.from(), cut.to())
-        .anyMatch(side -> side.contains(gateway) && !side.containsAll(gateways));
+  /** When a gateway last reached no ledger node while some other gateway did. */
+  long strandedAt(String gateway) {
+    beforeChange();
+    return strandedUntil.getOrDefault(gateway, 0L);
+  }
+
+  private boolean reachesALedger(SimProcess gateway) {
+    return gateway.isRunning()
+        && processes.values().stream()
+            .filter(p -> p.role == Link.Role.LEDGER && p.isRunning())
+            .filter(ledger -> gateway.dialled.contains(ledger.name))
+            .anyMatch(l -> passes(gateway.name, l.name) && passes(l.name, gateway.name));
   }
 
   boolean passes(String from, String to) {

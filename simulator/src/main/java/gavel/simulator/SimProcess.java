@@ -5,8 +5,10 @@ import gavel.ports.Loop;
 import gavel.ports.Network;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +18,10 @@ final class SimProcess implements Loop, Network {
   final String name;
   final Link.Role role;
   final List<SimLink> links = new ArrayList<>();
+
+  /** The addresses that it has tried, and so knows of. */
+  final Set<String> dialled = new HashSet<>();
+
   Link.@Nullable Listener acceptor;
 
   /** Hears each change of {@link #isRunning}. */
@@ -64,6 +70,7 @@ final class SimProcess implements Loop, Network {
 
   @Override
   public Link dial(String address, Link.Listener listener) {
+    dialled.add(address);
     return network.dial(this, address, listener);
   }
 
@@ -109,6 +116,7 @@ final class SimProcess implements Loop, Network {
   }
 
   private void become(boolean nowAlive, boolean nowPaused) {
+    network.beforeChange();
     boolean wasRunning = isRunning();
     alive = nowAlive;
     paused = nowPaused;

@@ -37,6 +37,7 @@ final class Simulation {
   private final Clients clients;
   private final Staff staff;
   private final Bidders bidders;
+  private final Restrictions restrictions;
   private final Faults faults;
   private boolean storming;
 
@@ -48,6 +49,7 @@ final class Simulation {
     clients = new Clients(world, cluster.gateways);
     staff = new Staff(world, clients, evidence);
     bidders = new Bidders(world, clients, evidence, !scenario.oneBadMachine());
+    restrictions = new Restrictions(world, clients);
     faults = new Faults(world, scenario, cluster, bidders);
     Recovery.watch(cluster, faults.operator, staff);
   }
@@ -122,7 +124,7 @@ final class Simulation {
     Lot lot = world.pick(staff.lots());
     Lot anyLot = world.chance(0.7) ? lot : staff.firstLots().getLast();
     Gateway gateway = world.pick(cluster.gateways);
-    int roll = world.between(0, 199);
+    int roll = world.between(0, 207);
     if (roll < 20) {
       bidders.snipe(lot, () -> storming);
     } else if (roll < 110) {
@@ -141,8 +143,15 @@ final class Simulation {
       gateway.unwatch(lot);
     } else if (roll < 199) {
       staff.pauseASale(world.spread(10, 2000));
-    } else {
+    } else if (roll < 200) {
       staff.openSale(false, 4000);
+    } else if (roll < 203) {
+      bidders.abandon(bidders.bid(lot));
+    } else if (roll < 206) {
+      bidders.abandonOne();
+    } else {
+      String bidder = "b" + world.between(1, Bidders.COUNT);
+      restrictions.impose(lot.sale(), bidder, world.pick(List.of(0L, Staff.LIMIT / 4)));
     }
   }
 
@@ -153,7 +162,8 @@ final class Simulation {
     bidders.repeatAll();
     await(clients::isIdle, () -> "a repeated bid was not answered");
 
-    Audit audit = new Audit(world, clients, evidence, cluster.receiver, bidders.bids());
+    Audit audit =
+        new Audit(world, clients, evidence, cluster.receiver, bidders.bids(), restrictions);
     staff.lots().forEach(audit::begin);
     await(() -> audit.audited() == staff.lots().size(), () -> "a lot was not closed and settled");
     Check.ONE_SETTLEMENT.require(

@@ -56,7 +56,7 @@ final class World {
   }
 
   void afterNanos(long delay, Runnable task) {
-    queue.add(new Event(now + delay, scheduled++, task));
+    queue.add(new Event(later(delay), scheduled++, task));
   }
 
   void after(long millis, Runnable task) {
@@ -64,7 +64,7 @@ final class World {
   }
 
   void run(long millis) {
-    long until = now + millis * MILLI;
+    long until = later(millis * MILLI);
     while (!queue.isEmpty() && queue.element().at() <= until) {
       Event event = queue.remove();
       now = event.at();
@@ -73,6 +73,13 @@ final class World {
       Check.PROGRESS.require(scheduled < maxEvents, () -> "something is spinning");
     }
     now = until;
+  }
+
+  private long later(long nanos) {
+    if (nanos < 0) {
+      throw new IllegalArgumentException("the world cannot go back by " + -nanos + " ns");
+    }
+    return now + nanos;
   }
 
   /** Runs until the goal holds or the time is up, and returns whether it holds. */

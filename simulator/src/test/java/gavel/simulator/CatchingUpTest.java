@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.protocol.directory.ReplicaStatus;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -51,6 +52,17 @@ class CatchingUpTest {
     late.follower.start();
 
     assertThat(late.sale.world.poll(() -> late.applied(late.follower) > 0, 3000)).isTrue();
+  }
+
+  @Test
+  void theSnapshotLeavesItWithTheSameBytes() {
+    var late = new Late(0);
+    late.follower.disk.unthrottle();
+    late.follower.disk.chunksFillFiles = false;
+    late.sale.bidding = false;
+
+    assertThat(late.sale.world.poll(late.sale.cluster::isWhole, 60_000)).isTrue();
+    late.sale.cluster.requireEqualReplicas();
   }
 
   private static final class Late {

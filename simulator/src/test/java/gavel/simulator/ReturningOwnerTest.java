@@ -2,39 +2,34 @@ package gavel.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.protocol.auction.Command;
 import gavel.protocol.auction.LotView;
 import gavel.protocol.directory.ReplicaStatus;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** An owner returns with the longest log, so it wins the election, but with little applied. */
 class ReturningOwnerTest {
-  @Test
-  void itHandsOverToTheSurvivorWhichStillGivesBackTheLostTime() {
-    int farBehind = 0;
-    int played = 0;
-    // About two seeds in five are far behind, and any change to the traffic picks different ones.
-    for (int seed = 0; played < 10 || (farBehind <= 2 && seed < 30); seed++) {
-      var sale = new CalmSale(seed, 3, true, 30_000);
-      Lot lot =
-          sale.staff.lots().stream()
-              .max(Comparator.comparingLong(l -> endOf(sale, l)))
-              .orElseThrow();
-      long end = endOf(sale, lot);
-      // The burst begins 2 s before the end, and the world cannot be run backwards.
-      if (end - 2000 >= sale.world.time()) {
-        played++;
-        farBehind += returnsFarBehind(seed, sale, lot, end) ? 1 : 0;
-      }
-    }
-    assertThat(farBehind).isGreaterThan(2);
+  static Stream<Arguments> crashes() {
+    return IntStream.range(0, 10).mapToObj(seed -> Arguments.of(seed, seed % 2 == 0));
   }
 
-  /** A crash loses a random part of the applied state. Returns whether the burst was lost. */
-  private static boolean returnsFarBehind(int seed, CalmSale sale, Lot lot, long end) {
-    sale.world.run(end - 2000 - sale.world.time());
+  /** It is far behind if the crash loses all that it had applied of a burst of bids. */
+  @ParameterizedTest
+  @MethodSource("crashes")
+  void itHandsOverToTheSurvivorWhichStillGivesBackTheLostTime(int seed, boolean farBehind) {
+    var sale = new CalmSale(seed, 3, true);
+    Lot lot = new Lot(sale.staff.lots().getFirst().sale(), "due");
+    long end = sale.world.time() + 5000;
+    var put = Command.newBuilder();
+    put.getPutLotBuilder().setLot(lot.id()).setTitle("Vase").setOpening(100).setEndsAt(end);
+    sale.clients.staff(lot.sale(), put, _ -> {});
+    sale.world.run(3000);
     Machine owner = sale.owner();
     ReplicaStatus before =
         Cluster.replicasOn(owner).stream()
@@ -47,28 +42,28 @@ class ReturningOwnerTest {
     }
     sale.world.run(end - 400 - sale.world.time());
 
-    Machine survivor = crashWithTheLongestLog(sale, owner);
+    Machine survivor = crashWithTheLongestLog(sale, owner, farBehind);
     owner.start();
-    boolean farBehind =
-        Cluster.replicasOn(owner).stream()
-            .filter(replica -> replica.getShard() == before.getShard())
-            .anyMatch(replica -> replica.getApplied() <= before.getApplied());
 
-    assertThat(endOf(sale, lot)).as("seed %d", seed).isGreaterThan(end + 1000);
+    assertThat(Cluster.replicasOn(owner))
+        .filteredOn(replica -> replica.getShard() == before.getShard())
+        .singleElement()
+        .matches(replica -> (replica.getApplied() <= before.getApplied()) == farBehind);
+    assertThat(endOf(sale, lot)).isGreaterThan(end + 1000);
     if (farBehind) {
-      assertThat(sale.owner()).as("seed %d", seed).isSameAs(survivor);
+      assertThat(sale.owner()).isSameAs(survivor);
     }
-    return farBehind;
   }
 
   /** The outage is short, since a long one is recorded whoever takes over. Returns the survivor. */
-  private static Machine crashWithTheLongestLog(CalmSale sale, Machine owner) {
+  private static Machine crashWithTheLongestLog(CalmSale sale, Machine owner, boolean farBehind) {
     List<Machine> others = new ArrayList<>(sale.cluster.machines);
     others.remove(owner);
     var cut = new SimNetwork.Cut(List.of(owner.name), List.of(others.getFirst().name));
     sale.cluster.network.cut(cut);
     others.getLast().stop(true);
     sale.world.run(100);
+    owner.disk.keepUndurableState(!farBehind);
     owner.stop(true);
     sale.bidding = false;
     sale.world.run(700);

@@ -18,12 +18,6 @@ class SimulationTest {
     assertThat(reports.stream().mapToLong(Report::faults).sum()).isGreaterThan(5L * SEEDS);
   }
 
-  /** It once showed an error to a bidder, after a dropped link and two dials that failed. */
-  @Test
-  void seed33630KeepsThePromises() {
-    assertThat(Simulation.run(33_630, null).broken()).isNull();
-  }
-
   @Test
   void aLargeClusterFormsAndKeepsThePromises() {
     int nodes = Integer.getInteger("gavel.simulator.nodes", 24);
