@@ -37,7 +37,7 @@ final class Publisher {
   private static final long WATCH_BYTES = 160L << 20;
 
   /** Updates that stay encoded, for the gateways whose turn is still to come. */
-  private static final int ENCODED_UPDATES = 4096;
+  static final int ENCODED_UPDATES = 4096;
 
   private static final int OWED_A_TURN = 8192;
 
@@ -91,7 +91,7 @@ final class Publisher {
   private final Pace pace = new Pace();
   private final Map<Link, Gateway> gateways = new LinkedHashMap<>();
   private final Deque<Gateway> turns = new ArrayDeque<>();
-  private final Deque<Watch> encoded = new ArrayDeque<>();
+  private final SequencedSet<Watch> encoded = new LinkedHashSet<>();
   private final SequencedSet<Watch> changing = new LinkedHashSet<>();
   private long watchBytes;
 
@@ -213,10 +213,11 @@ final class Publisher {
     watchBytes += bytes;
   }
 
+  /** Makes room for this watch's new update, never at the cost of that update itself. */
   void encoded(Watch watch) {
-    encoded.add(watch);
+    encoded.addLast(watch);
     if (encoded.size() > ENCODED_UPDATES) {
-      encoded.remove().forgetUpdate();
+      encoded.removeFirst().forgetUpdate();
     }
   }
 
