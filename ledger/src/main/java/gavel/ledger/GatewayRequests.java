@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.auction.AuctionMachine;
 import gavel.directory.Shards;
+import gavel.protocol.auction.Actor;
 import gavel.protocol.auction.Query;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Reply;
@@ -65,8 +66,7 @@ final class GatewayRequests {
   private static Reads.Reader readerOf(ByteString bytes) {
     try {
       Query query = Query.parseFrom(bytes);
-      return new Reads.Reader(
-          query.getSale(), query.getActor().getSubject(), AuctionMachine.isList(query));
+      return Reads.Reader.of(query.getSale(), query.getActor(), AuctionMachine.isList(query));
     } catch (InvalidProtocolBufferException _) {
       return Reads.Reader.NODE;
     }
@@ -76,7 +76,7 @@ final class GatewayRequests {
   private static void watch(
       Watches watches, Owner owner, Topic topic, Publisher.Gateway gateway, Answer answer) {
     owner.read(
-        new Reads.Reader(topic.getSale(), "", false),
+        Reads.Reader.of(topic.getSale(), Actor.getDefaultInstance(), false),
         topic.getSerializedSize(),
         () -> watches.view(topic),
         (status, view) -> {

@@ -5,13 +5,14 @@ import gavel.ports.Loop;
 import gavel.protocol.wire.Reply.Status;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
 
 /**
- * Answers the confirmed reads of all a node's shards, a few milliseconds' worth at a time. Readers
- * take turns, so a crowd in one sale delays only itself.
+ * Answers the confirmed reads of all a node's shards, a few milliseconds' worth at a time. Crowds
+ * take turns, and so do the readers in each, so a crowd in one sale delays only itself.
  */
 final class ReadTurns {
   /** For lists, and again for other reads. One read may overrun it. */
@@ -26,12 +27,44 @@ final class ReadTurns {
 
   private record Due(Reads.Read read, long since) {}
 
+  /** Reads that are confirmed, by crowd and then by reader. Whoever is served goes to the back. */
+  private static final class Line {
+    final SequencedMap<Reads.Crowd, SequencedMap<String, Deque<Due>>> crowds =
+        new LinkedHashMap<>();
+
+    boolean isEmpty() {
+      return crowds.isEmpty();
+    }
+
+    void add(Due due) {
+      Reads.Reader reader = due.read().reader();
+      crowds
+          .computeIfAbsent(reader.crowd(), _ -> new LinkedHashMap<>())
+          .computeIfAbsent(reader.name(), _ -> new ArrayDeque<>())
+          .add(due);
+    }
+
+    Due next() {
+      var crowd = crowds.pollFirstEntry();
+      var reader = crowd.getValue().pollFirstEntry();
+      Due due = reader.getValue().remove();
+      if (!reader.getValue().isEmpty()) {
+        crowd.getValue().put(reader.getKey(), reader.getValue());
+      }
+      if (!crowd.getValue().isEmpty()) {
+        crowds.put(crowd.getKey(), crowd.getValue());
+      }
+      return due;
+    }
+  }
+
   private final Loop loop;
-  private final SequencedMap<Reads.Reader, Deque<Due>> single = new LinkedHashMap<>();
+  private final Line single = new Line();
 
   /** Apart, so that a crowd of them delays no watcher's first state and no settlement. */
-  private final SequencedMap<Reads.Reader, Deque<Due>> lists = new LinkedHashMap<>();
+  private final Line lists = new Line();
 
+  private final Map<Reads.Crowd, Long> bytesByCrowd = new HashMap<>();
   private long bytes;
   private boolean running;
 
@@ -39,22 +72,32 @@ final class ReadTurns {
     this.loop = loop;
   }
 
-  /** Takes room for a read until it is answered. Those with no name get only half of the room. */
+  /**
+   * Takes room for a read until it is answered. A crowd may hold only as much as it leaves free, so
+   * there is always some for one that holds none.
+   */
   boolean admit(Reads.Read read) {
-    boolean fits = bytes + read.bytes() <= (read.reader().isStranger() ? MAX_BYTES / 2 : MAX_BYTES);
-    bytes += fits ? read.bytes() : 0;
+    long held = bytesByCrowd.getOrDefault(read.reader().crowd(), 0L) + read.bytes();
+    boolean fits = held <= MAX_BYTES - bytes - read.bytes();
+    if (fits) {
+      charge(read, read.bytes());
+    }
     return fits;
   }
 
+  private void charge(Reads.Read read, long more) {
+    bytes += more;
+    bytesByCrowd.merge(
+        read.reader().crowd(), more, (held, _) -> held == -more ? null : held + more);
+  }
+
   void refuse(Reads.Read read, Status status) {
-    bytes -= read.bytes();
+    charge(read, -read.bytes());
     read.answer().fail(status);
   }
 
   void confirmed(Reads.Read read) {
-    (read.reader().isList() ? lists : single)
-        .computeIfAbsent(read.reader(), _ -> new ArrayDeque<>())
-        .add(new Due(read, loop.millis()));
+    (read.reader().crowd().isList() ? lists : single).add(new Due(read, loop.millis()));
     if (!running) {
       running = true;
       loop.execute(this::turn);
@@ -70,16 +113,11 @@ final class ReadTurns {
     }
   }
 
-  private void serve(SequencedMap<Reads.Reader, Deque<Due>> readers) {
+  private void serve(Line line) {
     long until = loop.nanos() + NANOS_A_TURN;
     long sent = 0;
-    while (!readers.isEmpty() && loop.nanos() < until && sent < BYTES_A_TURN) {
-      Map.Entry<Reads.Reader, Deque<Due>> next = readers.pollFirstEntry();
-      Due due = next.getValue().remove();
-      if (!next.getValue().isEmpty()) {
-        readers.put(next.getKey(), next.getValue());
-      }
-      sent += answer(due);
+    while (!line.isEmpty() && loop.nanos() < until && sent < BYTES_A_TURN) {
+      sent += answer(line.next());
     }
   }
 
@@ -93,7 +131,7 @@ final class ReadTurns {
       refuse(read, Status.OVERLOADED);
       return 0;
     }
-    bytes -= read.bytes();
+    charge(read, -read.bytes());
     ByteString result = read.look().get();
     read.answer().give(Status.OK, result);
     return result.size();

@@ -2,6 +2,7 @@ package gavel.ledger;
 
 import com.google.protobuf.ByteString;
 import gavel.consensus.Raft;
+import gavel.protocol.auction.Actor;
 import gavel.protocol.wire.Reply.Status;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -15,12 +16,15 @@ final class Reads {
   /** The heap that a waiting read takes, beside its request. */
   private static final int OVERHEAD_BYTES = 400;
 
-  /** Whose reads share a place in the turns. All who have no token count as one. */
-  record Reader(String sale, String name, boolean isList) {
-    static final Reader NODE = new Reader("", "", false);
+  /** Those of one role in one sale, who share one place in the turns and one share of the room. */
+  record Crowd(String sale, Actor.Role role, boolean isList) {}
 
-    boolean isStranger() {
-      return name.isEmpty() && !sale.isEmpty();
+  /** Whose reads share a place in their crowd's turns. All who have no token count as one. */
+  record Reader(Crowd crowd, String name) {
+    static final Reader NODE = of("", Actor.getDefaultInstance(), false);
+
+    static Reader of(String sale, Actor actor, boolean isList) {
+      return new Reader(new Crowd(sale, actor.getRole(), isList), actor.getSubject());
     }
   }
 

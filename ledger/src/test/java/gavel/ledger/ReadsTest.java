@@ -4,18 +4,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import gavel.ledger.Reads.Reader;
+import gavel.protocol.auction.Actor;
 import gavel.protocol.wire.Reply.Status;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ReadsTest {
-  private static final Reader CROWD = new Reader("big", "", true);
+  private static final Reader CROWD = stranger("big", true);
 
   private final StillLoop loop = new StillLoop();
   private final ReadTurns turns = new ReadTurns(loop);
   private final Reads reads = new Reads(turns);
   private final List<Status> answers = new ArrayList<>();
+
+  private static Reader stranger(String sale, boolean isList) {
+    return Reader.of(sale, Actor.getDefaultInstance(), isList);
+  }
+
+  private static Reader named(String name, Actor.Role role) {
+    return Reader.of("big", Actor.newBuilder().setSubject(name).setRole(role).build(), true);
+  }
 
   private void add(Reads shard, int count, int bytes, int millis) {
     ByteString result = ByteString.copyFrom(new byte[bytes]);
@@ -73,7 +82,7 @@ class ReadsTest {
   @Test
   void aSingleReadDoesNotWaitForLists() {
     add(reads, 100, 300 << 10, 0);
-    List<Status> single = addOne(new Reader("big", "", false));
+    List<Status> single = addOne(stranger("big", false));
     reads.confirmed(0);
     turns.turn();
     assertThat(single).isEmpty();
@@ -91,8 +100,8 @@ class ReadsTest {
   @Test
   void aCrowdDelaysNeitherAnotherSaleNorStaff() {
     add(reads, 1000, 0, 1);
-    List<Status> otherSale = addOne(new Reader("small", "", true));
-    List<Status> staff = addOne(new Reader("big", "clerk", true));
+    List<Status> otherSale = addOne(stranger("small", true));
+    List<Status> staff = addOne(named("clerk", Actor.Role.CLERK));
     reads.confirmed(1);
     turns.turn();
     assertThat(otherSale).containsExactly(Status.OK);
@@ -118,10 +127,46 @@ class ReadsTest {
     assertThat(answers).hasSize(megabytes / 2 + 1).containsOnly(Status.OVERLOADED);
     List<Status> staff = new ArrayList<>();
     reads.add(
-        new Reader("big", "clerk", true),
+        named("clerk", Actor.Role.CLERK),
         1 << 20,
         () -> ByteString.EMPTY,
         (status, _) -> staff.add(status));
     assertThat(staff).isEmpty();
+  }
+
+  @Test
+  void aSignedInCrowdDelaysNeitherAnotherSaleNorStaff() {
+    for (int i = 0; i < 3000; i++) {
+      reads.add(
+          named("bidder " + i, Actor.Role.BIDDER),
+          0,
+          () -> {
+            loop.millis++;
+            return ByteString.EMPTY;
+          },
+          (_, _) -> {});
+    }
+    List<Status> otherSale = addOne(stranger("small", true));
+    List<Status> staff = addOne(named("clerk", Actor.Role.CLERK));
+    reads.confirmed(1);
+    turns.turn();
+    assertThat(otherSale).containsExactly(Status.OK);
+    assertThat(staff).containsExactly(Status.OK);
+  }
+
+  @Test
+  void strangersWhoTakeAllThatTheyCanLeaveRoomForOtherWatches() {
+    for (int sale = 0; sale < 5; sale++) {
+      List<Status> refused;
+      do {
+        refused = addOne(stranger("flooded " + sale, true));
+      } while (refused.isEmpty());
+    }
+    List<Status> otherSale = addOne(stranger("small", false));
+    List<Status> sameSale = addOne(stranger("flooded 0", false));
+    reads.confirmed(1);
+    turns.turn();
+    assertThat(otherSale).containsExactly(Status.OK);
+    assertThat(sameSale).containsExactly(Status.OK);
   }
 }
