@@ -95,6 +95,11 @@ final class Beginning {
       warn(
           "this disk may be older than the cluster's other ledger nodes, so it waits for them; if"
               + " there have never been any, run gavel vouch");
+    } else if (!bearings.getAsked()) {
+      warn(
+          "this disk may be old, and its shards may have moved to nodes that are silent; start"
+              + " them, take any that are retired out of --seed, or run gavel vouch: "
+              + String.join(", ", inquiry.awaited()));
     }
   }
 

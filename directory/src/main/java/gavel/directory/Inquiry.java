@@ -5,6 +5,7 @@ import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.FindSale;
 import gavel.protocol.directory.Inspect;
+import gavel.protocol.directory.NodeRecord;
 import gavel.protocol.directory.NodeStatus;
 import gavel.protocol.directory.Policy;
 import gavel.protocol.directory.Pull;
@@ -17,13 +18,15 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
- * Finds out whether the cluster has moved on from what this node's disk says. It asks each seed
- * once, and takes any newer copy of the directory. Nothing is asked until there is a need.
+ * Finds out whether the cluster has moved on from what this node's disk says. It asks the seeds
+ * and the nodes that the disk names, and takes any newer copy of the directory. Nothing is asked
+ * until there is a need.
  */
 final class Inquiry {
-  /** A seed may have been retired, so a group that has other members to ask does not wait long. */
+  /** For nodes whose silence can hide nothing. The rest are waited for without limit. */
   private static final long PATIENCE_MILLIS = 2000;
 
   private static final Ask INSPECT =
@@ -67,10 +70,12 @@ final class Inquiry {
   /** Asks the seeds that have yet to answer. */
   void ask() {
     deadline = Math.min(deadline, loop.millis() + PATIENCE_MILLIS);
-    for (Node seed : List.copyOf(silent)) {
-      if (asking.add(seed)) {
-        calls.ask(seed, INSPECT, answer -> inspected(seed, answer));
-      }
+    List.copyOf(silent).forEach(this::ask);
+  }
+
+  private void ask(Node node) {
+    if (asking.add(node)) {
+      calls.ask(node, INSPECT, answer -> inspected(node, answer));
     }
   }
 
@@ -85,12 +90,16 @@ final class Inquiry {
   /** Call again and again while a replica is unproven and has no leader. */
   Bearings bearings(ReplicaStatus replica) {
     ask();
-    if (replica.getVotersCount() == 1) {
-      confirm();
+    confirm();
+    List<Node> unheard = current ? List.of() : unheardNodes().toList();
+    // Other shards first give the directory time to confirm, so that not every node asks every one.
+    if (replica.getShard() == Shards.DIRECTORY || isOutOfPatience()) {
+      unheard.forEach(this::ask);
     }
+    boolean allHeard = silent.isEmpty() && unheard.isEmpty();
     Bearings.Builder bearings =
         Bearings.newBuilder()
-            .setAsked(silent.isEmpty() || isOutOfPatience())
+            .setAsked(current || allHeard || (isOutOfPatience() && awaited().isEmpty()))
             .setMayBeAlone(mayBeAlone(replica.getShard()));
     ShardRecord record = copy.shard(replica.getShard());
     if (record != null) {
@@ -105,30 +114,62 @@ final class Inquiry {
   }
 
   /**
+   * The addresses whose silence could hide a shard's present members. A seed that the copy does not
+   * know may be one of many that joined since. Known nodes could only if they make up a quorum.
+   */
+  List<String> awaited() {
+    if (current || replicas() == 1) {
+      return List.of();
+    }
+    List<Node> holders =
+        unheardNodes().filter(node -> !copy.shardsOn(node.getName()).isEmpty()).toList();
+    return Stream.concat(
+            silent.stream().filter(this::isUnknown),
+            holders.size() > replicas() / 2 ? holders.stream() : Stream.empty())
+        .map(Node::getAddress)
+        .toList();
+  }
+
+  private Stream<Node> unheardNodes() {
+    return copy.nodes().stream()
+        .map(AddressBook::node)
+        .filter(node -> !node.getName().equals(settings.name()))
+        .filter(node -> !answered.contains(node.getName()));
+  }
+
+  private boolean isUnknown(Node seed) {
+    return copy.nodes().stream().map(NodeRecord::getAddress).noneMatch(seed.getAddress()::equals);
+  }
+
+  private int replicas() {
+    Policy policy = copy.policy();
+    return policy == null ? settings.replicas() : policy.getReplicas();
+  }
+
+  /**
    * A cluster of one looks just like the old disk of its first node. They are told apart by the
    * directory's owner, or by enough other nodes to make up a shard. With one replica, an old disk
    * is beyond any promise.
    */
   private boolean mayBeAlone(int shard) {
-    Policy policy = copy.policy();
-    int others = (policy == null ? settings.replicas() : policy.getReplicas()) - 1;
+    int others = replicas() - 1;
     return others == 0
         || current
         || (silent.isEmpty() && answered.size() >= others && !heldElsewhere.contains(shard));
   }
 
-  private void inspected(Node seed, Answer answer) {
+  private void inspected(Node node, Answer answer) {
     NodeStatus status = answer.getInspection().getStatus();
     Consumer<Boolean> done =
         level -> {
-          asking.remove(seed);
+          asking.remove(node);
           if (level) {
-            silent.remove(seed);
+            silent.remove(node);
             note(status);
           }
         };
     if (answer.hasInspection() && status.getRevision() > copy.revision()) {
-      pull(seed, done);
+      pull(node, done);
     } else {
       done.accept(answer.hasInspection());
     }

@@ -132,6 +132,60 @@ class SecondHistoryTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
+  void oldDisksWaitForSilentNodesThatCouldHoldTheirShardsByNow(int seed) {
+    var house = new House(seed, 6).founded();
+    List<SimDisk.Image> copies = house.first().stream().map(each -> each.disk.backUp()).toList();
+    house.drainTheFirst().bid();
+
+    house.assertOldDisksWaitWhileTheRestAreDown(copies);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void oldDisksWaitForASilentSeedThatTheyHaveNeverHeardOf(int seed) {
+    var house = new House(seed, 6);
+    List<SimNetwork.Cut> cuts =
+        house.rest().stream().flatMap(m -> Disaster.isolate(house.cluster, m).stream()).toList();
+    house.founded();
+    List<SimDisk.Image> copies = house.first().stream().map(each -> each.disk.backUp()).toList();
+    cuts.forEach(house.cluster.network::mend);
+    house.founded().drainTheFirst().bid();
+    List<String> seeds = List.of(house.a.name, house.rest().getFirst().name);
+    house.first().forEach(machine -> machine.seeds = seeds);
+
+    house.assertOldDisksWaitWhileTheRestAreDown(copies);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void retiredSeedsDoNotHoldUpTheRecoveryFromAPowerCut(int seed) {
+    var house = new House(seed, 6).founded().drainTheFirst().bid();
+
+    house.cluster.machines.forEach(machine -> machine.stop(false));
+    house.rest().forEach(Machine::start);
+
+    house.await(() -> house.cluster.unrest() == null);
+    house.assertNothingIsLost();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void oneDeadNodeHoldsUpNoShardButItsOwnAfterAPowerCut(int seed) {
+    var house = new House(seed, 6).founded().bid();
+
+    house.cluster.machines.forEach(machine -> machine.stop(false));
+    house.cluster.machines.subList(0, 5).forEach(Machine::start);
+
+    String dead = house.rest().getLast().name;
+    house.world.run(A_WHILE_MILLIS);
+    assertThat(Cluster.replicasOn(house.a))
+        .filteredOn(replica -> !replica.getVotersList().contains(dead))
+        .isNotEmpty()
+        .allMatch(ReplicaStatus::getProven);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
   void aDiskWhoseCommitsAVouchGaveUpIsSetAside(int seed) {
     var house = new House(seed, 3).founded();
     house.c.stop(true);
@@ -197,6 +251,35 @@ class SecondHistoryTest {
       await(() -> Cluster.replicasOn(a).stream().allMatch(r -> r.getVotersCount() == 3));
       await(cluster::isWhole);
       return this;
+    }
+
+    List<Machine> first() {
+      return cluster.machines.subList(0, 3);
+    }
+
+    List<Machine> rest() {
+      return cluster.machines.subList(3, cluster.machines.size());
+    }
+
+    House drainTheFirst() {
+      for (Machine machine : first()) {
+        operator.drain(machine.name, true);
+        await(() -> Cluster.replicasOn(machine).isEmpty());
+      }
+      return this;
+    }
+
+    void assertOldDisksWaitWhileTheRestAreDown(List<SimDisk.Image> copies) {
+      rest().forEach(machine -> machine.stop(true));
+      for (Machine machine : first()) {
+        machine.stop(false);
+        machine.disk.restore(copies.get(first().indexOf(machine)));
+      }
+      first().forEach(Machine::start);
+
+      first().forEach(this::assertNothingIsProvenOn);
+      assertNothingIsLost();
+      assertThat(first()).allMatch(machine -> Cluster.replicasOn(machine).isEmpty());
     }
 
     House bid() {
