@@ -7,8 +7,8 @@ import java.nio.file.Path;
 
 /**
  * A node's witness, filed both under its data folder and under its name and address. It speaks only
- * if the two agree, so a node that ran for a while in another folder, or at another address, cannot
- * come back to a witness that was left behind with an old disk.
+ * if the two agree, so a node that ran for a while in another folder cannot come back to a witness
+ * that was left behind with an old disk.
  */
 final class NodeWitness implements Witness {
   private final Witness byFolder;
@@ -16,12 +16,27 @@ final class NodeWitness implements Witness {
 
   NodeWitness(Path witnessDir, Path dataDir, String name, String address) throws IOException {
     byFolder = new MappedWitness(MappedWitness.pathFor(witnessDir, dataDir));
-    byNode = new MappedWitness(MappedWitness.pathFor(witnessDir, name + "@" + address));
+    String node = name + "@" + address;
+    byNode = new MappedWitness(MappedWitness.pathFor(witnessDir, node));
+    Path lastNode =
+        MappedWitness.pathFor(witnessDir, "node of " + dataDir.toAbsolutePath().normalize());
+    if (Files.exists(lastNode)) {
+      takeOver(new MappedWitness(MappedWitness.pathFor(witnessDir, Files.readString(lastNode))));
+    }
+    Files.writeString(lastNode, node);
     Path left = leftByRestore(dataDir);
     if (Files.exists(left)) {
       long mark = new MappedWitness(left).read();
       Files.delete(left);
       write(mark);
+    }
+  }
+
+  /** Follows the folder to an unused address, if it would have spoken at the last one. */
+  private void takeOver(Witness last) {
+    if (byNode.read() == NONE && last.read() == byFolder.read()) {
+      byNode.write(last.read());
+      last.write(NONE);
     }
   }
 

@@ -26,10 +26,32 @@ class NodeWitnessTest {
   }
 
   @Test
-  void itDoesNotSpeakAtAnAddressThatTheNodeLeftAndCameBackTo() throws IOException {
+  void itNamesTheNewestSyncAtAnAddressThatTheNodeLeftAndCameBackTo() throws IOException {
     open("/a", "host:1").write(7);
     open("/a", "host:2").write(9);
-    assertThat(open("/a", "host:1").read()).isEqualTo(Witness.NONE);
+    assertThat(open("/a", "host:1").read()).isEqualTo(9);
+  }
+
+  @Test
+  void itFollowsItsFolderToANewAddress() throws IOException {
+    open("/a", "host:1").write(7);
+    assertThat(open("/a", "host:2").read()).isEqualTo(7);
+  }
+
+  @Test
+  void aNewAddressDoesNotReviveAFolderThatTheNodeLeft() throws IOException {
+    open("/a", "host:1").write(7);
+    open("/b", "host:1").write(9);
+    assertThat(open("/a", "host:2").read()).isEqualTo(Witness.NONE);
+    assertThat(open("/a", "host:3").read()).isEqualTo(Witness.NONE);
+  }
+
+  @Test
+  void itDoesNotFollowToAnAddressWhereTheNodeHasRunInAnotherFolder() throws IOException {
+    open("/a", "host:1").write(7);
+    open("/b", "host:2").write(9);
+    assertThat(open("/a", "host:2").read()).isEqualTo(Witness.NONE);
+    assertThat(open("/a", "host:3").read()).isEqualTo(Witness.NONE);
   }
 
   @Test
