@@ -3,16 +3,28 @@ package gavel.ledger;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.auction.AuctionMachine;
+import gavel.protocol.auction.Receipt;
 import gavel.protocol.auction.Result;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 
 /**
  * Gives time back when an accepted bid takes so long to commit that its lot could end before rivals
- * have seen it. Only an accepted bid counts, so each extension raises someone's offer.
+ * have seen it. Each price of a lot counts once, so a leader who only raises their maximum cannot
+ * keep it open.
  */
 final class SlowNews {
   /** Sound disks and followers take a small part of this. */
   private static final long SLOW_COMMIT_MILLIS = 500;
+
+  /** A price is remembered for this long after the end that it was bid against. */
+  private static final long MEMORY_MILLIS = 60_000;
+
+  private record Lot(String sale, String id) {}
+
+  /** The last slow receipt of each lot that was ending, oldest first. */
+  private final SequencedMap<Lot, Receipt> lastSlow = new LinkedHashMap<>();
 
   private final Hearing hearing;
   private final ShardClock clock;
@@ -34,23 +46,35 @@ final class SlowNews {
       hearing.strained();
     }
     for (int i = 0; i < results.size(); i++) {
-      if ((slow || now - commands.get(i).readAt() >= Hearing.WAIT_MILLIS)
-          && isNewsOfAnEndingLot(results.get(i), now - commands.get(i).readAt())) {
-        hearing.oweShortGap();
-        return;
+      long age = now - commands.get(i).readAt();
+      if (slow || age >= Hearing.WAIT_MILLIS) {
+        Receipt receipt = receiptIn(results.get(i));
+        if (isFreshOnAnEndingLot(receipt, age) && hasANewPrice(receipt)) {
+          hearing.oweShortGap();
+        }
       }
     }
   }
 
   /** A receipt from before its command was read is only a retry's. */
-  private boolean isNewsOfAnEndingLot(ByteString bytes, long age) {
+  private boolean isFreshOnAnEndingLot(Receipt receipt, long age) {
+    long now = clock.now();
+    return receipt.getEndsAt() > hearing.through()
+        && receipt.getEndsAt() < now + AuctionMachine.OUTAGE_MILLIS
+        && receipt.getAt() >= now - age - Hearing.SLACK_MILLIS;
+  }
+
+  private boolean hasANewPrice(Receipt receipt) {
+    Receipt last = lastSlow.putLast(new Lot(receipt.getSale(), receipt.getLot()), receipt);
+    while (lastSlow.firstEntry().getValue().getEndsAt() < receipt.getEndsAt() - MEMORY_MILLIS) {
+      lastSlow.pollFirstEntry();
+    }
+    return last == null || last.getPrice() != receipt.getPrice();
+  }
+
+  private static Receipt receiptIn(ByteString result) {
     try {
-      Result result = Result.parseFrom(bytes);
-      long now = clock.now();
-      long end = result.getReceipt().getEndsAt();
-      return end > hearing.through()
-          && end < now + AuctionMachine.OUTAGE_MILLIS
-          && result.getReceipt().getAt() >= now - age - Hearing.SLACK_MILLIS;
+      return Result.parseFrom(result).getReceipt();
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException("a result cannot be decoded", e);
     }
