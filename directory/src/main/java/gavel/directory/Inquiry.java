@@ -21,9 +21,9 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * Finds out whether the cluster has moved on from what this node's disk says. It asks the seeds
- * and the nodes that the disk names, and takes any newer copy of the directory. Nothing is asked
- * until there is a need.
+ * Finds out whether the cluster has moved on from what this node's disk says. It asks the seeds and
+ * the nodes that the disk names, and takes any newer copy of the directory. Nothing is asked until
+ * there is a need.
  */
 final class Inquiry {
   /** For nodes whose silence can hide nothing. The rest are waited for without limit. */

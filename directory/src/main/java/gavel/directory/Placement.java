@@ -45,8 +45,9 @@ final class Placement {
   /**
    * @param owner empty if it has none
    * @param busy whether bidders would feel a change of owner
+   * @param laggards voters that are up, but have long failed to catch up
    */
-  record Shard(ShardRecord record, String owner, boolean busy) {}
+  record Shard(ShardRecord record, String owner, boolean busy, List<String> laggards) {}
 
   /** A node, with the changes planned so far counted in. */
   private static final class Slot {
@@ -147,7 +148,7 @@ final class Placement {
     return missing > Math.max(1, holders.size() / 5);
   }
 
-  /** Takes a replica off a lost or draining node, or adds one to a shard that has too few. */
+  /** Replaces a lost, draining or lagging member, or adds one to a shard that has too few. */
   private void repair(Shard shard, boolean outage) {
     ShardRecord record = shard.record;
     String leaver = null;
@@ -160,6 +161,9 @@ final class Placement {
           : gone) {
         leaver = name;
       }
+    }
+    if (leaver == null && !outage && record.getState() == State.FORMED && !Shards.moving(record)) {
+      leaver = shard.laggards.stream().findFirst().orElse(null);
     }
     if (record.getState() == State.UNFORMED) {
       if (leaver != null && record.getShard() != Shards.DIRECTORY && changes.size() < MAX_CHANGES) {

@@ -3,6 +3,7 @@ package gavel.directory;
 import gavel.protocol.directory.Change;
 import gavel.protocol.directory.NodeRecord;
 import gavel.protocol.directory.Policy;
+import gavel.protocol.directory.ReplicaStatus;
 import gavel.protocol.directory.ShardRecord;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,6 +31,7 @@ final class Planner {
   private final Roster roster;
   private final LongSupplier clock;
   private final Stalls stalls;
+  private final Laggards laggards;
   private final Map<Integer, Transfer> transfers = new TreeMap<>();
   private final Map<Integer, Double> newSales = new TreeMap<>();
   private @Nullable Homes homes;
@@ -40,6 +42,7 @@ final class Planner {
     this.roster = roster;
     this.clock = clock;
     stalls = new Stalls(clock);
+    laggards = new Laggards(clock);
     lastDecay = clock.getAsLong();
   }
 
@@ -52,10 +55,17 @@ final class Planner {
     for (ShardRecord shard : records.shards()) {
       Roster.Owned owned = roster.owned(shard.getShard());
       stalls.observe(shard, owned != null);
+      List<String> behind =
+          laggards.observe(
+              shard,
+              owned == null ? ReplicaStatus.getDefaultInstance() : owned.status,
+              name -> roster.health(name) == Placement.Health.UP);
+      behind.forEach(stalls::avoid);
       shards.add(
           owned == null
-              ? new Placement.Shard(shard, "", false)
-              : new Placement.Shard(shard, owned.owner, describe(shard, owned, List.of()).busy()));
+              ? new Placement.Shard(shard, "", false, behind)
+              : new Placement.Shard(
+                  shard, owned.owner, describe(shard, owned, List.of()).busy(), behind));
       // A founder of the directory may never have reported.
       for (String name : shard.getWantedList()) {
         members.computeIfAbsent(name, _ -> member(NodeRecord.newBuilder().setName(name).build()));

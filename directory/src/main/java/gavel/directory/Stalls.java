@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Stalls {
   private static final Logger LOG = LoggerFactory.getLogger(Stalls.class);
-  private static final long PATIENCE_MILLIS = 120_000;
+  static final long PATIENCE_MILLIS = 120_000;
   private static final int MAX_DOUBLINGS = 8;
   private static final long AVOID_MILLIS = 300_000;
 
@@ -55,6 +55,10 @@ final class Stalls {
     return clock.getAsLong() < avoidedUntil.getOrDefault(node, Long.MIN_VALUE);
   }
 
+  void avoid(String node) {
+    avoidedUntil.put(node, clock.getAsLong() + AVOID_MILLIS);
+  }
+
   private void judge(int shard, Attempt attempt) {
     long now = clock.getAsLong();
     int stalls = stallsOfShard.getOrDefault(shard, 0);
@@ -67,7 +71,7 @@ final class Stalls {
         .addKeyValue("node", attempt.newcomer)
         .log("a new replica is not catching up");
     stallsOfShard.put(shard, Math.min(stalls + 1, MAX_DOUBLINGS));
-    avoidedUntil.put(attempt.newcomer, now + AVOID_MILLIS);
+    avoid(attempt.newcomer);
     attempts.put(shard, new Attempt(attempt.newcomer, now));
   }
 }

@@ -138,6 +138,32 @@ class SlowDiskTest {
         .allMatch(millis -> millis >= -Evidence.SKEW_MILLIS && millis <= 50);
   }
 
+  @ParameterizedTest
+  @MethodSource("clusters")
+  void aDiskJustUnderTheLimitCostsNoBidderAnErrorOrASecond(int seed, int replicas) {
+    var sale = new CalmSale(seed, replicas, false);
+    Machine slow = sale.owner();
+    for (int sync = 0; sync < 50; sync++) {
+      slow.disk.stall();
+      sale.world.run(190);
+      slow.disk.unstall();
+      assertThat(sale.bidders.bids())
+          .noneMatch(bid -> bid.answer == null && bid.madeAt < sale.world.time() - 1000);
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("clusters")
+  void oneLongSyncOnEveryDiskCostsAnElectionButNoError(int seed, int replicas) {
+    var sale = new CalmSale(seed, replicas, false);
+    sale.cluster.machines.forEach(machine -> machine.disk.stall());
+    sale.world.run(1200);
+    sale.cluster.machines.forEach(machine -> machine.disk.unstall());
+    sale.bidding = false;
+    sale.world.run(1000);
+    assertThat(sale.bidders.bids()).allMatch(bid -> bid.answer != null);
+  }
+
   private static boolean owns(Machine machine) {
     return Cluster.replicasOn(machine).stream().anyMatch(ReplicaStatus::getOwner);
   }
