@@ -19,3 +19,6 @@ if the second starts with 0; or is under 100,000 where some rows are short; or i
 **Wrong turn, and what remains.** The first check for halves refused an opening of 5 before the title `500 €`. `100,200` stays two
 cells, since it is the commonest opening and reserve; so does `1,200` among full rows that are plain. A file cut inside its last cell
 cannot be told from a whole one.
+
+Refusing `100,200` too where some rows are short was tried later, and undone: it refused the tests' own ordinary file with short rows,
+at an opening of 100 and a reserve of 150. The two readings are the same bytes, and only one is valid CSV.

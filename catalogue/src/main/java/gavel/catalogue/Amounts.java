@@ -6,8 +6,10 @@ import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,7 @@ final class Amounts {
   private static final Pattern WITH_POINT = figures("[,'’\\h]", "\\.");
   private static final Pattern WITH_COMMA = figures("[.'’\\h]", ",");
   private static final Pattern RANGE = Pattern.compile("(?<![.,-])[-–—](?=.*\\d)|\\bto\\b");
+  private static final Pattern UNDER_A_THOUSAND = Pattern.compile("[1-9]\\d{0,2}(\\.\\d+)?");
   private static final Pattern NOTHING =
       Pattern.compile("(?i)\\p{Sc}?\\h*[-–—]|n/?[ar]|none|nil|null|no reserve");
 
@@ -45,6 +48,9 @@ final class Amounts {
 
   private final List<Cell> withPoint;
 
+  /** A spreadsheet that makes 1.2 of another country's 1.200 leaves its 1.200,50 as text. */
+  private final Set<Cell> unconverted;
+
   Amounts(Table table, List<Field> fields, SaleView sale, Hints hints) {
     this.table = table;
     this.fields = fields;
@@ -54,11 +60,15 @@ final class Amounts {
     List<Cell> written = table.cells(fields).distinct().flatMap(Amounts::ends).toList();
     withComma = written.stream().filter(cell -> shows(cell, WITH_COMMA, WITH_POINT)).toList();
     withPoint = written.stream().filter(cell -> shows(cell, WITH_POINT, WITH_COMMA)).toList();
+    unconverted =
+        written.stream().anyMatch(Amounts::mayHaveLostThousands)
+            ? table.cells(fields).filter(this::isLeftAsText).collect(Collectors.toSet())
+            : Set.of();
     for (Field field : fields) {
       Currencies.unitsOfHeading(table.cell(table.header(), field).text())
-          .filter(unit -> !currency.isOurs(unit))
+          .filter(unit -> !currency.isCalled(unit))
           .findFirst()
-          .ifPresent(_ -> table.refuse(table.header(), field, foreign()));
+          .ifPresent(unit -> table.refuse(table.header(), field, otherUnit(unit)));
     }
     table.refuseSplitAmounts(fields);
   }
@@ -67,8 +77,8 @@ final class Amounts {
   void requireOurCurrency(Row row) {
     if (table.has(CURRENCY)
         && fields.stream().anyMatch(field -> !table.cell(row, field).isEmpty())) {
-      String named = table.cell(row, CURRENCY).word();
-      if (Currencies.unitsOfHeading("(" + named + ")").anyMatch(unit -> !currency.isOurs(unit))) {
+      String named = table.cell(row, CURRENCY).text();
+      if (named.length() > MAX_CHARS || !Remarks.aboutAmounts(named).allMatch(currency::isCalled)) {
         table.refuse(row, CURRENCY, "is not the sale's currency, " + currency.code());
       }
     }
@@ -114,11 +124,16 @@ final class Amounts {
           ? new Unreadable("may have lost digits; format the column as a number and save again")
           : notAnAmount();
     }
+    if (unconverted.contains(cell)) {
+      throw new Unreadable(
+          "is text among numbers, so the spreadsheet may have misread the others' thousands;"
+              + " check them, and retype this as a number");
+    }
     if (cell.unit().equals("%")) {
       throw new Unreadable("is formatted as a percentage, not an amount");
     }
     if (!cell.unit().isEmpty()
-        && !Stream.of(cell.unit().split(" ", 0)).allMatch(currency::isOurs)) {
+        && !Stream.of(cell.unit().split(" ", 0)).allMatch(currency::isCalled)) {
       throw new Unreadable(foreign() + "; correct the amount or the cell's format");
     }
     requireOurs(parts.group(1));
@@ -189,6 +204,15 @@ final class Amounts {
     return value != null && !hasSpareDecimals(value);
   }
 
+  private static boolean mayHaveLostThousands(Cell cell) {
+    return cell.kind() == Cell.Kind.NUMBER && UNDER_A_THOUSAND.matcher(cell.text()).matches();
+  }
+
+  private boolean isLeftAsText(Cell cell) {
+    return (shows(cell, WITH_COMMA, WITH_POINT) || shows(cell, WITH_POINT, WITH_COMMA))
+        && cell.text().matches("[\\d.]*,[\\d.,]*");
+  }
+
   /** As in 25,0000, which is more likely a slip for 25,000 than a way to write 25. */
   private boolean hasSpareDecimals(BigDecimal written) {
     return written.scale() > Math.max(2, digits);
@@ -216,6 +240,13 @@ final class Amounts {
 
   private String foreign() {
     return "is not in the sale's currency, " + currency.code();
+  }
+
+  private String otherUnit(String word) {
+    return Currencies.isMark(word)
+        ? foreign()
+        : "says %s, which may be another unit; write the amounts in %s, and take that out"
+            .formatted(word, currency.code());
   }
 
   private Unreadable notAnAmount() {

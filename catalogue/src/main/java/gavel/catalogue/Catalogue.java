@@ -225,7 +225,8 @@ public final class Catalogue {
     entries.sort(Comparator.comparing(Entry::order));
     Row header = table.header();
     StatedZone headed =
-        StatedZone.in(table.cell(header, END_DATE).text() + " " + table.cell(header, ENDS).text());
+        StatedZone.in(Headings.remark(table.cell(header, END_DATE).text()))
+            .and(StatedZone.in(Headings.remark(table.cell(header, ENDS).text())));
     Map<Cell, StatedZone> zones = new HashMap<>();
     for (Entry entry : entries) {
       Row row = entry.row();
@@ -253,7 +254,11 @@ public final class Catalogue {
     String written =
         (table.cell(row, END_DATE).text() + " " + table.cell(row, ENDS).text()).strip();
     Field blamed = table.cell(row, END_DATE).isEmpty() ? ENDS : END_DATE;
-    return Objects.requireNonNullElse(
-        table.value(row, blamed, _ -> times.read(written, stated)), 0L);
+    Table.Reader<Long> reader =
+        cell -> {
+          times.requireUnswapped(cell);
+          return times.read(written, stated);
+        };
+    return Objects.requireNonNullElse(table.value(row, blamed, reader), 0L);
   }
 }

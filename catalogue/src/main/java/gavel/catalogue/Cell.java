@@ -9,8 +9,9 @@ import java.util.regex.Pattern;
  * One cell, whatever kind of file it came from.
  *
  * @param unit the signs of currencies and other units that a workbook's format shows beside it
+ * @param dressed whether that format shows any text with it, as in V0012
  */
-record Cell(Kind kind, String text, String unit) {
+record Cell(Kind kind, String text, String unit, boolean dressed) {
   static final Cell EMPTY = new Cell(Kind.TEXT, "");
 
   /** How Excel is told to keep the zeros of 007 in a text file. */
@@ -41,7 +42,7 @@ record Cell(Kind kind, String text, String unit) {
   }
 
   Cell(Kind kind, String text) {
-    this(kind, text, "");
+    this(kind, text, "", false);
   }
 
   static Cell of(String written) {

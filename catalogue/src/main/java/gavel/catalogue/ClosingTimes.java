@@ -43,6 +43,9 @@ final class ClosingTimes {
 
   private final boolean told;
 
+  /** Whether a date with a day after the twelfth is text, such as 13/07/2030. */
+  private final boolean hasUnconverted;
+
   /**
    * Takes the order of day and month from the hints, or else from the days after the twelfth. One
    * such cell may be a slip, so it does not settle several others.
@@ -61,11 +64,28 @@ final class ClosingTimes {
         doubtful += shown == null ? 1 : 0;
       }
     }
+    hasUnconverted = days + months > 0;
     told = hints.dayFirst() != null;
     boolean settled = (days == 0) != (months == 0) && (days + months > 1 || doubtful <= 1);
     dayFirst = (told || !settled) ? hints.dayFirst() : Boolean.valueOf(days > 0);
     boolean american = zone != null && zone.getId().matches("(America|US|Canada)/.*");
     dotsAreDayFirst = months == 0 && (days > 0 || !american);
+  }
+
+  /**
+   * A spreadsheet that expects the month first turns 11/07 into a date in November, and leaves
+   * 13/07 as text.
+   */
+  void requireUnswapped(Cell cell) throws Unreadable {
+    if (!hasUnconverted || cell.kind() != Cell.Kind.DATE) {
+      return;
+    }
+    Matcher date = YEAR_FIRST.matcher(cell.text());
+    if (date.lookingAt() && number(date, 3) <= 12 && number(date, 3) != number(date, 2)) {
+      throw new Unreadable(
+          "may have had its day and month swapped by the spreadsheet, which left other dates as"
+              + " text; check the column, and make all of it dates or all of it text");
+    }
   }
 
   /** Unix milliseconds. A time without an offset must agree with the zone that the file states. */

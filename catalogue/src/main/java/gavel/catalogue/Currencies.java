@@ -5,10 +5,11 @@ import static com.ibm.icu.util.Currency.NARROW_SYMBOL_NAME;
 import java.text.Normalizer;
 import java.util.Currency;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -27,34 +28,14 @@ public final class Currencies {
   private static final Map<String, String> SIGNS_BY_NAME =
       Map.of("POUNDS", "£", "DOLLARS", "$", "EURO", "€", "EUROS", "€", "YEN", "¥", "PENCE", "p");
 
-  /** Codes that are more often plain words. */
-  private static final Set<String> WORDS = Set.of("all", "All", "top", "Top", "try", "Try");
-
-  private static final Pattern WORD =
-      Pattern.compile("[\\p{L}\\p{Sc}]+|%|(?<![\\d#,.])(?:1[,.]?)?000s?(?=[])])");
-  private static final Pattern MULTIPLE =
-      Pattern.compile("(?i)k|m|mn|thousands?|millions?|[1,.]*000s?");
-  private static final Pattern FRACTION =
-      Pattern.compile("(?i)%|percent(age)?|pct|p|c|ct|cents?|centimes|pence|pennies|minor");
-
-  /** Loaded only for a file that has words beside its amounts. */
-  private static final class Known {
-    /** Signs such as kr and zł. */
-    static final Set<String> SIGNS =
-        CODES.stream().map(Currencies::narrowSign).collect(Collectors.toSet());
-
-    /** Names such as "us dollar", with their codes. */
-    static final Map<String, String> NAMES =
-        CODES.stream()
-            .collect(
-                Collectors.toMap(
-                    code ->
-                        Currency.getInstance(code)
-                            .getDisplayName(Locale.ENGLISH)
-                            .toLowerCase(Locale.ROOT),
-                    code -> code,
-                    (first, _) -> first));
-  }
+  /** What people call a currency, beside the words of its name in English. */
+  private static final Map<String, List<String>> NICKNAMES =
+      Map.of(
+          "GBP", List.of("STERLING", "STG", "UK"),
+          "CNY", List.of("RMB", "RENMINBI", "元"),
+          "JPY", List.of("円"),
+          // ICU has this only as the sign of other rupees.
+          "INR", List.of("RS"));
 
   /** In a heading: a sign anywhere, or a code or a name at the end. */
   private static final Pattern IN_HEADING =
@@ -73,10 +54,17 @@ public final class Currencies {
     marks.add(sign);
     marks.add(code.charAt(0) + sign);
     marks.add(code.substring(0, 2) + sign);
-    if (code.equals("INR")) {
-      // ICU has this only as the sign of other rupees.
-      marks.add("RS");
+    marks.addAll(NICKNAMES.getOrDefault(code, List.of()));
+  }
+
+  /** Whether a word of a heading, a format or a cell is one for this currency. */
+  boolean isCalled(String word) {
+    if (isOurs(word) || (word.matches(".*\\p{Sc}s") && isOurs(word.replaceFirst("s$", "")))) {
+      return true;
     }
+    String name = com.ibm.icu.util.Currency.getInstance(code).getDisplayName(Locale.ENGLISH);
+    return Stream.of(name.split(" ", 0))
+        .anyMatch(part -> word.equalsIgnoreCase(part) || word.equalsIgnoreCase(part + "s"));
   }
 
   private static String narrowSign(String code) {
@@ -94,39 +82,14 @@ public final class Currencies {
     return mark == null ? heading : heading.replace(mark, "");
   }
 
-  /** Every currency, fraction or multiple that a heading or a format names. */
-  static Stream<String> units(String text) {
-    return WORD.matcher(text)
-        .results()
-        .map(MatchResult::group)
-        .filter(word -> !WORDS.contains(word) && isUnit(word));
-  }
-
-  /** Likewise, with currencies that are named in full. */
+  /** What a heading says beside its field's name that may be a unit. */
   static Stream<String> unitsOfHeading(String heading) {
-    int remark = Math.max(heading.indexOf('('), heading.indexOf('['));
-    if (remark < 0) {
-      return units(heading);
-    }
-    String words = heading.substring(remark).toLowerCase(Locale.ROOT);
-    Stream<String> named =
-        Known.NAMES.entrySet().stream()
-            .filter(name -> name.getKey().contains(" ") && words.contains(name.getKey()))
-            .map(Map.Entry::getValue);
-    return Stream.concat(units(heading), named);
-  }
-
-  static boolean isMultiple(String unit) {
-    return MULTIPLE.matcher(unit).matches();
-  }
-
-  private static boolean isUnit(String word) {
-    return isMark(word)
-        || isMultiple(word)
-        || FRACTION.matcher(word).matches()
-        || word.chars().anyMatch(c -> Character.getType(c) == Character.CURRENCY_SYMBOL)
-        || word.equals("R")
-        || (word.length() > 1 && word.length() <= 4 && Known.SIGNS.contains(normal(word)));
+    String bare = Headings.withoutRemark(heading);
+    return Stream.of(
+            Headings.remark(heading),
+            Objects.toString(in(bare), ""),
+            bare.replaceAll("[^%‰\\p{Sc}]", " "))
+        .flatMap(Remarks::aboutAmounts);
   }
 
   private static @Nullable String in(String heading) {

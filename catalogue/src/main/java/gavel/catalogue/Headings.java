@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -125,8 +126,16 @@ final class Headings {
                 .collect(joining(", ")));
   }
 
+  /** What a heading has in brackets. */
+  static String remark(String heading) {
+    return REMARK.matcher(heading).results().map(MatchResult::group).collect(joining(" "));
+  }
+
+  static String withoutRemark(String heading) {
+    return REMARK.matcher(heading).replaceAll("").strip();
+  }
+
   private static String key(String heading) {
-    String bare = REMARK.matcher(heading).replaceAll("");
-    return PUNCTUATION.matcher(bare).replaceAll("").toLowerCase(Locale.ROOT);
+    return PUNCTUATION.matcher(withoutRemark(heading)).replaceAll("").toLowerCase(Locale.ROOT);
   }
 }

@@ -54,6 +54,10 @@ final class Ids {
   }
 
   private static String unchanged(Cell cell, String id) throws Unreadable {
+    if (cell.dressed()) {
+      throw new Unreadable(
+          "is a number that its format shows with more; format the column as text and retype it");
+    }
     if (cell.kind() == Cell.Kind.DATE
         || MANGLED.matcher(id).matches()
         || (cell.kind() == Cell.Kind.NUMBER && ROUNDED.matcher(id).matches())) {

@@ -1,41 +1,47 @@
 package gavel.catalogue;
 
 import java.math.BigDecimal;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * What a workbook's format says about a number.
  *
  * @param hours whether a date shows its time of day
- * @param unit the signs of currencies and other units that it shows, with spaces between
- * @param digits the least that a format of plain zeros shows before the point
+ * @param unit the signs and words that it shows which may be units, with spaces between
+ * @param dressed whether it shows any text beside the number or within it
+ * @param digits the least that it shows before the point
  * @param decimals likewise, after the point
  */
-record NumberFormat(boolean date, boolean hours, String unit, int digits, int decimals) {
+record NumberFormat(
+    boolean date, boolean hours, String unit, boolean dressed, int digits, int decimals) {
   private static final Pattern LITERALS = Pattern.compile("\"[^\"]*\"|\\[[^]]*]|[\\\\_*].|General");
   private static final Pattern DATE_PARTS = Pattern.compile("(?i)[ymdhs]");
-  private static final Pattern ZEROS = Pattern.compile("(0{1,30})(?:\\.(0{1,30}))?");
+  private static final Pattern ZEROS = Pattern.compile("[#,]*(0{1,30})(?:\\.(0{1,30}))?");
 
-  /** A currency with its locale, such as [$€-407]. */
-  private static final Pattern BRACKETED = Pattern.compile("\\[\\$([^-\\]]+)");
-
-  /** Colours, locales, padding as wide as a character, and the marks that quote text. */
-  private static final Pattern UNSHOWN = Pattern.compile("\\[[^]]*]|[_*].|[\"\\\\]");
+  /** A format's parts. Those in a group are shown as they are, such as the sign in [$€-407]. */
+  private static final Pattern PART =
+      Pattern.compile(
+          "\"([^\"]*)\"|\\\\(.)|\\[\\$([^-\\]]*)[^]]*]|\\[[^]]*]|[_*].|(?i:general|e[+-])|[0#?.,@;]|(.)");
 
   /** A comma after the last digit shows 8000 as 8, and then a "k" only explains that. */
   private static final Pattern SCALED = Pattern.compile("[0#],(?![0#,])");
 
+  private static final Pattern MULTIPLE = Pattern.compile("(?i)k|m|mn|thousands?|millions?");
+  private static final Pattern LABEL = Pattern.compile("(?i)\\s*(lot|no\\.?|#)?\\s*");
+
   static NumberFormat of(String code) {
     String bare = LITERALS.matcher(code).replaceAll("");
-    Matcher zeros = ZEROS.matcher(code);
+    Matcher zeros = ZEROS.matcher(bare.split(";", -1)[0]);
     boolean plain = zeros.matches();
+    String text = text(code);
     return new NumberFormat(
         DATE_PARTS.matcher(bare).find(),
         bare.contains("h") || bare.contains("H"),
-        bare.contains("%") ? "%" : units(code, SCALED.matcher(bare.replace(",,", ",")).find()),
+        bare.contains("%") ? "%" : units(text, SCALED.matcher(bare.replace(",,", ",")).find()),
+        !LABEL.matcher(text).matches(),
         plain ? zeros.group(1).length() : 0,
         plain && zeros.group(2) != null ? zeros.group(2).length() : 0);
   }
@@ -46,10 +52,27 @@ record NumberFormat(boolean date, boolean hours, String unit, int digits, int de
     return date ? "yyyy-mm-dd" : "";
   }
 
-  private static String units(String code, boolean scaled) {
-    Stream<String> bracketed = BRACKETED.matcher(code).results().map(sign -> sign.group(1).strip());
-    Stream<String> shown = Currencies.units(UNSHOWN.matcher(code).replaceAll(""));
-    return Stream.concat(bracketed, shown.filter(unit -> !(scaled && Currencies.isMultiple(unit))))
+  /** What is shown of a positive number, with spaces for its figures. */
+  private static String text(String code) {
+    return PART.matcher(code)
+        .results()
+        .takeWhile(part -> !part.group().equals(";"))
+        .map(NumberFormat::shown)
+        .collect(Collectors.joining());
+  }
+
+  private static String shown(MatchResult part) {
+    for (int group = 1; group <= part.groupCount(); group++) {
+      if (part.group(group) != null) {
+        return part.group(group);
+      }
+    }
+    return " ";
+  }
+
+  private static String units(String text, boolean scaled) {
+    return Remarks.aboutAmounts(text)
+        .filter(unit -> !(scaled && MULTIPLE.matcher(unit).matches()))
         .distinct()
         .collect(Collectors.joining(" "));
   }

@@ -32,9 +32,25 @@ record StatedZone(List<String> names) {
               "(?i:" + PLACES + "|uk|z|zulu|msk|mes?z|[a-z]{1,2}[sd]t|[ecmp]t|[cew]et)",
               "[A-Z]{2,3}T)(?!\\p{L})"));
 
+  private static final Pattern WORD = Pattern.compile("\\p{L}+");
+
+  /** Words that are not understood count as one more name, which must be the zone's own. */
   static StatedZone in(String text) {
+    String rest = placeIn(NAME.matcher(text).replaceAll(" "));
+    Stream<String> names = NAME.matcher(text).results().map(name -> name.group().strip());
     return new StatedZone(
-        NAME.matcher(text).results().map(MatchResult::group).map(String::strip).toList());
+        Stream.concat(names, Stream.of(rest))
+            .filter(name -> !name.isEmpty() && !Remarks.isNoZone(name))
+            .toList());
+  }
+
+  /** Such as "Central European" of "Central European Summer Time". */
+  private static String placeIn(String text) {
+    return WORD.matcher(text)
+        .results()
+        .map(MatchResult::group)
+        .filter(word -> !Remarks.isNoZone(word))
+        .collect(Collectors.joining(" "));
   }
 
   StatedZone and(StatedZone other) {
@@ -43,12 +59,23 @@ record StatedZone(List<String> names) {
 
   void require(ZonedDateTime read) throws Unreadable {
     for (String name : names) {
-      if (!agrees(name, read)) {
+      if (!agrees(name, read) && !isOneOfBothSeasons(name, read.getZone())) {
         throw new Unreadable(
             "is said to be in %s, but would be read in %s; give the zone that is meant, or take %s out"
                 .formatted(name, read.getZone(), name));
       }
     }
+  }
+
+  /** GMT alone is an offset, but GMT/BST is London all year. */
+  private boolean isOneOfBothSeasons(String name, ZoneId zone) {
+    List<String> seasons = seasons(zone, TimeZone.SHORT).distinct().toList();
+    return seasons.size() == 2 && seasons.contains(name) && names.containsAll(seasons);
+  }
+
+  private static Stream<String> seasons(ZoneId zone, int style) {
+    TimeZone named = TimeZone.getTimeZone(zone);
+    return Stream.of(false, true).map(summer -> named.getDisplayName(summer, style, Locale.US));
   }
 
   private static boolean agrees(String name, ZonedDateTime read) {
@@ -58,14 +85,14 @@ record StatedZone(List<String> names) {
       return stated.getRules().getOffset(read.toInstant()).equals(read.getOffset());
     } catch (DateTimeException notAnId) {
       ZoneId zone = read.getZone();
-      TimeZone named = TimeZone.getTimeZone(zone);
       return Stream.of(
-              zone.getId(),
-              zone.getId().replaceFirst(".*/", "").replace('_', ' '),
-              zone.getDisplayName(TextStyle.SHORT, Locale.US),
-              zone.getDisplayName(TextStyle.FULL, Locale.US).replaceFirst(" .*", ""),
-              named.getDisplayName(false, TimeZone.SHORT, Locale.US),
-              named.getDisplayName(true, TimeZone.SHORT, Locale.US))
+              Stream.of(
+                  zone.getId(),
+                  zone.getId().replaceFirst(".*/", "").replace('_', ' '),
+                  zone.getDisplayName(TextStyle.SHORT, Locale.US)),
+              seasons(zone, TimeZone.SHORT),
+              seasons(zone, TimeZone.LONG).map(StatedZone::placeIn))
+          .flatMap(spellings -> spellings)
           .anyMatch(name::equalsIgnoreCase);
     }
   }

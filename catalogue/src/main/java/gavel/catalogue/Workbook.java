@@ -207,7 +207,7 @@ final class Workbook {
       return date(cell.asDate(), number, format);
     }
     BigDecimal shown = number.round(SHOWN_DIGITS).stripTrailingZeros();
-    return new Cell(Cell.Kind.NUMBER, format.pad(shown), format.unit());
+    return new Cell(Cell.Kind.NUMBER, format.pad(shown), format.unit(), format.dressed());
   }
 
   private static Cell date(LocalDateTime stored, BigDecimal days, NumberFormat format) {

@@ -79,7 +79,18 @@ class TwoReadingsTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"(UTC)", "(gmt)", "[UTC-4]", "(America/New_York)", "(EST)", "(Paris time)"})
+      strings = {
+        "(UTC)",
+        "(gmt)",
+        "[UTC-4]",
+        "(America/New_York)",
+        "(EST)",
+        "(Paris time)",
+        "(NYC)",
+        "(Beijing)",
+        "(Central European Time)",
+        "(北京时间)"
+      })
   void aHeadingsZoneMustBeTheOneInForce(String remark) {
     assertThat(fault("Lot|Title|Opening|End Time " + remark + "\n1|a|5|2030-07-01 19:00", LONDON))
         .contains("but would be read in Europe/London");
@@ -87,7 +98,18 @@ class TwoReadingsTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"(BST)", "(UK time)", "(London)", "(UTC+1)", "(local)", "(yyyy-mm-dd hh:mm)"})
+      strings = {
+        "(BST)",
+        "(UK time)",
+        "(London)",
+        "(UTC+1)",
+        "(local)",
+        "(yyyy-mm-dd hh:mm)",
+        "(GMT/BST)",
+        "(last bid)",
+        "(British Summer Time)",
+        "(24h)"
+      })
   void aRemarkThatAgreesChangesNothing(String remark) throws BadFile {
     assertThat(end("Lot|Title|Opening|End Time " + remark + "\n1|a|5|2030-07-01 19:00", LONDON))
         .isEqualTo("2030-07-01T18:00:00Z");
@@ -136,6 +158,15 @@ class TwoReadingsTest {
       EUR | Reserve (kr)
       GBP | Reserve (£k)
       GBP | Reserve (£'000)
+      GBP | Reserve ('000 GBP)
+      GBP | Reserve (kGBP)
+      EUR | Reserve (TEUR)
+      INR | Reserve (₹ lakhs)
+      GBP | Reserve (RMB)
+      GBP | Reserve (guineas)
+      GBP | Reserve (x100)
+      JPY | Reserve (万円)
+      USD | Reserve [Singapore dollars]
       """)
   void aHeadingInAnotherUnitIsRefused(String code, String heading) {
     assertThat(fault("Lot|Title|Opening|" + heading + "\n1|a|5|80", in(code))).startsWith("D1");
@@ -153,6 +184,10 @@ class TwoReadingsTest {
       USD | Reserve (US dollars)
       SEK | Reserve (kr)
       INR | Reserve (Rs.)
+      INR | Reserve (in rupees)
+      GBP | Reserve (in £s)
+      GBP | Reserve (pounds sterling, if any)
+      CNY | Reserve (RMB)
       """)
   void aHeadingInTheSalesMoneyIsRead(String code, String heading) throws BadFile {
     assertThat(lots("Lot|Title|Opening|" + heading + "\n1|a|5|80", in(code)))
@@ -164,6 +199,8 @@ class TwoReadingsTest {
   void aColumnOfCurrenciesMustAgree() {
     assertThat(fault("Lot,Title,Opening,Currency\n1,a,5,GBP\n2,a,5,USD\n", LIVE))
         .isEqualTo("D3: \"USD\" is not the sale's currency, GBP");
+    assertThat(fault("Lot,Title,Opening,Currency\n1,a,5,Pound\n2,a,5,Dollar\n", LIVE))
+        .startsWith("D3");
   }
 
   @ParameterizedTest

@@ -97,6 +97,9 @@ class WorkbookTest {
         "_-* #,##0\\ \"€\"_-;\\-* #,##0\\ \"€\"_-",
         "[$CHF] 0",
         "0 \"USD\"",
+        "0 \"RMB\"",
+        "#,##0\",000\"",
+        "0.0 \"lakhs\"",
         "0 [$kr-414]"
       })
   void anAmountFormattedInAnotherCurrencyIsRefused(String format) throws IOException {
@@ -113,6 +116,39 @@ class WorkbookTest {
   void otherFormatsLeaveAnAmountAsItIs(String format) throws Exception {
     byte[] file = threeLots(sheet -> sheet.style(4, 3).format(format).set());
     assertThat(lots(file).get(1).getOpening()).isEqualTo(5_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\"V\"0000", "[$-409]\\A000", "000\\-000"})
+  void anIdThatItsFormatAddsToIsRefused(String format) throws IOException {
+    byte[] file = threeLots(sheet -> sheet.style(4, 1).format(format).set());
+    assertThat(faults(() -> lots(file))).singleElement().asString().contains("shows with more");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"00000;@", "[$-409]00000", "\"Lot \"00000"})
+  void anIdKeepsTheZerosThatItsFormatShows(String format) throws Exception {
+    byte[] file = threeLots(sheet -> sheet.style(4, 1).format(format).set());
+    assertThat(lots(file).get(1).getLot()).isEqualTo("00005");
+  }
+
+  @Test
+  void aColumnThatTheSpreadsheetHalfConvertedIsRefused() throws IOException {
+    byte[] dates =
+        workbook(
+            book -> {
+              Worksheet sheet = catalogue(book, "Vase");
+              sheet.value(4, 1, 8);
+              sheet.value(4, 2, "Rug");
+              sheet.value(4, 3, 50);
+              sheet.value(4, 5, "13/01/2030 19:00");
+            });
+    assertThat(faults(() -> Catalogue.read(dates, Samples.LONDON, Samples.hints("dates=dmy"))))
+        .singleElement()
+        .asString()
+        .contains("F4", "swapped");
+    byte[] amounts = threeLots(sheet -> sheet.value(4, 4, "1.200,50"));
+    assertThat(faults(() -> lots(amounts))).singleElement().asString().contains("among numbers");
   }
 
   @Test
