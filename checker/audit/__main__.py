@@ -8,12 +8,13 @@ from multiprocessing import get_context
 from pathlib import Path
 
 from .bidders import run_bidders
-from .clerk import conduct, follow_owner
+from .clerk import conduct, follow_owner, leave_and_decline
 from .in_time import Frozen
 from .judge import judge
 from .owners import takeovers_under
 from .record import Clock, Recorder
 from .staff import Options, collect, prepare
+from .stream import LOTS_IN_PLAY
 from .tap import Tap
 
 
@@ -21,6 +22,8 @@ async def record(options: Options) -> None:
     plan = await prepare(options)
     print(f"seed {options.seed}; bids start at {plan.start:.1f}", flush=True)
     recorder = Recorder(options.out, "staff")
+    if len(plan.sales[0].lots) > LOTS_IN_PLAY:
+        await leave_and_decline(plan, plan.sales[0], recorder)
     loop = asyncio.get_running_loop()
     with ProcessPoolExecutor(options.workers, get_context("spawn")) as pool:
         owners = asyncio.gather(*(follow_owner(plan, sale, recorder) for sale in plan.sales))

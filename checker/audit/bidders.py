@@ -139,6 +139,10 @@ class Bidders:
             if not (await self._send(bid, self._chance.randrange(len(self._http)))).settles:
                 self._recorder.add(bid.sale, Note("abandoned", self._now(), bid.lot, bid.key))
             return
+        if 0.2 <= luck < 0.23:
+            rival = [self._settle(bid, 1)] if luck < 0.22 else []
+            await asyncio.gather(self._settle(bid, abandon=True), *rival)
+            return
         await asyncio.gather(*(self._settle(bid, copy) for copy in range(2 if luck < 0.2 else 1)))
         if luck > 0.9:
             self._settled.append(bid)
@@ -146,19 +150,21 @@ class Bidders:
             reused = earlier._replace(amount=earlier.amount + 1)
             await self._send(reused if luck > 0.98 else earlier, self._chance.randrange(64))
 
-    async def _settle(self, bid: Bid, copy: int = 0) -> None:
+    async def _settle(self, bid: Bid, copy: int = 0, abandon: bool = False) -> None:
         for gateway in itertools.count(hash(bid.key) % len(self._http) + copy):
-            attempt = await self._send(bid, gateway)
+            attempt = await self._send(bid, gateway, abandon)
             if attempt.status not in (NO_ANSWER, 429, 503):
                 return
             if self._now() > self._plan.deadline + PATIENCE_S:
                 return
             await asyncio.sleep(self._chance.uniform(0.05, 0.5))
 
-    async def _send(self, bid: Bid, gateway: int) -> Attempt:
+    async def _send(self, bid: Bid, gateway: int, abandon: bool = False) -> Attempt:
         gateway %= len(self._http)
         stream = self._streams[bid.bidder][gateway]
-        body: Json = {"amount": bid.amount, "kind": bid.kind}
+        body: Json = {"amount": bid.amount, "kind": bid.kind} | (
+            {"abandon": True} if abandon else {}
+        )
         sent, written = self._now(), None
 
         def on_written() -> None:
@@ -175,7 +181,7 @@ class Bidders:
             status, text = await http.call("POST", path, token, body, bid.key, on_written)
             via, done = "", self._now()
         request = (bid.lot, bid.bidder, bid.key, bid.amount, bid.kind)
-        attempt = Attempt(*request, via, sent, done, status, text, gateway, written)
+        attempt = Attempt(*request, via, sent, done, status, text, gateway, written, abandon)
         self._recorder.add(bid.sale, attempt)
         return attempt
 

@@ -6,10 +6,11 @@ import json
 import random
 
 from .net import Http
-from .record import CLOSED, NO_ANSWER, Attempt, Json, Note, Recorder
+from .record import ABSENTEE, CLOSED, NO_ANSWER, Attempt, Json, Note, Recorder
 from .staff import FLOOR_BIDDER, Plan, Sale, Staff
 
 CLERK = "clerk"
+ABSENTEE_MAXIMUM = 500
 
 
 def _next_action(state: Json, chance: random.Random, on_block_s: float) -> Json:
@@ -46,6 +47,19 @@ async def conduct(plan: Plan, sale: Sale, recorder: Recorder) -> None:
                 recorder.add(sale.name, Attempt(*request, sent, now(), *answer))
                 answers += answer[0] not in (NO_ANSWER, 429, 503)
                 await asyncio.sleep(0.1)
+
+
+async def leave_and_decline(plan: Plan, sale: Sale, recorder: Recorder) -> None:
+    """On a lot that is not yet in play. The first rival must find the maximum cut to the price."""
+    options, now = plan.options, plan.options.clock.now
+    staff, lot = Staff(options.gateways, options), list(sale.lots)[-1]
+    token = (await staff.call("POST", "/v1/tokens", {"bidder": ABSENTEE}))["token"]
+    path, body = f"{sale.path}/lots/{lot}/bids", {"amount": ABSENTEE_MAXIMUM, "kind": "max"}
+    sent = now()
+    answer = await Http(options.gateways[0]).call("POST", path, token, body, ABSENTEE)
+    request = (lot, ABSENTEE, ABSENTEE, ABSENTEE_MAXIMUM, "max", "")
+    recorder.add(sale.name, Attempt(*request, sent, now(), *answer))
+    await staff.call("POST", f"{sale.path}/bidders", [{"bidder": ABSENTEE, "status": "declined"}])
 
 
 async def follow_owner(plan: Plan, sale: Sale, recorder: Recorder) -> None:

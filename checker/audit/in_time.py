@@ -6,12 +6,14 @@ read when it was written.
 """
 
 import json
+from bisect import bisect_right
 from collections.abc import Iterator
+from statistics import median
 from typing import NamedTuple
 
 from .clerk import CLERK
 from .lost_time import LONG_MS, SLACK_MS
-from .record import Attempt, SaleRecord, millis
+from .record import Attempt, Json, SaleRecord, millis
 
 MARGIN_MS = 100
 PROMPT_S = 1.0
@@ -41,12 +43,9 @@ class Refused(NamedTuple):
         return at is not None and at <= self.end - MARGIN_MS / 1000
 
 
-def _server_ahead_s(record: SaleRecord) -> float:
-    """The most by which the server's clock can have been ahead of the client's.
-
-    A stamp lies between a bid's first sending and its answer. So the quickest bid bounds the offset
-    from above, unless a clock jumped, and then some answer shows a larger one.
-    """
+def _offsets(record: SaleRecord) -> tuple[list[float], list[float]]:
+    """A stamp lies between a bid's first sending and its answer. So each bid bounds, from above and
+    from below, how far the server's clock was ahead of the client's."""
     above, below = [], []
     for (sender, _), copies in record.attempts_by_key().items():
         answer = next((copy for copy in copies if copy.settles), None)
@@ -54,7 +53,18 @@ def _server_ahead_s(record: SaleRecord) -> float:
             stamp = (millis(json.loads(answer.body)["at"]) + 1) / 1000
             above.append(stamp - copies[0].sent)
             below.append(stamp - answer.done)
+    return above, below
+
+
+def _server_ahead_s(record: SaleRecord) -> float:
+    """At most. The quickest bid shows it, unless a clock jumped, and then some answer shows more."""
+    above, below = _offsets(record)
     return max([min(above, default=0), *below])
+
+
+def _server_least_ahead_s(record: SaleRecord) -> float:
+    """At least, for most of the run. A few stamps that are too early cannot move this."""
+    return median(_offsets(record)[1] or [0])
 
 
 def _refused(record: SaleRecord, frozen: list[Frozen]) -> Iterator[Refused]:
@@ -95,6 +105,44 @@ def bids_in_time_are_heard(record: SaleRecord, frozen: list[Frozen]) -> Iterator
         if copy:
             early = (bid.end - copy.sent) * 1000
             yield f"a bid sent {early:.0f} ms before the end was refused as closed: {copy}"
+
+
+def refusals_leave_time(record: SaleRecord, frozen: list[Frozen]) -> Iterator[str]:
+    """After a 503 the lot stays open for 2 s more, whether or not the bid is sent again."""
+    most, least = _server_ahead_s(record), _server_least_ahead_s(record)
+    ends = {lot: (record.close_of(lot) or {}).get("ends_at") for lot in record.lots}
+    for attempt in record.attempts:
+        if attempt.status != 503 or attempt.sender == CLERK:
+            continue
+        last = ends[attempt.lot]
+        if not last or any(time.holds(attempt) for time in frozen):
+            continue
+        events = record.histories[attempt.lot]
+        known = bisect_right(events, (attempt.sent + least) * 1000, key=lambda e: millis(e["at"]))
+        end = millis(events[max(0, known - 1)]["ends_at"])
+        refused = max(attempt.sent, attempt.done - SLACK_MS / 1000)
+        left = millis(last) - (refused + least) * 1000
+        if (attempt.done + most) * 1000 <= end - MARGIN_MS and left < LONG_MS - MARGIN_MS:
+            yield f"a lot ended {left:.0f} ms after {attempt}"
+
+
+def _end_before(record: SaleRecord, before: Json, bid: Json) -> int:
+    """The latest end that an accepted bid can have met, before its own soft close."""
+    end = millis(bid["ends_at"])
+    its_own = end == millis(bid["at"]) + record.terms["soft_close_ms"]
+    return millis(before["ends_at"]) if its_own and bid["version"] <= before["version"] + 1 else end
+
+
+def late_bids_lose(record: SaleRecord) -> Iterator[str]:
+    """By the client's clock, so whatever the bid's stamp says."""
+    keys, ahead = record.attempts_by_key(), _server_least_ahead_s(record)
+    for events in record.histories.values():
+        for before, bid in zip(events, events[1:]):
+            copies = keys.get((bid.get("bidder", ""), bid.get("key", "")))
+            if copies and bid["type"] == "bid_accepted" and bid.get("ends_at"):
+                late = (copies[0].sent + ahead) * 1000 - _end_before(record, before, bid)
+                if late > MARGIN_MS:
+                    yield f"a bid sent {late:.0f} ms after the end was accepted: {bid}"
 
 
 def late_refusals(record: SaleRecord, frozen: list[Frozen]) -> Iterator[float]:

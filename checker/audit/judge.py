@@ -7,10 +7,11 @@ from pathlib import Path
 
 from . import fencing, promises, replay, restore
 from .figures import Phase, measure
-from .in_time import Frozen, bids_in_time_are_heard
+from .in_time import Frozen, bids_in_time_are_heard, late_bids_lose, refusals_leave_time
 from .lost_time import lost_time_is_given_back
-from .owners import Takeover, without_hand_overs
-from .record import Delivery, SaleRecord, Window
+from .notices import notices_come
+from .owners import Takeover, failovers_leave_time, owners_and_ends, without_hand_overs
+from .record import Delivery, Json, SaleRecord, Window
 
 EXAMPLES = 3
 
@@ -29,12 +30,16 @@ def violations(
         "3 lost time is given back": lost_time_is_given_back(record),
         "4 closes settle once": promises.closes_settle_once(record),
         "4 books balance": promises.books_balance(record),
+        "4 invoices match": promises.invoices_match(record),
         "5 refusals are honest": promises.refusals_are_honest(record, without_quorum),
         "6 histories follow the rules": replay.histories_follow_the_rules(record),
         "6 screens match the history": replay.screens_match_the_history(record),
         "6 notices are true": replay.notices_are_true(record),
+        "6 notices come": notices_come(record),
         "6 limits hold": replay.limits_hold(record),
         "7 bids in time are heard": bids_in_time_are_heard(record, frozen),
+        "7 refusals leave time": refusals_leave_time(record, frozen),
+        "7 late bids lose": late_bids_lose(record),
     }
     return {name: list(found) for name, found in checks.items()}
 
@@ -49,6 +54,8 @@ def violations_of_a_restore(record: SaleRecord, lost: Window) -> dict[str, list[
         "3 lots close once": promises.lots_close_once(kept),
         "4 closes settle once": promises.closes_settle_once(record),
         "4 books balance": promises.books_balance(record),
+        "4 invoices match": promises.invoices_match(record),
+        "6 histories follow the rules": replay.histories_follow_the_rules(record),
     }
     return {name: list(found) for name, found in checks.items()}
 
@@ -60,13 +67,17 @@ def violations_on_the_wire(deliveries: list[Delivery]) -> dict[str, list[str]]:
     }
 
 
+def violations_by_the_logs(sales: list[Json], changes: list[Takeover]) -> dict[str, list[str]]:
+    return {"3 failovers leave time": list(failovers_leave_time(sales, changes))}
+
+
 def _windows(marks: list[tuple[float, str]], sign: str) -> list[Window]:
     return [(at, end) for (at, name), (end, _) in zip(marks, marks[1:]) if name[0] == sign]
 
 
 def _judge_sale(
     marks: list[tuple[float, str]], frozen: list[Frozen], folder: Path
-) -> tuple[dict[str, list[str]], list[Phase], int, int]:
+) -> tuple[dict[str, list[str]], list[Phase], int, int, Json]:
     record = SaleRecord.load(folder)
     if not any(attempt.status == 201 for attempt in record.attempts) or not record.sightings:
         raise RuntimeError(f"{folder} holds no receipt or no state, so it proves nothing")
@@ -76,7 +87,8 @@ def _judge_sale(
         found = violations(record, _windows(marks, "!"), frozen)
     found = {name: [f"{folder.name}: {one}" for one in some] for name, some in found.items()}
     starts = [at for at, _ in marks]
-    return found, measure(record, starts, frozen), len(record.attempts), len(record.sightings)
+    phases = measure(record, starts, frozen)
+    return found, phases, len(record.attempts), len(record.sightings), owners_and_ends(record)
 
 
 def judge(
@@ -97,7 +109,7 @@ def judge(
         raise RuntimeError(f"{out} holds no record")
     with ProcessPoolExecutor(workers) as pool:
         sales = pool.map(partial(_judge_sale, marks, frozen), folders)
-        found, phases, attempts, sightings = zip(*sales)
+        found, phases, attempts, sightings, ends = zip(*sales)
     wholes = []
     for index, (at, name) in enumerate(marks):
         whole = Phase()
@@ -108,6 +120,8 @@ def judge(
     print(f"{len(folders)} sales, {sum(attempts)} requests, {sum(sightings)} states")
     verdict = {name: [one for of_sale in found for one in of_sale[name]] for name in found[0]}
     verdict = {name: without_hand_overs(some, changes) for name, some in verdict.items()}
+    if changes:
+        verdict |= violations_by_the_logs(list(ends), changes)
     if deliveries := Delivery.load(out):
         print(fencing.summary(deliveries))
         verdict |= violations_on_the_wire(deliveries)
@@ -117,5 +131,5 @@ def judge(
             print(f"         {sentence}")
     if figures:
         summary = {"phases": wholes, "requests": sum(attempts), "violations": verdict}
-        figures.write_text(json.dumps(summary))
+        figures.write_text(json.dumps(summary | {"sales": ends}))
     return sum(map(len, verdict.values()))

@@ -49,6 +49,7 @@ def silences(record: SaleRecord, *unheard: str) -> list[Silence]:
 
 
 def _moves(record: SaleRecord, lot: str, events: list[Json]) -> Iterator[Move]:
+    events = [event for event in events if event.get("code") != "paused"]
     for before, after in zip(events, events[1:]):
         if before["status"] == "open" and before.get("ends_at"):
             old, at = millis(before["ends_at"]), millis(after["at"])

@@ -1,13 +1,16 @@
 """Changes of owner, from the ledgers' logs. The API does not tell a hand-over from a failover."""
 
 import re
+from collections.abc import Iterator
+from itertools import product
 from pathlib import Path
 from typing import NamedTuple
 
-from .lost_time import SLACK_MS
-from .record import millis
+from .lost_time import LONG_MS, SLACK_MS, STAMP_MS
+from .record import Json, SaleRecord, millis
 
 HAND_OVER_S = 2
+SEEN_S = 3  # By then a client has seen the new owner, unless the log's clock was wrong.
 EVENT = re.compile(r'time=(\S+) .* msg="(owning|handing over)" shard="(\d+)"(?: to="(.*?)")?')
 FAILOVER = re.compile(r"after the failover of shard (\d+) in Silence\(began=(\d+), ended=(\d+)\)")
 
@@ -37,6 +40,27 @@ def takeovers(logs: dict[str, str]) -> list[Takeover]:
 
 def takeovers_under(folder: Path) -> list[Takeover]:
     return takeovers({log.stem: log.read_text() for log in folder.rglob("ledger-*.log")})
+
+
+def owners_and_ends(record: SaleRecord) -> Json:
+    """What `failovers_leave_time` needs of a sale. The logs may be on another machine."""
+    ends = [(record.close_of(lot) or {}).get("ends_at") for lot in record.lots]
+    return {
+        "owners": [(n.at, int(n.lot), n.who) for n in record.notes if n.what == "owner"],
+        "ends": [millis(end) for end in ends if end],
+    }
+
+
+def failovers_leave_time(sales: list[Json], changes: list[Takeover]) -> Iterator[str]:
+    """No lot ends in the 2 s after a failover, however short it was or close to another."""
+    for sale, change in product(sales, changes):
+        if not change.planned and any(
+            (shard, node) == (change.shard, change.node) and 0 <= at - change.at < SEEN_S
+            for at, shard, node in sale["owners"]
+        ):
+            for end in sale["ends"]:
+                if 0 <= (left := end - change.at * 1000) < LONG_MS - STAMP_MS:
+                    yield f"a lot ended {left:.0f} ms after {change}"
 
 
 def without_hand_overs(found: list[str], changes: list[Takeover]) -> list[str]:

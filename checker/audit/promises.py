@@ -8,7 +8,7 @@ from itertools import accumulate
 
 from .clerk import CLERK
 from .lost_time import LONG_MS, SLACK_MS, silences
-from .record import CLOSED, NO_ANSWER, Attempt, Json, SaleRecord, Window, millis
+from .record import CLOSED, EPOCH, NO_ANSWER, Attempt, Json, SaleRecord, Window, millis
 from .rules import charges
 
 CLOCK_TOLERANCE_MS = 250
@@ -148,7 +148,7 @@ def lots_close_once(record: SaleRecord) -> Iterator[str]:
         if close.get("ends_at") and millis(close["at"]) < millis(close["ends_at"]):
             yield f"lot {lot} closed before its end: {close}"
         for event in events[closes[0] + 1 :]:
-            if event["type"] != "bid_refused" or event["version"] != close["version"]:
+            if event["type"] != "bid_refused" or (event["version"] - close["version"]) % EPOCH:
                 yield f"lot {lot} changed after its close: {event}"
     for sighting in record.sightings:
         if sighting.status in CLOSED and sighting.ends_at:
@@ -210,12 +210,33 @@ def books_balance(record: SaleRecord) -> Iterator[str]:
         yield f"{charged} was charged, but the balances are {record.balances}"
 
 
+def invoices_match(record: SaleRecord) -> Iterator[str]:
+    billed = defaultdict(list)
+    for invoice in record.invoices:
+        for line in invoice["lines"]:
+            billed[line["lot"]].append({"buyer": invoice["buyer"]["bidder"], **line})
+        for name in charges(record.terms, 0):
+            if invoice["totals"][name] != sum(line[name] for line in invoice["lines"]):
+                yield f"the lines' {name} does not add up: {invoice}"
+    for lot in record.lots:
+        if (close := record.close_of(lot)) and close["status"] == "sold":
+            owed = {"buyer": close["bidder"], **charges(record.terms, close["price"])}
+            lines = billed.pop(lot, [])
+            if len(lines) != 1 or not owed.items() <= lines[0].items():
+                yield f"lot {lot} owes {owed}, but is invoiced as {lines}"
+    for lines in billed.values():
+        yield f"invoiced but not sold: {lines}"
+
+
 def refusals_are_honest(record: SaleRecord, without_quorum: list[Window]) -> Iterator[str]:
     events = _keyed_events(record)
     abandoned = {note.who for note in record.notes if note.what == "abandoned"}
     for (_, key), attempts in record.attempts_by_key().items():
         if key in events and all(a.status == 503 and a.code in NOT_RECORDED for a in attempts):
             yield f"{attempts[-1]} was said not to be recorded, but is: {events[key]}"
+        for _, event in events.get(key, []):
+            if not any(a.abandon == (event.get("code") == "abandoned") for a in attempts):
+                yield f"no copy of {attempts[0]} asked for {event}"
         done = min((a.done for a in attempts if a.settles), default=None)
         if done is None and key not in abandoned:
             yield f"no retry ever resolved {attempts[-1]}"

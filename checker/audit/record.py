@@ -12,6 +12,8 @@ Json = dict[str, Any]
 Window = tuple[float, float]
 
 CLOSED = ("sold", "passed", "withdrawn", "void")
+EPOCH = 2**32
+ABSENTEE = "absentee"  # Leaves a maximum, and is declined before anyone bids against it.
 NO_ANSWER = 0
 REFUSED = "connection_refused"
 DELIVERIES = "deliveries.jsonl"
@@ -50,6 +52,7 @@ class Attempt(NamedTuple):
     body: str  # The answer as it came, or why there was none.
     gateway: int = -1  # A bid's, by its place in the list.
     written: float | None = None  # When the kernel had all of a bid; None if it had to wait.
+    abandon: bool = False
 
     @property
     def settles(self) -> bool:
@@ -91,6 +94,7 @@ class Note(NamedTuple):
     lot: str = ""
     who: str = ""
     value: float = 0
+    stream: str = ""  # The one that a notice came on.
 
 
 class Delivery(NamedTuple):
@@ -145,6 +149,7 @@ class SaleRecord:
     bookings: list[Json]
     conflicts: list[Json] = field(default_factory=list)
     balances: list[Json] = field(default_factory=list)
+    invoices: list[Json] = field(default_factory=list)
     attempts: list[Attempt] = field(default_factory=list)
     sightings: list[Sighting] = field(default_factory=list)
     notes: list[Note] = field(default_factory=list)

@@ -6,10 +6,10 @@ from collections.abc import Iterator
 from copy import copy
 from itertools import groupby
 
-from .record import Json, SaleRecord, Sighting, millis
+from .record import ABSENTEE, CLOSED, EPOCH, Json, SaleRecord, Sighting, millis
 from .rules import Lot
 
-EPOCH = 2**32
+
 ROSTRUM = {"opened": "open", "fair_warning": "open", "hammered": "hammered", "reopened": "open"}
 
 
@@ -22,10 +22,17 @@ def _apply(lot: Lot, event: Json) -> str | None:
     kind = event["type"]
     if kind in ("bid_accepted", "bid_refused"):
         told, at = event.get("code") or event["standing"], millis(event["at"])
-        if told in ("over_limit", "stale_version") and not lot.bar(event["kind"], at):
+        if told == "abandoned":
+            return None
+        if told == "over_limit" and not lot.bar(event["kind"], at):
+            return None
+        if told == "stale_version" and lot.bar(event["kind"], at) in (None, "paused"):
             return None
         due = lot.bid(event["bidder"], event["amount"], event["kind"], at)
         return None if due == told else f"should be {due}"
+    if kind == "maximum_cut":
+        due_cut = (ABSENTEE, ABSENTEE, lot.price)
+        return None if (lot.leader, event["bidder"], event["amount"]) == due_cut else "has no cause"
     if kind in ROSTRUM:
         lot.status = ROSTRUM[kind]
         lot.version += 1
@@ -37,6 +44,28 @@ def _apply(lot: Lot, event: Json) -> str | None:
     return None
 
 
+def _recover(lot: Lot, event: Json) -> bool:
+    """Follows a restore or a vouch, which lifts the version and pauses the sale, or closes the lot
+    as it was booked. Returns whether the event is that close, or a refusal in that pause."""
+    lift = (event["version"] // EPOCH - lot.version // EPOCH) * EPOCH
+    lot.version += lift
+    if lift and lot.status not in CLOSED:
+        lot.version += 1
+        lot.paused = True
+    if not lot.paused:
+        return False
+    if lift and event["type"] == "closed" and (event["price"] or 0) >= (lot.price or 0):
+        lot.status, lot.price, lot.leader = event["status"], event["price"], event.get("bidder")
+        lot.version, lot.ends_at = max(lot.version, event["version"]), _end(event.get("ends_at"))
+        lot.paused = False
+        return True
+    if event["version"] > lot.version and event.get("code") != "paused":
+        # The resume's version, unless it comes with a later end.
+        lot.version += lot.ends_at == _end(event.get("ends_at"))
+        lot.paused = False
+    return event.get("code") == "paused"
+
+
 def _replay(record: SaleRecord, name: str) -> Iterator[tuple[Json, Lot, str | None]]:
     lot = Lot.new(record.terms, record.lots[name])
     # In a restored cluster even new lots start in its epoch, as its fencing tokens do.
@@ -44,14 +73,16 @@ def _replay(record: SaleRecord, name: str) -> Iterator[tuple[Json, Lot, str | No
     lot.version += token - token % EPOCH
     for event in record.histories[name]:
         end = _end(event.get("ends_at"))
+        lot = copy(lot)
+        recovered = event["type"] != "lot_created" and _recover(lot, event)
         trial = copy(lot)
-        fault = _apply(trial, event)
+        fault = None if recovered else _apply(trial, event)
         if event["version"] > trial.version or end != trial.ends_at:
             # Time given back has no event: it shows only as more versions and a later end.
             if lot.ends_at and end and end > lot.ends_at:
                 trial = copy(lot)
                 trial.ends_at = end
-                fault = _apply(trial, event)
+                fault = None if recovered else _apply(trial, event)
                 trial.version = max(trial.version + 1, event["version"])
         lot = trial
         due = (lot.version, lot.status, lot.price, lot.ends_at)
@@ -95,7 +126,7 @@ def screens_match_the_history(record: SaleRecord) -> Iterator[str]:
             continue
         states = [lot for _, lot, _ in replayed]
         versions = [lot.version for lot in states]
-        if record.close_of(name) and record.states[name].get("version") != versions[-1]:
+        if record.close_of(name) and (record.states[name].get("version", 0) - versions[-1]) % EPOCH:
             yield f"lot {name} ends as {record.states[name]}, but its history as {states[-1]}"
         for sighting in shown[name].values():
             index = bisect_right(versions, sighting.version)
@@ -120,8 +151,13 @@ def _fits(sighting: Sighting, before: Lot, after: Lot) -> bool:
     if (sighting.status, sighting.price, sighting.ask) != (before.status, before.price, before.ask):
         return False
     end = _end(sighting.ends_at)
-    if sighting.version == before.version:
+    if sighting.version % EPOCH == before.version % EPOCH:
         return end == before.ends_at
+    if end == before.ends_at and (
+        before.paused or sighting.version // EPOCH > before.version // EPOCH
+    ):
+        # A recovery's pause, and a live lot's resume.
+        return 0 < (sighting.version - before.version) % EPOCH <= (1 if end else 2)
     return (before.ends_at or 0) < (end or 0) <= (after.ends_at or 0)
 
 

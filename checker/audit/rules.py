@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from .record import CLOSED, Json, millis
+from .record import ABSENTEE, CLOSED, Json, millis
 
 
 def _rungs() -> list[int]:
@@ -46,6 +46,7 @@ class Lot:
     price: int | None = None
     leader: str | None = None
     maximum: int = 0
+    paused: bool = False
 
     @staticmethod
     def new(terms: Json, spec: Json) -> "Lot":
@@ -67,13 +68,17 @@ class Lot:
             return "closed"
         if self.status == "hammered":
             return "hammered"
-        return "not_on_block" if self.status == "upcoming" and kind == "exact" else None
+        if self.status == "upcoming" and kind == "exact":
+            return "not_on_block"
+        return "paused" if self.paused else None
 
     def bid(self, bidder: str, amount: int, kind: str, at: int) -> str:
         """Applies a bid, and returns its standing or the code of its refusal."""
         if refusal := self.bar(kind, at) or self._fault(bidder, amount, kind):
             return refusal
         before = (self.price, self.leader)
+        if self.leader == ABSENTEE and self.price:
+            self.maximum = self.price
         if self.leader is not None and amount <= self.maximum:
             price = min(self.maximum, next_bid(self.terms, amount))
         else:

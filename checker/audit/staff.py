@@ -13,6 +13,7 @@ from .record import NO_ANSWER, Clock, Json, rfc3339
 BIDDERS_PER_WORKER = 12
 FLOOR_BIDDER = "floor"
 LOT_SPACING_S = 2.0
+RULER_SPACING_S = 0.25
 LIVE_LOT_S = 4.0
 LEAD_IN_S = 8.0
 
@@ -26,6 +27,7 @@ STYLES: list[Json] = [
     {"increments": TABLE, "kind": "live"},
 ]
 HARD_AND_SOFT = STYLES[:2]
+RULER = STYLES[1]  # Its lots fall due so often that any time which is not given back ends one.
 COMMON_TERMS: Json = {
     "title": "Checker's sale",
     "currency": "GBP",
@@ -110,13 +112,15 @@ class Staff:
 
 
 def _sale(options: Options, index: int, start: float, chance: random.Random) -> Sale:
-    terms = COMMON_TERMS | STYLES[index % len(STYLES)]
+    style = STYLES[index % len(STYLES)]
+    terms = COMMON_TERMS | style
     live = terms["kind"] == "live"
+    spacing = LIVE_LOT_S if live else RULER_SPACING_S if style is RULER else LOT_SPACING_S
     lots: dict[str, Json] = {}
-    for number in range(1, int(options.seconds / (LIVE_LOT_S if live else LOT_SPACING_S)) + 1):
+    for number in range(1, int(options.seconds / spacing) + 1):
         spec: Json = {"lot": str(number), "title": f"Lot {number}", "opening": 100}
         if not live:
-            spec["ends_at"] = rfc3339(start + LOT_SPACING_S * (number + index / options.sales))
+            spec["ends_at"] = rfc3339(start + spacing * (number + index / options.sales))
         if chance.random() < 0.3:
             spec["reserve"] = chance.choice([505, 2000, 10**15])
         lots[spec["lot"]] = spec
@@ -175,6 +179,7 @@ async def collect(options: Options, sale: Sale) -> None:
         "histories": histories,
         "states": states,
         "settlements": settlements,
+        "invoices": await staff.pages(f"{sale.path}/invoices?limit=100", "invoices"),
         "bookings": await accounts.pages(f"/v1/settlements?sale={sale.name}", "settlements"),
         "conflicts": await accounts.pages(f"/v1/conflicts?sale={sale.name}", "conflicts"),
         "balances": (await accounts.call("GET", f"/v1/balances?sale={sale.name}"))["balances"],

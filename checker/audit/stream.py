@@ -114,7 +114,7 @@ class Stream:
         elif kind == "error" and "key" in message:
             self._answer(message["key"], message["status"], text)
         elif kind in ("won", "leading", "outbid", "stale"):
-            note = Note(kind, now, lot, self._bidder, message.get("version", 0))
+            note = Note(kind, now, lot, self._bidder, message.get("version", 0), self.name)
             self._view.recorder.add(sale, note)
         elif kind == "error":
             print(f"an error that answers no bid: {text}", flush=True)

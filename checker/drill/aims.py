@@ -72,8 +72,19 @@ def of_the_checker(aim: Aim, phase: Json) -> Iterator[str]:
         yield "no watcher was told that its lot was stale"
 
 
+def of_a_storm_in_a_phase(aim: Aim, rows: list[Json], onset: list[Json]) -> Iterator[str]:
+    """`rows` of its timeline lie in the phase. A gap may begin a little sooner, as `onset` does."""
+    codes = {STORM_NAMES.get(code, code) for row in rows for code in row["error_codes"].split()}
+    if unexpected := sorted(codes - set(aim.errors)):
+        yield f"the storm got {', '.join(unexpected)}"
+    if aim.gap_ms:
+        for column, limit in ("gap_ms", aim.gap_ms), ("bid_to_screen_max_ms", CURRENT_AGAIN_MS):
+            if (worst := max((float(row[column] or 0) for row in onset), default=0)) > limit:
+                yield f"the storm's {column} {worst:.0f}, over {limit}"
+
+
 def of_a_storm(aims: list[Aim], figures: Json) -> Iterator[str]:
-    """A storm's figures cover many phases, so it is held to the loosest of their aims."""
+    """What a storm must meet over all its phases, and after them."""
     for what in ("violations", "unanswered"):
         if figures[what]:
             yield f"{figures[what]} {what}"

@@ -12,7 +12,7 @@ OWNER, FOLLOWERS = ("ledger-1",), ("ledger-2", "ledger-3")
 SHED = ("overloaded", *NO_QUORUM)
 OVERLOAD_RATE = 66_667
 
-HEARD = Aim(gap_ms=None, resumes=False, none_shut_out=True, close_late_ms=5000)
+HEARD = Aim(gap_ms=None, resumes=False, close_late_ms=5000)
 
 
 def _until(end: float, before: float) -> Timetable:
@@ -72,7 +72,11 @@ def overloaded() -> Timetable:
     t = _until(11, 3)
     errors = (*SHED, *LOST_GATEWAY, "silence", "rate_limited")
     t.do((CLIENT,), "storm", 3, t.now, OVERLOAD_RATE, "hard-close", after=-14)
-    t.hold(6, "an overloaded storm", Aim(gap_ms=None, errors=errors, resumes=False))
+    t.hold(
+        6,
+        "an overloaded storm",
+        Aim(gap_ms=None, errors=errors, resumes=False, none_shut_out=False),
+    )
     return t
 
 

@@ -16,8 +16,8 @@ from audit.staff import LEAD_IN_S
 
 from .timetable import CLIENT, OutsideStep, Timetable
 
-SAFE_ACTIONS = {"start", "kill", "pause", "wake", "storm", "flood"}
-SAFE_FAULTS = {"partition", "heal"}
+MACHINE_ACTIONS = {"freeze_disk", "thaw_disk", "fill_disk", "free_disk", "shift_clock"}
+SAFE_FAULTS = {"partition", "one_way_partition", "heal"}
 NOBODY = "02:00:00:00:00:00"
 
 
@@ -60,16 +60,18 @@ class _Network:
     def inflict(self, step: OutsideStep) -> None:
         for source, target in self._cut:
             self._route(source, target, self._hardware(target))
-        self._cut = [pair for a, b in permutations(step.sides, 2) for pair in product(a, b)]
+        one_way = step.fault == "one_way_partition"
+        ways = [step.sides] if one_way else list(permutations(step.sides, 2))
+        self._cut = [pair for way in ways for pair in product(way[0], way[1])]
         for source, target in self._cut:
             self._route(source, target, NOBODY)
 
 
 def play(run: str, timetable: Timetable, gavel: Path, folder: Path) -> None:
     """Leaves each machine's `--out` under the folder."""
-    needs: set[str] = {step.action for step in timetable.steps}
-    needs |= {step.fault for step in timetable.outside}
-    if unsafe := needs - SAFE_ACTIONS - SAFE_FAULTS:
+    unsafe = {str(step.action) for step in timetable.steps} & MACHINE_ACTIONS
+    unsafe |= {str(step.fault) for step in timetable.outside} - SAFE_FAULTS
+    if unsafe:
         raise SystemExit(f"{run} needs machines of its own, for {', '.join(sorted(unsafe))}")
     folder.mkdir(parents=True)
     secrets, token = folder / "secrets", folder / "token"
@@ -88,7 +90,7 @@ def play(run: str, timetable: Timetable, gavel: Path, folder: Path) -> None:
                 line += [run, *map(str, command), "--hosts", hosts, "--host", network.address(node)]
                 line += [f"--gavel={gavel}", f"--secrets={secrets}", f"--token-file={token}"]
                 line += [f"--witness={witness}", f"--out={folder / node}"]
-                line += [f"--{name}={folder / node / name}" for name in ("disk", "work")]
+                line += [f"--disk={folder / 'disk'}", f"--work={folder / node / 'work'}"]
                 started[node] = subprocess.Popen(line, env={"GAVEL_CORES": "2", **os.environ})
             return started
 

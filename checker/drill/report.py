@@ -7,7 +7,8 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from audit import fencing
-from audit.judge import violations_on_the_wire
+from audit.figures import ONSET_S
+from audit.judge import violations_by_the_logs, violations_on_the_wire
 from audit.owners import takeovers_under, without_hand_overs
 from audit.record import DELIVERIES, Delivery, Json, Window, millis
 
@@ -104,6 +105,8 @@ class Report:
             print(f"  storm: {sum(n for _, n in errors)} errors, longest wait {max(waits):.0f} ms")
             if not aim.errors and (own := sum(n for at, n in errors if at < span[1] - STRAY_S)):
                 yield f"{own} errors in the storm"
+        onset = [row for at, row in self._storm_rows if span[0] <= at + ONSET_S < span[1]]
+        yield from aims.of_a_storm_in_a_phase(aim, [row for _, row in rows], onset)
 
     def _print_evidence(self, span: Window) -> None:
         """A request that met silence was sent 5 s before."""
@@ -165,9 +168,9 @@ class Report:
     def _promises(self) -> Iterator[str]:
         deliveries = Delivery.load(self._one(DELIVERIES).parent)
         print(f"{self._figures['requests']} requests; {fencing.summary(deliveries)}")
-        for check, found in (
-            self._figures["violations"] | violations_on_the_wire(deliveries)
-        ).items():
+        verdict = self._figures["violations"] | violations_on_the_wire(deliveries)
+        verdict |= violations_by_the_logs(self._figures["sales"], self._changes)
+        for check, found in verdict.items():
             if found := without_hand_overs(found, self._changes):
                 yield f"{len(found)} violations of '{check}', such as {found[0]}"
 

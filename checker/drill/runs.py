@@ -106,13 +106,15 @@ def slow_disks(t: Timetable) -> None:
 
 
 def lossy_network(t: Timetable) -> None:
+    """A bid may be lost on its way to a gateway, so the time of writing proves nothing."""
+    lossy = Aim(gap_ms=2000, none_shut_out=False)
     t.inflict("lossy_network", t.nodes)
-    t.hold(8, "loss, duplicates and reordering", Aim(gap_ms=2000))
+    t.hold(8, "loss, duplicates and reordering", lossy)
     t.do(GATEWAYS[:1], "kill")
     t.do(GATEWAYS[:1], "start", after=5)
-    t.hold(12, "the same, and gateway-1 killed", Aim(gap_ms=2000, errors=LOST_GATEWAY))
+    t.hold(12, "the same, and gateway-1 killed", lossy._replace(errors=LOST_GATEWAY))
     t.inflict("lift_conditions", t.nodes)
-    t.hold(4, "network mended", Aim(gap_ms=2000, errors=LOST_GATEWAY))
+    t.hold(4, "network mended", lossy._replace(errors=LOST_GATEWAY))
 
 
 def no_quorum(t: Timetable) -> None:
@@ -211,6 +213,24 @@ def faults(replicas: int) -> Timetable:
     return t
 
 
+def process_faults(replicas: int) -> Timetable:
+    """The part of `faults` that needs no machines of its own."""
+    t = Timetable(replicas, rate=1500)
+    with t.storm():
+        for nodes in t.minorities:
+            _kill(t, nodes)
+        for nodes in t.minorities:
+            _pause(t, nodes, 8)
+        receiver_faults(t)
+    with t.storm():
+        cuts(t)
+        no_quorum(t)
+    with t.storm():
+        crashes(t)
+        disk_outages(t)
+    return t
+
+
 def restore() -> Timetable:
     """The receiver's books must be on ledger-1's machine."""
     t = Timetable(3, rate=600, sales=5)
@@ -229,27 +249,42 @@ def restore() -> Timetable:
     return t
 
 
-def vouch() -> Timetable:
-    """The receiver must be on ledger-1's machine, and loses power with it."""
-    t = Timetable(3, rate=600)
-    left, lost, destroyed = t.ledgers[:2], t.ledgers[2:], t.ledgers[1:2]
-    t.hold(20, "no fault", NO_ERRORS)
-    t.inflict("power_off", t.ledgers)
-    t.inflict("power_on", t.ledgers, after=2)
+def _never_back(t: Timetable) -> None:
+    """Every ledger has just stopped. Two return without their witnesses, and are vouched for."""
+    left, lost = t.ledgers[:2], t.ledgers[2:]
     t.do(t.ledgers, "lose_witness", after=2)
     t.do((*left, ACCOUNTS), "start", after=2)
-    t.do(left[:1], "vouch", destroyed[0], "refused", after=10)
+    t.do(left[:1], "vouch", left[1], "refused", after=10)
     _outage(t, 22, "power off, and ledger-3 never back")
     t.do(left[:1], "vouch", lost[0], "accepted")
     t.do((CLIENT,), "resume_at_once", after=8)
     t.do(lost, "empty_disk", after=10)
     t.do(lost, "start", after=10)
-    t.hold(38, "vouched", RECOVERY)
+    t.hold(38, "vouched", RECOVERY._replace(errors=(*NO_QUORUM, "recovering")))
+
+
+def vouch() -> Timetable:
+    """The receiver must be on ledger-1's machine, and loses power with it."""
+    t = Timetable(3, rate=600)
+    destroyed = t.ledgers[1:2]
+    t.hold(20, "no fault", NO_ERRORS)
+    t.inflict("power_off", t.ledgers)
+    t.inflict("power_on", t.ledgers, after=2)
+    _never_back(t)
     t.inflict("destroy", destroyed)
     t.inflict("replace", destroyed, after=4)
     t.inflict("power_on", destroyed, after=60)
     t.do(destroyed, "start", after=60)
     t.hold(130, _named(destroyed, "destroyed and replaced"), NO_ERRORS)
+    return t
+
+
+def vouch_after_kills() -> Timetable:
+    """As `vouch` begins, but with processes killed in place of the power cut."""
+    t = Timetable(3, rate=600)
+    t.hold(20, "no fault", NO_ERRORS)
+    t.do(t.ledgers, "kill")
+    _never_back(t)
     return t
 
 
@@ -283,8 +318,11 @@ def restarts() -> Timetable:
 RUNS: dict[str, Callable[[], Timetable]] = {
     "faults-3": lambda: faults(3),
     "faults-5": lambda: faults(5),
+    "process-faults-3": lambda: process_faults(3),
+    "process-faults-5": lambda: process_faults(5),
     "restore": restore,
     "vouch": vouch,
+    "vouch-after-kills": vouch_after_kills,
     "saturation": saturation,
     "restarts": restarts,
     **CLOSES,

@@ -87,7 +87,7 @@ class Aim(NamedTuple):
     no_election: bool = False
     replaced: Names = ()  # Within 2 s, these must own none of the shards that they did.
     owner: Names = ()  # These must own a shard as the phase begins.
-    none_shut_out: bool = False  # No bid written 100 ms before its lot's end is refused as closed.
+    none_shut_out: bool = True  # No bid written 100 ms before its lot's end is refused as closed.
     resumes: bool = True
     stale: bool = False
     close_late_ms: int | None = None

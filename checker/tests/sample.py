@@ -51,6 +51,7 @@ def faultless() -> SaleRecord:
         states={"1": state},
         settlements={"1": owed | {"status": "settled"}},
         bookings=[owed | {"lot": "1"}],
+        invoices=[{"buyer": {"bidder": "A"}, "lines": [owed | {"lot": "1"}], "totals": owed}],
         balances=[{"account": "buyer:A", "balance": 208}, {"account": "sellers", "balance": -208}],
         attempts=[attempt(history[1], 0.1), attempt(history[2], 0.2), attempt(history[4], 1.2)],
         sightings=[sighting(0.15, 2), sighting(0.25, 3), sighting(1.05, 4)],

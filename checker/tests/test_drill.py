@@ -125,9 +125,10 @@ class Misses(unittest.TestCase):
         found = self.missed(OUTAGE, {"silence": 2, "overloaded": 1}, error=3001)
         self.assertEqual(["error 3001 ms, over 3000", "2 silence", "1 overloaded"], found)
 
-    def test_a_late_refusal_is_a_miss_only_where_the_aim_says(self) -> None:
+    def test_a_late_refusal_is_a_miss_unless_the_aim_allows_it(self) -> None:
         counts = {"receipts": 1, "late refusals": 2, "extensions": 1}
-        self.assertEqual([], self.missed(NO_ERRORS, counts))
+        self.assertEqual([], self.missed(Aim(none_shut_out=False), counts))
+        self.assertEqual(self.missed(HEARD, counts), self.missed(NO_ERRORS, counts))
         self.assertIn("2 bids that were written in time", self.missed(HEARD, counts)[0])
 
     def test_bidding_that_does_not_resume(self) -> None:
@@ -148,6 +149,16 @@ class Misses(unittest.TestCase):
         aim = TAKEOVER._replace(replaced=("a",))
         found = list(aims.of_owners(aim, (T, T + 4), takeovers(logs)))
         self.assertEqual(["2 of 3 shards kept their owner for over 2000 ms"], found)
+
+    def test_a_storm_is_held_to_each_phases_own_aim(self) -> None:
+        rows = [{"error_codes": "no_quorum", "gap_ms": "1500", "bid_to_screen_max_ms": "17400.0"}]
+        lag = "the storm's bid_to_screen_max_ms 17400, over 5000"
+        self.assertEqual([], list(aims.of_a_storm_in_a_phase(OUTAGE, rows, rows)))
+        self.assertEqual([lag], list(aims.of_a_storm_in_a_phase(TAKEOVER, rows, rows)))
+        self.assertEqual(
+            ["the storm got no_quorum", "the storm's gap_ms 1500, over 1000", lag],
+            list(aims.of_a_storm_in_a_phase(NO_ERRORS, rows, rows)),
+        )
 
     def test_a_storm_that_never_recovers(self) -> None:
         figures: Json = {"violations": 0, "unanswered": 7, "errors": {}}

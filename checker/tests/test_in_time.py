@@ -102,6 +102,26 @@ class InTime(unittest.TestCase):
                 event.update(version=4 + gaps, ends_at=rfc3339(T + 1 + moved))
             self.assertTrue(self.accused(closed(0.7, 0.7)))
 
+    def test_a_503_leaves_two_seconds_though_nobody_retries(self) -> None:
+        for refusal, broken in (
+            (shed(-0.8, -0.7), True),
+            (shed(-1, -0.9), False),
+            (shed(1, 2), False),
+        ):
+            self.record.attempts[3:] = [refusal._replace(key="B3")]
+            self.assertEqual(broken, "7 refusals leave time" in self.broken())
+
+    def test_a_bid_sent_after_the_end_loses_whatever_its_stamp(self) -> None:
+        for sent, broken in (1.1, False), (1.12, True):
+            self.record.attempts[1] = attempt(self.history[2], sent)
+            self.assertEqual(broken, "7 late bids lose" in self.broken())
+
+    def test_a_late_bid_is_not_excused_by_the_soft_close_that_it_caused(self) -> None:
+        self.record.terms["soft_close_ms"] = 1000
+        self.history[2]["ends_at"] = rfc3339(T + 1.2)
+        self.record.attempts[1] = attempt(self.history[2], 1.15)
+        self.assertIn("7 late bids lose", self.broken())
+
     def test_every_copy_gets_the_same_time_of_reading(self) -> None:
         self.record.attempts[2:] = closed(1.19, 1.2), closed(2, 2, 2.01)
         self.assertEqual(["1 retries repeat"], self.broken())

@@ -3,7 +3,7 @@
 import unittest
 
 from audit.lost_time import lost_time_is_given_back
-from audit.owners import Takeover, without_hand_overs
+from audit.owners import Takeover, failovers_leave_time, owners_and_ends, without_hand_overs
 from audit.record import NO_ANSWER, Note, rfc3339
 
 from .sample import T, event, faultless
@@ -71,6 +71,17 @@ class LostTime(unittest.TestCase):
     def test_gateways_that_are_away_make_a_second_gap(self) -> None:
         self.assertEqual("", found(20, 22, 24, failed=(15, 15, NO_ANSWER)))
         self.assertIn("the end should be", found(20, 19, 21, failed=(15, 15, NO_ANSWER)))
+
+    def test_no_lot_ends_within_two_seconds_of_a_failover(self) -> None:
+        def ended_after(at: float, planned: bool = False, seen: float = 0.2) -> bool:
+            record = faultless()
+            record.notes = [Note("owner", T + at + seen, "7", "ledger-2", 2)]
+            changes = [Takeover(T + at, 7, "ledger-2", planned)]
+            return bool(list(failovers_leave_time([owners_and_ends(record)], changes)))
+
+        self.assertEqual([False, True, True, False], list(map(ended_after, (-0.95, -0.85, 1, 1.1))))
+        self.assertFalse(ended_after(0, planned=True))
+        self.assertFalse(ended_after(0, seen=5), "the log's clock was wrong")
 
     def test_a_planned_hand_over_owes_no_time(self) -> None:
         alarm = [found(11, 11.5, 13.5, due=11.5)]

@@ -4,9 +4,9 @@ import unittest
 
 from audit.figures import measure
 from audit.judge import violations, violations_of_a_restore
-from audit.record import Note, rfc3339
+from audit.record import ABSENTEE, EPOCH, Note, rfc3339
 
-from .sample import T, attempt, bid, faultless, sighting
+from .sample import T, attempt, bid, event, faultless, sighting
 
 NO_QUORUM = '{"code": "no_quorum"}'
 
@@ -151,8 +151,8 @@ class Planted(unittest.TestCase):
         self.assert_found("6 histories follow the rules", "should be closed")
 
     def test_first_version_outside_the_epoch(self) -> None:
-        for event in self.history:
-            event["version"] += 2**32
+        for logged in self.history:
+            logged["version"] += 2**32
         self.assert_found("6 histories follow the rules", "should leave")
         self.record.notes.append(Note("owner", T, value=2**32 + 3))
         self.assertEqual([], violations(self.record, [], [])["6 histories follow the rules"])
@@ -181,8 +181,69 @@ class Planted(unittest.TestCase):
         self.history.insert(3, bid(0.3, 3, 160, "C1", 200, code="over_limit"))
         self.assert_found("6 limits hold", "within the limit")
 
+    def test_invoices_that_miss_repeat_or_missum_a_lot(self) -> None:
+        (invoice,) = self.record.invoices
+        other = invoice | {
+            "buyer": {"bidder": "B"},
+            "lines": [invoice["lines"][0] | {"buyer": "B"}],
+        }
+        for invoices in [invoice, other], [other], self.record.invoices[:0]:
+            self.record.invoices = invoices
+            self.assert_found("4 invoices match", "is invoiced as")
+        self.record.invoices = [invoice | {"totals": invoice["totals"] | {"tax": 9}}]
+        self.assert_found("4 invoices match", "tax does not add up")
+
+    def test_a_stream_that_stays_must_be_told_that_it_won(self) -> None:
+        self.attempts[0] = attempt(self.history[1], 0.1, stream="s")
+        self.assertEqual([], violations(self.record, [], [])["6 notices come"])
+        self.attempts.append(attempt(self.history[1], 7, stream="s"))
+        self.assert_found("6 notices come", "never told that A won")
+        self.record.notes.append(Note("won", T + 1.05, "1", "A", 4, "s"))
+        self.assertEqual([], violations(self.record, [], [])["6 notices come"])
+
+    def test_a_stream_that_stays_must_be_told_that_it_lost_the_lead(self) -> None:
+        self.attempts += [attempt(self.history[1], sent, stream="s") for sent in (0.1, 7)]
+        self.history[3]["bidder"] = "B"
+        self.assert_found("6 notices come", "last told that A led")
+        self.record.notes.append(Note("outbid", T + 0.25, "1", "A", 3, "s"))
+        self.assertEqual([], violations(self.record, [], [])["6 notices come"])
+
+    def test_a_bid_that_was_only_abandoned_is_placed(self) -> None:
+        self.attempts[1] = self.attempts[1]._replace(abandon=True)
+        self.assert_found("5 refusals are honest", "no copy")
+
+    def test_a_bid_is_refused_as_abandoned_only_if_it_was(self) -> None:
+        self.history[4]["code"] = "abandoned"
+        self.attempts[2] = attempt(self.history[4], 1.2)
+        self.assert_found("5 refusals are honest", "no copy")
+        self.attempts[2] = self.attempts[2]._replace(abandon=True)
+        self.assertEqual([], sum(violations(self.record, [], []).values(), []))
+
+    def test_a_declined_bidders_maximum_acts(self) -> None:
+        self.history[1]["bidder"] = ABSENTEE
+        self.assert_found("6 histories follow the rules", "should be leading")
+
+    def test_a_maximum_is_cut_without_cause(self) -> None:
+        self.history.insert(2, event("maximum_cut", 0.2, 2, 100, bidder="A", amount=100))
+        self.assert_found("6 histories follow the rules", "has no cause")
+
+    def test_a_restored_history_follows_the_rules(self) -> None:
+        def faults() -> list[str]:
+            return violations_of_a_restore(self.record, (T, T))["6 histories follow the rules"]
+
+        self.history.insert(2, bid(0.15, 3, 100, "C1", 300, code="paused"))
+        self.assertIn("should be leading", faults()[0])
+        del self.history[3:]
+        self.history[2]["version"] += EPOCH
+        self.assertEqual([], faults())
+        self.history.append(bid(0.2, EPOCH + 4, 170, "B1", 150, standing="outbid"))
+        self.assertIn("should leave", faults()[0])
+
     def test_a_restore_may_lose_only_what_followed_the_backup(self) -> None:
         del self.history[2]
+        for logged in self.history[2:]:
+            logged["version"] += EPOCH
+        self.attempts[2] = attempt(self.history[3], 1.2)
         after = violations_of_a_restore(self.record, (T + 0.15, T + 0.5))
         before = violations_of_a_restore(self.record, (T + 0.3, T + 0.5))
         self.assertEqual([], sum(after.values(), []))

@@ -13,8 +13,8 @@ all pass over it, so nothing else knows the difference. The simulator's check is
 **Cost.** Relayed traffic shares the links that carry the log. A gateway that reaches no ledger node at all still looks dead.
 
 **Test.** `FinalEndTest.gatewaysThatCannotReachTheOwnerBidByWayOfAnotherNode` and
-`aBidGetsNoErrorThoughItsLinkDiesAndEveryDialFails`. `SimulationTest` runs seed 33630, but new messages have changed what
-that seed does, so the scripted case is the evidence.
+`aBidGetsNoErrorThoughItsLinkDiesAndEveryDialFails`. `DefeatedDialsTest` scripts the chain of seed 33630, and four of its seven
+timings fail on 0.3.0.
 
 **Wrong turns.** Relaying only watermarks, and handing over to a node that gateways hear, was the first plan. It keeps lots
 open, but the bids still fail, and no owner suits two gateways with different dead links.

@@ -52,6 +52,10 @@ final class BidFigures {
         }
       }
     }
+    for (Wait gap : gaps(waits)) {
+      Timeline.Step step = timeline.at(gap.due());
+      step.gapMicros = Math.max(step.gapMicros, gap.ended() - gap.due());
+    }
   }
 
   private void countErrors(Request request) {
@@ -59,6 +63,7 @@ final class BidFigures {
       if (attempt.failed()) {
         errors.merge(attempt.code(), 1, Integer::sum);
         timeline.at(request.due()).errors++;
+        timeline.at(attempt.ended()).errorCodes.add(attempt.code());
         if (attempt.status() != 0) {
           slowestError = Math.max(slowestError, attempt.ended() - attempt.sent());
         }
@@ -100,17 +105,21 @@ final class BidFigures {
     }
   }
 
-  /** The longest time in which some request was waiting and none was answered. */
   static long longestGap(List<Wait> waits) {
+    return gaps(waits).stream().mapToLong(gap -> gap.ended() - gap.due()).max().orElse(0);
+  }
+
+  /** The times in which some request was waiting and none was answered. */
+  private static List<Wait> gaps(List<Wait> waits) {
     List<Wait> byEnd = waits.stream().sorted(Comparator.comparingLong(Wait::ended)).toList();
-    long longest = 0;
+    List<Wait> gaps = new ArrayList<>();
     long waitingSince = Long.MAX_VALUE;
     for (int i = byEnd.size() - 1; i >= 0; i--) {
       waitingSince = Math.min(waitingSince, byEnd.get(i).due());
       long from = i == 0 ? waitingSince : Math.max(waitingSince, byEnd.get(i - 1).ended());
-      longest = Math.max(longest, byEnd.get(i).ended() - from);
+      gaps.add(new Wait(from, byEnd.get(i).ended()));
     }
-    return longest;
+    return gaps;
   }
 
   void addCounts(Figures figures) {

@@ -6,9 +6,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
-/** The run in steps of 100 ms. Everything is counted in the step in which its bid was due. */
+/** The run in steps of 100 ms. Counts and waits belong to the step in which their bid was due. */
 public final class Timeline {
   private static final long STEP_MICROS = 100_000;
 
@@ -17,6 +19,11 @@ public final class Timeline {
     final Times screens = new Times();
     int accepted;
     int errors;
+
+    /** The errors that came in this step, and the longest gap that began in it. */
+    final Set<String> errorCodes = new TreeSet<>();
+
+    long gapMicros;
   }
 
   private final TreeMap<Long, Step> steps = new TreeMap<>();
@@ -29,14 +36,15 @@ public final class Timeline {
     List<String> lines = new ArrayList<>();
     lines.add(
         "ms,bids,accepted,errors,receipt_p50_ms,receipt_p99_ms,receipt_max_ms,"
-            + "bid_to_screen_p50_ms,bid_to_screen_p99_ms,bid_to_screen_max_ms");
+            + "bid_to_screen_p50_ms,bid_to_screen_p99_ms,bid_to_screen_max_ms,gap_ms,error_codes");
     steps.forEach(
         (index, step) ->
             lines.add(
                 (index * STEP_MICROS / 1000)
                     + ("," + step.receipts.count() + "," + step.accepted + "," + step.errors)
                     + spread(step.receipts)
-                    + spread(step.screens)));
+                    + spread(step.screens)
+                    + ("," + step.gapMicros / 1000 + "," + String.join(" ", step.errorCodes))));
     Files.write(file, lines);
   }
 
