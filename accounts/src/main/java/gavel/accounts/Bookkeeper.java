@@ -17,7 +17,7 @@ final class Bookkeeper implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Bookkeeper.class);
   private static final int MAX_WAITING = 8192;
 
-  private record Job(Delivery delivery, CompletableFuture<Verdict> answer) {}
+  private record Job(Database.Work<Verdict> work, CompletableFuture<Verdict> answer) {}
 
   private final BlockingQueue<Job> waiting = new ArrayBlockingQueue<>(MAX_WAITING);
   private final Database database;
@@ -37,7 +37,15 @@ final class Bookkeeper implements AutoCloseable {
 
   /** Completes once the verdict is on disk, and fails if nothing can be said. */
   CompletableFuture<Verdict> book(Delivery delivery) {
-    var job = new Job(delivery, new CompletableFuture<>());
+    return submit(() -> books.book(delivery));
+  }
+
+  CompletableFuture<Verdict> fence(Fence fence, BooksRead read) {
+    return submit(() -> books.fence(fence, read));
+  }
+
+  private CompletableFuture<Verdict> submit(Database.Work<Verdict> work) {
+    var job = new Job(work, new CompletableFuture<>());
     if (!waiting.offer(job)) {
       job.answer().completeExceptionally(new RejectedExecutionException("too many are waiting"));
     }
@@ -72,7 +80,7 @@ final class Bookkeeper implements AutoCloseable {
   private List<Verdict> verdicts(List<Job> batch) throws SQLException {
     var verdicts = new ArrayList<Verdict>(batch.size());
     for (Job job : batch) {
-      verdicts.add(books.book(job.delivery()));
+      verdicts.add(job.work().run());
     }
     return verdicts;
   }

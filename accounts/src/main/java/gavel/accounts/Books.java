@@ -13,7 +13,9 @@ final class Books {
     BOOKED,
     ALREADY_BOOKED,
     BODY_DIFFERS,
-    FENCED
+    FENCED,
+    RAISED,
+    GROWN
   }
 
   private record Posting(String account, String currency, long amount) {}
@@ -46,15 +48,40 @@ final class Books {
     if (!current) {
       return Verdict.FENCED;
     }
-    enter(charge, delivery.body());
+    long number = enter(charge, delivery.body());
+    Fence sender = delivery.fence();
+    database.update("INSERT INTO senders VALUES (?, ?, ?)", number, sender.shard(), sender.token());
     return Verdict.BOOKED;
+  }
+
+  /**
+   * Shuts out a recovered shard's earlier owners, if it has read all that they booked. Otherwise
+   * they may be alive, and nothing changes. Bookings are numbered from 1 with no gaps.
+   */
+  Verdict fence(Fence fence, BooksRead read) throws SQLException {
+    Long unread =
+        database.first(
+            "SELECT number FROM bookings LEFT JOIN senders ON booking = number WHERE number > ?"
+                + " AND (token IS NULL OR (token < ? AND ? IN (shard, ?))) LIMIT 1",
+            row -> row.getLong(1),
+            read.bookings(),
+            fence.token(),
+            fence.shard(),
+            Fence.EVERY_SHARD);
+    if (unread != null) {
+      return Verdict.GROWN;
+    }
+    return raise(fence) ? Verdict.RAISED : Verdict.FENCED;
   }
 
   /** Remembers the shard's highest token, and says whether this is it. */
   private boolean raise(Fence fence) throws SQLException {
     Long highest =
         database.first(
-            "SELECT token FROM fences WHERE shard = ?", row -> row.getLong(1), fence.shard());
+            "SELECT token FROM fences WHERE shard IN (?, ?) ORDER BY token DESC LIMIT 1",
+            row -> row.getLong(1),
+            fence.shard(),
+            Fence.EVERY_SHARD);
     if (highest == null || fence.token() > highest) {
       database.update("INSERT OR REPLACE INTO fences VALUES (?, ?)", fence.shard(), fence.token());
       return true;
@@ -62,7 +89,7 @@ final class Books {
     return fence.token() == highest;
   }
 
-  private void enter(Charge charge, String body) throws SQLException {
+  private long enter(Charge charge, String body) throws SQLException {
     List<Posting> postings = postings(charge);
     long number =
         database
@@ -87,6 +114,7 @@ final class Books {
           posting.currency(),
           posting.amount());
     }
+    return number;
   }
 
   /**

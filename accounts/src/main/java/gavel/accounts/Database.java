@@ -25,6 +25,11 @@ final class Database implements AutoCloseable {
 
   private static final int FORMAT = 1;
 
+  /** Who made each booking. Earlier releases ignore it, so it needs no format of its own. */
+  private static final String SENDERS =
+      "CREATE TABLE IF NOT EXISTS senders (booking INTEGER PRIMARY KEY REFERENCES bookings,"
+          + " shard INTEGER NOT NULL, token INTEGER NOT NULL) STRICT";
+
   private final Connection connection;
   private final Map<String, PreparedStatement> statements = new HashMap<>();
 
@@ -93,6 +98,7 @@ final class Database implements AutoCloseable {
     } else {
       requireFormat(format);
     }
+    script(SENDERS);
     // A crash can leave a commit written but not synced, and a repeat would be told it is booked.
     rows("PRAGMA wal_checkpoint(FULL)", row -> row.getInt(1));
   }

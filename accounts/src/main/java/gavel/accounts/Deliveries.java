@@ -9,6 +9,7 @@ import gavel.accounts.Books.Verdict;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,30 +30,53 @@ final class Deliveries {
     this.bookkeeper = bookkeeper;
   }
 
+  /** A request whose signatures are good. */
+  private record Signed(String id, String body, Fence fence) {}
+
   Map<String, Object> receive(HttpExchange exchange) throws IOException {
-    Delivery delivery = read(exchange);
-    String id = delivery.charge().id();
+    Signed request = read(exchange);
+    Charge charge = parse(request.body);
+    if (!charge.id().equals(request.id)) {
+      throw invalid("the body's id is not the " + Signatures.ID);
+    }
+    if (await(bookkeeper.book(new Delivery(charge, request.body, request.fence)))
+        == Verdict.BODY_DIFFERS) {
+      LOG.atError()
+          .addKeyValue("id", request.id)
+          .addKeyValue("sale", charge.sale())
+          .log("ALARM: a settlement differs from the one booked under its id");
+      throw new Refused(
+          BODY_DIFFERS, "body_differs", request.id + " is booked with a different body");
+    }
+    return Map.of("id", request.id);
+  }
+
+  Map<String, Object> fence(HttpExchange exchange) throws IOException {
+    Signed request = read(exchange);
+    if (!request.id.equals(BooksRead.ID)) {
+      throw invalid("the " + Signatures.ID + " of a PUT must be " + BooksRead.ID);
+    }
+    BooksRead read = Json.MAPPER.readValue(request.body, BooksRead.class);
+    if (await(bookkeeper.fence(request.fence, read)) == Verdict.GROWN) {
+      throw new Refused(BODY_DIFFERS, "books_grown", "earlier owners have booked more than that");
+    }
+    return Map.of("id", request.id);
+  }
+
+  private static Verdict await(CompletableFuture<Verdict> coming) {
     Verdict verdict;
     try {
-      verdict = bookkeeper.book(delivery).join();
+      verdict = coming.join();
     } catch (CompletionException e) {
       throw new Refused(503, "unavailable", "the books cannot be written just now; try again");
     }
-    return switch (verdict) {
-      case BOOKED, ALREADY_BOOKED -> Map.of("id", id);
-      case FENCED ->
-          throw new Refused(FENCED, "fenced", "a higher token has been seen for this shard");
-      case BODY_DIFFERS -> {
-        LOG.atError()
-            .addKeyValue("id", id)
-            .addKeyValue("sale", delivery.charge().sale())
-            .log("ALARM: a settlement differs from the one booked under its id");
-        throw new Refused(BODY_DIFFERS, "body_differs", id + " is booked with a different body");
-      }
-    };
+    if (verdict == Verdict.FENCED) {
+      throw new Refused(FENCED, "fenced", "a higher token has been seen for this shard");
+    }
+    return verdict;
   }
 
-  private Delivery read(HttpExchange exchange) throws IOException {
+  private Signed read(HttpExchange exchange) throws IOException {
     byte[] bytes = exchange.getRequestBody().readNBytes(MAX_BODY_BYTES + 1);
     if (bytes.length > MAX_BODY_BYTES) {
       throw new Refused(413, "too_large", "a body may have " + MAX_BODY_BYTES + " bytes");
@@ -67,11 +91,7 @@ final class Deliveries {
     if (fence == null) {
       throw invalid(Fence.HEADER + " must be like 'shard=3, token=7'");
     }
-    Charge charge = parse(body);
-    if (!charge.id().equals(header(headers, Signatures.ID))) {
-      throw invalid("the body's id is not the " + Signatures.ID);
-    }
-    return new Delivery(charge, body, fence);
+    return new Signed(header(headers, Signatures.ID), body, fence);
   }
 
   private void verify(Headers headers, String name, String payload) {

@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 record Fence(int shard, long token) {
   static final String HEADER = "Gavel-Fence";
 
+  /** The directory settles nothing, so its number stands for every shard. */
+  static final int EVERY_SHARD = 0;
+
   private static final Pattern FORM = Pattern.compile("shard=(\\d+), ?token=(\\d+)");
 
   static @Nullable Fence parse(String header) {

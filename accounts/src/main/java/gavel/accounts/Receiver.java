@@ -122,6 +122,7 @@ public final class Receiver implements AutoCloseable {
     String request = exchange.getRequestMethod() + " " + exchange.getRequestURI().getPath();
     return switch (request) {
       case "POST /v1/settlements" -> deliveries.receive(exchange);
+      case "PUT /v1/settlements" -> deliveries.fence(exchange);
       case "GET /v1/settlements" -> list(exchange, Listing.SETTLEMENTS);
       case "GET /v1/adjustments" -> list(exchange, Listing.ADJUSTMENTS);
       case "GET /v1/conflicts" -> list(exchange, Listing.CONFLICTS);

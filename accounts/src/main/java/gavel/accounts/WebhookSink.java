@@ -3,13 +3,13 @@ package gavel.accounts;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.ports.SettlementSink;
 import gavel.protocol.auction.Settlement;
 import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import java.net.InetAddress;
@@ -18,6 +18,7 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -64,13 +65,25 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
   @Override
   public void deliver(
       int shard, long token, long time, ByteString settlement, Consumer<Outcome> done) {
+    call(done, () -> request(Charge.of(Settlement.parseFrom(settlement)), shard, token, time));
+  }
+
+  @Override
+  public void fence(int shard, long token, long time, long bookings, Consumer<Outcome> done) {
+    var read = new BooksRead(bookings);
+    call(
+        done,
+        () -> request(BooksRead.ID, read, new Fence(shard, token), time).setMethod(HttpMethod.PUT));
+  }
+
+  private void call(Consumer<Outcome> done, Callable<FullHttpRequest> request) {
     if (!room.tryAcquire()) {
       done.accept(Outcome.FAILED);
       return;
     }
     loop.execute(
         () -> {
-          Future<Integer> status = post(new Fence(shard, token), time / 1000, settlement);
+          Future<Integer> status = post(request);
           status.addListener(
               _ -> {
                 room.release();
@@ -79,17 +92,21 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
         });
   }
 
-  private Future<Integer> post(Fence fence, long now, ByteString settlement) {
+  private Future<Integer> post(Callable<FullHttpRequest> request) {
     try {
-      return poster.post(request(Charge.of(Settlement.parseFrom(settlement)), fence, now));
-    } catch (InvalidProtocolBufferException | RuntimeException e) {
+      return poster.post(request.call());
+    } catch (Exception e) {
       return loop.newFailedFuture(e);
     }
   }
 
-  private FullHttpRequest request(Charge charge, Fence fence, long now) {
-    String id = charge.id();
-    String body = Json.MAPPER.writeValueAsString(charge);
+  private FullHttpRequest request(Charge charge, int shard, long token, long time) {
+    return request(charge.id(), charge, new Fence(shard, token), time);
+  }
+
+  private FullHttpRequest request(String id, Object content, Fence fence, long time) {
+    long now = time / 1000;
+    String body = Json.MAPPER.writeValueAsString(content);
     FullHttpRequest request = poster.request(body.getBytes(UTF_8));
     request
         .headers()
@@ -114,6 +131,7 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
       case Deliveries.FENCED -> Outcome.FENCED;
       case Deliveries.BODY_DIFFERS -> Outcome.CONFLICT;
       case 401 -> failed("HTTP 401; compare the webhook secrets and the clocks");
+      case 404 -> failed("HTTP 404; check the URL, and that a bundled receiver is of this version");
       default -> failed("HTTP " + status);
     };
   }

@@ -151,6 +151,36 @@ class ReceiverTest {
   }
 
   @Test
+  void aFenceRisesOnlyOnceAllThatTheShardBookedHasBeenRead() throws Exception {
+    send(5, sold(1));
+    assertThat(fence(1, 9, 0)).isEqualTo(CONFLICT);
+    assertThat(send(5, sold(2))).as("the owner is alive, and not shut out").isEqualTo(BOOKED);
+    assertThat(deliver(sink, 2, 1, sold(3)).get()).isEqualTo(BOOKED);
+
+    assertThat(fence(1, 9, 2)).as("another shard's booking is no obstacle").isEqualTo(BOOKED);
+
+    assertThat(send(5, sold(4))).isEqualTo(FENCED);
+    assertThat(fence(1, 8, 3)).isEqualTo(FENCED);
+  }
+
+  @Test
+  void aRestoresFenceShutsOutShardsThatItDoesNotKnow() throws Exception {
+    deliver(sink, 7, 1, sold(1)).get();
+    assertThat(fence(Fence.EVERY_SHARD, 100, 0)).isEqualTo(CONFLICT);
+    assertThat(fence(Fence.EVERY_SHARD, 100, 1)).isEqualTo(BOOKED);
+
+    assertThat(deliver(sink, 8, 99, sold(2)).get()).isEqualTo(FENCED);
+    assertThat(send(101, sold(3))).isEqualTo(BOOKED);
+    assertThat(fence(Fence.EVERY_SHARD, 100, 1)).as("a later shard's call").isEqualTo(BOOKED);
+  }
+
+  private Outcome fence(int shard, long token, long bookings) throws Exception {
+    var outcome = new CompletableFuture<Outcome>();
+    sink.fence(shard, token, System.currentTimeMillis(), bookings, outcome::complete);
+    return outcome.get();
+  }
+
+  @Test
   void staffSeeOnlyTheirOwnHouse() throws Exception {
     send(1, sold(1));
     assertThat(read("/v1/settlements?sale=spring", "south").get("settlements")).isEmpty();

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.ports.StateMachine;
 import gavel.ports.Store;
+import gavel.protocol.auction.BooksGiven;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.OwnerCommand;
 import gavel.protocol.auction.Query;
@@ -148,7 +149,8 @@ public final class AuctionMachine implements StateMachine {
   /**
    * After {@link #restored} or a vouch: the accounts system had booked this settlement or
    * adjustment. The lot closes, or is adjusted, exactly as booked, and it is not delivered again.
-   * Give a lot's settlement before its adjustments. The Result is empty, or a refusal.
+   * Give a lot's settlement before its adjustments. The Result is empty, a refusal, or the
+   * undelivered settlement or adjustment that the booking has overruled.
    */
   public static ByteString booked(Settlement settlement) {
     return command(OwnerCommand.newBuilder().setBooked(settlement));
@@ -162,6 +164,11 @@ public final class AuctionMachine implements StateMachine {
   /** After the last of all bookings: lets staff go on after a vouch in this epoch or before it. */
   public static ByteString booksRead(long epoch) {
     return command(OwnerCommand.newBuilder().setBooksRead(epoch));
+  }
+
+  /** Instead of {@link #booksRead}, which the owner then logs once the receiver has been fenced. */
+  public static ByteString booksGiven(BooksGiven given) {
+    return command(OwnerCommand.newBuilder().setBooksGiven(given));
   }
 
   /**
@@ -275,7 +282,7 @@ public final class AuctionMachine implements StateMachine {
 
   /** Whether this is an adjustment to a settlement that is still to be delivered. */
   public boolean awaitsItsSettlement(Settlement pending) {
-    if (pending.getAdjusts().isEmpty()) {
+    if (pending.getAdjusts().isEmpty() || outbox.isKept(pending.getSequence())) {
       return false;
     }
     Sale sale = Objects.requireNonNull(books.findSale(pending.getSale()));
@@ -304,6 +311,11 @@ public final class AuctionMachine implements StateMachine {
   /** Whether staff's commands are refused until {@link #booksRead}. */
   public boolean awaitsBooks() {
     return shard.state.getAwaitsBooks();
+  }
+
+  /** The books that the receiver has yet to confirm, if any. */
+  public @Nullable BooksGiven unconfirmedBooks() {
+    return shard.state.hasBooksGiven() ? shard.state.getBooksGiven() : null;
   }
 
   public long openLots() {
@@ -390,6 +402,7 @@ public final class AuctionMachine implements StateMachine {
         return new Resending(books, outbox).step(command.getResend());
       }
       case BOOKS_READ -> shard.booksRead(command.getBooksRead());
+      case BOOKS_GIVEN -> shard.booksGiven(command.getBooksGiven());
       case UPGRADE -> shard.upgrade(command.getUpgrade());
       case BODY_NOT_SET -> {}
     }

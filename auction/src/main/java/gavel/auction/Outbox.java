@@ -29,11 +29,23 @@ final class Outbox {
     return queue(sale, draft.setClosedAt(shard.now()));
   }
 
-  /** Queues one that was delivered, to be sent as the same bytes. Those of some are not known. */
-  void addAgain(Sale sale, Settlement sent) {
-    long known = sent.getPublicSequence() == 0 ? sent.getSequence() : sent.getPublicSequence();
-    if (known != 0 && isDelivered(sent.getSequence())) {
-      queue(sale, sent.toBuilder().setPublicSequence(known));
+  /** The sequence that the accounts system is told, or 0 if that was lost. */
+  static long told(Settlement settlement) {
+    long told = settlement.getPublicSequence();
+    return told == 0 ? settlement.getSequence() : told;
+  }
+
+  /**
+   * Queues one that was delivered, to be sent as the same bytes.
+   *
+   * @param substitute the sequence to tell instead, if its own was lost
+   */
+  void addAgain(Sale sale, Settlement sent, long substitute) {
+    if (isDelivered(sent.getSequence())) {
+      boolean lost = told(sent) == 0;
+      queue(
+          sale,
+          sent.toBuilder().setPublicSequence(lost ? substitute : told(sent)).setSequenceLost(lost));
     }
   }
 
@@ -79,16 +91,21 @@ final class Outbox {
       if (settlement != null) {
         records.delete(key(sequence));
         shard.state.setUnsettled(shard.state.getUnsettled() - 1);
-        if (records.findId(Keys.pendingKept(sequence)).isEmpty()) {
-          count(books.saleToChange(settlement.getSale()), -1);
-        } else {
+        if (isKept(sequence)) {
           records.delete(Keys.pendingKept(sequence));
+        } else {
+          count(books.saleToChange(settlement.getSale()), -1);
         }
       }
     }
     List<Settlement> first = pending(0, 1);
     shard.state.setSettledThrough(
         first.isEmpty() ? shard.state.getSettlements() : first.getFirst().getSequence() - 1);
+  }
+
+  /** Whether this pending one is a kept booking, whose sale and lot may not exist. */
+  boolean isKept(long sequence) {
+    return !records.findId(Keys.pendingKept(sequence)).isEmpty();
   }
 
   boolean isDelivered(long sequence) {

@@ -120,12 +120,83 @@ final class Reconciliation {
     if (!booking.getAdjusts().isEmpty()) {
       return adjusted(sale, lot, booking);
     }
-    if (lot.isClosed()) {
-      Settlement known = lot.state.getSettlement();
-      return confirm(booking, known.getSequence(), known.getBuyer(), Settlements.amounts(known));
+    if (!lot.isClosed()) {
+      close(sale, lot, booking);
+      return DONE;
     }
-    close(sale, lot, booking);
+    Settlement known = lot.state.getSettlement();
+    if (!chargesAlike(known, booking)) {
+      return mayOverrule(known) ? overrule(sale, lot, booking) : differs();
+    }
+    if (takesBookedForm(known, booking)) {
+      // The receiver would let the close stand against an adjustment with a lower sequence.
+      settlements.dropAdjustments(
+          sale,
+          lot,
+          it ->
+              mayOverrule(asSent(lot, it)) && Outbox.told(asSent(lot, it)) <= Outbox.told(booking));
+      lot.state.setSettlement(recover(sale, booking));
+      sale.changed(lot);
+    }
+    outbox.delivered(List.of(known.getSequence()));
     return DONE;
+  }
+
+  /**
+   * What was never delivered gives way to the books. It was in a tail of the log that a later owner
+   * had replaced, or was decided anew in ignorance of a booking.
+   */
+  private boolean mayOverrule(Settlement known) {
+    return shard.hasThirdRules() && !outbox.isDelivered(known.getSequence());
+  }
+
+  /** Whether the books have the same charge in other bytes, or have a sequence that was lost. */
+  private boolean takesBookedForm(Settlement known, Settlement booking) {
+    boolean sameTime = known.getClosedAt() == booking.getClosedAt();
+    if (Outbox.told(known) == 0) {
+      return shard.hasThirdRules() && sameTime;
+    }
+    return mayOverrule(known)
+        && !(sameTime
+            && Outbox.told(known) == Outbox.told(booking)
+            && known.getPaddle() == booking.getPaddle());
+  }
+
+  private Result overrule(Sale sale, Lot lot, Settlement booking) {
+    Result overruled = overruled(lot);
+    String reoffer = lot.state.getReofferedAs();
+    settlements.takeBack(sale, lot);
+    close(sale, lot, booking);
+    if (!reoffer.isEmpty()) {
+      lot.state.clearReofferedAs();
+      withdrawReoffer(sale, books.lot(sale, reoffer));
+    }
+    return overruled;
+  }
+
+  private Result overruled(Lot lot) {
+    return Result.newBuilder().setSettlement(settlements.view(lot)).build();
+  }
+
+  /** The void that made it does not stand, so it would sell the same goods again. */
+  private void withdrawReoffer(Sale sale, Lot first) {
+    Lot lot = first;
+    while (!lot.state.getReofferedAs().isEmpty()) {
+      lot = books.lot(sale, lot.state.getReofferedAs());
+    }
+    // Only while the shard is held is no delivery under way.
+    if (lot.is(LotStatus.SOLD)
+        && shard.state.getAwaitsBooks()
+        && mayOverrule(lot.state.getSettlement())) {
+      settlements.takeBack(sale, lot);
+    }
+    if (!lot.isClosed()) {
+      var why =
+          Event.newBuilder()
+              .setReason("the accounts system has booked the lot that this re-offers");
+      settlements.close(sale, lot, LotStatus.WITHDRAWN, why);
+      timers.reindex(sale);
+    }
   }
 
   private static boolean isSound(Settlement booking) {
@@ -163,17 +234,38 @@ final class Reconciliation {
   }
 
   private Result adjusted(Sale sale, Lot lot, Settlement booking) {
+    // If it overtook the settlement, that is lost. It replaces that charge, so nothing is owed.
+    Settlement standIn =
+        booking.toBuilder()
+            .setId(booking.getAdjusts())
+            .clearAdjusts()
+            .clearSequence()
+            .clearPublicSequence()
+            .build();
+    Settlement close = lot.state.getSettlement();
+    Result result = DONE;
     if (!lot.isClosed()) {
-      // It overtook the settlement, which is lost. It replaces that charge, so nothing is owed.
-      var standIn = booking.toBuilder().setId(booking.getAdjusts()).clearAdjusts().clearSequence();
-      close(sale, lot, standIn.build());
+      close(sale, lot, standIn);
+    } else if (mayOverrule(close)
+        && (!lot.is(LotStatus.SOLD) || Outbox.told(close) >= Outbox.told(booking))) {
+      result = overrule(sale, lot, standIn);
     }
     if (!lot.is(LotStatus.SOLD)) {
       return Code.NOT_SOLD.result("the booking adjusts a lot that is not sold");
     }
-    for (Adjustment known : lot.state.getAdjustmentsList()) {
-      if (known.getId().equals(booking.getId())) {
-        return confirm(booking, known.getSequence(), known.getBuyer(), known.getAmounts());
+    for (Adjustment first : List.copyOf(lot.state.getAdjustmentsList())) {
+      if (contradicts(asSent(lot, first), booking)) {
+        result = overruled(lot);
+        settlements.dropAdjustments(
+            sale,
+            lot,
+            it -> it.getSequence() >= first.getSequence() && mayOverrule(asSent(lot, it)));
+        break;
+      }
+    }
+    for (int i = 0; i < lot.state.getAdjustmentsCount(); i++) {
+      if (lot.state.getAdjustments(i).getId().equals(booking.getId())) {
+        return confirmAdjustment(sale, lot, i, booking);
       }
     }
     // One that a later adjustment has replaced no longer says who owes what.
@@ -181,15 +273,47 @@ final class Reconciliation {
       record(
           booking, () -> settlements.recordAdjustment(sale, lot, recover(sale, booking), event()));
     }
+    return result;
+  }
+
+  /** Whether this adjustment has a booked one's id, or is earlier and would yet replace it. */
+  private boolean contradicts(Settlement known, Settlement booking) {
+    if (!mayOverrule(known)) {
+      return false;
+    }
+    return known.getId().equals(booking.getId())
+        ? !chargesAlike(known, booking) || takesBookedForm(known, booking)
+        : Settlements.adjustmentRank(known.getId()) < Settlements.adjustmentRank(booking.getId())
+            && Outbox.told(known) >= Outbox.told(booking);
+  }
+
+  private Result confirmAdjustment(Sale sale, Lot lot, int index, Settlement booking) {
+    Adjustment adjustment = lot.state.getAdjustments(index);
+    Settlement known = asSent(lot, adjustment);
+    if (!chargesAlike(known, booking)) {
+      return differs();
+    }
+    if (takesBookedForm(known, booking)) {
+      lot.state.setAdjustments(
+          index, adjustment.toBuilder().setPublicSequence(Outbox.told(booking)));
+      sale.changed(lot);
+    }
+    outbox.delivered(List.of(known.getSequence()));
     return DONE;
   }
 
-  private Result confirm(Settlement booking, long sequence, String buyer, Amounts amounts) {
-    if (!booking.getBuyer().equals(buyer) || !Settlements.amounts(booking).equals(amounts)) {
-      return Code.BOOKING_DIFFERS.result("the lot closed with another buyer or other amounts");
-    }
-    outbox.delivered(List.of(sequence));
-    return DONE;
+  private static Settlement asSent(Lot lot, Adjustment adjustment) {
+    return Settlements.asSent(lot.state.getSettlement(), adjustment);
+  }
+
+  private boolean chargesAlike(Settlement known, Settlement booking) {
+    return booking.getBuyer().equals(known.getBuyer())
+        && Settlements.amounts(booking).equals(Settlements.amounts(known))
+        && (booking.getOutcome() == known.getOutcome() || !shard.hasThirdRules());
+  }
+
+  private static Result differs() {
+    return Code.BOOKING_DIFFERS.result("the lot closed with another buyer or other amounts");
   }
 
   /** The booking as the lot keeps it. With no sequence, it counts as delivered. */
@@ -197,12 +321,13 @@ final class Reconciliation {
     if (booking.getOutcome() == LotStatus.SOLD) {
       registry.recover(sale, booking.getBuyer(), booking.getPaddle());
     }
-    long told = shard.hasThirdRules() ? booking.getSequence() : 0;
+    long told = shard.hasThirdRules() ? Outbox.told(booking) : 0;
     return booking.toBuilder().clearSequence().setPublicSequence(told).build();
   }
 
   private Event.Builder event() {
-    String after = shard.state.getAwaitsBooks() ? "a vouch" : "a restore";
+    boolean vouch = shard.state.getAwaitsBooks() && !shard.state.getBooksGiven().getRestored();
+    String after = vouch ? "a vouch" : "a restore";
     return Event.newBuilder().setReason("recovered from the accounts system after " + after);
   }
 

@@ -1,6 +1,5 @@
 package gavel.auction;
 
-import gavel.protocol.auction.Adjustment;
 import gavel.protocol.auction.LotPage;
 import gavel.protocol.auction.OwnerCommand;
 import gavel.protocol.auction.Result;
@@ -54,33 +53,42 @@ final class Resending {
           lots.add(Records.parse(value, LotRecord.parser()));
           return lots.size() < LOTS_A_STEP;
         });
-    for (LotRecord lot : lots) {
-      if (lot.hasSettlement()) {
-        outbox.addAgain(sale, lot.getSettlement());
-        lot.getAdjustmentsList()
-            .forEach(adjustment -> outbox.addAgain(sale, asSent(lot.getSettlement(), adjustment)));
-      }
-    }
+    lots.stream().filter(LotRecord::hasSettlement).forEach(lot -> resendLot(sale, lot));
     return goOnAfter(lots.size() < LOTS_A_STEP ? "" : lots.getLast().getLot());
+  }
+
+  /**
+   * Restores before format 3 kept no sequences. The substitutes are the least that the lost ones
+   * can have been, except that a standing adjustment outranks all from before this epoch.
+   */
+  private void resendLot(Sale sale, LotRecord lot) {
+    Settlement close = lot.getSettlement();
+    if (!isStandIn(lot)) {
+      outbox.addAgain(sale, close, 1);
+    }
+    int count = lot.getAdjustmentsCount();
+    for (int number = 1; number <= count; number++) {
+      outbox.addAgain(
+          sale,
+          Settlements.asSent(close, lot.getAdjustments(number - 1)),
+          number == count ? books.shard.version(0) : number + 1);
+    }
+  }
+
+  /** Whether a recovery made the close from an adjustment, so that it was never booked. */
+  private static boolean isStandIn(LotRecord lot) {
+    Settlement close = lot.getSettlement();
+    return Outbox.told(close) == 0
+        && lot.getAdjustmentsList().stream()
+            .limit(1)
+            .anyMatch(
+                first ->
+                    first.getAt() == close.getClosedAt()
+                        && first.getBuyer().equals(close.getBuyer())
+                        && first.getAmounts().equals(Settlements.amounts(close)));
   }
 
   private static Result goOnAfter(String next) {
     return Result.newBuilder().setLots(LotPage.newBuilder().setNext(next)).build();
-  }
-
-  private static Settlement asSent(Settlement settlement, Adjustment adjustment) {
-    return settlement.toBuilder()
-        .setId(adjustment.getId())
-        .setAdjusts(adjustment.getSettlement())
-        .setSequence(adjustment.getSequence())
-        .setPublicSequence(adjustment.getPublicSequence())
-        .setBuyer(adjustment.getBuyer())
-        .setPaddle(adjustment.getPaddle())
-        .setHammer(adjustment.getAmounts().getHammer())
-        .setPremium(adjustment.getAmounts().getPremium())
-        .setTax(adjustment.getAmounts().getTax())
-        .setTotal(adjustment.getAmounts().getTotal())
-        .setClosedAt(adjustment.getAt())
-        .build();
   }
 }

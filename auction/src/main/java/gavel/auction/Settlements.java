@@ -12,6 +12,7 @@ import gavel.protocol.auction.SettlementView;
 import gavel.protocol.auction.store.ChargeTerms;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -79,9 +80,43 @@ final class Settlements {
     if (sale.isTimed()) {
       timers.unfile(sale, lot);
     }
-    count(sale, settlement.getOutcome());
+    count(sale, settlement.getOutcome(), 1);
     event.setType(Event.Type.CLOSED).setBidder(settlement.getBuyer());
     books.history.add(sale, lot, event.setAmount(settlement.getHammer()));
+  }
+
+  /** Undoes a close that was never delivered. The same command must close the lot again. */
+  void takeBack(Sale sale, Lot lot) {
+    var state = lot.state;
+    Settlement settlement = state.getSettlement();
+    dropAdjustments(sale, lot, _ -> true);
+    outbox.delivered(List.of(settlement.getSequence()));
+    if (settlement.getOutcome() == LotStatus.SOLD) {
+      bill(sale, lot, settlement.getBuyer(), -1, amounts(settlement));
+    }
+    if (!state.getLeader().isEmpty()) {
+      books.bidder(sale, state.getLeader()).commit(sale, state.getMaximum());
+    }
+    count(sale, settlement.getOutcome(), -1);
+    state.clearSettlement().clearCharges();
+  }
+
+  /** Undoes these adjustments, and sends them no more. */
+  void dropAdjustments(Sale sale, Lot lot, Predicate<Adjustment> overruled) {
+    List<Adjustment> all = List.copyOf(lot.state.getAdjustmentsList());
+    List<Adjustment> dropped = all.stream().filter(overruled).toList();
+    if (dropped.isEmpty()) {
+      return;
+    }
+    SettlementView before = view(lot);
+    lot.state.clearAdjustments();
+    all.stream().filter(it -> !dropped.contains(it)).forEach(lot.state::addAdjustments);
+    outbox.delivered(dropped.stream().map(Adjustment::getSequence).toList());
+    SettlementView after = view(lot);
+    bill(sale, lot, before.getBuyer(), -1, before.getAmounts());
+    bill(sale, lot, after.getBuyer(), 1, after.getAmounts());
+    lot.newVersion();
+    sale.changed(lot);
   }
 
   /** A closed lot's settlement, and who owes what now. */
@@ -229,6 +264,23 @@ final class Settlements {
     return "stl_" + HexFormat.of().formatHex(digest, 0, ID_BYTES);
   }
 
+  /** An adjustment of this settlement, as it is delivered. */
+  static Settlement asSent(Settlement settlement, Adjustment adjustment) {
+    return settlement.toBuilder()
+        .setId(adjustment.getId())
+        .setAdjusts(adjustment.getSettlement())
+        .setSequence(adjustment.getSequence())
+        .setPublicSequence(adjustment.getPublicSequence())
+        .setBuyer(adjustment.getBuyer())
+        .setPaddle(adjustment.getPaddle())
+        .setHammer(adjustment.getAmounts().getHammer())
+        .setPremium(adjustment.getAmounts().getPremium())
+        .setTax(adjustment.getAmounts().getTax())
+        .setTotal(adjustment.getAmounts().getTotal())
+        .setClosedAt(adjustment.getAt())
+        .build();
+  }
+
   static Amounts amounts(Settlement settlement) {
     return Amounts.newBuilder()
         .setHammer(settlement.getHammer())
@@ -270,15 +322,15 @@ final class Settlements {
     }
   }
 
-  private void count(Sale sale, LotStatus outcome) {
+  private void count(Sale sale, LotStatus outcome, int more) {
     var counts = sale.state;
     switch (outcome) {
-      case SOLD -> counts.setSold(counts.getSold() + 1);
-      case PASSED -> counts.setPassed(counts.getPassed() + 1);
-      case WITHDRAWN -> counts.setWithdrawn(counts.getWithdrawn() + 1);
-      case VOID -> counts.setVoided(counts.getVoided() + 1);
+      case SOLD -> counts.setSold(counts.getSold() + more);
+      case PASSED -> counts.setPassed(counts.getPassed() + more);
+      case WITHDRAWN -> counts.setWithdrawn(counts.getWithdrawn() + more);
+      case VOID -> counts.setVoided(counts.getVoided() + more);
       default -> throw new IllegalStateException(outcome + " is not a close");
     }
-    books.shard.countOpenLots(sale, -1);
+    books.shard.countOpenLots(sale, -more);
   }
 }

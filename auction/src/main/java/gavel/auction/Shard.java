@@ -1,5 +1,6 @@
 package gavel.auction;
 
+import gavel.protocol.auction.BooksGiven;
 import gavel.protocol.auction.OwnerCommand;
 import gavel.protocol.auction.store.Outage;
 import gavel.protocol.auction.store.ShardRecord;
@@ -190,7 +191,7 @@ final class Shard {
     if (isNewVouch(token)) {
       upgrade(3);
       pauseAll(heard());
-      state.setRecovered(epoch).setAwaitsBooks(true);
+      state.setRecovered(epoch).setAwaitsBooks(true).clearBooksGiven();
     }
     boolean later = !hasFirstRules() && epoch > state.getEpoch();
     if (later) {
@@ -206,7 +207,18 @@ final class Shard {
   /** Bookings that were gathered before the last vouch do not count. */
   void booksRead(long epoch) {
     if (epoch >= state.getRecovered()) {
-      state.clearAwaitsBooks();
+      state.clearAwaitsBooks().clearBooksGiven();
+    }
+  }
+
+  /** Holds the sales until the receiver has confirmed these books. A late copy changes nothing. */
+  void booksGiven(BooksGiven given) {
+    if (given.getEpoch() >= state.getRecovered()
+        && (state.getAwaitsBooks() || given.getRestored())) {
+      boolean restored = given.getRestored() || state.getBooksGiven().getRestored();
+      state
+          .setAwaitsBooks(true)
+          .setBooksGiven(given.toBuilder().setEpoch(state.getRecovered()).setRestored(restored));
     }
   }
 

@@ -15,6 +15,7 @@ import com.google.protobuf.ByteString;
 import gavel.ports.MemoryStore;
 import gavel.protocol.auction.Adjust;
 import gavel.protocol.auction.BidKind;
+import gavel.protocol.auction.BooksGiven;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.LotStatus;
@@ -74,6 +75,38 @@ class LostHistoryTest {
     assertIsAnns(copy, "1");
     assertThat(copy.end("9")).isEqualTo(at("23:00:00") + 120 * Saleroom.MINUTE);
     accepted(copy.send(copy.bid("ann", "9", pounds(100), BidKind.MAX).setKey("again")));
+  }
+
+  @Test
+  void aRestoredShardIsHeldUntilTheReceiverHasConfirmedTheBooks() {
+    copy.entry(AuctionMachine.restored(EPOCH));
+    var given = BooksGiven.newBuilder().setEpoch(EPOCH).setBookings(1);
+    copy.entry(AuctionMachine.booksGiven(given.clone().setRestored(true).build()));
+    var resume = staff(copy).setResume(Resume.getDefaultInstance());
+    assertThat(code(copy.send(resume))).isEqualTo("recovering");
+
+    ByteString fresher = AuctionMachine.booksGiven(given.setBookings(2).build());
+    copy.entry(fresher);
+    assertThat(copy.machine.unconfirmedBooks()).isEqualTo(given.setRestored(true).build());
+
+    copy.entry(AuctionMachine.booksRead(EPOCH), fresher);
+    accepted(copy.send(resume));
+  }
+
+  @Test
+  void aKeptAdjustmentIsSentAgainThoughItsSaleIsGone() {
+    var empty = new Saleroom();
+    restore(empty);
+    String id = booked.getFirst().getId();
+    empty.entry(
+        AuctionMachine.booked(
+            booked.getFirst().toBuilder().setAdjusts(id).setId(id + "_1").build()));
+
+    empty.entry(AuctionMachine.resend(Saleroom.SALE, ""));
+
+    assertThat(empty.machine.pendingSettlements(0, 10))
+        .hasSize(3)
+        .noneMatch(empty.machine::awaitsItsSettlement);
   }
 
   @Test

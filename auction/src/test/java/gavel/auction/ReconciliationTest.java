@@ -9,6 +9,7 @@ import static gavel.auction.Saleroom.pounds;
 import static gavel.auction.Saleroom.query;
 import static gavel.auction.Saleroom.terms;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import gavel.ports.MemoryStore;
 import gavel.protocol.auction.Adjust;
@@ -147,10 +148,49 @@ class ReconciliationTest {
   }
 
   @Test
+  void whatAnEarlierFormatRecoveredIsSentAgainInItsOrder() {
+    Saleroom old = restoredInTheFirstFormat();
+
+    old.entry(AuctionMachine.resend(Saleroom.SALE, ""));
+
+    List<Settlement> again = old.machine.pendingSettlements(0, 10);
+    assertThat(again)
+        .allMatch(Settlement::getSequenceLost)
+        .extracting(Settlement::getId, Settlement::getTotal)
+        .containsExactly(
+            tuple(booked.get(1).getId(), booked.get(1).getTotal()),
+            tuple(booked.getLast().getId(), booked.getLast().getTotal()));
+    assertThat(again).extracting(Settlement::getPublicSequence).containsExactly(1L, 1L << 32);
+  }
+
+  @Test
+  void theBooksGiveBackSequencesThatAnEarlierFormatDropped() {
+    Saleroom old = restoredInTheFirstFormat();
+    List<Settlement> ofLot = List.of(booked.get(1), booked.getLast());
+    ofLot.forEach(booking -> old.entry(AuctionMachine.booked(booking)));
+
+    old.entry(AuctionMachine.resend(Saleroom.SALE, ""));
+
+    assertThat(old.machine.pendingSettlements(0, 10))
+        .map(it -> it.toBuilder().clearSequence().build())
+        .isEqualTo(ofLot.stream().map(it -> it.toBuilder().clearSequence().build()).toList());
+  }
+
+  private Saleroom restoredInTheFirstFormat() {
+    var old = Saleroom.withFirstRules().open(terms(), lot("2"));
+    old.entry(AuctionMachine.restored(1));
+    for (Settlement booking : List.of(booked.get(1), booked.getLast())) {
+      old.entry(AuctionMachine.booked(booking.toBuilder().clearPublicSequence().build()));
+    }
+    return old.upgrade();
+  }
+
+  @Test
   void aBookingThatDoesNotFitIsRefused() {
     Settlement first = booked.getFirst();
     Settlement passed = booked.get(2);
     accepted(book(passed));
+    accepted(book(first));
     assertThat(
             Stream.of(
                     first.toBuilder().setLot("9").setId(Settlements.id(Saleroom.SALE, "9")),
@@ -165,7 +205,8 @@ class ReconciliationTest {
                 .map(booking -> code(book(booking.build()))))
         .containsExactly(
             "no_such_lot", "invalid", "invalid", "invalid", "booking_differs", "not_sold");
-    assertThat(restored.machine.unsettledLots()).isOne();
+    assertThat(restored.settlement("1").getBuyer()).isEqualTo("A");
+    assertThat(restored.view("2").getStatus()).isEqualTo(LotStatus.OPEN);
   }
 
   private static boolean isPausedOnceReconciled(Saleroom room) {

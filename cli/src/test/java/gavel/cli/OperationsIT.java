@@ -201,6 +201,42 @@ class OperationsIT {
     bid("flo", "1", 6000, 201);
   }
 
+  @Test
+  @Order(4)
+  void aBookingThatARestoreDidNotReadHoldsTheSalesUntilItIsRead() throws Exception {
+    gavel("start", "ledger-2", "--dir", dir).succeeded();
+    await(Survey::serving);
+    Path backup = temp.resolve("second backup");
+    gavel("backup", backup, "--dir", dir).succeeded();
+    LocalCluster.stop(folder, "accounts");
+    Path early = Files.createDirectory(temp.resolve("early books"));
+    try (var files = Files.newDirectoryStream(folder.dataDir("accounts"), "accounts.db*")) {
+      for (Path file : files) {
+        Files.copy(file, early.resolve(file.getFileName()));
+      }
+    }
+    gavel("start", "accounts", "--dir", dir).succeeded();
+    send(cluster.staffToken(), SALE + "/lots/1/withdraw", "late", "{\"reason\": \"x\"}", 200);
+    assertThat(Poll.until(PATIENCE, () -> settled(SALE, "1"))).isTrue();
+    gavel("down", "--dir", dir).succeeded();
+    for (ClusterFile.Node node : folder.read().nodes(ClusterFile.Role.LEDGER)) {
+      Files.move(folder.dataDir(node.name()), temp.resolve("second " + node.name()));
+    }
+
+    Path data = folder.dataDir("ledger-1");
+    gavel("restore", backup, "--name", "ledger-1", "--data", data, "--bookings", early).succeeded();
+    gavel("up", "--dir", dir, "--detach").succeeded();
+
+    await(
+        survey ->
+            survey.cluster().getShardsList().stream()
+                .anyMatch(shard -> shard.getSettlementTrouble().contains("has booked more")));
+    assertThat(staff.api().sendJson("POST", SALE + "/resume", Map.of()).status()).isEqualTo(503);
+    gavel("vouch", "--dir", dir).succeeded();
+    assertThat(get(SALE + "/lots/1").get("status").asString()).isEqualTo("withdrawn");
+    send(cluster.staffToken(), SALE + "/resume", "at last", "{\"reason\": \"x\"}", 200);
+  }
+
   private void await(Predicate<Survey> condition) throws Exception {
     try (Ledgers ledgers = Ledgers.of(folder)) {
       assertThat(Poll.until(PATIENCE, () -> condition.test(ledgers.survey()))).isTrue();

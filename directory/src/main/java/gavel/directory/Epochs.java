@@ -63,7 +63,11 @@ public final class Epochs {
 
   /** Whether this is a token, and not one by which a shard would know of a vouch. */
   static boolean isUnmarked(long token) {
-    return token != 0 && (token & VOUCHED) == 0;
+    return token != 0 && !isVouched(token);
+  }
+
+  static boolean isVouched(long token) {
+    return (token & VOUCHED) != 0;
   }
 
   /** The changes that give an empty directory these sales and shards, all on one node. */

@@ -8,6 +8,7 @@ import gavel.protocol.raft.Waiver;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -77,14 +78,26 @@ public final class Vouching {
     return naming(nodes, "first upgrade %s to this version of gavel");
   }
 
-  /** The shards that were vouched for, and hold their sales until they are given the bookings. */
+  /**
+   * The shards that hold their sales until they are given the bookings. Between owners, no replica
+   * may have applied a vouch yet, so one that was ever vouched for counts until it has an owner.
+   */
   public static Set<Integer> awaitingBooks(Map<String, NodeStatus> statuses) {
-    Set<Integer> shards = new TreeSet<>();
-    statuses.values().stream()
-        .flatMap(status -> status.getReplicasList().stream())
-        .filter(ReplicaStatus::getAwaitsBooks)
-        .forEach(replica -> shards.add(replica.getShard()));
-    return shards;
+    var shards = byShard(statuses);
+    shards.remove(Shards.DIRECTORY);
+    shards.values().removeIf(replicas -> !mayBeHeld(replicas.values()));
+    return shards.keySet();
+  }
+
+  private static boolean mayBeHeld(Collection<ReplicaStatus> replicas) {
+    return replicas.stream()
+        .filter(ReplicaStatus::getOwner)
+        .max(Comparator.comparingLong(ReplicaStatus::getToken))
+        .map(owner -> owner.getAwaitsBooks() || owner.getStarting())
+        .orElseGet(
+            () ->
+                replicas.stream()
+                    .anyMatch(it -> it.getAwaitsBooks() || Epochs.isVouched(it.getToken())));
   }
 
   /** Says who neither answers nor is named as lost. It may hold the one copy of a receipt. */

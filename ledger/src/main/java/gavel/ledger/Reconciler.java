@@ -4,8 +4,10 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.auction.AuctionMachine;
 import gavel.ports.Link;
+import gavel.protocol.auction.BooksGiven;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.Settlement;
+import gavel.protocol.auction.SettlementView;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Control;
 import gavel.protocol.directory.Reconcile;
@@ -13,6 +15,7 @@ import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Reply.Status;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -58,13 +61,24 @@ final class Reconciler {
 
   /** What an operator is told of a booking that was given to its shard, if anything. */
   static Optional<String> remark(Settlement booking, ByteString result) {
-    return Optional.of(parse(result))
-        .filter(Result::hasRefusal)
+    Result answer = parse(result);
+    String lot = "lot %s of sale %s".formatted(booking.getLot(), booking.getSale());
+    if (answer.hasRefusal()) {
+      return Optional.of(
+          "%s%s (%s)".formatted(Restore.NOT_RESTORED, lot, answer.getRefusal().getDetail()));
+    }
+    return Optional.of(answer)
+        .filter(Result::hasSettlement)
         .map(
-            refused ->
-                "lot %s of sale %s (%s)"
-                    .formatted(
-                        booking.getLot(), booking.getSale(), refused.getRefusal().getDetail()));
+            it ->
+                "Overruled by the books: %s (it had been shown as %s)"
+                    .formatted(lot, describe(it.getSettlement())));
+  }
+
+  private static String describe(SettlementView close) {
+    return close.getBuyer().isEmpty()
+        ? close.getSettlement().getOutcome().name().toLowerCase(Locale.ROOT)
+        : "sold to " + close.getBuyer();
   }
 
   private static Result parse(ByteString result) {
@@ -80,7 +94,11 @@ final class Reconciler {
     List<ByteString> commands = new ArrayList<>();
     bookings.forEach(booking -> commands.add(AuctionMachine.booked(booking)));
     commands.add(AuctionMachine.reconciled(request.getSale()));
-    commands.add(AuctionMachine.booksRead(request.getEpoch()));
+    var given = BooksGiven.newBuilder().setEpoch(request.getEpoch());
+    commands.add(
+        request.hasBookingsRead()
+            ? AuctionMachine.booksGiven(given.setBookings(request.getBookingsRead()).build())
+            : AuctionMachine.booksRead(request.getEpoch()));
     unanswered = commands.size();
     for (int i = 0; i < commands.size(); i++) {
       Optional<Settlement> booking =

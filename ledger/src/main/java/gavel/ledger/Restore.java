@@ -9,6 +9,7 @@ import gavel.directory.Shards;
 import gavel.ledger.disk.Recovered;
 import gavel.ledger.disk.Space;
 import gavel.ledger.disk.Spaces;
+import gavel.protocol.auction.BooksGiven;
 import gavel.protocol.auction.Settlement;
 import gavel.protocol.directory.Change;
 import gavel.protocol.directory.Fact;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 
 /**
@@ -35,6 +37,9 @@ import java.util.TreeMap;
  * join empty, so no two replicas can start from different backups. Call the methods in order.
  */
 public final class Restore {
+  /** Begins each remark about a booking that could not be applied. */
+  public static final String NOT_RESTORED = "Booked but not restored: ";
+
   private final String node;
   private final Spaces spaces;
   private final Cache cache = new Cache(Cache.DEFAULT_BYTES);
@@ -93,7 +98,7 @@ public final class Restore {
     }
   }
 
-  /** Closes a lot as the accounts system booked it, or says why that cannot be done now. */
+  /** Closes a lot as the accounts system booked it. Returns a remark for the operator, if any. */
   public Optional<String> reconcile(Settlement booked) {
     ShardState state = bySale.computeIfAbsent(booked.getSale(), _ -> place(booked));
     return Reconciler.remark(booked, apply(state, AuctionMachine.booked(booked)));
@@ -125,7 +130,18 @@ public final class Restore {
           apply(state, AuctionMachine.reconciled(sale));
           breathe.run();
         });
-    homes.forEach(shard -> apply(state(shard), AuctionMachine.booksRead(epoch)));
+  }
+
+  /**
+   * With a count of bookings, every shard is held until the receiver confirms that it has no more.
+   */
+  public void booksRead(OptionalLong toConfirm) {
+    var given = BooksGiven.newBuilder().setEpoch(epoch).setRestored(true);
+    ByteString command =
+        toConfirm.isPresent()
+            ? AuctionMachine.booksGiven(given.setBookings(toConfirm.getAsLong()).build())
+            : AuctionMachine.booksRead(epoch);
+    homes.forEach(shard -> apply(state(shard), command));
   }
 
   /** How many lots of each sale are known to have been booked. */

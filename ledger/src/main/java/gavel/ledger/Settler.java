@@ -18,6 +18,7 @@ final class Settler {
   private final Replica replica;
   private final Services services;
   private final DeliveryWindow window;
+  private final BooksCheck booksCheck;
   private final Troubles troubles = new Troubles();
   private List<Long> booked = new ArrayList<>();
   private boolean confirming;
@@ -28,6 +29,7 @@ final class Settler {
     this.replica = replica;
     this.services = services;
     window = new DeliveryWindow(auction::pendingSettlements, auction::awaitsItsSettlement);
+    booksCheck = new BooksCheck(auction, services, this::wallTime);
   }
 
   void created() {
@@ -35,6 +37,7 @@ final class Settler {
   }
 
   void drive(Owner owner) {
+    booksCheck.drive(owner);
     if (!booked.isEmpty() && !logging) {
       List<Long> sequences = booked;
       booked = new ArrayList<>();
@@ -64,7 +67,9 @@ final class Settler {
 
   /** Why settlements are not being booked, or "". */
   String trouble() {
-    return troubles.describe(auction::isDelivered, services.accounts().lastFailure());
+    return auction.awaitsBooks()
+        ? booksCheck.trouble()
+        : troubles.describe(auction::isDelivered, services.accounts().lastFailure());
   }
 
   /** The shard's own time may stay ahead of every clock for hours, so it only breaks a tie. */
@@ -84,7 +89,10 @@ final class Settler {
             outcome -> services.loop().execute(() -> delivered(settlement, outcome)));
   }
 
-  private void delivered(Settlement settlement, Outcome outcome) {
+  private void delivered(Settlement settlement, Outcome answer) {
+    // A receiver that still has it has it under the sequence that was lost.
+    boolean kept = answer == Outcome.CONFLICT && settlement.getSequenceLost();
+    Outcome outcome = kept ? Outcome.BOOKED : answer;
     long sequence = settlement.getSequence();
     long now = services.loop().millis();
     if (troubles.note(settlement, outcome) && outcome == Outcome.FENCED) {

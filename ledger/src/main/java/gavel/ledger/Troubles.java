@@ -9,7 +9,13 @@ import java.util.stream.Collectors;
 
 /** Keeps the last settlement that met each kind of obstacle, to tell an operator of. */
 final class Troubles {
+  static final String FENCED = "the receiver has seen a higher token for this shard";
+
   private final Map<Outcome, Settlement> last = new EnumMap<>(Outcome.class);
+
+  static String failed(String failure) {
+    return "the receiver is not taking calls (" + failure + ")";
+  }
 
   /** Returns whether this obstacle is a new one. */
   boolean note(Settlement settlement, Outcome outcome) {
@@ -24,11 +30,11 @@ final class Troubles {
         .map(
             it ->
                 switch (it.getKey()) {
-                  case FENCED -> "the receiver has seen a higher token for this shard";
+                  case FENCED -> FENCED;
                   case CONFLICT ->
                       "the receiver has booked %s with another body"
                           .formatted(it.getValue().getId());
-                  case FAILED, BOOKED -> "the receiver is not taking calls (" + failure + ")";
+                  case FAILED, BOOKED -> failed(failure);
                 })
         .collect(Collectors.joining("; "));
   }

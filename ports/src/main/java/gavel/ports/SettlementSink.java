@@ -26,6 +26,18 @@ public interface SettlementSink {
    */
   void deliver(int shard, long token, long time, ByteString settlement, Consumer<Outcome> done);
 
+  /**
+   * Asks the bundled receiver to take nothing more under a lower token, unless it has done so since
+   * its books were read. That is a {@link Outcome#CONFLICT}, and changes nothing. It does not
+   * block.
+   *
+   * @param shard or 0 for every shard
+   * @param bookings how many the books had when they were read
+   */
+  default void fence(int shard, long token, long time, long bookings, Consumer<Outcome> done) {
+    done.accept(Outcome.FAILED);
+  }
+
   /** Why the last attempt that {@link Outcome#FAILED} did so. Called on any thread. */
   default String lastFailure() {
     return "no answer";

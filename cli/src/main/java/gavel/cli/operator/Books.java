@@ -6,6 +6,7 @@ import gavel.cli.ClusterFolder;
 import gavel.directory.Epochs;
 import gavel.protocol.auction.Settlement;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -14,19 +15,18 @@ import java.util.List;
  *
  * @param bookings oldest first
  * @param lastEpoch the latest from which it has heard
+ * @param bundled whether they are the bundled receiver's, which can confirm that it has no more
  */
-record Books(List<Settlement> bookings, long lastEpoch) {
+record Books(List<Settlement> bookings, long lastEpoch, boolean bundled) {
   static final String HELP =
       "What the accounts system has booked: the bundled receiver's data folder, or a file with one"
           + " webhook body a line.";
 
-  /** Begins each line about a booking that could not be applied. */
-  static final String NOT_RESTORED = "Booked but not restored: ";
-
   static Books read(Path source) throws IOException {
     List<Settlement> bookings = Bookings.read(source);
     long sequence = bookings.isEmpty() ? 0 : bookings.getLast().getSequence();
-    return new Books(bookings, Epochs.of(Math.max(sequence, Bookings.highestToken(source))));
+    long lastEpoch = Epochs.of(Math.max(sequence, Bookings.highestToken(source)));
+    return new Books(bookings, lastEpoch, Files.isDirectory(source));
   }
 
   /** Where a local cluster's receiver keeps them. */

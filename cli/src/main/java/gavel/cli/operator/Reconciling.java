@@ -12,7 +12,10 @@ import gavel.protocol.directory.Fact;
 import gavel.protocol.directory.FindSale;
 import gavel.protocol.directory.Reconcile;
 import gavel.protocol.directory.SaleRecord;
+import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,21 +28,62 @@ final class Reconciling {
   /** Few enough that a shard which is taking bids hardly notices. */
   private static final int BOOKINGS_A_REQUEST = 200;
 
+  private static final long LOOK_MILLIS = 300;
+
   private final Ledgers ledgers;
   private final PrintWriter out;
-  private final Survey survey;
+  private final Shortfall shortfall;
   private final Owners owners;
   private final Map<Integer, String> failures = new TreeMap<>();
+  private final Set<String> remarks = new HashSet<>();
 
-  Reconciling(Ledgers ledgers, PrintWriter out) {
+  Reconciling(Ledgers ledgers, PrintWriter out, Shortfall shortfall) {
     this.ledgers = ledgers;
     this.out = out;
-    survey = ledgers.survey();
-    owners = new Owners(ledgers, survey);
+    this.shortfall = shortfall;
+    owners = new Owners(ledgers, ledgers.survey());
   }
 
-  /** Then lets each shard that was waiting for the bookings go on, if it has had all of its own. */
-  void give(List<Settlement> bookings, Shortfall shortfall) throws InterruptedException {
+  /**
+   * Returns the books once no shard is held. They are read and given again if the receiver books
+   * more before it has been fenced.
+   */
+  Books finish(Path source) throws IOException, InterruptedException {
+    Books books = Books.read(source);
+    Set<Integer> told = give(books);
+    long deadline = System.nanoTime() + Ledgers.OWNER_WAIT.toNanos();
+    while (true) {
+      Survey survey = ledgers.survey();
+      Set<Integer> held = Vouching.awaitingBooks(survey.statuses());
+      if (held.isEmpty() && told.stream().allMatch(survey::hasOwner)) {
+        return books;
+      }
+      if (System.nanoTime() - deadline > 0) {
+        throw new Failure(obstacle(survey, held.isEmpty() ? told : held));
+      }
+      Thread.sleep(LOOK_MILLIS);
+      boolean refused = held.stream().anyMatch(shard -> !survey.settlementTrouble(shard).isEmpty());
+      Books newer = refused ? Books.read(source) : books;
+      if (newer.bookings().size() != books.bookings().size() || !told.containsAll(held)) {
+        books = newer;
+        told = give(books);
+      }
+    }
+  }
+
+  private static String obstacle(Survey survey, Set<Integer> held) {
+    return held.stream()
+        .map(survey::settlementTrouble)
+        .filter(trouble -> !trouble.isEmpty())
+        .findFirst()
+        .map(trouble -> trouble + ". Remove any obstacle, and get the bookings afresh")
+        .orElse("shards %s have no owner, or no answer from the receiver".formatted(held));
+  }
+
+  /** Then tells each shard that was waiting for the bookings that it has had all of its own. */
+  private Set<Integer> give(Books books) throws InterruptedException {
+    List<Settlement> bookings = books.bookings();
+    Survey survey = ledgers.survey();
     long epoch = Vouching.lastEpoch(survey.statuses());
     Set<Integer> vouched = Vouching.awaitingBooks(survey.statuses());
     var bySale =
@@ -60,11 +104,14 @@ final class Reconciling {
     }
     shortfall.check(bookings, settled);
     for (int shard : vouched) {
-      tell(Reconcile.newBuilder().setShard(shard).setEpoch(epoch));
+      var last = Reconcile.newBuilder().setShard(shard).setEpoch(epoch);
+      shortfall.toConfirm(books).ifPresent(last::setBookingsRead);
+      tell(last);
     }
     if (!failures.isEmpty()) {
       throw new Failure(String.join("; ", failures.values()));
     }
+    return vouched;
   }
 
   /**
@@ -89,7 +136,7 @@ final class Reconciling {
     if (!failures.containsKey(request.getShard())) {
       try {
         Answer answer = owners.ask(request.getShard(), Ask.newBuilder().setReconcile(request));
-        answer.getRemarksList().forEach(remark -> out.println(Books.NOT_RESTORED + remark));
+        answer.getRemarksList().stream().filter(remarks::add).forEach(out::println);
         return answer;
       } catch (Failure failure) {
         failures.put(request.getShard(), String.valueOf(failure.getMessage()));

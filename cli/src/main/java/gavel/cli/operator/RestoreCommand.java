@@ -5,6 +5,7 @@ import gavel.cli.ClusterFile;
 import gavel.cli.ClusterFolder;
 import gavel.cli.Failure;
 import gavel.directory.Epochs;
+import gavel.ledger.Restore;
 import gavel.protocol.auction.Settlement;
 import gavel.protocol.directory.BackupPart;
 import gavel.protocol.directory.Fact;
@@ -109,10 +110,10 @@ public final class RestoreCommand implements Callable<Integer> {
       digest(() -> disk.restore().begin(epoch, backup.facts, disk::breathe));
       int unknown = 0;
       for (Settlement booking : booked) {
-        Optional<String> obstacle = disk.restore().reconcile(booking);
-        if (obstacle.isPresent()) {
+        Optional<String> remark = disk.restore().reconcile(booking);
+        remark.ifPresent(out::println);
+        if (remark.filter(it -> it.startsWith(Restore.NOT_RESTORED)).isPresent()) {
           unknown++;
-          out.println(Books.NOT_RESTORED + obstacle.get());
         }
         disk.breathe();
       }
@@ -120,11 +121,12 @@ public final class RestoreCommand implements Callable<Integer> {
       digest(() -> settled.putAll(disk.restore().settledLots()));
       shortfall.check(booked, settled);
       digest(() -> disk.restore().releaseFinishedSales(disk::breathe));
+      disk.restore().booksRead(shortfall.toConfirm(books));
       note(epoch, out);
       disk.finish();
       out.printf(
           "Restored the backup of %s into %s as epoch %d. Bookings reconciled: %d.%n"
-              + "Start the nodes, wait until 'gavel status' says healthy, then resume each paused sale.%n",
+              + "Start the nodes and the receiver, wait until 'gavel status' says healthy, then resume each paused sale.%n",
           backup.takenAt, node, epoch, booked.size() - unknown);
     }
   }

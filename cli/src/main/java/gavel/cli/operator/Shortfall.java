@@ -8,6 +8,7 @@ import gavel.cli.Failure;
 import gavel.protocol.auction.Settlement;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import picocli.CommandLine.Option;
 
@@ -16,8 +17,15 @@ final class Shortfall {
   @Option(
       names = "--incomplete-bookings",
       description =
-          "Go on although the bookings lack settled lots. Any later lot that they lack can be sold again.")
+          "Go on although the bookings lack settled lots, or the receiver cannot confirm them. Any lot that they lack can be sold again.")
   boolean accepted;
+
+  /** How many bookings the receiver must confirm to be all, if it is to be asked. */
+  OptionalLong toConfirm(Books books) {
+    return books.bundled() && !accepted
+        ? OptionalLong.of(books.bookings().size())
+        : OptionalLong.empty();
+  }
 
   /** {@code settledLots} has, by sale, how many lots are known to have been booked. */
   void check(List<Settlement> bookings, Map<String, Long> settledLots) {

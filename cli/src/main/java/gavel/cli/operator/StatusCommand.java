@@ -209,7 +209,7 @@ public final class StatusCommand implements Callable<Integer> {
       return "NOT SERVING: some shard has no owner.";
     }
     if (status.shards.stream().anyMatch(Shard::awaitsBookings)) {
-      return "SALES ARE HELD: a vouch was not finished. Run it again.";
+      return "SALES ARE HELD: a recovery is not finished. If that lasts, run 'gavel vouch' with fresh bookings.";
     }
     return status.healthy
         ? "Healthy: every shard has all its replicas, and they are current."

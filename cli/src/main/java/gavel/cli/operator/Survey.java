@@ -56,6 +56,21 @@ public final class Survey {
                         && !Shards.moving(shard.getRecord()));
   }
 
+  boolean hasOwner(int shard) {
+    return view(shard).filter(view -> !view.getOwner().isEmpty()).isPresent();
+  }
+
+  /** Why the receiver takes nothing from the shard, or "". */
+  String settlementTrouble(int shard) {
+    return view(shard).map(ClusterStatus.ShardView::getSettlementTrouble).orElse("");
+  }
+
+  private Optional<ClusterStatus.ShardView> view(int shard) {
+    return cluster.getShardsList().stream()
+        .filter(view -> view.getRecord().getShard() == shard)
+        .findFirst();
+  }
+
   Map<String, NodeStatus> statuses() {
     return statuses;
   }

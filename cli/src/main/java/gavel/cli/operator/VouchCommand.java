@@ -55,7 +55,8 @@ public final class VouchCommand implements Callable<Integer> {
       throw new Failure(
           "give --bookings, so that no lot that the accounts system has booked is sold again");
     }
-    Books books = Books.read(bookings == null ? Books.in(target.folder) : bookings);
+    Path source = bookings == null ? Books.in(target.folder) : bookings;
+    Books books = Books.read(source);
     PrintWriter out = spec.commandLine().getOut();
     try (Ledgers ledgers = target.connect()) {
       Survey survey = ledgers.survey();
@@ -74,7 +75,7 @@ public final class VouchCommand implements Callable<Integer> {
       if (!vouching.shards().isEmpty()) {
         vouch(vouching, ledgers, out);
       }
-      reconcile(books, ledgers, out);
+      reconcile(source, ledgers, out);
       return 0;
     }
   }
@@ -100,10 +101,11 @@ public final class VouchCommand implements Callable<Integer> {
     }
   }
 
-  private void reconcile(Books books, Ledgers ledgers, PrintWriter out)
-      throws InterruptedException {
+  private void reconcile(Path source, Ledgers ledgers, PrintWriter out)
+      throws IOException, InterruptedException {
+    Books books;
     try {
-      new Reconciling(ledgers, out).give(books.bookings(), shortfall);
+      books = new Reconciling(ledgers, out, shortfall).finish(source);
     } catch (Failure failure) {
       throw new Failure(
           "the vouch is not finished: %s. Then run it again, with no --lost"

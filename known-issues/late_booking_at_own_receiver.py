@@ -1,7 +1,8 @@
 """No booked lot may be sold again.
 
 One ledger is down and the receiver is stalled when a lot is sold, so the webhook waits in its socket.
-The other two ledgers are lost. The operator vouches, and only then does the receiver wake.
+The other two ledgers are lost. The operator vouches with a file of bookings, as for a house's own
+receiver, and only then does the receiver wake.
 """
 
 import signal
@@ -21,7 +22,11 @@ def check(site: Site) -> str | None:
     site.rostrum(1, "confirm")
     time.sleep(1)
     site.lose("l1", "l2")
-    site.vouch("l1", "l2")
+    export = site.dir / "bookings.jsonl"
+    export.touch()
+    site.start(*site.ledgers)
+    time.sleep(6)
+    site.operate("vouch", "--lost", "l1,l2", "--bookings", export)
     site.send(signal.SIGCONT, "books")
     site.wait_healthy()
     site.do("POST", "/v1/sales/s/resume")

@@ -1,0 +1,174 @@
+package gavel.auction;
+
+import static gavel.auction.Saleroom.accepted;
+import static gavel.auction.Saleroom.at;
+import static gavel.auction.Saleroom.lot;
+import static gavel.auction.Saleroom.parse;
+import static gavel.auction.Saleroom.pounds;
+import static gavel.auction.Saleroom.query;
+import static gavel.auction.Saleroom.terms;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.ports.MemoryStore;
+import gavel.protocol.auction.Adjust;
+import gavel.protocol.auction.Invoice;
+import gavel.protocol.auction.LotStatus;
+import gavel.protocol.auction.Query;
+import gavel.protocol.auction.Reoffer;
+import gavel.protocol.auction.Result;
+import gavel.protocol.auction.Settlement;
+import gavel.protocol.auction.Withdraw;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The log forks before lot 1 closes. One branch is booked and lost; a survivor holds the other. */
+class OverruledTailTest {
+  private static final long EPOCH = 7;
+
+  enum Branch {
+    PASSED(room -> room.runUntil(at("20:00:00"))),
+    TO_ANN(room -> sell(room, "ann")),
+    TO_BOB(room -> sell(room, "bob")),
+    WITHDRAWN(
+        room ->
+            accepted(
+                room.send(
+                    room.staff().setKey("w").setWithdraw(Withdraw.newBuilder().setLot("1"))))),
+    ADJUSTED(room -> adjust(sell(room, "ann"), 80)),
+    ADJUSTED_TWICE(room -> adjust(adjust(sell(room, "ann"), 70), 60)),
+    VOIDED(
+        room ->
+            accepted(
+                room.send(room.staff().setKey("v").setReoffer(Reoffer.newBuilder().setLot("1")))));
+
+    @SuppressWarnings("ImmutableEnumChecker")
+    final Consumer<Saleroom> play;
+
+    Branch(Consumer<Saleroom> play) {
+      this.play = play;
+    }
+  }
+
+  private final Saleroom real;
+  private final Saleroom survivor;
+
+  OverruledTailTest() {
+    var store = new MemoryStore();
+    real = new Saleroom(store, AuctionMachine.Listener.NONE).open(terms(), lot("1"));
+    survivor = new Saleroom(store.copy(), AuctionMachine.Listener.NONE);
+  }
+
+  /** All but those in which the tail only goes further than the books, and so stands. */
+  static Stream<Arguments> forks() {
+    return Stream.of(Branch.values())
+        .flatMap(
+            booked ->
+                Stream.of(Branch.values())
+                    .filter(tail -> booked != Branch.TO_ANN || !tail.name().startsWith("ADJUSTED"))
+                    .map(tail -> Arguments.of(booked, tail)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("forks")
+  void theBooksStand(Branch booked, Branch tail) {
+    booked.play.accept(real);
+    tail.play.accept(survivor);
+
+    List<Settlement> books = settle(real);
+    vouch();
+    for (int round = 0; round < 2; round++) {
+      books.forEach(booking -> accepted(book(booking)));
+    }
+
+    assertThat(survivor.view("1").getStatus()).isEqualTo(real.view("1").getStatus());
+    assertThat(lines(survivor)).isEqualTo(lines(real));
+    var sale = survivor.ask(query(Query.Kind.SUMMARY)).getSummary();
+    var realSale = real.ask(query(Query.Kind.SUMMARY)).getSummary();
+    assertThat(sale.getTotals()).isEqualTo(realSale.getTotals());
+    assertThat(sale.getSold()).isEqualTo(realSale.getSold());
+    assertThat(survivor.machine.openLots()).isEqualTo(booked == tail ? real.machine.openLots() : 0);
+    assertThat(settle(survivor))
+        .allMatch(it -> it.getLot().equals("1-R") && it.getOutcome() == LotStatus.WITHDRAWN);
+    survivor.entry(AuctionMachine.resend(Saleroom.SALE, ""));
+    assertThat(settle(survivor).stream().filter(it -> it.getLot().equals("1")))
+        .map(it -> it.toBuilder().clearSequence().build())
+        .isEqualTo(books.stream().map(it -> it.toBuilder().clearSequence().build()).toList());
+  }
+
+  @Test
+  void aReofferThatTheTailSoldIsWithdrawn() {
+    Branch.TO_BOB.play.accept(real);
+    Branch.VOIDED.play.accept(survivor);
+    accepted(survivor.max("ann", "1-R", 200));
+    survivor.runUntil(at("20:00:00"));
+
+    vouch();
+    settle(real).forEach(this::book);
+
+    assertThat(survivor.view("1-R").getStatus()).isEqualTo(LotStatus.WITHDRAWN);
+    assertThat(lines(survivor)).isEqualTo(lines(real));
+  }
+
+  @Test
+  void anAdjustmentBeyondTheBooksStands() {
+    Branch.TO_ANN.play.accept(real);
+    Branch.ADJUSTED.play.accept(survivor);
+
+    vouch();
+    settle(real).forEach(this::book);
+
+    assertThat(settle(survivor)).extracting(Settlement::getHammer).containsExactly(pounds(80));
+  }
+
+  @Test
+  void aConflictIsClearedWithNoVouchAndTheLoserIsNamed() {
+    Branch.TO_BOB.play.accept(real);
+    Branch.TO_ANN.play.accept(survivor);
+    long version = survivor.view("1").getVersion();
+
+    Result result = book(settle(real).getFirst());
+
+    assertThat(result.getSettlement().getBuyer()).isEqualTo("ann");
+    assertThat(survivor.view("1").getVersion()).isGreaterThan(version);
+    assertThat(survivor.machine.unsettledLots()).isZero();
+    assertThat(lines(survivor)).isEqualTo(lines(real));
+  }
+
+  private void vouch() {
+    survivor.now = at("20:10:00");
+    survivor.machine.apply((EPOCH << 32) + (1L << 31), survivor.now, List.of());
+  }
+
+  private Result book(Settlement booking) {
+    return parse(survivor.entry(AuctionMachine.booked(booking)).getFirst());
+  }
+
+  private static Saleroom sell(Saleroom room, String buyer) {
+    accepted(room.max(buyer, "1", 200));
+    room.runUntil(at("20:00:00"));
+    return room;
+  }
+
+  private static Saleroom adjust(Saleroom room, long hammer) {
+    var adjust = Adjust.newBuilder().setLot("1").setHammer(pounds(hammer));
+    accepted(room.send(room.staff().setKey("to " + hammer).setAdjust(adjust)));
+    return room;
+  }
+
+  private static List<Settlement> settle(Saleroom room) {
+    List<Settlement> pending = room.machine.pendingSettlements(0, 10);
+    room.entry(AuctionMachine.settled(pending.stream().map(Settlement::getSequence).toList()));
+    return pending;
+  }
+
+  private static List<List<Object>> lines(Saleroom room) {
+    return room.ask(query(Query.Kind.INVOICES)).getInvoices().getInvoicesList().stream()
+        .map((Invoice it) -> List.<Object>of(it.getBuyer().getBidder(), it.getLinesList()))
+        .toList();
+  }
+}
