@@ -41,10 +41,10 @@ class VouchTest {
     evening.world.run(500 + 200L * seed);
     evening.reboot(evening.b);
 
+    evening.assertNothingIsLost();
     long lift = Epochs.start(Epochs.of(evening.version()) - Epochs.of(version));
     assertThat(lift).isPositive();
-    assertThat(evening.version() - version - lift).as("a pause, and its end").isBetween(1L, 2L);
-    evening.assertNothingIsLost();
+    assertThat(evening.version() - version - lift).as("a pause, and its end").isEqualTo(2);
   }
 
   @ParameterizedTest
