@@ -8,6 +8,7 @@ from pathlib import Path
 from . import fencing, promises, replay, restore
 from .figures import Phase, measure
 from .in_time import Frozen, bids_in_time_are_heard, late_bids_lose, refusals_leave_time
+from .limits import limits_hold
 from .lost_time import lost_time_is_given_back
 from .notices import notices_come
 from .owners import Takeover, failovers_leave_time, owners_and_ends, without_hand_overs
@@ -36,7 +37,7 @@ def violations(
         "6 screens match the history": replay.screens_match_the_history(record),
         "6 notices are true": replay.notices_are_true(record),
         "6 notices come": notices_come(record),
-        "6 limits hold": replay.limits_hold(record),
+        "6 limits hold": limits_hold(record),
         "7 bids in time are heard": bids_in_time_are_heard(record, frozen),
         "7 refusals leave time": refusals_leave_time(record, frozen),
         "7 late bids lose": late_bids_lose(record),

@@ -4,7 +4,6 @@ from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterator
 from copy import copy
-from itertools import groupby
 
 from .record import ABSENTEE, CLOSED, EPOCH, Json, SaleRecord, Sighting, millis
 from .rules import Lot
@@ -66,7 +65,7 @@ def _recover(lot: Lot, event: Json) -> bool:
     return event.get("code") == "paused"
 
 
-def _replay(record: SaleRecord, name: str) -> Iterator[tuple[Json, Lot, str | None]]:
+def replayed(record: SaleRecord, name: str) -> Iterator[tuple[Json, Lot, str | None]]:
     lot = Lot.new(record.terms, record.lots[name])
     # In a restored cluster even new lots start in its epoch, as its fencing tokens do.
     token = next((int(note.value) for note in record.notes if note.what == "owner"), 0)
@@ -108,7 +107,7 @@ def histories_follow_the_rules(record: SaleRecord) -> Iterator[str]:
     for name, events in record.histories.items():
         if not events or _time_goes_back(events):
             yield f"lot {name} has no history, or its time goes back"
-        for event, _, fault in _replay(record, name):
+        for event, _, fault in replayed(record, name):
             if fault:
                 yield f"lot {name}: {event} {fault}"
 
@@ -121,10 +120,10 @@ def screens_match_the_history(record: SaleRecord) -> Iterator[str]:
         if first[-4:] != sighting[-4:]:
             yield f"one version has two states: {first} and {sighting}"
     for name in record.lots:
-        replayed = list(_replay(record, name))
-        if not replayed or replayed[-1][2]:
+        steps = list(replayed(record, name))
+        if not steps or steps[-1][2]:
             continue
-        states = [lot for _, lot, _ in replayed]
+        states = [lot for _, lot, _ in steps]
         versions = [lot.version for lot in states]
         if record.close_of(name) and (record.states[name].get("version", 0) - versions[-1]) % EPOCH:
             yield f"lot {name} ends as {record.states[name]}, but its history as {states[-1]}"
@@ -138,7 +137,7 @@ def screens_match_the_history(record: SaleRecord) -> Iterator[str]:
 
 
 def notices_are_true(record: SaleRecord) -> Iterator[str]:
-    states = {name: [lot for _, lot, _ in _replay(record, name)] for name in record.lots}
+    states = {name: [lot for _, lot, _ in replayed(record, name)] for name in record.lots}
     for note in record.notes:
         if note.what in ("leading", "outbid"):
             lots = states[note.lot]
@@ -159,33 +158,3 @@ def _fits(sighting: Sighting, before: Lot, after: Lot) -> bool:
         # A recovery's pause, and a live lot's resume.
         return 0 < (sighting.version - before.version) % EPOCH <= (1 if end else 2)
     return (before.ends_at or 0) < (end or 0) <= (after.ends_at or 0)
-
-
-def limits_hold(record: SaleRecord) -> Iterator[str]:
-    """Only stamps order the events of different lots, so events with one stamp are taken together."""
-    if not (limit := record.terms.get("default_limit")):
-        return
-    steps = [(e, name, lot) for name in record.lots for e, lot, _ in _replay(record, name)]
-    steps.sort(key=lambda step: millis(step[0]["at"]))
-    holder: dict[str, str] = {}
-    stakes: dict[str, dict[str, int]] = defaultdict(dict)
-    for at, group in groupby(steps, key=lambda step: millis(step[0]["at"])):
-        together = list(group)
-        involved = {event["bidder"] for event, _, _ in together if event.get("bidder")}
-        peaks = {bidder: dict(stakes[bidder]) for bidder in involved}
-        for _, name, lot in together:
-            stakes[holder.pop(name, "")].pop(name, None)
-            if lot.leader and lot.price and lot.status != "passed":
-                holder[name] = lot.leader
-                stake = lot.price if lot.status == "sold" else lot.maximum
-                stakes[lot.leader][name] = stake
-                if lot.leader in peaks:
-                    peaks[lot.leader][name] = max(stake, peaks[lot.leader].get(name, 0))
-        for bidder in involved:
-            if sum(stakes[bidder].values()) > limit:
-                yield f"at {at} {bidder} is over the limit of {limit}: {stakes[bidder]}"
-        for event, name, _ in together:
-            if event.get("code") == "over_limit":
-                elsewhere = sum(v for lot, v in peaks[event["bidder"]].items() if lot != name)
-                if elsewhere + event["amount"] <= limit:
-                    yield f"lot {name}: {event} is within the limit, with {elsewhere} elsewhere"

@@ -4,6 +4,7 @@ import unittest
 
 from audit.figures import measure
 from audit.judge import violations, violations_of_a_restore
+from audit.limits import limits_hold
 from audit.record import ABSENTEE, EPOCH, Note, rfc3339
 
 from .sample import T, attempt, bid, event, faultless, sighting
@@ -176,6 +177,25 @@ class Planted(unittest.TestCase):
     def test_limit_passed(self) -> None:
         self.record.terms["default_limit"] = 199
         self.assert_found("6 limits hold", "over the limit")
+
+    def test_a_delayed_bid_may_use_what_was_freed_after_its_stamp(self) -> None:
+        def over_the_limit(stamp: float, freed: float) -> bool:
+            later = {"ends_at": rfc3339(T + 9)}
+            self.history[1:] = [
+                bid(stamp, 2, 100, "A1", 200, standing="leading"),
+                event("closed", 1.05, 3, 100, status="sold", bidder="A"),
+            ]
+            self.record.lots["2"] = {"opening": 100} | later
+            self.record.histories["2"] = [
+                event("lot_created", 0, 1, None) | later,
+                bid(0.1, 2, 100, "A2", 150, standing="leading") | later,
+                bid(freed, 3, 160, "B3", 200, standing="leading") | later,
+            ]
+            return bool(list(limits_hold(self.record)))
+
+        self.assertFalse(over_the_limit(0.999, freed=1.01))
+        self.assertTrue(over_the_limit(0.998, freed=1.01))
+        self.assertTrue(over_the_limit(0.999, freed=1.06))
 
     def test_limit_refusal_without_cause(self) -> None:
         self.history.insert(3, bid(0.3, 3, 160, "C1", 200, code="over_limit"))
