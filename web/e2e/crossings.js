@@ -247,6 +247,58 @@ export const CROSSINGS = {
     assert.equal((await staff.get(ann)).email, null);
   },
 
+  async "a double click neither ends its own pause nor approves the next bidder"(world) {
+    const { staff } = world.cluster;
+    const { api } = await liveSale(world, "double-click");
+    for (const id of ["ann", "bob"])
+      await staff.write("PUT", `${api}/bidders/${id}`, { status: "pending" });
+    const page = await desk(world, "sales/double-click/bidders");
+    /** @param {string} name */
+    const secondClick = (name) =>
+      page.getByRole("button", { name }).first().dispatchEvent("click", { detail: 2 });
+    await press(page, "Pause sale");
+    await secondClick("Resume sale");
+    await secondClick("Approve");
+    await page.getByRole("button", { name: "Approve" }).last().click();
+    await sees(page, "tbody tr:last-child", "Approved");
+    assert.equal((await staff.get(`${api}/bidders/ann`)).status, "pending");
+    assert.equal((await staff.get(api)).paused, true);
+  },
+
+  async "a tab that was drawn in another currency or zone saves nothing"(world) {
+    const { staff } = world.cluster;
+    const api = "/v1/sales/old-units";
+    const terms = { title: "Old units", currency: "GBP", time_zone: "Europe/London" };
+    await staff.write("PUT", api, terms);
+    await staff.write("PUT", `${api}/bidders/ann`, {});
+    const importing = await desk(world, "sales/old-units/import");
+    await choose(importing, 500);
+    await staff.write("PUT", api, { ...terms, time_zone: "America/New_York" });
+    await press(importing, "Check catalogue");
+    await sees(importing, ".fault", "time zone has changed");
+
+    const editing = await desk(world, "sales/old-units/bidders");
+    await press(editing, "Edit");
+    await staff.write("PUT", api, { ...terms, currency: "JPY" });
+    await editing.getByLabel("Spending limit").fill("50000");
+    await press(editing, "Save");
+    await sees(editing, "dialog .fault", "currency has changed");
+    assert.equal((await staff.get(`${api}/bidders/ann`)).limit, undefined);
+  },
+
+  async "a save whose answer was lost is no clash with itself"(world) {
+    const { staff } = world.cluster;
+    const ann = `${(await liveSale(world, "own-save")).api}/bidders/ann`;
+    await staff.write("PUT", ann, {});
+    const page = await desk(world, "sales/own-save/bidders");
+    await press(page, "Edit");
+    await page.getByLabel("Spending limit").fill("500");
+    await staff.write("PUT", ann, { limit: 50_000 });
+    await press(page, "Save");
+    await page.getByRole("dialog").waitFor({ state: "detached" });
+    await sees(page, "tbody tr", "£500");
+  },
+
   async "a total above 2^53 is shown to the penny"(world) {
     const sale = await soldLot(world, "vast");
     const hammer = Number.MAX_SAFE_INTEGER;

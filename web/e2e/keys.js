@@ -210,6 +210,23 @@ export const KEYS = {
     assert.deepEqual([(await entry(1)).leader, (await entry(2)).price], ["carol", null]);
   },
 
+  async "nor does a pass, or a hammer that names a paddle"(world) {
+    const { clerk, type, entry, look, bidUpTo, api } = await atTheRostrum(world, "unseen", 300);
+    await look();
+    await bidUpTo("bob", 1, 100);
+    await sees(clerk, ".leader", "Paddle 12");
+    await type("p");
+    await sees(clerk, ".log li:first-child", /Pass/);
+    assert.equal((await entry(1)).status, "open");
+    await look();
+    const bid = { action: "bid", amount: 50_000, version: (await entry(1)).version };
+    await world.cluster.staff.write("POST", `${api}/lots/1/rostrum`, bid);
+    await sees(clerk, ".price", "£500");
+    await type("\t11h");
+    await sees(clerk, ".log li:first-child", /Hammer, paddle 11/);
+    assert.equal((await entry(1)).status, "open");
+  },
+
   async "a waiting key is shown, and B again does not bid at an ask that was not"(world) {
     const { clerk, type, entry, answered } = await atTheRostrum(world, "impatient");
     const bid = await holdUp(clerk, "rostrum", "request");

@@ -71,6 +71,7 @@ export class Commands {
   send(seen, what, command) {
     const { action, amount, paddle } = command;
     this.#take(this.#describe(seen, what, command), seen, async (lot) => {
+      if ((action === "hammer" || action === "pass") && lot.justChanged) throw new Error(CHANGED);
       if (action === "confirm" || (action === "hammer" && !paddle)) checkLeaderKnown(lot);
       const after = await this.#write(lot, command);
       const leaderKnown = lot.leaderKnown || action === "hammer";

@@ -38,6 +38,18 @@ export function setText(element, text) {
   if (element.textContent !== text) element.textContent = text;
 }
 
+/** The second click of a double one would fall on whatever the first has put in its place. */
+export function ignoreDoubleClicks() {
+  /** @param {MouseEvent} event */
+  const ignore = (event) => {
+    if (event.detail < 2 || !(event.target instanceof Element && event.target.closest("button")))
+      return;
+    event.preventDefault();
+    event.stopPropagation();
+  };
+  addEventListener("click", ignore, { capture: true });
+}
+
 /**
  * A control with its label.
  * @param {string} label

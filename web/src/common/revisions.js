@@ -1,9 +1,12 @@
 import { Problem } from "../client/http.js";
 
 /** @import { Http } from "../client/http.js" */
+/** @import { Sale } from "../client/types.js" */
 
 /** How often a save starts again because someone else saved other fields at the same instant. */
 const TRIES = 3;
+
+const UNITS = /** @type {const} */ (["currency", "time_zone", "kind"]);
 
 /**
  * A write's target, naming the revision of the sale that it was based on. A cluster that is still
@@ -14,6 +17,18 @@ const TRIES = 3;
 export function basedOn(target, revision) {
   if (revision === undefined) return target;
   return `${target}${target.includes("?") ? "&" : "?"}based_on=${revision}`;
+}
+
+/**
+ * The sale's newest revision, provided that what is typed on this page still means the same.
+ * @param {{http: Http, api: string, sale?: Sale}} page with the sale as it was drawn
+ */
+export async function newestRevision({ http, api, sale }) {
+  const now = await http.get(`${api}/summary`);
+  const changed = UNITS.find((unit) => sale && sale[unit] !== now.sale[unit]);
+  if (!changed) return now.revision;
+  const name = changed.replace("_", " ");
+  throw new Error(`Nothing was saved: the sale's ${name} has changed. Reload this page`);
 }
 
 /** @param {unknown} error */
@@ -35,24 +50,30 @@ export class Clash extends Error {
   }
 }
 
+/** @type {(a: unknown, b: unknown) => boolean} */
+const isSame = (a, b) => JSON.stringify(a) === JSON.stringify(b);
+
 /**
  * Saves some fields of a record, unless one of them has changed since it was shown.
- * @param {{http: Http, api: string}} sale
+ * @param {{http: Http, api: string, sale?: Sale}} page
  * @param {string} target reads and writes the record
  * @param {Record<string, any>} shown
  * @param {string[]} fields
- * @param {(now: any) => object} body
+ * @param {Record<string, any>} edits
+ * @param {(now: any) => object} [kept] what else must be sent, from the record as it is now
  */
-export async function saveFields({ http, api }, target, shown, fields, body) {
+export async function saveFields(page, target, shown, fields, edits, kept) {
+  const { http } = page;
   for (let tries = 1; ; tries++) {
-    const { revision } = await http.get(`${api}/summary`);
+    const revision = await newestRevision(page);
     const now = await http.get(target);
-    const changed = fields.filter(
-      (name) => JSON.stringify(now[name]) !== JSON.stringify(shown[name]),
-    );
+    /** An earlier try, whose answer was lost, may have saved it. @param {string} name */
+    const isAsWanted = (name) =>
+      edits[`clear_${name}`] ? !now[name] : name in edits && isSame(now[name], edits[name]);
+    const changed = fields.filter((name) => !isSame(now[name], shown[name]) && !isAsWanted(name));
     if (changed.length) throw new Clash(changed, now);
     try {
-      return await http.write("PUT", basedOn(target, revision), body(now));
+      return await http.write("PUT", basedOn(target, revision), { ...kept?.(now), ...edits });
     } catch (error) {
       if (!isOvertaken(error) || tries === TRIES) throw error;
     }

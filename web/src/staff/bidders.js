@@ -1,6 +1,6 @@
 import { path } from "../client/http.js";
 import { ask, badge, explain, field, h, select, table } from "../common/dom.js";
-import { Clash, saveFields } from "../common/revisions.js";
+import { basedOn, Clash, newestRevision, saveFields } from "../common/revisions.js";
 import { searchable, smallButton, tiles } from "./parts.js";
 
 /** @import { Registration } from "../client/types.js" */
@@ -54,9 +54,10 @@ export async function biddersView(desk) {
  * @param {string} id
  * @param {object} fields
  */
-async function add({ http, api, redraw }, id, fields) {
-  await http.write("PUT", api + path`/bidders/${id}`, { ...fields, create: true });
-  await redraw();
+async function add(desk, id, fields) {
+  const target = basedOn(desk.api + path`/bidders/${id}`, await newestRevision(desk));
+  await desk.http.write("PUT", target, { ...fields, create: true });
+  await desk.redraw();
 }
 
 /**
@@ -68,7 +69,7 @@ async function save(desk, bidder, changes) {
   const target = desk.api + path`/bidders/${bidder.bidder}`;
   const fields = Object.keys(changes).map((name) => name.replace("clear_", ""));
   try {
-    await saveFields(desk, target, bidder, fields, () => changes);
+    await saveFields(desk, target, bidder, fields, changes);
   } catch (error) {
     if (error instanceof Clash) await desk.redraw();
     throw error;

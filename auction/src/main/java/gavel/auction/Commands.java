@@ -55,7 +55,9 @@ final class Commands {
     corrections = new Corrections(books, bidding, catalogue, settlements, views);
   }
 
-  ByteString apply(Command command, long readAt) {
+  ByteString apply(Command logged, long readAt) {
+    Command command =
+        books.shard.hasThirdRules() || logged.hasBid() ? logged : Formats.beforeThird(logged);
     Result refusal = check(command);
     if (refusal != null) {
       return refusal.toByteString();

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
+import com.google.protobuf.UnknownFieldSet;
 import gavel.protocol.auction.Command;
 import java.util.List;
 
@@ -34,6 +35,41 @@ public final class Formats {
   /** The format to which a command moves its shard, or 0. */
   public static int stepOf(ByteString command) {
     return parse(command).getOwner().getUpgrade();
+  }
+
+  /**
+   * A command as a replica that predates format 3 reads it. Such an owner logs whatever a newer
+   * gateway sends. The newer fields stay as unknown ones, since digests cover those.
+   */
+  @SuppressWarnings("unchecked") // A builder builds its own type.
+  static <M extends Message> M beforeThird(M message) {
+    Message.Builder known = message.toBuilder();
+    Message.Builder newer = message.newBuilderForType();
+    message
+        .getAllFields()
+        .forEach(
+            (field, value) -> {
+              if (field.getNumber() >= FIRST_OF_THIRD) {
+                known.clearField(field);
+                newer.setField(field, value);
+              } else {
+                known.setField(field, valueBeforeThird(value));
+              }
+            });
+    try {
+      var unknown = UnknownFieldSet.parseFrom(newer.build().toByteString());
+      return (M) known.mergeUnknownFields(unknown).build();
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private static Object valueBeforeThird(Object value) {
+    return switch (value) {
+      case Message message -> beforeThird(message);
+      case List<?> list -> list.stream().map(Formats::valueBeforeThird).toList();
+      default -> value;
+    };
   }
 
   /** Every format refuses what cannot be decoded. */

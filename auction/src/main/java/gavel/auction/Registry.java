@@ -205,12 +205,14 @@ final class Registry {
     return false;
   }
 
-  private static BidderRecord merge(BidderRecord present, BidderSpec spec) {
+  private BidderRecord merge(BidderRecord present, BidderSpec spec) {
     var wanted = present.toBuilder();
-    if (!spec.getName().isEmpty() || spec.getClearName()) {
+    // A long list's rows come back from the store with every field.
+    boolean mayClear = books.shard.hasThirdRules();
+    if (!spec.getName().isEmpty() || (mayClear && spec.getClearName())) {
       wanted.setName(spec.getName());
     }
-    if (!spec.getEmail().isEmpty() || spec.getClearEmail()) {
+    if (!spec.getEmail().isEmpty() || (mayClear && spec.getClearEmail())) {
       wanted.setEmail(spec.getEmail());
     }
     if (spec.getStatus() != RegistrationStatus.UNREGISTERED) {

@@ -36,6 +36,28 @@ class FormatsTest {
   }
 
   @Test
+  void newerFieldsThatAnOlderOwnerLoggedAreSkippedAsItSkippedThem() {
+    Saleroom room = Saleroom.withFirstRules();
+    room.entry(AuctionMachine.upgrade(2));
+    room.open(Saleroom.terms());
+    var create = room.staff().setPutSale(Saleroom.terms().setTitle("Renamed")).setBasedOn(0);
+    assertThat(room.send(create).getSale().getTerms().getTitle()).isEqualTo("Renamed");
+
+    room.put(BidderSpec.newBuilder().setBidder("ann").setName("Ann"));
+    var cleared = BidderSpec.newBuilder().setBidder("ann").setClearName(true);
+    assertThat(room.put(cleared).getRegistration().getName()).isEqualTo("Ann");
+  }
+
+  @Test
+  void skippedFieldsKeepTheirBytesForDigests() {
+    var list = PutBidders.newBuilder().addBidders(BidderSpec.newBuilder().setClearEmail(true));
+    Command sent = Command.newBuilder().setPutBidders(list).setBasedOn(7).build();
+    Command read = Formats.beforeThird(sent);
+    assertThat(read.hasBasedOn() || read.getPutBidders().getBidders(0).getClearEmail()).isFalse();
+    assertThat(read.toByteString()).isEqualTo(sent.toByteString());
+  }
+
+  @Test
   void onlyAnUpgradeIsAStep() {
     assertThat(Formats.stepOf(AuctionMachine.upgrade())).isEqualTo(AuctionMachine.FORMAT);
     assertThat(Formats.stepOf(AuctionMachine.takeOver(true))).isZero();

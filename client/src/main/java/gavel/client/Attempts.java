@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The attempts at one request, made in rounds. The oldest that is still open outlives its round, or
@@ -25,6 +26,9 @@ final class Attempts implements AutoCloseable {
   private final BlockingQueue<Ended> endings = new LinkedBlockingQueue<>();
   private final NavigableMap<Integer, Exchange> open = new TreeMap<>();
   private int sent;
+
+  /** Of the attempts that may have been carried out, the first unanswered, or else the last. */
+  private @Nullable Ending doubt;
 
   Attempts(
       HttpClient http,
@@ -52,8 +56,7 @@ final class Attempts implements AutoCloseable {
       if (ended == null) {
         continue;
       }
-      open.remove(ended.number());
-      Ending ending = ended.ending();
+      Ending ending = take(ended);
       boolean decides = ending.answer() != null || open.tailMap(start).isEmpty();
       if (ending.isFinal() || (ended.number() >= start && decides)) {
         while (open.size() > 1) {
@@ -64,19 +67,28 @@ final class Attempts implements AutoCloseable {
     }
   }
 
-  /** The final answer to an attempt that is still open, if it gets one, or else this ending. */
-  Ending lastWord(Ending otherwise) throws InterruptedException {
-    while (!open.isEmpty()) {
+  /**
+   * The final answer to an attempt that is still open, if it gets one. Otherwise any ending that
+   * leaves doubt, since the latest speaks only of its own attempt.
+   */
+  Ending lastWord(Ending latest) throws InterruptedException {
+    while (!open.isEmpty() || !endings.isEmpty()) {
       open.values().forEach(Exchange::endIfStalled);
       Ended ended = stopwatch.poll(endings, GavelClient.COPY_AFTER);
-      if (ended != null) {
-        open.remove(ended.number());
-        if (ended.ending().isFinal()) {
-          return ended.ending();
-        }
+      if (ended != null && take(ended).isFinal()) {
+        return ended.ending();
       }
     }
-    return otherwise;
+    return doubt == null ? latest : doubt;
+  }
+
+  private Ending take(Ended ended) {
+    open.remove(ended.number());
+    Ending ending = ended.ending();
+    if (ending.leavesDoubt() && (doubt == null || doubt.answer() != null)) {
+      doubt = ending;
+    }
+    return ending;
   }
 
   private void send(int gateway) {

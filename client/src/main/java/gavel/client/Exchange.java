@@ -10,6 +10,8 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,11 @@ final class Exchange {
   /** Each time that this much more has come, the timeout starts again. */
   static final int PROGRESS_BYTES = 16 << 10;
 
+  /** Any other 5xx, such as a proxy's 504, may follow a request that was carried out. */
+  private static final List<String> NOT_RECORDED =
+      List.of(
+          "no_quorum", "overloaded", "keys_unavailable", "importing", "upgrading", "recovering");
+
   /** Either an answer, with the seconds in its {@code Retry-After}, or a failure. */
   record Ending(
       int gateway, @Nullable Answer answer, long retryAfter, @Nullable Throwable failure) {
@@ -34,7 +41,9 @@ final class Exchange {
     /** Whether the request may have been carried out, for all that this ending tells. */
     boolean leavesDoubt() {
       boolean unsent = failure != null && failure.getCause() instanceof ConnectException;
-      return answer == null ? !unsent : says("outcome_unknown");
+      return answer == null
+          ? !unsent
+          : answer.status() >= 500 && NOT_RECORDED.stream().noneMatch(this::says);
     }
 
     /** A proxy's answer need not be JSON. */
@@ -74,7 +83,9 @@ final class Exchange {
     }
   }
 
+  /** Ends it at once, as unanswered unless it has ended already. */
   void cancel() {
+    fail(new CancellationException("the attempt was given up for a later one"));
     response.cancel(true);
   }
 

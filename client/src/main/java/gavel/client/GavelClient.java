@@ -159,7 +159,6 @@ public final class GavelClient implements AutoCloseable {
       throws InterruptedException {
     long began = stopwatch.nanos();
     LongSupplier left = () -> patience.toNanos() - (stopwatch.nanos() - began);
-    Ending told = null;
     for (int round = 1; ; round++) {
       int first = preferred.get();
       int copies = ticket == null ? 0 : MOST_COPIES;
@@ -172,23 +171,19 @@ public final class GavelClient implements AutoCloseable {
         return ending;
       }
       preferred.compareAndSet(first, (ending.gateway() + 1) % gateways.size());
-      // A later "not recorded" speaks only of its own attempt.
-      if (told == null || ending.leavesDoubt() || !told.leavesDoubt()) {
-        told = ending;
-      }
       Duration wait = Backoff.DEFAULT.after(round, ThreadLocalRandom.current());
       if (ending.answer() != null && ending.answer().status() == 429) {
         wait = wait.plusSeconds(ending.retryAfter());
       }
       if (wait.toNanos() >= left.getAsLong()) {
-        return attempts.lastWord(told);
+        return attempts.lastWord(ending);
       }
       stopwatch.sleep(wait);
       if (ticket != null) {
         ticket.awaitTurn(left.getAsLong());
       }
       if (left.getAsLong() <= 0) {
-        return attempts.lastWord(told);
+        return attempts.lastWord(ending);
       }
     }
   }

@@ -76,8 +76,11 @@ public final class LotStream implements AutoCloseable {
     /** The bidder who was last said to lead, until the listener is told of their being outbid. */
     @Nullable String leader;
 
-    /** Whether this connection said so, and will therefore send {@code outbid} itself. */
+    /** Whether that was said since the last sign-in, so that the gateway sends {@code outbid}. */
     boolean leadsHere;
+
+    /** Up to this version, a standing has taken the place of the gateway's {@code outbid}. */
+    long outbidBy = -1;
   }
 
   // All state below belongs to this thread.
@@ -186,6 +189,7 @@ public final class LotStream implements AutoCloseable {
   }
 
   private void sendToken(Connection connection) {
+    watches.values().forEach(watch -> watch.leadsHere = false);
     if (token != null) {
       connection.send(Map.of("type", "auth", "token", token));
       connection.send(Map.of("type", "explicit"));
@@ -235,7 +239,7 @@ public final class LotStream implements AutoCloseable {
     return watches.remove(id) != null;
   }
 
-  /** A new connection sends no {@code outbid} for a lead that was lost before it opened. */
+  /** After a reconnect or a refused token, no {@code outbid} comes for a lead lost before. */
   private void takeStanding(LotId id, ObjectNode standing) {
     Watch watch = watches.get(id);
     if (watch == null) {
@@ -249,12 +253,16 @@ public final class LotStream implements AutoCloseable {
       watch.leader = null;
     } else if (!watch.leadsHere) {
       takeOutbid(id, standing.retain("sale", "lot", "version", "price").put("type", "outbid"));
+      watch.outbidBy = standing.path("version").asLong(-1);
     }
   }
 
   private void takeOutbid(LotId id, JsonNode notice) {
     Watch watch = watches.get(id);
     if (watch != null) {
+      if (watch.leader == null && notice.path("version").asLong(0) <= watch.outbidBy) {
+        return;
+      }
       watch.leader = null;
     }
     listener.notice(notice);
@@ -294,7 +302,6 @@ public final class LotStream implements AutoCloseable {
   private final class Conversation implements Dialler.Listener {
     @Override
     public void greet(Connection fresh) {
-      watches.values().forEach(watch -> watch.leadsHere = false);
       sendToken(fresh);
     }
 

@@ -38,6 +38,7 @@ class GavelClientTest {
   private static final int SAY_NOTHING = 1;
   private static final int STALL_IN_BODY = 2;
   private static final int WITHHOLD = 3;
+  private static final int NO_QUORUM = 4;
   private static final Bid BID = Bid.of("spring sale", "27/A", 12_000, Bid.Kind.MAX);
 
   private record Received(int port, String path, String key, String body) {}
@@ -86,6 +87,9 @@ class GavelClientTest {
           if (status == 429) {
             exchange.sendResponseHeaders(status, 0);
             exchange.getResponseBody().write("{\"code\":\"too_many_keys\"}".getBytes(UTF_8));
+          } else if (status == NO_QUORUM) {
+            exchange.sendResponseHeaders(503, 0);
+            exchange.getResponseBody().write("{\"code\":\"no_quorum\"}".getBytes(UTF_8));
           } else if (status != HANG_UP) {
             exchange.sendResponseHeaders(status, -1);
           }
@@ -272,6 +276,28 @@ class GavelClientTest {
     stopwatch.awaitSleeps(1);
     stopwatch.pass(Duration.ofMinutes(1));
     assertThatThrownBy(answer::get).cause().isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void aCopysRefusalDoesNotHideThatTheFirstAttemptWentUnanswered() throws Exception {
+    Future<Answer> answer = bid(Duration.ofMinutes(1), WITHHOLD, NO_QUORUM);
+    HttpExchange first = withheld.take();
+    stopwatch.passPoll();
+    stopwatch.awaitSleeps(1);
+    first.close();
+    stopwatch.pass(Duration.ofMinutes(1));
+    assertThatThrownBy(answer::get).cause().isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void aLaterRefusalDoesNotHideAProxysTimeout() throws Exception {
+    script.addAll(List.of(504, NO_QUORUM));
+    GavelClient client = client(Duration.ofMinutes(1));
+    Future<Answer> answer = threads.submit(() -> client.call("token", "POST", "/pause", null));
+    stopwatch.passSleeps(1);
+    stopwatch.awaitSleeps(1);
+    stopwatch.pass(Duration.ofMinutes(1));
+    assertThat(answer.get().status()).isEqualTo(504);
   }
 
   @Test

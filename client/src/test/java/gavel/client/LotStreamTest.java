@@ -134,6 +134,25 @@ class LotStreamTest implements LotStream.Listener {
   }
 
   @Test
+  void reportsOnceALeadThatWasLostWhileSignedOut() throws Exception {
+    String standing =
+        "{'type':'standing','sale':'s','lot':'1','version':%d,'bidder':'a','leads':%b}";
+    for (int version = 2; version <= 3; version++) {
+      send(first, json(standing.formatted(version - 1, true)));
+      send(first, json("{'type':'error','status':401,'code':'token_expired'}"));
+      nextToken(first);
+      send(first, json(standing.formatted(version, false)));
+      if (version == 3) {
+        // The gateway has held its own back, since no token was refused meanwhile.
+        send(first, json("{'type':'outbid','sale':'s','lot':'1','version':3}"));
+      }
+      send(first, version);
+      assertThat(heard.take()).isEqualTo("outbid");
+      assertThat(heard.take()).isEqualTo("version " + version);
+    }
+  }
+
+  @Test
   void leavesAGatewayThatHasLostTheLotOnlyForOneThatHasIt() throws Exception {
     // Each state of lot 2 shows that the gateway is alive, and ends no warning about lot 1.
     stream.watch("s", "2");
