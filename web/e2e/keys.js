@@ -290,6 +290,20 @@ export const KEYS = {
     assert.equal((await staff.get(api)).paused, true);
   },
 
+  async "U ends the clerk's own pause although the screen has yet to show it"(world) {
+    const { clerk, type, answered } = await atTheRostrum(world, "own-pause");
+    const reads = await holdUp(clerk, "summary", "request");
+    await reads.reached();
+    const answer = clerk.waitForResponse(/pause\?/);
+    await type("s");
+    await (await answer).finished();
+    await drawn(clerk);
+    await type("u");
+    await reads.release();
+    await answered();
+    assert.equal(await clerk.innerText(".log li:first-child"), "Sale resumed");
+  },
+
   async "an Enter that is held down does not give the second confirmation"(world) {
     const { clerk, type, entry, bidUpTo } = await atTheRostrum(world, "held-enter");
     await type("wWoodworm");

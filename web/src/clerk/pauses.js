@@ -55,8 +55,9 @@ export class Pauses {
       const { revision } = !known || (paused && known.sale.paused) ? await this.#read() : known;
       const target = `${this.#api}/${paused ? "pause" : "resume"}`;
       await this.#http.write("POST", basedOn(target, revision));
-      if (paused) this.#ownPauses++;
       await this.#read().catch(() => {});
+      // Only now, or a U that is pressed during that read would go by the screen from before.
+      if (paused) this.#ownPauses++;
     };
   }
 
