@@ -4,6 +4,9 @@ import gavel.ledger.LedgerNode;
 import gavel.ports.SettlementSink;
 import gavel.transport.NettyNetwork;
 import java.io.IOException;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
@@ -125,10 +128,28 @@ public final class LedgerProcess implements AutoCloseable {
   }
 
   /** Halting loses nothing that was promised, and carrying on after a failed sync might. */
-  private static void halt(Throwable failure) {
+  static void halt(Throwable failure) {
     try {
       LOG.error("stopping: {}", failure.getMessage(), failure);
     } finally {
+      exitAtOnce();
+    }
+  }
+
+  /**
+   * {@link Runtime#halt} runs RocksDB's destructors, which wait for its threads. That never ends if
+   * one of them is reporting the failure.
+   */
+  @SuppressWarnings("restricted")
+  private static void exitAtOnce() {
+    try {
+      Linker linker = Linker.nativeLinker();
+      linker
+          .downcallHandle(
+              linker.defaultLookup().findOrThrow("_exit"),
+              FunctionDescriptor.ofVoid(ValueLayout.JAVA_INT))
+          .invokeExact(FAILED);
+    } catch (Throwable outOfMemory) {
       Runtime.getRuntime().halt(FAILED);
     }
   }

@@ -51,12 +51,19 @@ class RocksDatabaseTest {
   @Test
   void aCompactionThatFailsIsReported() throws Exception {
     RocksDatabase.loadLibrary();
+    var failure = new CompletableFuture<Throwable>();
+    try (var database = new RocksDatabase(folder, Runnable::run, failure::complete)) {
+      failACompaction(database, folder);
+
+      assertThat(failure.get(1, TimeUnit.MINUTES)).isInstanceOf(DamagedDiskException.class);
+    }
+  }
+
+  static void failACompaction(RocksDatabase database, Path folder) throws Exception {
     // With one key, the files would only be moved.
     var pairs = List.of(Map.entry(new byte[1], new byte[1]), Map.entry(new byte[2], new byte[1]));
     var changes = List.of(new Database.Changes(1, pairs));
     var durable = new Semaphore(0);
-    var failure = new CompletableFuture<Throwable>();
-    try (var database = new RocksDatabase(folder, Runnable::run, failure::complete)) {
       for (int flush = 1; flush <= FILES_FOR_A_COMPACTION; flush++) {
         database.write(changes, true, durable::release);
         assertThat(durable.tryAcquire(1, TimeUnit.MINUTES)).isTrue();
@@ -67,8 +74,5 @@ class RocksDatabaseTest {
           }
         }
       }
-
-      assertThat(failure.get(1, TimeUnit.MINUTES)).isInstanceOf(DamagedDiskException.class);
-    }
   }
 }
