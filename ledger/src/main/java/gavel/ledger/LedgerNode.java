@@ -239,6 +239,8 @@ public final class LedgerNode implements Link.Listener {
         }
         case NONE -> {}
       }
+    } else if (message.hasReplication() && vetting.takesPart(link)) {
+      sendPulses();
     }
     return !vetting.isOutlived(link);
   }
@@ -312,9 +314,10 @@ public final class LedgerNode implements Link.Listener {
   }
 
   private void sendPulses() {
-    Set<String> fellows = fellows();
-    Message pulse = pulseMessage(fellows);
-    fellows.forEach(fellow -> peers.send(fellow, pulse));
+    Set<String> nodes = fellows();
+    nodes.addAll(vetting.untold());
+    Message pulse = pulseMessage(nodes);
+    nodes.forEach(node -> peers.send(node, pulse));
   }
 
   private Set<String> fellows() {

@@ -7,6 +7,7 @@ import gavel.protocol.wire.Pulse;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +35,9 @@ final class Vetting {
   private final Agent agent;
   private final Map<Link, Long> lifeOf = new HashMap<>();
   private final Map<Link, Long> foundingOf = new HashMap<>();
+
+  /** By name, the address of a later life, until the node at the directory's address knows. */
+  private final Map<String, String> untold = new HashMap<>();
 
   Vetting(String self, Lives lives, Agent agent) {
     this.self = self;
@@ -75,13 +79,17 @@ final class Vetting {
   News heard(Link link, Pulse pulse) {
     News news = News.NONE;
     for (var life : pulse.getLivesMap().entrySet()) {
-      if (!life.getKey().equals(self) && life.getValue() > lives.of(life.getKey())) {
-        lives.record(life.getKey(), life.getValue());
+      String node = life.getKey();
+      if (!node.equals(self) && !node.equals(link.peer()) && life.getValue() > lives.of(node)) {
+        lives.record(node, life.getValue());
         news = News.LATER_LIFE;
       }
     }
     if (pulse.containsLives(link.peer())) {
       lifeOf.merge(link, pulse.getLivesOrThrow(link.peer()), Math::max);
+    }
+    if (isLater(link)) {
+      untold.remove(link.peer());
     }
     long own = pulse.getLivesOrDefault(self, 0);
     if (own > lives.of(self)) {
@@ -92,6 +100,32 @@ final class Vetting {
       return News.OUTLIVED;
     }
     return news == News.NONE && isOutlived(link) ? News.SENDER_OUTLIVED : news;
+  }
+
+  /**
+   * Call before a replica takes a message from this link. A life counts only from then: until it
+   * takes part in a shard it can promise nothing, and may be a second process that is about to
+   * stop.
+   *
+   * @return whether that is a later life, of which fellow members must hear at once
+   */
+  boolean takesPart(Link link) {
+    if (!isLater(link)) {
+      return false;
+    }
+    lives.record(link.peer(), lifeOf.getOrDefault(link, 0L));
+    untold.put(link.peer(), link.peerAddress());
+    return true;
+  }
+
+  /** Nodes that may be running on, outlived. News that came only at a fault could stop a shard. */
+  Set<String> untold() {
+    untold.entrySet().removeIf(life -> life.getValue().equals(agent.addressOf(life.getKey())));
+    return untold.keySet();
+  }
+
+  private boolean isLater(Link link) {
+    return lifeOf.getOrDefault(link, 0L) > lives.of(link.peer());
   }
 
   boolean isOutlived(Link link) {

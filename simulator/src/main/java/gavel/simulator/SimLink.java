@@ -50,6 +50,10 @@ final class SimLink implements Link {
 
   @Override
   public String peer() {
+    return other == null ? "" : other.process.claimedName;
+  }
+
+  private String farEnd() {
     return other == null ? "" : other.process.name;
   }
 
@@ -60,7 +64,7 @@ final class SimLink implements Link {
 
   @Override
   public String peerAddress() {
-    return peerRole() == Role.LEDGER ? peer() : "";
+    return peerRole() == Role.LEDGER ? farEnd() : "";
   }
 
   @Override
@@ -84,7 +88,7 @@ final class SimLink implements Link {
         return;
       }
     }
-    long slowed = network.slowedNanos(process.name, peer());
+    long slowed = network.slowedNanos(process.name, farEnd());
     if (slowed > 0) {
       world.afterNanos(slowed, () -> transmit(arrival));
     } else {
@@ -135,7 +139,7 @@ final class SimLink implements Link {
         peer.open
             && !peer.severed
             && peer.process.isRunning()
-            && network.passes(peer(), process.name);
+            && network.passes(farEnd(), process.name);
     silentTicks = heard ? 0 : silentTicks + 1;
     // A machine that has rebooted answers an old connection's next keep-alive with a reset.
     boolean reset = silentTicks >= KEEP_ALIVE_TICKS && network.hasRestarted(peer.process, process);
@@ -167,7 +171,7 @@ final class SimLink implements Link {
 
   private void arrive(int atLeast) {
     arrivalDue = false;
-    if (!network.passes(process.name, peer())) {
+    if (!network.passes(process.name, farEnd())) {
       return;
     }
     // Later messages may have caught up, and be read in the same turn.
@@ -182,7 +186,7 @@ final class SimLink implements Link {
     world.after(
         world.spread(1, 2000),
         () -> {
-          if (network.passes(process.name, peer())) {
+          if (network.passes(process.name, farEnd())) {
             other().process.run(arrival);
           } else if (peerRole() == Role.GATEWAY && open && !severed) {
             transmit(arrival);
@@ -196,7 +200,7 @@ final class SimLink implements Link {
           () ->
               "  %s > %s %s"
                   .formatted(
-                      peer(),
+                      farEnd(),
                       process.name,
                       TextFormat.printer().emittingSingleLine(true).printToString(message)));
       listener.received(this, message);

@@ -22,6 +22,9 @@ final class SimProcess implements Loop, Network {
   /** The addresses that it has tried, and so knows of. */
   final Set<String> dialled = new HashSet<>();
 
+  /** What it calls itself on a link. Only a second process under a node's name changes it. */
+  String claimedName;
+
   Link.@Nullable Listener acceptor;
 
   /** Hears each change of {@link #isRunning}. */
@@ -41,6 +44,7 @@ final class SimProcess implements Loop, Network {
     this.world = world;
     this.network = network;
     this.name = name;
+    claimedName = name;
     this.role = role;
     this.clockError = clockError;
     this.origin = world.between(-1_000_000_000, 1_000_000_000) * World.MILLI;

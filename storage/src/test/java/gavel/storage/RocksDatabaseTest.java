@@ -64,15 +64,15 @@ class RocksDatabaseTest {
     var pairs = List.of(Map.entry(new byte[1], new byte[1]), Map.entry(new byte[2], new byte[1]));
     var changes = List.of(new Database.Changes(1, pairs));
     var durable = new Semaphore(0);
-      for (int flush = 1; flush <= FILES_FOR_A_COMPACTION; flush++) {
-        database.write(changes, true, durable::release);
-        assertThat(durable.tryAcquire(1, TimeUnit.MINUTES)).isTrue();
-        if (flush == 1) {
-          try (var tables = Files.newDirectoryStream(folder, "*.sst");
-              var table = FileChannel.open(tables.iterator().next(), StandardOpenOption.WRITE)) {
-            table.write(ByteBuffer.wrap(new byte[] {1, 2, 3, 4}), 4);
-          }
+    for (int flush = 1; flush <= FILES_FOR_A_COMPACTION; flush++) {
+      database.write(changes, true, durable::release);
+      assertThat(durable.tryAcquire(1, TimeUnit.MINUTES)).isTrue();
+      if (flush == 1) {
+        try (var tables = Files.newDirectoryStream(folder, "*.sst");
+            var table = FileChannel.open(tables.iterator().next(), StandardOpenOption.WRITE)) {
+          table.write(ByteBuffer.wrap(new byte[] {1, 2, 3, 4}), 4);
         }
       }
+    }
   }
 }

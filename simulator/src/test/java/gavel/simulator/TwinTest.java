@@ -1,0 +1,88 @@
+package gavel.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.ports.Link;
+import gavel.protocol.wire.Message;
+import gavel.protocol.wire.Pulse;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A second process under a live node's name calls a node that shares no shard with it. */
+class TwinTest {
+  private final World world = new World(1, null);
+  private final Cluster cluster =
+      new Cluster(world, Scenario.calm(3, 9), new Evidence(world, true));
+  private final Machine real = cluster.machines.getLast();
+  private final Machine stranger;
+  private final long life;
+
+  TwinTest() {
+    world.run(20_000);
+    stranger =
+        cluster.machines.stream()
+            .filter(
+                machine ->
+                    Cluster.replicasOn(machine).stream()
+                        .noneMatch(replica -> replica.getVotersList().contains(real.name)))
+            .findFirst()
+            .orElseThrow();
+    life = lifeKnownTo(real);
+  }
+
+  @Test
+  void oneThatTookNoPartInAnyShardLeavesNoTrace() {
+    call(stranger, real.name, laterLife());
+    world.run(5000);
+
+    assertThat(lifeKnownTo(real)).isEqualTo(life);
+    assertThat(lifeKnownTo(stranger)).isLessThanOrEqualTo(life);
+  }
+
+  @Test
+  void theNodeHearsAtOnceOfOneThatDidAndNotAtSomeLaterFault() {
+    var survey = Message.newBuilder();
+    survey.getReplicationBuilder().setShard(0).getRaftBuilder().getSurveyBuilder().setRound(1);
+    call(stranger, real.name, laterLife(), survey.build());
+    world.run(5000);
+
+    assertThat(lifeKnownTo(real)).isGreaterThanOrEqualTo(lifeKnownTo(stranger)).isGreaterThan(life);
+    assertThat(cluster.unrest()).isNull();
+  }
+
+  private Message laterLife() {
+    return Message.newBuilder().setPulse(Pulse.newBuilder().putLives(real.name, life + 1)).build();
+  }
+
+  /** A link's first message gives the life of both its ends. */
+  private long lifeKnownTo(Machine machine) {
+    String caller = machine.equals(real) ? "someone" : real.name;
+    return call(machine, caller).getFirst().getPulse().getLivesOrThrow(real.name);
+  }
+
+  private List<Message> call(Machine machine, String name, Message... messages) {
+    var process = new SimProcess(world, cluster.network, "elsewhere", Link.Role.LEDGER, () -> 0);
+    process.claimedName = name;
+    List<Message> heard = new ArrayList<>();
+    process.dial(
+        machine.name,
+        new Link.Listener() {
+          @Override
+          public void opened(Link link) {
+            List.of(messages).forEach(link::send);
+          }
+
+          @Override
+          public void received(Link link, Message message) {
+            heard.add(message);
+          }
+
+          @Override
+          public void closed(Link link) {}
+        });
+    world.run(200);
+    process.kill(true);
+    return heard;
+  }
+}
