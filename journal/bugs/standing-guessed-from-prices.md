@@ -16,7 +16,7 @@ own bids, which is also how it works against an older gateway. A sold lot named 
 again. The amount shown is the latest bid's.
 
 **Cost.** One small message for each watch, and one for each change of lead. One flag is tested for each state written to other
-clients. A maximum raised on another device is shown once the tab is looked at again, or the lead changes.
+clients. A maximum raised on another device [needs a poll](maximum-raised-elsewhere.md).
 
 **Tests.** `StreamStandingTest`; board.test.js and stream.test.js; in the browser, "a leader whose token has expired" and "a
 maximum that was raised elsewhere, or cut".

@@ -219,6 +219,22 @@ test("a gateway that has lost a lot is left, but only for one that has it", (t) 
   );
 });
 
+test("a page with no lot to watch still leaves a gateway that has lost the sale", (t) => {
+  const { stream, sockets, passAnswered } = connected(t);
+  stream.watchSale(() => {});
+  stream.watch([]);
+  assert.deepEqual(sockets[0].sent.at(-1), { type: "watch", sale: "s" });
+  sockets[0].say({ type: "no_lot" });
+  assert.equal(stream.stale, false);
+  sockets[0].say({ type: "stale", lot: null });
+  assert.equal(stream.stale, true);
+  passAnswered(4);
+  sockets[1].accept();
+  assert.deepEqual(sockets[1].sent, [{ type: "explicit" }, { type: "watch", sale: "s" }]);
+  sockets[1].say({ type: "no_lot" });
+  assert.equal(stream.gateway, "https://two");
+});
+
 test("a refused watch is stale, and takes the room of one that matters less", (t) => {
   const { stream, sockets, passAnswered } = connected(t);
   const listed = Array.from({ length: 15 }, (_, n) => `${n + 1}`);

@@ -4,6 +4,8 @@ import { coalesced } from "../common/page.js";
 /** @import { Http } from "../client/http.js" */
 /** @import { Board } from "../client/board.js" */
 
+const LEAD_POLL_MS = 3000;
+
 /** Brings the board the bidder's own bids, from whichever device they were made. */
 export class MyBids {
   /** Whether they have been read. Until then, the board's having none means nothing. */
@@ -14,6 +16,7 @@ export class MyBids {
 
   /** The version of each lot for whose standing they were last read. @type {Map<string, unknown>} */
   #askedAt = new Map();
+  #readAt = 0;
   #http;
   #target;
   #board;
@@ -39,8 +42,21 @@ export class MyBids {
     }
   }
 
+  /**
+   * Reads them now and then while the bidder leads this lot: a maximum that is raised on another
+   * device changes nothing that the stream tells.
+   * @param {string} lot
+   */
+  followLead(lot) {
+    if (this.#board.standing(lot) !== "leading") return;
+    if (performance.now() - this.#readAt < LEAD_POLL_MS) return;
+    this.#readAt = performance.now();
+    this.refresh();
+  }
+
   async read() {
     if (!this.#http.token) return;
+    this.#readAt = performance.now();
     try {
       const { sold } = this.#board;
       this.#board.takeMyBids(await this.#http.all(this.#target, "bids"), sold);

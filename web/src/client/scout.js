@@ -44,7 +44,7 @@ export class Scout {
   /**
    * Called often, for as long as a lot is out of touch.
    * @param {string[]} gateways to try in turn
-   * @param {object} watch the message that asks for the lot
+   * @param {{lot?: string}} watch the message that asks for the lot
    */
   look(gateways, watch) {
     const now = performance.now();
@@ -54,9 +54,13 @@ export class Scout {
     const gateway = gateways[this.#tries++ % gateways.length];
     this.#dueAt = now + patience(this.#tries);
     const socket = (this.#socket = dial(gateway));
-    socket.onopen = () => socket.send(JSON.stringify(watch));
+    socket.onopen = () => {
+      // Otherwise a sale with no current lot gets no answer.
+      if (!watch.lot) socket.send(JSON.stringify({ type: "explicit" }));
+      socket.send(JSON.stringify(watch));
+    };
     socket.onmessage = (event) => {
-      if (JSON.parse(event.data).type !== "lot") return;
+      if (!["lot", "no_lot"].includes(JSON.parse(event.data).type)) return;
       this.#socket = null;
       this.#onfound(socket, gateway);
     };

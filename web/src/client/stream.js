@@ -102,12 +102,14 @@ export class Stream {
   }
 
   /**
-   * Watches these lots and no others. Put first those that matter most, in case room is short.
+   * Watches these lots in place of the last. Put first those that matter most, in case room is short.
    * @param {Iterable<string>} lots
    */
   watch(lots) {
     const before = this.#watched;
     this.#watched = new Set(lots);
+    // Editions are never said to be stale, so only a lot can show that the sale is out of reach.
+    if (this.#watched.size === 0 && this.#onedition) this.#watched.add(CURRENT);
     for (const lot of before) {
       if (this.#watched.has(lot)) continue;
       this.#settle(lot);
