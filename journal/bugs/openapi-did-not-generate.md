@@ -9,7 +9,9 @@
 **Fix.** Each has a type or schema, and the 409 is listed. With OpenAPI Generator 7.27, the default Java client now compiles,
 takes a file, and reads both kinds of increments and a list of sales.
 
-**Cost.** None. That generator's `native` Java library still cannot read the list of sales, as it does not tell alternatives apart
-by their required members.
+That generator's `native` Java library does not tell alternatives apart by their required members, so each listed sale matched both
+of a `oneOf`, and the list could not be read. It is now an `anyOf`, which means the same, since no item can be both.
+
+**Cost.** That library gives an unavailable sale as a `Sale` with only its id.
 
 **Tests.** `OpenApiTest`.

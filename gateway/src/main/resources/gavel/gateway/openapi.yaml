@@ -1353,7 +1353,7 @@ components:
       required: [sales, next]
       additionalProperties: false
       properties:
-        sales: {type: array, items: {oneOf: [{$ref: "#/components/schemas/Sale"}, {$ref: "#/components/schemas/UnavailableSale"}]}}
+        sales: {type: array, items: {anyOf: [{$ref: "#/components/schemas/Sale"}, {$ref: "#/components/schemas/UnavailableSale"}]}}
         next: {type: [string, "null"]}
     InvoicePage:
       type: object

@@ -21,6 +21,16 @@ class OpenApiTest {
     }
   }
 
+  /** A generated client that ignores required members finds that both match, and gives up. */
+  @Test
+  void noChoiceOfExactlyOneIsBetweenObjects() {
+    for (JsonNode alternatives : OpenApi.DOCUMENT.findValues("oneOf")) {
+      assertThat(alternatives.values())
+          .extracting(each -> OpenApi.resolve(each).get("type"))
+          .doesNotHaveDuplicates();
+    }
+  }
+
   @Test
   void aBidsRefusalIsDescribed() {
     JsonNode bids = OpenApi.DOCUMENT.get("paths").get("/v1/sales/{sale}/lots/{lot}/bids");
