@@ -13,4 +13,4 @@ their room, the reader that has held one for longest, and for over 2 s, is disco
 
 **Cost.** Up to 144 MiB more of the gateway's heap.
 
-**Test.** `GatewayTest.largeBodiesShareABudgetThatIsGivenBack`. No test covers the dropping of a slow reader.
+**Tests.** `GatewayTest.largeBodiesShareABudgetThatIsGivenBack` and `aSlowReaderGivesWayWhenThePublicsAnswersFillTheirRoom`.

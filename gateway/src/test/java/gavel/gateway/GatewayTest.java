@@ -15,6 +15,8 @@ import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import gavel.gateway.auth.IdentityProvider;
 import gavel.gateway.auth.Role;
+import gavel.protocol.auction.LotEntry;
+import gavel.protocol.auction.Result;
 import gavel.protocol.directory.Answer;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
@@ -90,6 +92,33 @@ class GatewayTest extends GatewayFixture {
     assertThat(statuses(exchange(post.formatted("A: b", 40_000, " ".repeat(40_000)))))
         .as("the public cannot take the room that staff need")
         .containsExactly("503");
+  }
+
+  @Test
+  void aSlowReaderGivesWayWhenThePublicsAnswersFillTheirRoom() throws IOException {
+    // More than the kernel's buffers hold, and room for one.
+    int size = 21 << 20;
+    restart(
+        1,
+        new Limits(
+            9, 3 * size, 1024, 9, 9, 99, 25_000, Duration.ofMinutes(1), Duration.ofMinutes(5)));
+    var entry = LotEntry.newBuilder().setView(ScriptedOwner.lot("1", 1).setTitle("x".repeat(size)));
+    owner.result = Result.newBuilder().setLot(entry).build();
+    Socket slow = socket();
+    slow.getOutputStream().write(readEntryAs("slow").getBytes(UTF_8));
+    assertThat(slow.getInputStream().read()).isEqualTo('H');
+    assertThat(statuses(exchange(readEntryAs("early")))).containsExactly("503");
+
+    time.passForRequests(Duration.ofSeconds(2));
+    owner.resume();
+    assertThat(statuses(exchange(readEntryAs("later")))).containsExactly("200");
+    assertThat(slow.getInputStream().readAllBytes().length).isLessThan(size);
+  }
+
+  private static String readEntryAs(String bidder) {
+    return "GET /v1/sales/s/lots/1/entry HTTP/1.1\r\nConnection: close\r\nAuthorization: Bearer "
+        + TOKENS.issue("h", bidder, Role.BIDDER, Duration.ofHours(1))
+        + "\r\n\r\n";
   }
 
   @Test
