@@ -24,4 +24,4 @@ The 2 s are counted in time spent listening, with each silence capped at 250 ms,
 proof. The minute after which a silent node is forgotten is counted the same way. Otherwise a pause of over a minute
 would forget every node, and their stale beats would be taken as first readings.
 
-**Left out.** A suspended machine whose monotonic clock stops is slow until its first fresh beat.
+A suspended machine, whose monotonic clock stops, is [another case](bugs/countdown-slow-after-suspend.md).

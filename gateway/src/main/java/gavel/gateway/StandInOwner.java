@@ -138,7 +138,7 @@ class StandInOwner implements Link.Listener, AutoCloseable {
     changed.clear();
   }
 
-  private Set<Topic> topics(Link link) {
+  Set<Topic> topics(Link link) {
     return links.getOrDefault(link, new HashSet<>());
   }
 

@@ -98,6 +98,11 @@ final class ScriptedOwner extends StandInOwner {
     run(() -> publishing = false);
   }
 
+  /** As an owner that has no room to follow a lot that does not exist. */
+  void forgetWatches() {
+    run(() -> topics(Objects.requireNonNull(lastHeard)).clear());
+  }
+
   void standDown() {
     var order = Message.newBuilder().setStandDown(true).build();
     run(() -> Objects.requireNonNull(lastHeard).send(order));

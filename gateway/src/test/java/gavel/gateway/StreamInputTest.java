@@ -40,6 +40,17 @@ class StreamInputTest extends GatewayFixture {
   }
 
   @Test
+  void aKeyThatAHeaderWouldChangeIsRefused() throws IOException {
+    BlockingStream stream = bidder("a");
+    for (String key : List.of(" k", "k ", "k\\t", "\\\"k\\\"")) {
+      stream.send(bid("1", 20).replace("k20", key));
+      expect(stream, "invalid 1");
+    }
+    stream.send(bid("1", 20).replace("k20", "\\\"a\\\" b"));
+    expect(stream, "receipt 1 v2");
+  }
+
+  @Test
   void mistakesAreNamedAndTheStreamStaysOpen() throws IOException {
     BlockingStream stream = stream();
     stream.send("{", json("{'type':'shout'}"), bid("1", 20), watch("9"));

@@ -46,6 +46,19 @@ class StreamNoticeTest extends GatewayFixture {
   }
 
   @Test
+  void aLotThatWasMissingIsAskedForAgainForItsLeader() throws Exception {
+    BlockingStream a = bidder("a");
+    a.send(watch("3"));
+    expect(a, "no_such_lot 3");
+    owner.forgetWatches();
+    owner.set(lot("3", 1));
+    a.send(bid("3", 20));
+    expect(a, "receipt 3 v2");
+    owner.change(lot("3", 3).setLeader("b"));
+    expect(a, "outbid 3 v3");
+  }
+
+  @Test
   void theLeaderOfALotThatPassesIsTold() throws IOException {
     BlockingStream a = bidder("a");
     a.send(bid("1", 20));

@@ -139,7 +139,7 @@ final class Request {
       throw Problem.invalid("Idempotency-Key is given twice");
     }
     String key = asUtf8(values.getFirst());
-    if (key.length() >= 2 && key.startsWith("\"") && key.endsWith("\"")) {
+    if (Bids.isQuoted(key)) {
       key = key.substring(1, key.length() - 1).replaceAll("\\\\([\"\\\\])", "$1");
     }
     return Fields.checkText("Idempotency-Key", key, Bids.MAX_KEY_CHARS);

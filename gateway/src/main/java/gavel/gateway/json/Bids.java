@@ -36,6 +36,11 @@ public final class Bids {
         .build();
   }
 
+  /** Whether a key has the quotes that a header may put around it. */
+  public static boolean isQuoted(String key) {
+    return key.length() >= 2 && key.startsWith("\"") && key.endsWith("\"");
+  }
+
   public static Answer answer(Result result) {
     return result.hasReceipt() ? Answer.of(result.getReceipt()) : Answer.of(result.getRefusal());
   }

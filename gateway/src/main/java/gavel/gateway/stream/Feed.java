@@ -126,6 +126,13 @@ final class Feed implements Watcher {
     return number;
   }
 
+  /** For a lot that is known to exist now. A busy owner does not follow one that was missing. */
+  void askAgainIfMissing() {
+    if (view == null && missing > 0) {
+      confirmAfresh();
+    }
+  }
+
   void park(Watch watch) {
     if (!isConfirmedFor(watch)) {
       unconfirmed.add(watch);

@@ -406,6 +406,7 @@ final class Screen {
     if (watch == null && hasRoom()) {
       watch = start(lot);
       watch.floor = version;
+      watch.feed.askAgainIfMissing();
     } else if (watch == null) {
       send(Messages.error(noRoom(), lot), Turn.FIRST);
     }

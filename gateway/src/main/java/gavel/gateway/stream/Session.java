@@ -107,7 +107,8 @@ final class Session {
       }
       case "ping" -> {
         screen.checkPass();
-        socket.send(Messages.pong(message.only("type", "id").raw("id"), screen.serverTime()));
+        String id = message.only("type", "id").raw("id");
+        lane.suspends.outlast(() -> socket.send(Messages.pong(id, screen.serverTime())));
       }
       default ->
           throw Problem.invalid(
@@ -198,7 +199,7 @@ final class Session {
     }
     Caller caller = pass.caller;
     Topic lot = lane.lot(message.id("sale"), message.id("lot"));
-    String key = message.text("key", Bids.MAX_KEY_CHARS);
+    String key = keyOf(message);
     ByteString command =
         Bids.command(caller, lot.getSale(), lot.getLot(), key, message).toByteString();
     long start = lane.loop.nanos();
@@ -218,6 +219,16 @@ final class Session {
           socket.pace();
           lane.metrics.answered(answer.status(), lane.loop.nanos() - start);
         });
+  }
+
+  /** A retry over HTTP would put the key in a header, which drops what is refused here. */
+  private static String keyOf(Fields message) {
+    String key = message.text("key", Bids.MAX_KEY_CHARS);
+    if (!key.equals(key.trim()) || Bids.isQuoted(key)) {
+      throw Problem.invalid(
+          "key must not be in quotes, or begin or end with a space: over HTTP it would be another");
+    }
+    return key;
   }
 
   /** Tells the screen what the client is about to learn from a result. */

@@ -41,6 +41,7 @@ public final class Streams {
   final Limits limits;
   final StreamMetrics metrics;
   final Sweeper sweeper;
+  final Suspends suspends;
   final Feeds feeds = new Feeds(this);
   final Batch batch = new Batch();
   final Bidders bidders = new Bidders();
@@ -68,6 +69,7 @@ public final class Streams {
     this.limits = limits;
     this.metrics = metrics;
     sweeper = new Sweeper(loop, lanes, metrics);
+    suspends = new Suspends(loop);
     decoding =
         WebSocketDecoderConfig.newBuilder()
             .maxFramePayloadLength(limits.messageBytes())
@@ -133,6 +135,7 @@ public final class Streams {
 
   /** Checks a few sockets each time, so that there is no timer for each and no burst. */
   private void tick() {
+    suspends.look();
     feeds.dropUnused();
     checksOwed +=
         (double) sockets.size() * CHECKS_A_TIMEOUT * TICK_MILLIS / limits.idleTimeout().toMillis();
