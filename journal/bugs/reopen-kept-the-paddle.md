@@ -7,8 +7,8 @@ to 17 was refused, and a plain hammer sold to 71.
 
 **Cause.** The provisional hammer made its buyer the leader and noted a bid for them. Reopen changed only the status.
 
-**Fix.** In format 3 the lot records that the hammer named its leader. Reopen, withdraw and void give the lead back to the room, and the bid
-is noted only at the sale.
+**Fix.** In format 3 the lot records that the hammer named its leader. Reopen gives the lead back to the room, and the bid is noted only at the
+sale. Withdraw and void did so too at first, [wrongly](withdrawal-sent-outbid.md).
 
 **Cost.** The lot joins that buyer's list of bids at the confirmation rather than at the hammer.
 

@@ -9,7 +9,6 @@ import gavel.protocol.auction.store.ImportRow;
 import gavel.protocol.auction.store.ImportRow.Effect;
 import gavel.protocol.auction.store.LotRecord;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -139,8 +138,8 @@ final class Catalogue {
     if (sale.isTimed()) {
       timers.file(sale, lot);
       noteEndGiven(sale, lot);
-    } else if (!sale.state.getStarted() && comesFirst(sale, lot)) {
-      sale.setCurrentLot(lot.id());
+    } else {
+      FirstLot.added(books, sale, lot);
     }
     books.history.add(
         sale, lot, History.byStaff(Event.Type.LOT_CREATED, command).setAmount(spec.getOpening()));
@@ -227,13 +226,5 @@ final class Catalogue {
     if (spec.getEndsAt() != before.getEndsAt() && spec.getEndsAt() < end) {
       problems.conflict(Code.LOT_CONFLICT, "ends_at", "cannot move before " + Bidding.time(end));
     }
-  }
-
-  private static boolean comesFirst(Sale sale, Lot lot) {
-    String current = sale.state.getCurrentLot();
-    return current.isEmpty()
-        || Arrays.compareUnsigned(
-                Keys.lots(sale.id).lot(lot.id()).bytes(), Keys.lots(sale.id).lot(current).bytes())
-            < 0;
   }
 }

@@ -33,8 +33,8 @@ final class Corrections {
     if (refusal != null) {
       return Code.result(refusal);
     }
-    bidding.takeBackPaddle(sale, lot);
     settlements.close(sale, lot, LotStatus.WITHDRAWN, History.byStaff(Event.Type.CLOSED, command));
+    FirstLot.passWithdrawn(books, sale);
     return views.forStaff(sale, lot);
   }
 
@@ -59,7 +59,6 @@ final class Corrections {
       sale.setCurrentLot(spec.getLot());
     }
     lot.state.setReofferedAs(spec.getLot());
-    bidding.takeBackPaddle(sale, lot);
     settlements.close(sale, lot, LotStatus.VOID, History.byStaff(Event.Type.CLOSED, command));
     return views.forStaff(sale, catalogue.create(sale, spec, command, record));
   }

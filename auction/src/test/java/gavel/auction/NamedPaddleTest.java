@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.MyBid;
 import gavel.protocol.auction.Query;
+import gavel.protocol.auction.Reoffer;
 import gavel.protocol.auction.Rostrum;
 import gavel.protocol.auction.Rostrum.Action;
 import gavel.protocol.auction.SaleTerms;
@@ -46,22 +47,32 @@ class NamedPaddleTest {
     var wrong = room.ask(query(Query.Kind.REGISTRATION).setBidder("wrong")).getRegistration();
     assertThat(wrong.getCommitted()).isZero();
     assertThat(bidsOf("wrong")).isEmpty();
-    assertThat(room.view("1").getLeader()).isEmpty();
   }
 
   @Test
   void reopeningTakesItBack() {
     act(Action.REOPEN, "");
     assertWrongPaddleIsFree();
+    assertThat(room.view("1").getLeader()).isEmpty();
     act(Action.HAMMER, "right");
     act(Action.CONFIRM, "");
     assertThat(room.settlement("1").getBuyer()).isEqualTo("right");
     assertThat(bidsOf("right")).extracting(MyBid::getStanding).containsExactly(MyBid.Standing.WON);
   }
 
+  /** Gateways would tell a bidder who is no longer named that they have been outbid. */
   @Test
-  void soDoesWithdrawing() {
+  void withdrawingFreesItButLeavesItNamed() {
     accepted(room.send(room.staff().setWithdraw(Withdraw.newBuilder().setLot("1"))));
     assertWrongPaddleIsFree();
+    assertThat(room.view("1").getLeader()).isEqualTo("wrong");
+  }
+
+  @Test
+  void soDoesVoiding() {
+    accepted(room.send(room.staff().setReoffer(Reoffer.newBuilder().setLot("1"))));
+    assertWrongPaddleIsFree();
+    assertThat(room.view("1").getLeader()).isEqualTo("wrong");
+    assertThat(room.view("1-R").getLeader()).isEmpty();
   }
 }
