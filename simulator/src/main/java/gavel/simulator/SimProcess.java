@@ -120,7 +120,7 @@ final class SimProcess implements Loop, Network {
   }
 
   private void become(boolean nowAlive, boolean nowPaused) {
-    network.beforeChange();
+    network.absences.note();
     boolean wasRunning = isRunning();
     alive = nowAlive;
     paused = nowPaused;

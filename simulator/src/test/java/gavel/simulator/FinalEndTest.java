@@ -232,6 +232,39 @@ class FinalEndTest extends ClosingLot {
     assertThat(retried.getFirst().getRefusal().getCode()).isEqualTo("closed");
   }
 
+  /** Expected to fail likewise: a zone is cut off, with its gateway and a follower in it. */
+  @Test
+  void aGatewayThatReachesOnlyACutOffLedgerIsKnownToLoseItsBidders() {
+    open(0);
+    String owner = owner().name;
+    String near = ledgers().stream().filter(name -> !name.equals(owner)).findFirst().orElseThrow();
+    List<String> zone = List.of(near, cluster.gateways.get(1).process.name);
+    List<String> far = ledgers().stream().filter(name -> !name.equals(near)).toList();
+    var cuts = List.of(new SimNetwork.Cut(zone, far), new SimNetwork.Cut(far, zone));
+    at(-6000, () -> cuts.forEach(cluster.network::cut));
+    at(3000, () -> cuts.forEach(cluster.network::mend));
+    List<Outcome<ByteString>> first = attemptAt(-500, 1);
+    List<Result> retried = bidAt(800, 0);
+
+    closed();
+    assertThat(first).singleElement().isInstanceOf(Outcome.Failed.class);
+    assertThat(retried.getFirst().getRefusal().getCode()).isEqualTo("closed");
+  }
+
+  /** Expected to fail likewise: it was given up while it stalled, and is not yet heard again. */
+  @Test
+  void aGatewayThatWakesAndIsSlowToLinkIsKnownToLoseItsBidders() {
+    open(0);
+    SimProcess stalled = cluster.gateways.get(1).process;
+    at(-6000, stalled::pause);
+    at(-300, stalled::resume);
+    cut(cluster.gateways.subList(1, 2), List.of(owner().name), -400, 100);
+    List<Result> inTime = bidAt(-200, 1);
+
+    closed();
+    assertThat(inTime.getFirst().getRefusal().getCode()).isEqualTo("closed");
+  }
+
   private List<String> ledgers() {
     return cluster.machines.stream().map(machine -> machine.name).toList();
   }
