@@ -20,7 +20,7 @@ It is all reached through new fields, so old log entries apply as they did.
 Remembering the first close and the gap in the sale was the obvious fix. But stored sales have neither, and a sale loaded from
 one file for each day has several. The lots' own ends are the record that every sale has. Rows now arrive in natural order, and a
 cursor passes along them: a known lot keeps its end, and a new one follows the row before. Only a gap that is actually given lays
-the lots out afresh. The cost is that a lot slipped in between two others shares its end with the next one.
+the lots out afresh. A lot slipped in between two others [goes halfway](bugs/slipped-lot-shared-its-end.md).
 
 A first close is compared with the file's first lot, not the sale's. Otherwise sending the second day's file again would move
 that day by a day.

@@ -28,7 +28,7 @@ a refusal for a sale that does not exist, which has nowhere to keep it.
 
 **The cap.** A refusal costs a key and a line of history, so one broken client could fill a disk. Each
 bidder has 20,000 keys in a sale, counted after the look-up so that a retry is always answered. That is
-twenty bids on every lot of a 1,000-lot sale. It is a judgement, and a term of the sale. Staff have no cap.
+twenty bids on every lot of a 1,000-lot sale. It is a judgement, and a term of the sale. Staff have [an allowance of bytes](bugs/staff-had-no-cap.md).
 
 **Settlement ids** are a hash of the sale and the lot, not the shard's sequence. After a restore from
 backup, sequences would name different lots than before, and a lot that closed again would be booked

@@ -14,4 +14,4 @@ from 0.3.0 still match.
 
 **Tests.** Two in `CrossingEditsApiTest`.
 
-**Left.** `POST S/links` stores nothing, so a copy of it makes a second link.
+A copy of `POST S/links` [was mended later](keyed-link-made-twice.md).

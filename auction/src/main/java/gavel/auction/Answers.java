@@ -1,15 +1,28 @@
 package gavel.auction;
 
 import com.google.protobuf.ByteString;
+import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.store.CommandRecord;
+import gavel.protocol.auction.store.StaffRecord;
 
 /**
  * Keeps the answers to commands other than bids. Long terms and catalogue entries, which answer
  * after answer repeats, are kept once.
  */
 final class Answers {
+  /** For one member of staff in one sale: over two million ordinary commands. */
+  static final long ALLOWANCE_BYTES = 1L << 30;
+
+  static final ByteString OVER_ALLOWANCE =
+      Code.TOO_MANY_KEYS
+          .result("this member of staff has sent the sale too many commands; use another's token")
+          .toByteString();
+
+  /** About what a command's key and its line of history take. */
+  private static final int OVERHEAD_BYTES = 128;
+
   private static final int LONG_BYTES = 512;
 
   private final Books books;
@@ -23,6 +36,13 @@ final class Answers {
       return command.getImportStep().getDigest();
     }
     var request = command.toBuilder().clearActor().clearBasedOn().clearReadAt().clearAsSent();
+    // The same file lacks these marks before an upgrade to format 3.
+    if (command.getPutBidders().getBiddersList().stream().anyMatch(BidderSpec::getHalfName)) {
+      request
+          .getPutBiddersBuilder()
+          .getBiddersBuilderList()
+          .forEach(BidderSpec.Builder::clearHalfName);
+    }
     return ByteString.copyFrom(Records.sha256(request.build().toByteArray()));
   }
 
@@ -35,7 +55,8 @@ final class Answers {
         || (!first.getAsSent().isEmpty() && first.getAsSent().equals(command.getAsSent()));
   }
 
-  void put(Keys key, Command command, Result result) {
+  /** Returns the size of the record. */
+  int put(Keys key, Command command, Result result) {
     var record = CommandRecord.newBuilder().setDigest(digest(command));
     var rest = result.toBuilder();
     var bulk = Result.newBuilder();
@@ -56,7 +77,30 @@ final class Answers {
         books.records.put(bulkKey, bulk.build());
       }
     }
-    books.records.put(key, record.setResult(rest.build().toByteString()).build());
+    CommandRecord built = record.setResult(rest.build().toByteString()).build();
+    books.records.put(key, built);
+    return built.getSerializedSize();
+  }
+
+  /** Answers are kept for good, so a program that loops could otherwise fill the disk. */
+  boolean isOverAllowance(Command command) {
+    return books.shard.hasThirdRules() && used(command) >= ALLOWANCE_BYTES;
+  }
+
+  void countAgainstAllowance(Command command, int bytes) {
+    if (books.shard.hasThirdRules()) {
+      long used = used(command) + OVERHEAD_BYTES + bytes;
+      books.records.put(sender(command), StaffRecord.newBuilder().setBytes(used).build());
+    }
+  }
+
+  private long used(Command command) {
+    StaffRecord record = books.records.find(sender(command), StaffRecord.parser());
+    return record == null ? 0 : record.getBytes();
+  }
+
+  private static Keys sender(Command command) {
+    return Keys.staff(command.getSale(), command.getActor().getSubject());
   }
 
   /** The bytes that were first given. */

@@ -384,8 +384,7 @@ public final class AuctionMachine implements StateMachine {
           shard.recordGap();
         }
       }
-      case CLOSE_DUE ->
-          timers.closeDue(command.getCloseDue(), settlements::closeOnTime, installer::advance);
+      case CLOSE_DUE -> timers.closeDue(command.getCloseDue(), settlements::closeOnTime, installer);
       case SETTLED -> outbox.delivered(command.getSettled().getSequencesList());
       case RESTORED -> {
         long epoch = command.getRestored();

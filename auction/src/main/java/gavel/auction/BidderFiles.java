@@ -21,14 +21,15 @@ final class BidderFiles {
   BidderSpec merge(
       Sale sale, String id, BidderSpec given, ImportRow.Builder row, Problems problems) {
     Import.Builder open = sale.state.getImportBuilder();
-    BidderSpec written = given.toBuilder().setBidder(id).build();
     BidderSpec last = last(sale, id);
+    BidderSpec written = keepWholeName(sale, given.toBuilder().setBidder(id), last, problems);
+    var present = books.bidder(sale, id).state;
+    if (mayHaveUnrecordedFile(sale, id)) {
+      refuseOldText("name", written.getName(), last.getName(), present.getName(), problems);
+      refuseOldText("email", written.getEmail(), last.getEmail(), present.getEmail(), problems);
+    }
     if (mayBeOldLimit(sale, written, last)) {
-      problems.conflict(
-          Code.BIDDER_EXISTS,
-          "limit",
-          "differs from one that an earlier version saved, which may be the newer;"
-              + " correct the cell, or give the bidder this limit by hand");
+      refuseOld("limit", problems);
     }
     BidderSpec listed = update(last, written);
     if (!listed.equals(last)) {
@@ -37,8 +38,7 @@ final class BidderFiles {
     }
     BidderSpec news = news(sale, written, last);
     if (books.shard.hasThirdRules()) {
-      String known = books.bidder(sale, id).state.getConsignor();
-      Respellings.consignor(news.getConsignor(), known, problems);
+      Respellings.consignor(news.getConsignor(), present.getConsignor(), problems);
     }
     if (isDeclined(sale, id) && liftsDecline(written) && !liftsDecline(news)) {
       Imported.Builder counts = open.getCountsBuilder();
@@ -71,6 +71,48 @@ final class BidderFiles {
     news.setDeclinedByFile(
         books.shard.hasThirdRules() && news.getStatus() == RegistrationStatus.DECLINED);
     return news.setBidder(row.getBidder()).build();
+  }
+
+  /** A sale keeps a name in one piece, so half of one can only agree with it. */
+  private BidderSpec keepWholeName(
+      Sale sale, BidderSpec.Builder row, BidderSpec last, Problems problems) {
+    String whole = books.bidder(sale, row.getBidder()).state.getName();
+    String half = row.getName();
+    if (row.getHalfName() && !whole.isEmpty() && !half.equals(whole)) {
+      problems.require(
+          half.equals(last.getName()) || whole.startsWith(half + " ") || whole.endsWith(" " + half),
+          "name",
+          "is only a first or a last name, and no part of the one that the sale has;"
+              + " give both, or the whole in a column headed Name");
+      row.clearName();
+    }
+    return row.clearHalfName().build();
+  }
+
+  /**
+   * Whether format 1 may have saved the bidder from a file, and staff have not edited them since.
+   */
+  private boolean mayHaveUnrecordedFile(Sale sale, String id) {
+    return books.shard.hasThirdRules()
+        && sale.isFromFirstRules()
+        && books.bidder(sale, id).state.getEdited() == 0;
+  }
+
+  private static void refuseOldText(
+      String field, String given, String last, String present, Problems problems) {
+    if (last.isEmpty() && !given.isEmpty() && !present.isEmpty() && !given.equals(present)) {
+      refuseOld(field, problems);
+    }
+  }
+
+  private static void refuseOld(String field, Problems problems) {
+    problems.conflict(
+        Code.BIDDER_EXISTS,
+        field,
+        "differs from one that an earlier version saved, which may be the newer;"
+            + " correct the cell, or give the bidder this "
+            + field
+            + " by hand");
   }
 
   /** Before format 2 nothing kept what files said, so an echo cannot be told from a change. */

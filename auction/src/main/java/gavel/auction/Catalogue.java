@@ -122,7 +122,9 @@ final class Catalogue {
   /** Saves a row of a committed import. The commit has counted a new lot among the shard's. */
   void install(Sale sale, ImportRow row, Command command) {
     if (row.getEffect() == Effect.CREATE) {
-      file(sale, books.newLot(sale, row), row.getLot(), command);
+      Lot lot = books.newLot(sale, row);
+      lot.state.setSlippedIn(row.getSlippedIn());
+      file(sale, lot, row.getLot(), command);
     } else {
       update(sale, row.getLot(), command, !row.getMergedWith().isEmpty());
     }
@@ -159,6 +161,7 @@ final class Catalogue {
     lot.revise(sale, before, spec);
     if (spec.getEndsAt() != before.getEndsAt()) {
       timers.refile(sale, lot);
+      lot.state.clearSlippedIn();
       noteEndGiven(sale, lot);
     }
     books.records.put(Keys.spec(sale.id, lot.id()), spec);

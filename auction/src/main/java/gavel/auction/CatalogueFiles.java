@@ -5,12 +5,14 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import gavel.protocol.auction.CatalogueFile;
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.store.ImportRow;
+import gavel.protocol.auction.store.LotRecord;
 import gavel.protocol.auction.store.Timetable;
 import org.jspecify.annotations.Nullable;
 
 /** Completes a file's rows from the sale's lots, so that what a file does not say stays. */
 final class CatalogueFiles {
   private static final long DEFAULT_GAP_MS = 30_000;
+  private static final long SECOND_MS = 1_000;
 
   private final Books books;
 
@@ -40,7 +42,7 @@ final class CatalogueFiles {
       row.setMergedWith(digest(before));
     }
     if (sale.isTimed()) {
-      schedule(sale, file, row.getIndex() == 0, before, spec);
+      schedule(sale, file, row, before, spec, problems);
       if (spec.getEndsAt() == 0) {
         problems.require(false, "ends_at", "is needed for a new lot; give a time or a first close");
         spec.setEndsAt(Limits.MAX_TIME);
@@ -76,12 +78,13 @@ final class CatalogueFiles {
   private void schedule(
       Sale sale,
       CatalogueFile file,
-      boolean first,
+      ImportRow.Builder row,
       @Nullable LotSpec before,
-      LotSpec.Builder spec) {
+      LotSpec.Builder spec,
+      Problems problems) {
     Timetable.Builder table = sale.state.getImportBuilder().getTimetableBuilder();
     boolean thirdRules = books.shard.hasThirdRules();
-    if (first && file.hasFirstClose()) {
+    if (row.getIndex() == 0 && file.hasFirstClose()) {
       table.setNext(file.getFirstClose());
       table.setShift(before == null || thirdRules ? 0 : file.getFirstClose() - before.getEndsAt());
     }
@@ -98,12 +101,42 @@ final class CatalogueFiles {
         long end = books.lot(sale, table.getLastLot()).state.getEndsAt();
         table.setNext(Math.max(table.getNext(), end + gap(file, table))).clearLastLot();
       }
+      if (thirdRules && !file.hasGapMs() && (table.getBegun() || !file.hasFirstClose())) {
+        row.setSlippedIn(slipIn(sale, spec.getLot(), gap(file, table), table, problems));
+      }
       spec.setEndsAt(table.getNext());
       table.setBegun(thirdRules);
     }
     if (table.hasNext()) {
       table.setNext(table.getNext() + gap(file, table));
     }
+  }
+
+  /** Brings a new lot's turn forward to halfway, if the sale's next lot would not end after it. */
+  private boolean slipIn(
+      Sale sale, String id, long gap, Timetable.Builder table, Problems problems) {
+    var found =
+        books.records.first(
+            Keys.lots(sale.id), ByteString.copyFrom(Keys.lots(sale.id).lot(id).bytes()));
+    if (found == null) {
+      return false;
+    }
+    String next = Records.parse(found.getValue(), LotRecord.parser()).getLot();
+    long previous = table.getNext() - gap;
+    LotSpec given = books.records.get(Keys.spec(sale.id, next), LotSpec.parser());
+    long room = planned(sale, given) + table.getShift() - previous;
+    if (room <= 0 || room > gap) {
+      return false;
+    }
+    long half = room / 2 / SECOND_MS * SECOND_MS;
+    problems.require(
+        half > 0,
+        "ends_at",
+        "has no room before lot "
+            + Limits.quote(next)
+            + "; give a time, or a gap to space the lots afresh");
+    table.setNext(previous + half);
+    return true;
   }
 
   /** The end to give a lot that the sale has. One that stays where it is keeps the end it had. */
@@ -120,7 +153,7 @@ final class CatalogueFiles {
       table.setBegun(true);
     }
     if (!file.hasGapMs() || !table.hasNext()) {
-      follow(table, before.getLot(), planned + table.getShift());
+      follow(sale, table, before.getLot(), planned + table.getShift());
     }
     return table.getNext() == planned ? before.getEndsAt() : table.getNext();
   }
@@ -130,18 +163,25 @@ final class CatalogueFiles {
     if (!books.shard.hasThirdRules() || sale.state.getShift() == 0) {
       return given.getEndsAt();
     }
-    var lot = books.lot(sale, given.getLot()).state;
-    long shifted = given.getEndsAt() + sale.state.getShift() - lot.getShiftWhenGiven();
-    return Math.min(shifted, lot.getEndsAt());
+    Lot lot = books.lot(sale, given.getLot());
+    long shifted = given.getEndsAt() + sale.state.getShift() - lot.state.getShiftWhenGiven();
+    // A closed lot's end stays behind, but its turn moves with the others.
+    return lot.isClosed() && lot.state.hasShiftWhenGiven()
+        ? shifted
+        : Math.min(shifted, lot.state.getEndsAt());
   }
 
   /** Carries the timetable on from a lot that has kept its place. */
-  private static void follow(Timetable.Builder table, String lot, long end) {
+  private void follow(Sale sale, Timetable.Builder table, String lot, long end) {
     long gap = table.getLastEnd() == 0 ? 0 : end - table.getLastEnd();
+    table.setNext(end).setLastLot(lot);
     if (gap > 0 && (table.getGap() == 0 || gap < table.getGap())) {
+      if (books.peekLot(sale, lot).state.getSlippedIn()) {
+        return;
+      }
       table.setGap(gap);
     }
-    table.setNext(end).setLastLot(lot).setLastEnd(end);
+    table.setLastEnd(end);
   }
 
   private static long gap(CatalogueFile file, Timetable.Builder table) {

@@ -46,6 +46,10 @@ final class ClockChanges {
   }
 
   void add(ClockChange.Kind kind, long from, long amount) {
+    add(kind, from, amount, 0);
+  }
+
+  void add(ClockChange.Kind kind, long from, long amount, long until) {
     long last = state.getClockChanges();
     var before = last == 0 ? ClockChange.Totals.getDefaultInstance() : totalsThrough(get(last));
     unsaved.add(
@@ -53,6 +57,7 @@ final class ClockChanges {
             .setKind(kind)
             .setFrom(from)
             .setAmount(amount)
+            .setUntil(until)
             .setBefore(before)
             .build());
     state.setClockChanges(last + 1);
@@ -109,10 +114,10 @@ final class ClockChanges {
     }
     boolean hold =
         switch (change.getKind()) {
-          case HOLD, UNLIMITED_HOLD -> true;
+          case HOLD, UNLIMITED_HOLD, SHIFT_DUE -> true;
           case PAUSE, RESUME, SHIFT, UNRECOGNIZED -> false;
         };
-    long reach = hold ? change.getAmount() : change.getFrom();
+    long reach = hold ? Math.max(change.getAmount(), change.getUntil()) : change.getFrom();
     return ClockChange.Totals.newBuilder()
         .setShift(before.getShift() + (hold ? 0 : change.getAmount()))
         .setVersions(before.getVersions() + (hold ? 0 : 1))

@@ -60,7 +60,7 @@ final class Clocks {
 
   /** Whether one of the sale's running lots ends after the first time, and by the second. */
   boolean hasEndBetween(Sale sale, long after, long by) {
-    return after < by && ends.first(sale, after, by + 1, false) <= by;
+    return after < by && ends.first(sale, after, by + 1, false).end() <= by;
   }
 
   /** Returns how far the lots move. */
@@ -68,7 +68,7 @@ final class Clocks {
     long from = sale.state.getPausedAt();
     long lost = shard.now() - from;
     long grace = Math.min(lost, MAX_GRACE_MS);
-    long first = ends.first(sale, from, from + grace, shard.hasFirstRules());
+    long first = ends.first(sale, from, from + grace, shard.hasFirstRules()).end();
     long amount = lost + grace - (first - from);
     sale.state.clearPausedAt();
     shift(sale, ClockChange.Kind.RESUME, from, amount);
@@ -119,9 +119,20 @@ final class Clocks {
       long grace = Math.min(length, MAX_GRACE_MS);
       // A read may have folded it already, so the rules are those of when it was recorded.
       boolean firstRules = shard.hasFirstRules() || number <= shard.state.getFirstRulesOutages();
-      long first = ends.first(sale, from, to + grace + 1, firstRules);
-      if (first <= to + grace) {
-        shift(sale, ClockChange.Kind.SHIFT, from, to - from + Math.max(0, grace - (first - from)));
+      long until = to + grace;
+      Ends.First first = ends.first(sale, from, until + 1, firstRules);
+      if (first.end() > until) {
+        return;
+      }
+      long amount = to - from + Math.max(0, grace - (first.end() - from));
+      if (!outage.getThirdRules()
+          || first.isSeen()
+          || ends.seesEndPastBacklog(sale, from, until + 1)) {
+        shift(sale, ClockChange.Kind.SHIFT, from, amount);
+      } else {
+        // Only a lot that was not read can have been due, and each can tell that for itself.
+        Ends.extend(sale, until + amount);
+        sale.clockChanges.add(ClockChange.Kind.SHIFT_DUE, from, amount, until);
       }
     }
   }
@@ -150,6 +161,13 @@ final class Clocks {
           state.setEndsAt(state.getEndsAt() + change.getAmount());
         }
         yield running || change.getKind() == ClockChange.Kind.RESUME;
+      }
+      case SHIFT_DUE -> {
+        boolean due = running && state.getEndsAt() <= change.getUntil();
+        if (due) {
+          state.setEndsAt(state.getEndsAt() + change.getAmount());
+        }
+        yield due;
       }
       case HOLD -> {
         boolean held =

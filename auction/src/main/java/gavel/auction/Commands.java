@@ -118,7 +118,7 @@ final class Commands {
       case PUT_BIDDER, PUT_BIDDERS, ROSTRUM, PAUSE, RESUME -> Role.CLERK;
       case WITHDRAW, REOFFER, LOWER_RESERVE -> Role.CLERK;
       case IMPORT_STEP -> command.getImportStep().hasLots() ? Role.ADMIN : Role.CLERK;
-      case PUT_SALE, PUT_LOT, PUT_LOTS, ADJUST, OWNER, BODY_NOT_SET -> Role.ADMIN;
+      case PUT_SALE, PUT_LOT, PUT_LOTS, ADJUST, MAKE_LINK, OWNER, BODY_NOT_SET -> Role.ADMIN;
     };
   }
 
@@ -160,6 +160,9 @@ final class Commands {
       }
       bidder.noteKey(command.getKey());
     }
+    if (role(command) != Role.BIDDER && !dryRun && answers.isOverAllowance(command)) {
+      return Answers.OVER_ALLOWANCE;
+    }
     Result result = run(sale, command);
     timers.reindex(sale);
     return dryRun || result.hasProgress() ? result.toByteString() : remember(command, result);
@@ -181,6 +184,7 @@ final class Commands {
       case REGISTER ->
           registry.register(sale, command.getActor().getSubject(), command.getRegister());
       case USE_LINK -> useLink(command);
+      case MAKE_LINK -> Result.newBuilder().setLink(command.getMakeLink()).build();
       case PUT_SALE -> sales.update(sale, command);
       case PAUSE -> sales.pause(sale, command);
       case RESUME -> sales.resume(sale, command);
@@ -229,7 +233,10 @@ final class Commands {
   }
 
   private ByteString remember(Command command, Result result) {
-    answers.put(key(command), command, result);
+    int bytes = answers.put(key(command), command, result);
+    if (role(command) != Role.BIDDER) {
+      answers.countAgainstAllowance(command, bytes);
+    }
     return result.toByteString();
   }
 

@@ -15,6 +15,13 @@ final class Ends {
   /** So that a storm in a soft close does not have its sale saved with every entry. */
   private static final long ROUNDING_MS = 1_000;
 
+  /**
+   * When the first lot ends, at the earliest.
+   *
+   * @param isSeen whether some lot is known to end in the span, and not just taken to
+   */
+  record First(long end, boolean isSeen) {}
+
   private final Records records;
   private final BiFunction<Sale, String, Lot> peekLot;
 
@@ -58,25 +65,40 @@ final class Ends {
    *
    * @param firstRules whether to read on for as long as it takes, as format 1 did
    */
-  long first(Sale sale, long from, long ceiling, boolean firstRules) {
+  First first(Sale sale, long from, long ceiling, boolean firstRules) {
     noteChangedLots(sale);
-    long[] first = {Math.min(ceiling, Math.max(from + 1, sale.firstUnfiledEnd()))};
+    long unfiled = sale.firstUnfiledEnd();
+    var first =
+        new First(
+            Math.min(ceiling, Math.max(from + 1, unfiled)), from < unfiled && unfiled < ceiling);
+    return read(sale, firstRunningTimer(sale, from), from, first, firstRules);
+  }
+
+  /** Whether a lot that is not among the overdue is seen to end between these times. */
+  boolean seesEndPastBacklog(Sale sale, long from, long ceiling) {
+    return read(sale, pastOverdue(sale, from), from, new First(ceiling, false), false).isSeen();
+  }
+
+  private First read(Sale sale, ByteString floor, long from, First bound, boolean firstRules) {
+    First[] first = {bound};
     int[] read = {0};
     records.scan(
         Keys.timers(sale.id),
-        firstRunningTimer(sale, from),
+        floor,
         (key, id) -> {
           long earliest = earliest(sale, key);
-          if (earliest >= first[0]) {
+          if (earliest >= first[0].end()) {
             return false;
           }
           if (read[0]++ == MAX_LOTS_READ && !firstRules) {
-            first[0] = Math.min(first[0], Math.max(from + 1, earliest));
+            first[0] =
+                new First(
+                    Math.min(first[0].end(), Math.max(from + 1, earliest)), first[0].isSeen());
             return false;
           }
           long end = peekLot.apply(sale, Records.id(id)).state.getEndsAt();
-          if (end > from) {
-            first[0] = Math.min(first[0], end);
+          if (end > from && end < first[0].end()) {
+            first[0] = new First(end, true);
           }
           return true;
         });
@@ -86,17 +108,19 @@ final class Ends {
   /** Steps over the overdue timers, unless one of their lots may still have been running. */
   private static ByteString firstRunningTimer(Sale sale, long at) {
     var state = sale.state;
+    boolean mayRun = sale.isFromFirstRules() || state.getExtendedThrough() > at - state.getShift();
+    return mayRun || sale.isInstalling() ? state.getFirstTimer() : pastOverdue(sale, at);
+  }
+
+  private static ByteString pastOverdue(Sale sale, long at) {
+    var state = sale.state;
     ByteString first = state.getFirstTimer();
     long overdue = at - state.getShift();
-    boolean mayRun = !state.hasExtendedThrough() || state.getExtendedThrough() > overdue;
-    if (first.isEmpty() || mayRun || sale.isInstalling()) {
-      return first;
-    }
     if (state.hasOverdueThrough()) {
       overdue = Math.max(overdue, state.getOverdueThrough());
     }
     byte[] past = Keys.timers(sale.id).number(overdue).end();
-    return Arrays.compareUnsigned(past, first.toByteArray()) > 0
+    return !first.isEmpty() && Arrays.compareUnsigned(past, first.toByteArray()) > 0
         ? ByteString.copyFrom(past)
         : first;
   }

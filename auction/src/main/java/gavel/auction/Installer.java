@@ -11,8 +11,8 @@ import gavel.protocol.auction.store.ImportRow.Effect;
  * Moves a committed import's rows into place, or throws away those of one that failed. It runs as
  * the sale's timer, a part in each entry, so whichever node owns the shard finishes the job.
  *
- * <p>Nobody can tell which rows have moved. A lot is read with its row folded in, a bid first moves
- * the rows that it needs, and all else about the sale waits.
+ * <p>Nobody can tell which rows have moved. A lot is read with its row folded in, a bid or a close
+ * first moves the rows that it needs, and all else about the sale waits.
  */
 final class Installer {
   private static final int PADDLES_A_STEP = 1_000;
@@ -64,6 +64,12 @@ final class Installer {
     if (sale.isInstalling()) {
       clear(sale, sale.state.getImport().getOfLots() ? lot : bidder, origin(sale));
     }
+  }
+
+  /** Likewise the row of a lot that is due, or of its leader. */
+  void prepareForClose(Sale sale, String lot) {
+    boolean ofLots = sale.state.getImport().getOfLots();
+    clear(sale, ofLots ? lot : books.lot(sale, lot).state.getLeader(), origin(sale));
   }
 
   /** Installs all that is left in one go. */

@@ -147,6 +147,11 @@ final class Keys {
     return new Keys(staff ? 'Q' : 'R').text(sale).text(subject).text(key);
   }
 
+  /** A StaffRecord. */
+  static Keys staff(String sale, String subject) {
+    return new Keys('k').text(sale).text(subject);
+  }
+
   /** A Result that holds only what the answers to several commands have in common. */
   static Keys bulk(String sale, ByteString digest) {
     return new Keys('q').text(sale).text(HexFormat.of().formatHex(digest.toByteArray()));

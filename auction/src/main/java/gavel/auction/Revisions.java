@@ -65,7 +65,7 @@ final class Revisions {
   void note(Sale sale, Command command, SaleTerms before, Result result) {
     boolean wrote =
         switch (command.getBodyCase()) {
-          case BID, REGISTER, USE_LINK, ROSTRUM -> false;
+          case BID, REGISTER, USE_LINK, MAKE_LINK, ROSTRUM -> false;
           default -> !result.hasRefusal() && !result.hasProgress();
         };
     if (!wrote || result.getImported().getDryRun() || !books.shard.hasThirdRules()) {

@@ -98,6 +98,11 @@ final class Sale extends Cached {
         : Long.MAX_VALUE;
   }
 
+  /** Whether it was created in format 1. */
+  boolean isFromFirstRules() {
+    return !state.hasExtendedThrough();
+  }
+
   String money(long amount) {
     return Money.format(amount, terms().getCurrency());
   }

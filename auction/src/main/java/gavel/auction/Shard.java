@@ -247,6 +247,7 @@ final class Shard {
 
   private void record(Outage outage) {
     state.setOutages(state.getOutages() + 1);
-    records.put(Keys.outage(state.getOutages()), outage);
+    records.put(
+        Keys.outage(state.getOutages()), outage.toBuilder().setThirdRules(hasThirdRules()).build());
   }
 }

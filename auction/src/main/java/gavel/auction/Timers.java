@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
-import java.util.function.Predicate;
 
 /**
  * The index of deadlines, in two levels. Each sale files its lots by sale time, so a pause moves
@@ -56,9 +55,9 @@ final class Timers {
    * Handles up to {@code max} timers, closing the lots whose time was up at the previous entry.
    * That entry is committed, so no outage recorded later can give them their time back.
    *
-   * @param advanceImport takes a step of a sale's import if one is due, which fills the batch
+   * @param installer takes a step of a sale's import if one is due, which fills the batch
    */
-  void closeDue(int max, BiConsumer<Sale, Lot> close, Predicate<Sale> advanceImport) {
+  void closeDue(int max, BiConsumer<Sale, Lot> close, Installer installer) {
     long cutoff = shard.previousHeard();
     Keys wakes = Keys.wakes();
     List<String> sales = new ArrayList<>();
@@ -70,9 +69,12 @@ final class Timers {
     int left = max;
     for (int i = 0; i < sales.size() && left > 0; i++) {
       Sale sale = books.saleToChange(sales.get(i));
+      if (sale.isInstalling() && !sale.isPaused() && shard.hasThirdRules()) {
+        sweepDuringImport(sale, cutoff, left, close, installer);
+      }
       boolean held = sale.isPaused() || sale.isInstalling();
       left -= held ? 1 : Math.max(1, sweep(sale, cutoff, left, close));
-      if (advanceImport.test(sale)) {
+      if (installer.advance(sale)) {
         left = 0;
       }
       // A sale with a backlog goes to the back of the queue, so that others close on time.
@@ -123,6 +125,27 @@ final class Timers {
       markSwept(sale, handled.getLast());
     }
     return handled.size();
+  }
+
+  /** A row can move its lot's timer, so the timers are listed before any is handled. */
+  private void sweepDuringImport(
+      Sale sale, long cutoff, int max, BiConsumer<Sale, Lot> close, Installer installer) {
+    Keys timers = Keys.timers(sale.id);
+    long due = cutoff - sale.state.getShift();
+    List<String> ids = new ArrayList<>();
+    records.scan(
+        timers,
+        sale.state.getFirstTimer(),
+        (key, id) -> ids.size() < max && timers.numberIn(key) <= due && ids.add(Records.id(id)));
+    for (String id : ids) {
+      installer.prepareForClose(sale, id);
+      Lot lot = books.lot(sale, id);
+      if (lot.state.getEndsAt() > cutoff) {
+        refile(sale, lot);
+      } else {
+        close.accept(sale, lot);
+      }
+    }
   }
 
   /** Lots that are not yet due may lie among the overdue, and must not be read in every batch. */

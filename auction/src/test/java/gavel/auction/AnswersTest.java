@@ -7,9 +7,11 @@ import static gavel.auction.Saleroom.terms;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import gavel.protocol.auction.Actor;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.LowerReserve;
 import gavel.protocol.auction.Pause;
+import gavel.protocol.auction.store.StaffRecord;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -54,5 +56,18 @@ class AnswersTest {
     assertThat(parse(first.getLast()).getLot().getSpec().getDescription()).isEqualTo(PROSE);
     room.open(terms(), lot("1"));
     assertThat(room.entry(pause, drop)).isEqualTo(first);
+  }
+
+  @Test
+  void aMemberOfStaffWhoHasUsedUpTheAllowanceGetsOnlyEarlierAnswers() {
+    var room = Saleroom.of(Saleroom.terms());
+    var used = StaffRecord.newBuilder().setBytes(Answers.ALLOWANCE_BYTES - 1).build();
+    room.store.put(Keys.staff(Saleroom.SALE, "alice").bytes(), used.toByteArray());
+    var last = room.staff().setPause(Pause.getDefaultInstance());
+    var answer = Saleroom.accepted(room.send(last));
+
+    assertThat(Saleroom.code(room.resume())).isEqualTo("too_many_keys");
+    assertThat(room.send(last)).isEqualTo(answer);
+    Saleroom.accepted(room.send(last.setActor(Saleroom.actor("bob", Actor.Role.CLERK))));
   }
 }

@@ -73,6 +73,33 @@ class BacklogCostTest {
   }
 
   @Test
+  void anOutageBehindABacklogMovesNoLotWhenNoneWasDue() {
+    runOnBehindTheBacklog();
+    room.failOver(3 * SECOND);
+
+    assertThat(room.end("4000")).isEqualTo(at("20:01:01"));
+    assertThat(room.end("last")).isEqualTo(at("20:10:00"));
+  }
+
+  @Test
+  void aLotThatIsDuePastTheBacklogStillMovesTheWholeSale() {
+    runOnBehindTheBacklog();
+    accepted(room.send(room.staff().setPutLot(lot("next").setEndsAt(at("20:00:12")))));
+    room.failOver(3 * SECOND);
+
+    assertThat(room.end("next")).isGreaterThanOrEqualTo(at("20:00:16"));
+    assertThat(room.end("last") - room.end("next")).isEqualTo(at("20:10:00") - at("20:00:12"));
+  }
+
+  private void runOnBehindTheBacklog() {
+    room.upgrade();
+    open();
+    room.tickUntil(at("19:59:01"));
+    accepted(room.max("A", "4000", 200));
+    room.tickUntil(at("20:00:10"));
+  }
+
+  @Test
   void lotsThatAFailoverHasHeldAreNotAllReadInTheNextOutage() {
     room.upgrade();
     open();
@@ -135,7 +162,7 @@ class BacklogCostTest {
     room.failOver(3 * SECOND);
     room.upgrade();
     store.reset();
-    assertThat(room.end("last")).isEqualTo(at("20:10:05.999"));
+    assertThat(room.end("last")).isEqualTo(at("20:10:00"));
     assertThat(store.reads).isLessThan(2 * Ends.MAX_LOTS_READ + 50);
   }
 }

@@ -106,4 +106,27 @@ class EditsDuringImportTest {
     assertThat(code(room.send(room.staff().setReadAt(read).setPutLot(lot("4")))))
         .isEqualTo("sale_changed");
   }
+
+  @Test
+  void theFirstListAfterFormatOneDoesNotUndoAnEditedName() {
+    Saleroom old = Saleroom.withFirstRules();
+    old.open(terms(), lot("1"));
+    accepted(old.put(BidderSpec.newBuilder().setBidder("a").setName("Ann Smith").setEmail("s@x")));
+    old.upgrade();
+    var row = BidderSpec.newBuilder().setBidder("a");
+    assertThat(
+            importFile(old, row.setName("Ann Lee").setEmail("l@x")).getRefusal().getProblemsList())
+        .map(problem -> problem.getField())
+        .containsExactly("name", "email");
+    accepted(importFile(old, row.setName("Ann Smith").clearEmail()));
+    assertThat(importFile(old, row.setName("Ann Jones")).getImported().getUpdated()).isOne();
+  }
+
+  private static Result importFile(Saleroom room, BidderSpec.Builder row) {
+    var file =
+        room.staff().setPutBidders(PutBidders.newBuilder().addBidders(row).setFromFile(true));
+    var answers = room.entry(ImportSteps.of(file.build()).toArray(ByteString[]::new));
+    room.closeDue();
+    return parse(answers.getLast());
+  }
 }

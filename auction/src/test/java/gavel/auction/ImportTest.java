@@ -17,6 +17,7 @@ import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.CatalogueFile;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.LotSpec;
+import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.PutBidders;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Refusal;
@@ -25,6 +26,7 @@ import gavel.protocol.auction.RegistrationStatus;
 import gavel.protocol.auction.Result;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Lists that come in steps of two rows, with other things happening in between. */
@@ -197,6 +199,49 @@ class ImportTest {
     room.failOver(5 * MINUTE);
     room.closeDue();
     assertThat(room.end("5")).isEqualTo(at("20:07:00"));
+  }
+
+  @Test
+  void aNewLotThatRanOutBeforeItWasInPlaceDoesNotLetAnOutageMoveTheRest() {
+    long soon = room.now + 1_000;
+    commit(lots(lot("3").setEndsAt(soon), lot("4").setEndsAt(soon + 2_000), lot("5")));
+    room.tickUntil(soon + 1_000);
+    room.failOver(3_000);
+    room.closeDue();
+    assertThat(room.end("4")).isGreaterThanOrEqualTo(room.now + 3_000);
+    assertThat(room.end("5")).isEqualTo(at("20:00:00"));
+  }
+
+  @Test
+  void aLotClosesWhileAListIsMovedIntoPlaceAndFollowsThatList() {
+    accepted(room.max("X", "1", 200));
+    room.runUntil(at("19:59:59"));
+    commit(
+        bidders(bidder("Z", 0), bidder("Y", 0), bidder("W", 0), bidder("V", 0), bidder("X", 77)));
+    room.tickUntil(at("20:00:00"));
+    room.entry(AuctionMachine.closeDue(100));
+    assertThat(code(room.ask(query(Query.Kind.LOTS)))).isEqualTo("importing");
+    assertThat(room.view("1").getStatus()).isEqualTo(LotStatus.SOLD);
+    room.closeDue();
+    assertThat(room.settlement("1").getPaddle()).isEqualTo(77);
+    assertNothingSetAside();
+  }
+
+  @Test
+  void aLotWhoseEndAListHasPutOffDoesNotCloseBeforeItsRowIsInPlace() {
+    room.runUntil(at("19:59:59"));
+    long later = at("21:00:00");
+    commit(
+        lots(
+            Stream.of("3", "4", "5", "6", "1")
+                .map(id -> lot(id).setEndsAt(later))
+                .toArray(LotSpec.Builder[]::new)));
+    room.tickUntil(at("20:00:00"));
+    room.entry(AuctionMachine.closeDue(100));
+    assertThat(room.view("2").getStatus()).isEqualTo(LotStatus.PASSED);
+    assertThat(room.view("1").getStatus()).isEqualTo(LotStatus.OPEN);
+    room.runUntil(later);
+    assertThat(room.machine.pendingSettlements(0, 10)).hasSize(6);
   }
 
   @Test

@@ -15,6 +15,7 @@ import gavel.protocol.auction.CatalogueFile;
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.Reoffer;
 import gavel.protocol.auction.Result;
+import gavel.protocol.auction.Withdraw;
 import org.junit.jupiter.api.Test;
 
 class TimetableTest {
@@ -94,5 +95,17 @@ class TimetableTest {
     room.runUntil(at("20:31:00"));
     accepted(room.resume());
     assertThat(room.end("1-R")).isEqualTo(room.end("2")).isEqualTo(at("21:31:00"));
+  }
+
+  @Test
+  void aWithdrawnLotsTurnMovesWithAPause() {
+    var file = from(EIGHT).setGapMs(30 * SECOND);
+    load(file, inTurn("1"), inTurn("2"), inTurn("3"));
+    accepted(room.send(room.staff().setWithdraw(Withdraw.newBuilder().setLot("3"))));
+    pauseForFiveMinutes();
+    assertThat(send(file, inTurn("1"), inTurn("2"), inTurn("3")).getImported().getUnchanged())
+        .isEqualTo(3);
+    load(CatalogueFile.newBuilder(), inTurn("1"), inTurn("2"), inTurn("3"), inTurn("4"));
+    assertThat(room.end("4")).isEqualTo(room.end("2") + MINUTE);
   }
 }

@@ -67,8 +67,12 @@ public final class BidderList {
   private final Ids ids;
   private final Map<Integer, Integer> paddleRows = new HashMap<>();
 
+  /** A sale has no revision until its shard can read the mark. */
+  private final boolean marksHalfNames;
+
   private BidderList(Table table, SaleView sale, Hints hints) {
     this.table = table;
+    marksHalfNames = sale.getRevision() != 0;
     amounts = new Amounts(table, List.of(LIMIT), sale, hints);
     ids = new Ids(table, BIDDER, /* lots= */ false);
     if (!table.has(STATUS)) {
@@ -106,6 +110,7 @@ public final class BidderList {
         BidderSpec.newBuilder()
             .setBidder(ids.of(row))
             .setName(name)
+            .setHalfName(marksHalfNames && !name.isEmpty() && isHalfName(row))
             .setEmail(table.text(row, EMAIL));
     table.value(row, PADDLE, cell -> bidder.setPaddle(paddle(cell, row)));
     table.value(row, CONSIGNOR, cell -> bidder.setConsignor(Ids.code(cell)));
@@ -119,6 +124,11 @@ public final class BidderList {
                 : bidder.setLimit(amounts.read(cell)));
     amounts.requireOurCurrency(row);
     return bidder.build();
+  }
+
+  private boolean isHalfName(Row row) {
+    return !table.has(NAME)
+        && (table.cell(row, FIRST_NAME).isEmpty() || table.cell(row, LAST_NAME).isEmpty());
   }
 
   private int paddle(Cell cell, Row row) throws Unreadable {

@@ -661,6 +661,8 @@ paths:
       tags: [Tokens]
       summary: Issue a sign-in link that works once, as /sales/SALE#link=LINK
       security: [bearer: [admin]]
+      parameters:
+        - $ref: "#/components/parameters/key"
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/LinkRequest"}}}
       responses:

@@ -107,7 +107,7 @@ final class Call {
 
   void reply(FullHttpResponse response) {
     if (gathered > 0) {
-      lane.gatherings().giveBack(gathered);
+      lane.gatherings().giveBack(gathered, isStaff());
       gathered = 0;
     }
     client.reply().accept(response);
@@ -115,11 +115,14 @@ final class Call {
 
   /** Takes room, until the reply, for one more part of a long answer that somebody still awaits. */
   void gather(long bytes) {
-    boolean isStaff = request.caller().role() != Role.BIDDER;
-    if (!client.awaited().getAsBoolean() || !lane.gatherings().take(bytes, isStaff)) {
+    if (!client.awaited().getAsBoolean() || !lane.gatherings().take(bytes, isStaff())) {
       throw new Problem(503, "overloaded", "this gateway is making too many long answers");
     }
     gathered += bytes;
+  }
+
+  private boolean isStaff() {
+    return request.caller().role() != Role.BIDDER;
   }
 
   /** Commits a command, and replies with its refusal or else with what {@code render} makes. */

@@ -4,6 +4,7 @@ package gavel.gateway.api;
 final class Gatherings {
   private final long room;
   private long taken;
+  private long takenByBidders;
 
   Gatherings(long room) {
     this.room = room;
@@ -11,12 +12,19 @@ final class Gatherings {
 
   /** Returns false if there is no room. Bidders together get only a quarter of it. */
   synchronized boolean take(long bytes, boolean isStaff) {
-    boolean fits = taken + bytes <= (isStaff ? room : room / 4);
-    taken += fits ? bytes : 0;
+    boolean fits = taken + bytes <= room && (isStaff || takenByBidders + bytes <= room / 4);
+    if (fits) {
+      count(bytes, isStaff);
+    }
     return fits;
   }
 
-  synchronized void giveBack(long bytes) {
-    taken -= bytes;
+  synchronized void giveBack(long bytes, boolean isStaff) {
+    count(-bytes, isStaff);
+  }
+
+  private void count(long bytes, boolean isStaff) {
+    taken += bytes;
+    takenByBidders += isStaff ? 0 : bytes;
   }
 }

@@ -11,6 +11,7 @@ import gavel.protocol.auction.Actor;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.SaleView;
+import io.netty.handler.codec.http.FullHttpResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -70,8 +71,20 @@ final class TokenRoutes {
             fields.id("bidder"),
             call.lane().loop().wallMillis() + life(fields).toMillis(),
             Editions.epoch(sale));
-    String signed = link.sign(call.lane().config().tokenSecrets());
-    call.reply(Responses.ok(out -> out.text("link", signed)));
+    Request request = call.request();
+    // A sale has no revision until its shard can keep a link.
+    if (request.key() == null || sale.getRevision() == 0) {
+      call.reply(signed(call, link.unsigned()));
+    } else {
+      call.command(
+          request.readBy(sale, request.command().setMakeLink(link.unsigned())),
+          first -> signed(call, first.getLink()));
+    }
+  }
+
+  private static FullHttpResponse signed(Call call, String unsigned) {
+    String link = SignInLink.sign(unsigned, call.lane().config().tokenSecrets());
+    return Responses.ok(out -> out.text("link", link));
   }
 
   /** The sale's log gives a link to the first device that asks, which may then ask again. */

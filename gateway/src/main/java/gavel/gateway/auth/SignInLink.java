@@ -22,10 +22,14 @@ import tools.jackson.databind.json.JsonMapper;
  */
 public record SignInLink(
     String id, String house, String sale, String bidder, long expiresAt, @Nullable Long epoch) {
+  /** The link before it is signed, when it gives no access. */
+  public String unsigned() {
+    return JsonMapper.shared().writeValueAsString(this);
+  }
+
   /** Signs with the first of the token secrets. */
-  public String sign(List<String> secrets) {
-    var payload = new Payload(JsonMapper.shared().writeValueAsString(this));
-    var signed = new JWSObject(new JWSHeader(JWSAlgorithm.HS256), payload);
+  public static String sign(String unsigned, List<String> secrets) {
+    var signed = new JWSObject(new JWSHeader(JWSAlgorithm.HS256), new Payload(unsigned));
     try {
       signed.sign(new MACSigner(key(secrets.getFirst())));
     } catch (JOSEException e) {

@@ -1,5 +1,7 @@
 package gavel.gateway.api;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -38,6 +40,21 @@ class LinkApiTest extends ApiFixture {
     ledger.pass(5_000);
     get("/v1/me", token).is(401, "code=token_expired");
     use(SALE, link, "phone").refuses(401, "token_expired", "has expired");
+  }
+
+  @Test
+  void aCopyOfAKeyedRequestGetsTheFirstLink() {
+    Reply first = keyedLink("a").is(200);
+    ledger.pass(5_000);
+    gateway = gateway(false);
+    assertThat(keyedLink("a").text()).isEqualTo(first.text());
+    keyedLink("b").is(422, "code=key_reused");
+    use(SALE, first.json().get("link").asString(), "phone").is(200);
+  }
+
+  private Reply keyedLink(String bidder) {
+    String body = "{\"bidder\":\"" + bidder + "\"}";
+    return send("POST", SALE + "/links", admin, body, "Idempotency-Key", "k");
   }
 
   private String link(String staff) {

@@ -1,7 +1,6 @@
 package gavel.gateway.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -117,7 +116,7 @@ class ReimportApiTest extends ApiFixture {
     lots("", THREE + "2A,Jug,5\n11,Mug,5\n12,Cup,5").is(200, "created=3", "updated=0");
     assertThat(ends())
         .containsExactly(
-            "1 19:00:05", "2 19:00:15", "2A 19:00:25", "10 19:00:25", "11 19:00:35", "12 19:00:45");
+            "1 19:00:05", "2 19:00:15", "2A 19:00:20", "10 19:00:25", "11 19:00:35", "12 19:00:45");
     lots(AT_SEVEN + "&gap=1m", THREE + "2A,Jug,5").is(200);
     assertThat(ends()).contains("1 19:00:05", "2 19:01:05", "2A 19:02:05", "10 19:03:05");
     lots("", HEADER + "13,Pot,5")
@@ -172,13 +171,34 @@ class ReimportApiTest extends ApiFixture {
     bidders("", "Bidder,Consignor\nann,123").is(422, "errors/0/cell=B2");
   }
 
-  /** Expected to fail, for this bug is open: an empty cell should keep what the bidder has. */
   @Test
-  void anEmptyFirstNameStillShortensAName() {
-    bidders("", "Bidder,First Name,Last Name\nann,Ann,Lee").is(200);
-    bidders("", "Bidder,First Name,Last Name\nann,,Lee").is(200);
-    Reply ann = get(ANN, admin).is(200);
-    assertThatThrownBy(() -> ann.is(200, "name=Ann Lee")).isInstanceOf(AssertionError.class);
+  void halfANameNeverReplacesAWholeOne() {
+    String header = "Bidder,First Name,Last Name\n";
+    bidders("", header + "ann,Ann,Lee\nacme,,Acme").is(200, "created=2");
+    bidders("", header + "ann,,Lee\nacme,,Acme").is(200, "unchanged=2");
+    bidders("", "Bidder,First Name\nann,Ann").is(200, "unchanged=1");
+    bidders("", header + "ann,,Smith").is(422, "errors/0/row=2");
+    get(ANN, admin).is(200, "name=Ann Lee");
+    get(SALE + "/bidders/acme", admin).is(200, "name=Acme");
+    bidders("", "Bidder,Name\nann,Ann").is(200, "updated=1");
+  }
+
+  @Test
+  void lotsSlippedBetweenOthersGetEndsOfTheirOwnAndLeaveTheGapAsItWas() {
+    lots(AT_SEVEN, THREE).is(200);
+    String more = THREE + "1A,Lid,50\n1B,Stand,50\n";
+    lots("", more).is(200, "created=2", "unchanged=3");
+    lots("", more + "11,Mat,50").is(200, "created=1", "unchanged=5");
+    assertThat(ends())
+        .containsExactly(
+            "1 19:00:00", "1A 19:00:15", "1B 19:00:22", "2 19:00:30", "10 19:01:00", "11 19:01:30");
+  }
+
+  @Test
+  void aLotWithNoRoomBetweenOthersIsRefused() {
+    lots(AT_SEVEN + "&gap=1s", THREE).is(200);
+    lots("", THREE + "3,Lid,50").is(422, "errors/0/row=5");
+    lots("?gap=1s", THREE + "3,Lid,50").is(200, "created=1", "updated=1");
   }
 
   @Test

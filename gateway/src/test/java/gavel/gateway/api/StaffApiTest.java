@@ -114,7 +114,7 @@ class StaffApiTest extends ApiFixture {
     timedSale("");
     assertThat(gatherings.take(GATHERED_BYTES - 10, true)).isTrue();
     get(SALE + "/results.csv", admin).is(503, "code=overloaded");
-    gatherings.giveBack(GATHERED_BYTES - 10);
+    gatherings.giveBack(GATHERED_BYTES - 10, true);
     get(SALE + "/results.csv", admin).is(200);
     awaited = false;
     get(SALE + "/results.csv", admin).is(503);
