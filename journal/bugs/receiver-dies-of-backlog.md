@@ -13,6 +13,6 @@ connection for each 256 KB of its heap, about 1,000, and closes the rest at once
 **Cost.** A ledger has 256 calls open where it had 256 a shard, so a slow receiver is worked through more slowly by a ledger that owns several busy shards.
 With four or more ledgers in a backlog at once, a health check or a reader may find the receiver's connections all taken.
 
-**Tests.** `WebhookSinkTest.aBacklogOfManyShardsWaitsForAConnection`. The receiver's own limit was checked only on real processes.
+**Tests.** `WebhookSinkTest.aBacklogOfManyShardsWaitsForAConnection`. The receiver's own limit has `ConnectionsTest`.
 
-**Other ways.** A larger heap only moves the limit, since connections grew with the shards. Netty's server holds less for an idle connection, but would still need a limit. Neither was built.
+**Other ways.** A larger heap only moves the limit, since connections grew with the shards. Netty's server holds less for an idle connection, but would still need a limit. The receiver moved to it later, [for another reason](strangers-filled-the-receiver.md).

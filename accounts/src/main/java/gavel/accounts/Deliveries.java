@@ -2,13 +2,10 @@ package gavel.accounts;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.sun.net.httpserver.Headers;
-import com.sun.net.httpserver.HttpExchange;
+import gavel.accounts.HttpPort.Request;
 import gavel.accounts.Books.Delivery;
 import gavel.accounts.Books.Verdict;
-import java.io.IOException;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
@@ -20,7 +17,6 @@ final class Deliveries {
   static final int BODY_DIFFERS = 422;
 
   private static final Logger LOG = LoggerFactory.getLogger(Deliveries.class);
-  private static final int MAX_BODY_BYTES = 16 << 10;
 
   private final Signatures signatures;
   private final Bookkeeper bookkeeper;
@@ -33,8 +29,8 @@ final class Deliveries {
   /** A request whose signatures are good. */
   private record Signed(String id, String body, Fence fence) {}
 
-  Map<String, Object> receive(HttpExchange exchange) throws IOException {
-    Signed request = read(exchange);
+  Map<String, Object> receive(Request received) {
+    Signed request = read(received);
     Charge charge = parse(request.body);
     if (!charge.id().equals(request.id)) {
       throw invalid("the body's id is not the " + Signatures.ID);
@@ -51,8 +47,8 @@ final class Deliveries {
     return Map.of("id", request.id);
   }
 
-  Map<String, Object> fence(HttpExchange exchange) throws IOException {
-    Signed request = read(exchange);
+  Map<String, Object> fence(Request received) {
+    Signed request = read(received);
     if (!request.id.equals(BooksRead.ID)) {
       throw invalid("the " + Signatures.ID + " of a PUT must be " + BooksRead.ID);
     }
@@ -76,30 +72,26 @@ final class Deliveries {
     return verdict;
   }
 
-  private Signed read(HttpExchange exchange) throws IOException {
-    byte[] bytes = exchange.getRequestBody().readNBytes(MAX_BODY_BYTES + 1);
-    if (bytes.length > MAX_BODY_BYTES) {
-      throw new Refused(413, "too_large", "a body may have " + MAX_BODY_BYTES + " bytes");
-    }
-    Headers headers = exchange.getRequestHeaders();
-    String body = new String(bytes, UTF_8);
-    String fenceText = header(headers, Fence.HEADER);
-    verify(headers, Signatures.OF_BODY, body);
-    verify(headers, Signatures.OF_FENCE, fenceText);
+  private Signed read(Request received) {
+    String body = new String(received.body(), UTF_8);
+    String fenceText = received.header(Fence.HEADER);
+    verify(received, Signatures.OF_BODY, body);
+    verify(received, Signatures.OF_FENCE, fenceText);
+    received.trust().run();
 
     Fence fence = Fence.parse(fenceText);
     if (fence == null) {
       throw invalid(Fence.HEADER + " must be like 'shard=3, token=7'");
     }
-    return new Signed(header(headers, Signatures.ID), body, fence);
+    return new Signed(received.header(Signatures.ID), body, fence);
   }
 
-  private void verify(Headers headers, String name, String payload) {
+  private void verify(Request received, String name, String payload) {
     String fault =
         signatures.fault(
-            header(headers, Signatures.ID),
-            header(headers, Signatures.TIMESTAMP),
-            header(headers, name),
+            received.header(Signatures.ID),
+            received.header(Signatures.TIMESTAMP),
+            received.header(name),
             payload);
     if (fault != null) {
       throw new Refused(401, "bad_signature", name + ": " + fault);
@@ -112,10 +104,6 @@ final class Deliveries {
     } catch (IllegalArgumentException e) {
       throw invalid("the body is not a settlement: " + e.getMessage());
     }
-  }
-
-  private static String header(Headers headers, String name) {
-    return Objects.requireNonNullElse(headers.getFirst(name), "");
   }
 
   private static Refused invalid(String detail) {

@@ -2,10 +2,15 @@ package gavel.accounts;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
-import com.sun.net.httpserver.HttpsConfigurator;
-import com.sun.net.httpserver.HttpsServer;
+import gavel.accounts.HttpPort.Request;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.ssl.SslContext;
+import java.net.URI;
+import java.net.URISyntaxException;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
 import gavel.accounts.Reports.Listing;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -16,8 +21,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.Executors;
-import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,16 +34,6 @@ public final class Receiver implements AutoCloseable {
 
   private static final int MAX_CONNECTIONS =
       (int) Math.min(16_384, Runtime.getRuntime().maxMemory() / HEAP_A_CONNECTION);
-
-  static {
-    // The JDK's server takes these only as system properties.
-    System.setProperty("sun.net.httpserver.nodelay", "true");
-    System.setProperty("sun.net.httpserver.maxReqTime", "15");
-    System.setProperty("sun.net.httpserver.maxRspTime", "60");
-    System.setProperty("sun.net.httpserver.maxReqHeaderSize", Integer.toString(16 << 10));
-    System.setProperty("sun.net.httpserver.maxIdleConnections", Integer.toString(MAX_CONNECTIONS));
-    System.setProperty("jdk.httpserver.maxConnections", Integer.toString(MAX_CONNECTIONS));
-  }
 
   /** Checks staff's bearer tokens. */
   public interface Staff {
@@ -56,98 +49,90 @@ public final class Receiver implements AutoCloseable {
 
   private record Question(String house, String sale, long after) {}
 
-  private final HttpServer server;
+  private final HttpPort port;
   private final Staff staff;
   private final Bookkeeper bookkeeper;
   private final Deliveries deliveries;
   private final Reports reports;
 
-  private Receiver(
+  Receiver(
       InetSocketAddress listen,
-      @Nullable SSLContext tls,
+      @Nullable SslContext tls,
       Path data,
       Signatures signatures,
-      Staff staff)
+      Staff staff,
+      int maxConnections)
       throws IOException {
     Database writing = Database.open(data);
     this.reports = new Reports(Database.open(data));
-    this.server = bind(listen, tls);
     this.staff = staff;
     this.bookkeeper = Bookkeeper.start(writing);
     this.deliveries = new Deliveries(signatures, bookkeeper);
-  }
-
-  private static HttpServer bind(InetSocketAddress listen, @Nullable SSLContext tls)
-      throws IOException {
-    if (tls == null) {
-      return HttpServer.create(listen, MAX_CONNECTIONS);
-    }
-    HttpsServer server = HttpsServer.create(listen, MAX_CONNECTIONS);
-    server.setHttpsConfigurator(new HttpsConfigurator(tls));
-    return server;
+    this.port = new HttpPort(listen, tls, maxConnections, this::handle);
   }
 
   public static Receiver start(
       InetSocketAddress listen,
-      @Nullable SSLContext tls,
+      @Nullable SslContext tls,
       Path data,
       List<String> webhookSecrets,
       Staff staff)
       throws IOException {
-    var receiver = new Receiver(listen, tls, data, new Signatures(webhookSecrets), staff);
-    receiver.server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
-    receiver.server.createContext("/", receiver::handle);
-    receiver.server.start();
-    return receiver;
+    return new Receiver(listen, tls, data, new Signatures(webhookSecrets), staff, MAX_CONNECTIONS);
   }
 
   public InetSocketAddress address() {
-    return server.getAddress();
+    return port.address();
   }
 
-  private void handle(HttpExchange exchange) throws IOException {
+  private FullHttpResponse handle(Request request) {
     try {
-      respond(exchange, 200, "application/json", route(exchange));
+      return response(200, "application/json", route(request));
     } catch (Refused refused) {
-      refuse(exchange, new Problem(refused.status(), refused.code(), "" + refused.getMessage()));
+      return refusal(new Problem(refused.status(), refused.code(), "" + refused.getMessage()));
     } catch (SQLException | RuntimeException e) {
       LOG.error("could not answer a request", e);
-      refuse(exchange, new Problem(500, "internal", "the receiver's log has the cause"));
-    } finally {
-      exchange.close();
+      return refusal(new Problem(500, "internal", "the receiver's log has the cause"));
     }
   }
 
-  private Object route(HttpExchange exchange) throws IOException, SQLException {
-    String request = exchange.getRequestMethod() + " " + exchange.getRequestURI().getPath();
-    return switch (request) {
-      case "POST /v1/settlements" -> deliveries.receive(exchange);
-      case "PUT /v1/settlements" -> deliveries.fence(exchange);
-      case "GET /v1/settlements" -> list(exchange, Listing.SETTLEMENTS);
-      case "GET /v1/adjustments" -> list(exchange, Listing.ADJUSTMENTS);
-      case "GET /v1/conflicts" -> list(exchange, Listing.CONFLICTS);
+  private Object route(Request request) throws SQLException {
+    String route = request.method() + " " + target(request).getPath();
+    return switch (route) {
+      case "POST /v1/settlements" -> deliveries.receive(request);
+      case "PUT /v1/settlements" -> deliveries.fence(request);
+      case "GET /v1/settlements" -> list(request, Listing.SETTLEMENTS);
+      case "GET /v1/adjustments" -> list(request, Listing.ADJUSTMENTS);
+      case "GET /v1/conflicts" -> list(request, Listing.CONFLICTS);
       case "GET /v1/balances" -> {
-        Question question = question(exchange);
+        Question question = question(request);
         yield reports.balances(question.house(), question.sale());
       }
       case "GET /healthz", "GET /readyz" -> Map.of("status", "ok");
-      default -> throw new Refused(404, "not_found", "there is no " + request);
+      default -> throw new Refused(404, "not_found", "there is no " + route);
     };
   }
 
-  private Object list(HttpExchange exchange, Listing listing) throws SQLException {
-    Question question = question(exchange);
+  private static URI target(Request request) {
+    try {
+      return new URI(request.target());
+    } catch (URISyntaxException e) {
+      throw new Refused(400, "invalid", "the URL is malformed: " + e.getReason());
+    }
+  }
+
+  private Object list(Request request, Listing listing) throws SQLException {
+    Question question = question(request);
     return reports.page(listing, question.house(), question.sale(), question.after());
   }
 
-  private Question question(HttpExchange exchange) {
-    String authorization =
-        Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst("Authorization"), "");
+  private Question question(Request request) {
+    String authorization = request.header("Authorization");
     String scheme = "Bearer ";
     if (!authorization.regionMatches(true, 0, scheme, 0, scheme.length())) {
       throw new Refused(401, "unauthorized", "send a staff token as 'Authorization: Bearer TOKEN'");
     }
-    Map<String, String> query = query(exchange);
+    Map<String, String> query = query(request);
     String sale = query.remove("sale");
     String after = Objects.requireNonNullElse(query.remove("after"), Reports.CURSOR + 0);
     if (sale == null || !query.isEmpty() || !after.matches(Reports.CURSOR + "\\d{1,18}")) {
@@ -157,9 +142,9 @@ public final class Receiver implements AutoCloseable {
     return new Question(house, sale, Long.parseLong(after.substring(Reports.CURSOR.length())));
   }
 
-  private static Map<String, String> query(HttpExchange exchange) {
+  private static Map<String, String> query(Request request) {
     var parameters = new HashMap<String, String>();
-    String query = Objects.requireNonNullElse(exchange.getRequestURI().getRawQuery(), "");
+    String query = Objects.requireNonNullElse(target(request).getRawQuery(), "");
     for (String pair : query.split("&", 0)) {
       String[] parts = pair.split("=", 2);
       parameters.put(parts[0], parts.length == 2 ? URLDecoder.decode(parts[1], UTF_8) : "");
@@ -167,24 +152,27 @@ public final class Receiver implements AutoCloseable {
     return parameters;
   }
 
-  private static void refuse(HttpExchange exchange, Problem problem) throws IOException {
+  private static FullHttpResponse refusal(Problem problem) {
+    FullHttpResponse response = response(problem.status(), "application/problem+json", problem);
     if (problem.status() == 401) {
-      exchange.getResponseHeaders().set("WWW-Authenticate", "Bearer");
+      response.headers().set("WWW-Authenticate", "Bearer");
     }
-    respond(exchange, problem.status(), "application/problem+json", problem);
+    return response;
   }
 
-  private static void respond(HttpExchange exchange, int status, String type, Object body)
-      throws IOException {
-    byte[] bytes = Json.MAPPER.writeValueAsBytes(body);
-    exchange.getResponseHeaders().set("Content-Type", type);
-    exchange.sendResponseHeaders(status, bytes.length);
-    exchange.getResponseBody().write(bytes);
+  private static FullHttpResponse response(int status, String type, Object body) {
+    var response =
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1,
+            HttpResponseStatus.valueOf(status),
+            Unpooled.wrappedBuffer(Json.MAPPER.writeValueAsBytes(body)));
+    response.headers().set("Content-Type", type);
+    return response;
   }
 
   @Override
   public void close() throws SQLException {
-    server.stop(1);
+    port.close();
     reports.close();
     bookkeeper.close();
   }

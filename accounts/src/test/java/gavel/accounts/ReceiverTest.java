@@ -12,6 +12,9 @@ import static gavel.ports.SettlementSink.Outcome.FAILED;
 import static gavel.ports.SettlementSink.Outcome.FENCED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.Socket;
+import java.net.InetAddress;
+import java.nio.charset.StandardCharsets;
 import gavel.ports.SettlementSink.Outcome;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.Settlement;
@@ -178,6 +181,32 @@ class ReceiverTest {
     var outcome = new CompletableFuture<Outcome>();
     sink.fence(shard, token, System.currentTimeMillis(), bookings, outcome::complete);
     return outcome.get();
+  }
+
+  @Test
+  void strangersAtTheLimitOfConnectionsGiveWayToALedger() throws Exception {
+    int limit = 8;
+    receiver.close();
+    receiver = new Receiver(ANY_PORT, null, data, new Signatures(List.of(SECRET)), (token, _) -> token, limit);
+    List<Socket> strangers = new ArrayList<>();
+    try (var ledger = patientSink(url("/v1/settlements"), SECRET)) {
+      for (int i = 0; i < 3 * limit; i++) {
+        var stranger = new Socket(InetAddress.getLoopbackAddress(), receiver.address().getPort());
+        strangers.add(stranger);
+        stranger.getOutputStream().write("GET /healthz HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
+        assertThat(stranger.getInputStream().read()).isEqualTo('H');
+      }
+
+      assertThat(deliver(ledger, 1, 1, sold(1)).get()).isEqualTo(BOOKED);
+
+      for (Socket stranger : strangers.subList(0, 2 * limit + 1)) {
+        assertThat(stranger.getInputStream().readAllBytes()).asString().endsWith("{\"status\":\"ok\"}");
+      }
+    } finally {
+      for (Socket stranger : strangers) {
+        stranger.close();
+      }
+    }
   }
 
   @Test

@@ -1,5 +1,6 @@
 package gavel.cli;
 
+import io.netty.handler.ssl.SslContextBuilder;
 import gavel.accounts.Receiver;
 import gavel.accounts.Refused;
 import gavel.gateway.auth.Caller;
@@ -51,11 +52,12 @@ final class AccountsCommand implements Callable<Integer> {
             providers.stream().map(IdentityProvider::parse).toList(),
             InstantSource.system());
     Ports.requireFree(listen);
+    SslContextBuilder tls = http.tls(listen, secrets);
     return NodeOptions.serve(
         "accounts",
         Receiver.start(
             listen,
-            http.jdkTls(listen, secrets),
+            tls == null ? null : tls.build(),
             data,
             secrets.webhook(),
             (token, sale) -> house(tokens, token, sale)));

@@ -1,0 +1,194 @@
+package gavel.accounts;
+
+import java.util.Queue;
+import java.util.ArrayDeque;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.Future;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The receiver's HTTP server. It answers each connection's requests in turn, on virtual threads. */
+final class HttpPort implements AutoCloseable {
+  private static final int MAX_HEAD_BYTES = 16 << 10;
+  private static final int MAX_BODY_BYTES = 16 << 10;
+  private static final int THREADS = 2;
+
+  /** No ledger or browser pipelines, and each request that waits takes memory. */
+  private static final int MAX_PIPELINED = 2;
+
+  /** For a whole request to arrive, and its answer to be taken. */
+  private static final long PATIENCE_SECONDS = 60;
+
+  /** {@code trust} keeps its connection from being closed to make room. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Request(String method, String target, HttpHeaders headers, byte[] body, Runnable trust) {
+    /** Empty if there is none. */
+    String header(String name) {
+      return headers.get(name, "");
+    }
+  }
+
+  private final EventLoopGroup loops =
+      new MultiThreadIoEventLoopGroup(
+          THREADS, new DefaultThreadFactory("receiver"), NioIoHandler.newFactory());
+  private final Function<Request, FullHttpResponse> handler;
+  private final Connections<Channel> connections;
+  private final Channel listener;
+
+  HttpPort(
+      InetSocketAddress listen,
+      @Nullable SslContext tls,
+      int maxConnections,
+      Function<Request, FullHttpResponse> handler)
+      throws IOException {
+    this.handler = handler;
+    connections = new Connections<>(maxConnections);
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(loops)
+            .channel(NioServerSocketChannel.class)
+            .childHandler(
+                new ChannelInitializer<SocketChannel>() {
+                  @Override
+                  protected void initChannel(SocketChannel channel) {
+                    admit(channel, tls);
+                  }
+                })
+            .bind(listen)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      loops.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+      throw new IOException("cannot listen on " + listen + ": " + bound.cause(), bound.cause());
+    }
+    listener = bound.channel();
+  }
+
+  InetSocketAddress address() {
+    return (InetSocketAddress) listener.localAddress();
+  }
+
+  private void admit(SocketChannel channel, @Nullable SslContext tls) {
+    InetAddress from = channel.remoteAddress().getAddress();
+    Channel surplus = connections.opened(channel, from);
+    channel.closeFuture().addListener(_ -> connections.closed(channel, from));
+    if (surplus != null) {
+      surplus.close();
+    }
+    if (surplus == channel) {
+      return;
+    }
+    if (tls != null) {
+      channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+    }
+    var limits =
+        new HttpDecoderConfig().setMaxInitialLineLength(MAX_HEAD_BYTES).setMaxHeaderSize(MAX_HEAD_BYTES);
+    channel
+        .pipeline()
+        .addLast(
+            new HttpServerCodec(limits),
+            new HttpServerKeepAliveHandler(),
+            new HttpObjectAggregator(MAX_BODY_BYTES, true),
+            new Turns(() -> connections.trusted(channel, from)));
+  }
+
+  /** Answers one request at a time. */
+  private final class Turns extends SimpleChannelInboundHandler<FullHttpRequest> {
+    private final Runnable trust;
+    private final Queue<Request> unanswered = new ArrayDeque<>();
+    private @Nullable Future<?> deadline;
+
+    Turns(Runnable trust) {
+      this.trust = trust;
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+      waitAfresh(context);
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, FullHttpRequest whole) {
+      if (whole.decoderResult().isFailure() || unanswered.size() == MAX_PIPELINED) {
+        context.close();
+        return;
+      }
+      byte[] body = ByteBufUtil.getBytes(whole.content());
+      unanswered.add(new Request(whole.method().name(), whole.uri(), whole.headers(), body, trust));
+      if (unanswered.size() == 1) {
+        answerNext(context);
+      }
+    }
+
+    private void answerNext(ChannelHandlerContext context) {
+      Request request = unanswered.element();
+      Thread.startVirtualThread(
+          () -> {
+            FullHttpResponse response = handler.apply(request);
+            HttpUtil.setContentLength(response, response.content().readableBytes());
+            context.writeAndFlush(response).addListener(_ -> answered(context));
+          });
+    }
+
+    private void answered(ChannelHandlerContext context) {
+      unanswered.remove();
+      if (context.channel().isActive()) {
+        waitAfresh(context);
+        if (!unanswered.isEmpty()) {
+          answerNext(context);
+        }
+      }
+    }
+
+    private void waitAfresh(ChannelHandlerContext context) {
+      stopWaiting();
+      deadline =
+          context.executor().schedule(() -> context.close(), PATIENCE_SECONDS, TimeUnit.SECONDS);
+    }
+
+    private void stopWaiting() {
+      if (deadline != null) {
+        deadline.cancel(false);
+      }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      stopWaiting();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      context.close();
+    }
+  }
+
+  @Override
+  public void close() {
+    loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+}
