@@ -10,4 +10,4 @@
 
 **Cost.** The time already spent.
 
-**Tests.** None in the gate. It was checked on real processes, by killing the source part-way.
+**Tests.** `BackupCommandTest`. It was also checked on real processes, by killing the source part-way.

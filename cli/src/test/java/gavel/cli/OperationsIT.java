@@ -3,6 +3,9 @@ package gavel.cli;
 import static gavel.cli.Run.gavel;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import java.nio.charset.StandardCharsets;
 import gavel.cli.operator.Ledgers;
 import gavel.cli.operator.Survey;
 import java.net.URI;
@@ -97,6 +100,7 @@ class OperationsIT {
     byte[] bytes = Files.readAllBytes(backup);
     Path cut = Files.write(temp.resolve("cut"), Arrays.copyOf(bytes, bytes.length - 4));
     gavel("restore", cut, "--dir", dir).failedWithOneLine("damaged");
+    gavel("restore", altered(backup), "--dir", dir).failedWithOneLine("not what was backed up");
     long triedEpoch = epochIn(gavel("restore", backup, "--dir", dir).succeeded());
     Files.move(folder.dataDir("ledger-1"), temp.resolve("first try"));
     String restored = gavel("restore", backup, "--dir", dir).succeeded();
@@ -132,6 +136,17 @@ class OperationsIT {
     var books = new Api(cluster.accounts(), cluster.staffToken());
     Poll.Condition whole = () -> booked.equals(books.get("/v1/settlements?sale=spring").body());
     assertThat(Poll.until(PATIENCE, whole)).isTrue();
+  }
+
+  /** Packed again, with another title. */
+  private Path altered(Path backup) throws Exception {
+    Path altered = temp.resolve("altered");
+    try (var in = new GZIPInputStream(Files.newInputStream(backup));
+        var out = new GZIPOutputStream(Files.newOutputStream(altered))) {
+      String content = new String(in.readAllBytes(), StandardCharsets.ISO_8859_1);
+      out.write(content.replace("Vase", "Fake").getBytes(StandardCharsets.ISO_8859_1));
+    }
+    return altered;
   }
 
   private static long epochIn(String printed) {

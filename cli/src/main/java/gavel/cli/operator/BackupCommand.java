@@ -35,13 +35,15 @@ import picocli.CommandLine.Spec;
 
 @Command(name = "backup", description = "Copies a running cluster into one file.")
 public final class BackupCommand implements Callable<Integer> {
-  static final int FORMAT = 1;
+  static final int FORMAT = 2;
 
   @Spec CommandSpec spec;
   @Mixin Target target;
 
   @Parameters(paramLabel = "FILE", description = "The file to create, with mode 0600.")
   Path file;
+
+  private record Written(long sales, BackupPart digest) {}
 
   private final Set<String> shunned = new HashSet<>();
 
@@ -50,24 +52,27 @@ public final class BackupCommand implements Callable<Integer> {
     if (Files.exists(file)) {
       throw new Failure(file + " already exists");
     }
-    long sales;
+    Written written;
     try (var draft = new Draft(file)) {
       try (Ledgers ledgers = target.connect()) {
-        sales = write(ledgers, draft.path());
+        written = write(ledgers, draft.path());
       }
       draft.create();
     }
     spec.commandLine()
         .getOut()
-        .printf("Backed up. Sales: %d, bytes: %,d.%n", sales, Files.size(file));
+        .printf("Backed up. Sales: %d, bytes: %,d.%n%s%n", written.sales, Files.size(file), BackupDigest.describe(written.digest));
     return 0;
   }
 
   /** Two replicas' pieces do not fit together, so it begins again without a node that broke off. */
-  private long write(Ledgers ledgers, Path draft) throws IOException, InterruptedException {
+  private Written write(Ledgers ledgers, Path draft) throws IOException, InterruptedException {
     while (true) {
       try (var out = new QuickGzip(Files.newOutputStream(draft))) {
-        return write(ledgers, out);
+        var digest = new BackupDigest();
+        var written = new Written(write(ledgers, digest.watching(out)), digest.last());
+        written.digest.writeDelimitedTo(out);
+        return written;
       } catch (BrokenOff broken) {
         shunned.add(broken.source);
         spec.commandLine().getOut().println(broken.source + " broke off. Starting again.");

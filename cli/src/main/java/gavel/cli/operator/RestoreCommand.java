@@ -74,7 +74,7 @@ public final class RestoreCommand implements Callable<Integer> {
           "The epoch that the last restore or vouch printed, if that was in the last hour.")
   long afterEpoch;
 
-  private record Contents(Instant takenAt, List<Fact> facts) {}
+  private record Contents(Instant takenAt, List<Fact> facts, BackupPart digest) {}
 
   @Override
   public Integer call() throws IOException {
@@ -124,6 +124,7 @@ public final class RestoreCommand implements Callable<Integer> {
       disk.restore().booksRead(shortfall.toConfirm(books));
       note(epoch, out);
       disk.finish();
+      out.println(BackupDigest.describe(backup.digest));
       out.printf(
           "Restored the backup of %s into %s as epoch %d. Bookings reconciled: %d.%n"
               + "Start the nodes and the receiver, wait until 'gavel status' says healthy, then resume each paused sale.%n",
@@ -158,14 +159,19 @@ public final class RestoreCommand implements Callable<Integer> {
 
   private Contents load(RestoredFolder disk) throws IOException {
     List<Fact> facts = new ArrayList<>();
+    var content = new BackupDigest();
     try (InputStream raw = Files.newInputStream(file);
-        InputStream in = new BufferedInputStream(new GZIPInputStream(raw, 1 << 16))) {
+        InputStream in = content.watching(new BufferedInputStream(new GZIPInputStream(raw, 1 << 16)))) {
       BackupPart first = BackupPart.parseDelimitedFrom(in);
-      if (first == null || first.getHeader().getFormat() != BackupCommand.FORMAT) {
+      int format = first == null ? 0 : first.getHeader().getFormat();
+      if (first == null || format < 1 || format > BackupCommand.FORMAT) {
         throw new Failure(file + " is not a backup that this version can read");
       }
+      BackupPart last = content.last();
       boolean complete = false;
-      for (BackupPart part; (part = BackupPart.parseDelimitedFrom(in)) != null; ) {
+      BackupPart part;
+      while ((part = BackupPart.parseDelimitedFrom(in)) != null && !part.hasDigest()) {
+        last = content.last();
         if (part.hasPairs()) {
           Pairs pairs = part.getPairs();
           digest(() -> disk.restore().load(pairs));
@@ -174,10 +180,14 @@ public final class RestoreCommand implements Callable<Integer> {
         facts.addAll(part.getFacts().getFactsList());
         complete = part.hasFacts() && !part.getFacts().getMore();
       }
+      // Format 1 had no digest. Reading to the end has gzip check its own sum.
+      if (part == null ? format > 1 : !part.equals(last) || in.read() >= 0) {
+        throw new ZipException("its content is not what was backed up");
+      }
       if (!complete || facts.isEmpty()) {
         throw new EOFException();
       }
-      return new Contents(Instant.ofEpochMilli(first.getHeader().getTakenAt()), facts);
+      return new Contents(Instant.ofEpochMilli(first.getHeader().getTakenAt()), facts, last);
     } catch (ZipException | EOFException | InvalidProtocolBufferException e) {
       throw damaged(e);
     }

@@ -1,0 +1,49 @@
+package gavel.cli.operator;
+
+import com.google.protobuf.ByteString;
+import gavel.protocol.directory.BackupPart;
+import java.io.InputStream;
+import java.security.DigestInputStream;
+import java.io.OutputStream;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+
+/** The SHA-256 of a backup's parts, with which the file ends. Packing it again does not renew it. */
+final class BackupDigest {
+  private final MessageDigest sha256;
+
+  BackupDigest() {
+    try {
+      sha256 = MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has SHA-256", e);
+    }
+  }
+
+  /** Takes in whatever is written through it. */
+  OutputStream watching(OutputStream out) {
+    return new DigestOutputStream(out, sha256);
+  }
+
+  /** Takes in whatever is read through it. */
+  InputStream watching(InputStream in) {
+    return new DigestInputStream(in, sha256);
+  }
+
+  /** The part that ends a file after all that has passed so far. */
+  BackupPart last() {
+    try {
+      byte[] digest = ((MessageDigest) sha256.clone()).digest();
+      return BackupPart.newBuilder().setDigest(ByteString.copyFrom(digest)).build();
+    } catch (CloneNotSupportedException e) {
+      throw new IllegalStateException("the JDK's SHA-256 can be copied", e);
+    }
+  }
+
+  /** For the operator to keep apart from the file, since a forger can write a new one. */
+  static String describe(BackupPart last) {
+    return "Digest: " + HexFormat.of().formatHex(last.getDigest().toByteArray());
+  }
+}
