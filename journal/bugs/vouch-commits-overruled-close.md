@@ -24,10 +24,13 @@ A pass and a withdrawal both have no buyer and zeros, so the old comparison took
 The same rule gives a conflict a way out, on a running cluster: `gavel vouch --bookings`. Making the receiver take the second body was the other choice.
 No receiver written to the guide can, and an adjustment does that job afterwards.
 
-**What is left.** Between the vouch and the reading of the books, seconds later, a screen can show the overruled close. Bids that only the tail holds stay in the history.
+At first the close was still shown until the books were read, so Ann's screen would say that she had won. Showing the lot as open instead would be wrong for a close that
+stands. So a held shard with anything undelivered refuses reads of lots, and watches.
+
+**What is left.** Bids that only the tail holds stay in the history.
 A retry of the overruled command's key gets the tail's answer.
 
-**Cost.** None outside a recovery.
+**Cost.** Such a shard's screens are stale until the recovery is finished.
 
 **Tests.** `OverruledTailTest` crosses seven histories of one lot with each other. It replaced half of `aBookingThatDoesNotFitIsRefused`, which now has the close delivered
 first: only then is a differing booking refused.

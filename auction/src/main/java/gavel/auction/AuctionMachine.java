@@ -221,7 +221,9 @@ public final class AuctionMachine implements StateMachine {
   public ByteString query(ByteString query) {
     Result result;
     try {
-      result = queries.answer(Query.parseFrom(query));
+      Query asked = Query.parseFrom(query);
+      boolean withheld = hasDoubtfulCloses() && asked.getKind() != Query.Kind.SALE;
+      result = withheld ? Reconciliation.AWAITING_BOOKS : queries.answer(asked);
     } catch (InvalidProtocolBufferException _) {
       result = Code.INVALID.result("the query cannot be decoded");
     }
@@ -311,6 +313,11 @@ public final class AuctionMachine implements StateMachine {
   /** Whether staff's commands are refused until {@link #booksRead}. */
   public boolean awaitsBooks() {
     return shard.state.getAwaitsBooks();
+  }
+
+  /** Whether the books may yet overrule a close, so that nobody may be shown any lot. */
+  public boolean hasDoubtfulCloses() {
+    return awaitsBooks() && unsettledLots() > 0;
   }
 
   /** The books that the receiver has yet to confirm, if any. */

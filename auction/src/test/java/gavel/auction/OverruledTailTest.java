@@ -84,6 +84,7 @@ class OverruledTailTest {
     for (int round = 0; round < 2; round++) {
       books.forEach(booking -> accepted(book(booking)));
     }
+    survivor.entry(AuctionMachine.booksRead(EPOCH));
 
     assertThat(survivor.view("1").getStatus()).isEqualTo(real.view("1").getStatus());
     assertThat(lines(survivor)).isEqualTo(lines(real));
@@ -109,9 +110,22 @@ class OverruledTailTest {
 
     vouch();
     settle(real).forEach(this::book);
+    survivor.entry(AuctionMachine.booksRead(EPOCH));
 
     assertThat(survivor.view("1-R").getStatus()).isEqualTo(LotStatus.WITHDRAWN);
     assertThat(lines(survivor)).isEqualTo(lines(real));
+  }
+
+  @Test
+  void nobodyIsShownACloseThatTheBooksMayOverrule() {
+    Branch.TO_ANN.play.accept(survivor);
+
+    vouch();
+
+    var read = query(Query.Kind.LOT).setLot("1");
+    assertThat(Saleroom.code(survivor.ask(read))).isEqualTo("recovering");
+    survivor.entry(AuctionMachine.booksRead(EPOCH));
+    assertThat(survivor.ask(read).getLot().getView().getStatus()).isEqualTo(LotStatus.SOLD);
   }
 
   @Test

@@ -82,6 +82,8 @@ final class GatewayRequests {
         (status, view) -> {
           if (status != Status.OK) {
             answer.fail(status);
+          } else if (watches.areWithheld()) {
+            answer.fail(Status.OVERLOADED);
           } else if (watches.add(topic, gateway, isMissing(topic, view))
               || isMissing(topic, view)) {
             answer.give(status, view);

@@ -141,6 +141,11 @@ final class Watches implements AuctionMachine.Listener {
     }
   }
 
+  /** Whether no watch may begin. That can be so only from the start of an owner's term. */
+  boolean areWithheld() {
+    return auction != null && auction.hasDoubtfulCloses();
+  }
+
   /** A topic's LotView, or no bytes if there is no such lot. */
   ByteString view(Topic topic) {
     ByteString view = auction == null ? null : auction.view(topic.getSale(), topic.getLot());
