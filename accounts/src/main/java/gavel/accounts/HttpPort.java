@@ -99,7 +99,7 @@ final class HttpPort implements AutoCloseable {
     if (surplus != null) {
       surplus.close();
     }
-    if (surplus == channel) {
+    if (channel.equals(surplus)) {
       return;
     }
     if (tls != null) {

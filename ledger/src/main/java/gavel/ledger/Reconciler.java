@@ -71,7 +71,7 @@ final class Reconciler {
         .filter(Result::hasSettlement)
         .map(
             it ->
-                "Overruled by the books: %s (it had been shown as %s)"
+                "Overruled by the books: %s (the ledgers had it as %s)"
                     .formatted(lot, describe(it.getSettlement())));
   }
 
