@@ -315,9 +315,9 @@ public final class AuctionMachine implements StateMachine {
     return shard.state.getAwaitsBooks();
   }
 
-  /** Whether the books may yet overrule a close, so that nobody may be shown any lot. */
+  /** Whether the books may yet overrule an uncommitted close, so that no lot may be shown. */
   public boolean hasDoubtfulCloses() {
-    return awaitsBooks() && unsettledLots() > 0;
+    return shard.isHeldByAVouch() && unsettledLots() > 0;
   }
 
   /** The books that the receiver has yet to confirm, if any. */

@@ -326,8 +326,7 @@ final class Reconciliation {
   }
 
   private Event.Builder event() {
-    boolean vouch = shard.state.getAwaitsBooks() && !shard.state.getBooksGiven().getRestored();
-    String after = vouch ? "a vouch" : "a restore";
+    String after = shard.isHeldByAVouch() ? "a vouch" : "a restore";
     return Event.newBuilder().setReason("recovered from the accounts system after " + after);
   }
 

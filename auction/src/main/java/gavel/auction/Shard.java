@@ -213,13 +213,18 @@ final class Shard {
 
   /** Holds the sales until the receiver has confirmed these books. A late copy changes nothing. */
   void booksGiven(BooksGiven given) {
-    if (given.getEpoch() >= state.getRecovered()
-        && (state.getAwaitsBooks() || given.getRestored())) {
+    boolean ofThisRestore =
+        given.getRestored() && given.getEpoch() != 0 && given.getEpoch() == state.getRecovered();
+    if (ofThisRestore || (state.getAwaitsBooks() && given.getEpoch() >= state.getRecovered())) {
       boolean restored = given.getRestored() || state.getBooksGiven().getRestored();
       state
           .setAwaitsBooks(true)
           .setBooksGiven(given.toBuilder().setEpoch(state.getRecovered()).setRestored(restored));
     }
+  }
+
+  boolean isHeldByAVouch() {
+    return state.getAwaitsBooks() && !state.getBooksGiven().getRestored();
   }
 
   /** When the last restore or vouch paused the sales. */
