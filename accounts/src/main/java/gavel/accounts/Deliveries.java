@@ -2,9 +2,9 @@ package gavel.accounts;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import gavel.accounts.HttpPort.Request;
 import gavel.accounts.Books.Delivery;
 import gavel.accounts.Books.Verdict;
+import gavel.accounts.HttpPort.Request;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;

@@ -1,7 +1,5 @@
 package gavel.accounts;
 
-import java.util.Queue;
-import java.util.ArrayDeque;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
@@ -28,11 +26,15 @@ import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The receiver's HTTP server. It answers each connection's requests in turn, on virtual threads. */
+/**
+ * The receiver's HTTP server. It answers each connection's requests in turn, on virtual threads.
+ */
 final class HttpPort implements AutoCloseable {
   private static final int MAX_HEAD_BYTES = 16 << 10;
   private static final int MAX_BODY_BYTES = 16 << 10;
@@ -106,7 +108,9 @@ final class HttpPort implements AutoCloseable {
       channel.pipeline().addLast(tls.newHandler(channel.alloc()));
     }
     var limits =
-        new HttpDecoderConfig().setMaxInitialLineLength(MAX_HEAD_BYTES).setMaxHeaderSize(MAX_HEAD_BYTES);
+        new HttpDecoderConfig()
+            .setMaxInitialLineLength(MAX_HEAD_BYTES)
+            .setMaxHeaderSize(MAX_HEAD_BYTES);
     channel
         .pipeline()
         .addLast(

@@ -12,19 +12,19 @@ import static gavel.ports.SettlementSink.Outcome.FAILED;
 import static gavel.ports.SettlementSink.Outcome.FENCED;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.net.Socket;
-import java.net.InetAddress;
-import java.nio.charset.StandardCharsets;
 import gavel.ports.SettlementSink.Outcome;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.Settlement;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -187,20 +187,26 @@ class ReceiverTest {
   void strangersAtTheLimitOfConnectionsGiveWayToALedger() throws Exception {
     int limit = 8;
     receiver.close();
-    receiver = new Receiver(ANY_PORT, null, data, new Signatures(List.of(SECRET)), (token, _) -> token, limit);
+    receiver =
+        new Receiver(
+            ANY_PORT, null, data, new Signatures(List.of(SECRET)), (token, _) -> token, limit);
     List<Socket> strangers = new ArrayList<>();
     try (var ledger = patientSink(url("/v1/settlements"), SECRET)) {
       for (int i = 0; i < 3 * limit; i++) {
         var stranger = new Socket(InetAddress.getLoopbackAddress(), receiver.address().getPort());
         strangers.add(stranger);
-        stranger.getOutputStream().write("GET /healthz HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
+        stranger
+            .getOutputStream()
+            .write("GET /healthz HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
         assertThat(stranger.getInputStream().read()).isEqualTo('H');
       }
 
       assertThat(deliver(ledger, 1, 1, sold(1)).get()).isEqualTo(BOOKED);
 
       for (Socket stranger : strangers.subList(0, 2 * limit + 1)) {
-        assertThat(stranger.getInputStream().readAllBytes()).asString().endsWith("{\"status\":\"ok\"}");
+        assertThat(stranger.getInputStream().readAllBytes())
+            .asString()
+            .endsWith("{\"status\":\"ok\"}");
       }
     } finally {
       for (Socket stranger : strangers) {

@@ -183,7 +183,7 @@ final class Commands {
     return switch (command.getBodyCase()) {
       case REGISTER ->
           registry.register(sale, command.getActor().getSubject(), command.getRegister());
-      case USE_LINK -> useLink(command);
+      case USE_LINK -> useLink(sale, command);
       case MAKE_LINK -> Result.newBuilder().setLink(command.getMakeLink()).build();
       case PUT_SALE -> sales.update(sale, command);
       case PAUSE -> sales.pause(sale, command);
@@ -221,8 +221,9 @@ final class Commands {
   }
 
   /** The record that a link was used may have been lost, so none outlasts a recovery unused. */
-  private Result useLink(Command command) {
-    return command.getLinkEpoch() < books.shard.state.getRecovered()
+  private Result useLink(Sale sale, Command command) {
+    long since = Math.max(books.shard.state.getRecovered(), sale.record().getCreatedEpoch());
+    return command.getLinkEpoch() < since
         ? Code.LINK_USED.result("this sign-in link may have been used; ask for a new one")
         : Result.getDefaultInstance();
   }

@@ -210,6 +210,17 @@ class LostHistoryTest {
   }
 
   @Test
+  void aLinkOfALostSaleIsRefusedInAShardThatNeededNoVouch() {
+    var room = new Saleroom();
+    room.machine.apply(EPOCH << 32, room.now, List.of());
+    room.open(terms(), lot("1"));
+
+    var link = room.bidder("ann").setKey("link 1").setUseLink("laptop");
+    assertThat(code(room.send(link))).isEqualTo("link_used");
+    accepted(room.send(link.setKey("link 2").setLinkEpoch(EPOCH)));
+  }
+
+  @Test
   void whatWasSettledCanBeSentAgainAsItWas() {
     restore(copy);
     accepted(adjust(Adjust.newBuilder().setBidder("ann")));

@@ -1,6 +1,5 @@
 package gavel.cli;
 
-import io.netty.handler.ssl.SslContextBuilder;
 import gavel.accounts.Receiver;
 import gavel.accounts.Refused;
 import gavel.gateway.auth.Caller;
@@ -8,6 +7,7 @@ import gavel.gateway.auth.IdentityProvider;
 import gavel.gateway.auth.Role;
 import gavel.gateway.auth.Tokens;
 import gavel.gateway.json.Problem;
+import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;

@@ -61,7 +61,9 @@ public final class BackupCommand implements Callable<Integer> {
     }
     spec.commandLine()
         .getOut()
-        .printf("Backed up. Sales: %d, bytes: %,d.%n%s%n", written.sales, Files.size(file), BackupDigest.describe(written.digest));
+        .printf(
+            "Backed up. Sales: %d, bytes: %,d.%n%s%n",
+            written.sales, Files.size(file), BackupDigest.describe(written.digest));
     return 0;
   }
 

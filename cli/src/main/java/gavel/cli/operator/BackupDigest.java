@@ -3,14 +3,16 @@ package gavel.cli.operator;
 import com.google.protobuf.ByteString;
 import gavel.protocol.directory.BackupPart;
 import java.io.InputStream;
-import java.security.DigestInputStream;
 import java.io.OutputStream;
+import java.security.DigestInputStream;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 
-/** The SHA-256 of a backup's parts, with which the file ends. Packing it again does not renew it. */
+/**
+ * The SHA-256 of a backup's parts, with which the file ends. Packing it again does not renew it.
+ */
 final class BackupDigest {
   private final MessageDigest sha256;
 

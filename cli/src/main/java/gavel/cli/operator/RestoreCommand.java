@@ -161,7 +161,8 @@ public final class RestoreCommand implements Callable<Integer> {
     List<Fact> facts = new ArrayList<>();
     var content = new BackupDigest();
     try (InputStream raw = Files.newInputStream(file);
-        InputStream in = content.watching(new BufferedInputStream(new GZIPInputStream(raw, 1 << 16)))) {
+        InputStream in =
+            content.watching(new BufferedInputStream(new GZIPInputStream(raw, 1 << 16)))) {
       BackupPart first = BackupPart.parseDelimitedFrom(in);
       int format = first == null ? 0 : first.getHeader().getFormat();
       if (first == null || format < 1 || format > BackupCommand.FORMAT) {

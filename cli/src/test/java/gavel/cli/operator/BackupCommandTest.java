@@ -39,7 +39,9 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 
-/** The command against two scripted ledgers. Each gives a shard in two pieces that bear its name. */
+/**
+ * The command against two scripted ledgers. Each gives a shard in two pieces that bear its name.
+ */
 @Timeout(120)
 class BackupCommandTest {
   private static final String SECRET = "secret".repeat(8);
@@ -92,7 +94,9 @@ class BackupCommandTest {
       this.name = name;
       var self = new Identity(name, Link.Role.LEDGER, "", List.of(SECRET));
       var any = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-      address = "127.0.0.1:" + new NettyNetwork(new NettyLoop(loops.next()), self).listen(any, this).getPort();
+      address =
+          "127.0.0.1:"
+              + new NettyNetwork(new NettyLoop(loops.next()), self).listen(any, this).getPort();
     }
 
     @Override
@@ -124,7 +128,10 @@ class BackupCommandTest {
       var inspection = Answer.Inspection.newBuilder();
       for (int shard : List.of(Shards.DIRECTORY, 1)) {
         inspection.addShards(
-            ShardRecord.newBuilder().setShard(shard).setState(ShardRecord.State.FORMED).addAllVoters(NODES));
+            ShardRecord.newBuilder()
+                .setShard(shard)
+                .setState(ShardRecord.State.FORMED)
+                .addAllVoters(NODES));
         status.addReplicas(
             ReplicaStatus.newBuilder()
                 .setShard(shard)
@@ -133,7 +140,11 @@ class BackupCommandTest {
                 .setToken(1)
                 .setProven(true)
                 .addAllVoters(NODES)
-                .addPeers(ReplicaStatus.Peer.newBuilder().setName("follower").setProven(true).setActive(true)));
+                .addPeers(
+                    ReplicaStatus.Peer.newBuilder()
+                        .setName("follower")
+                        .setProven(true)
+                        .setActive(true)));
       }
       return inspection.setStatus(status);
     }
