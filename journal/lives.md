@@ -21,5 +21,7 @@ those nodes for any quorum, so it is enough that they know.
 2. A node that learns of a life pulses its fellows at once, so a follower that cannot reach that node learns before it gets the `Readmit`.
 3. A life is logged in order with entries, so it is synced before any later entry is acknowledged. A survey is not answered until it is.
 
+A life is logged when it first sends a replica a message, and [not at its first pulse](bugs/twin-left-a-later-life.md).
+
 **What it does not cover.** The second step rests on a link's order. With two links to one peer, a pulse can be lost with the link that closes while
 the entry takes the other; the next pulse repairs that within 100 ms. Nodes before 0.4.0 keep no lives. A sole voter asks nobody.

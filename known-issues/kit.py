@@ -20,7 +20,7 @@ from typing import Any, NamedTuple, NoReturn
 
 GAVEL = Path(__file__).resolve().parent.parent / "cli/target/dist/gavel"
 SHOWN = "BUG: "
-PORTS = 10
+PORTS = 20
 
 
 class CannotJudge(Exception):
@@ -77,6 +77,14 @@ class Site:
         self.admin = self.run("token", *staff, "--secrets", self.secrets).stdout.strip()
         self.wait_healthy()
 
+    def join(self, *names: str) -> None:
+        """Adds up to three ledgers. They are nobody's seeds."""
+        for n, name in enumerate(names, 9):
+            self.ports[name] = self.ports["books"] + n
+            self.start(name)
+        self.ledgers = [*self.ledgers, *names]
+        self.wait_healthy()
+
     def address(self, name: str) -> str:
         return f"127.0.0.1:{self.ports[name]}"
 
@@ -102,7 +110,7 @@ class Site:
             else:
                 words = ["ledger", "--name", name, "--data", data, "--witness", f"{data}.witness"]
                 words += ["--seed", self.seeds, "--monitor", f"127.0.0.1:{self.ports[name] + 3}"]
-                words += ["--advertise", self.advertised[name]]
+                words += ["--advertise", self.advertised.get(name, self.address(name))]
                 words += ["--accounts", f"http://{self.address('books')}/v1/settlements"]
             words += ["--listen", self.address(name), "--secrets", str(self.secrets), *more]
             with open(f"{data}.log", "ab") as log:

@@ -9,7 +9,7 @@
 **Fix.** `SlowNews` has a short gap logged when a bid is accepted in a lot's last 2 s and took 0.5 s to commit, or 1.5 s from
 its reading. Only accepted bids count, so slow disks alone hold nothing open.
 
-**Cost.** While all disks are slow, a hard close acts like a soft one of 2 s, and a leader can prolong it by raising their
-maximum. A watcher who is slow for another reason is not waited for: nothing tells them from one who has gone.
+**Cost.** While all disks are slow, a hard close acts like a soft one of 2 s.
+A watcher who is slow for another reason is not waited for: nothing tells them from one who has gone.
 
 **Test.** `FinalEndTest.aRivalCanAnswerABidThatWasSlowToCommit`.

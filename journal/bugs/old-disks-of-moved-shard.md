@@ -10,10 +10,19 @@ beside the real ones, and gave receipts far below the price.
 **Fix.** Before it is proven without a leader, a node asks its seeds and takes the newest copy of the directory. If that lists members from
 later in the log than any answer reaches, they must answer too, and they answer with a removal.
 
-**Cost.** After a power cut, a seed that stays silent delays a node's recovery by 2 s.
+The first fix gave the seeds 2 s and then went on, so the second group still formed while today's nodes were down. Now the nodes in the copy are asked
+too, and time alone ends the wait only where silence can hide nothing. A quorum of today's members have whole disks, and any one that answers brings the
+newer copy. So if they are known at all, a quorum of known nodes is silent, and the node waits for that. It also waits for a seed that the copy has never
+heard of, since that says that the options are newer than the disk. A word from the directory's owner, or a vouch, ends either wait.
+
+**Cost.** After a power cut, a silent node delays recovery by 2 s. With two of them that hold replicas, every shard waits for the vouch that theirs need
+anyway. A retired seed holds up recovery if it is spelt otherwise than it advertised itself, until it is taken out of `--seed`.
+
+**Wrong turns.** Waiting for every seed would let one retired node stop every recovery. Asking all nodes at once, from every new replica, would have each
+node of a growing cluster dial every other, so only the directory's replicas do that, and the others after 2 s without its word.
 
 **Tests.** `RecoveryTest` and `SecondHistoryTest`.
 
-**What remains.** If a whole former group returns, most of it on old disks, and none of its seeds leads to today's nodes within those 2 s, it
-cannot tell that from a power cut. Waiting for every seed without limit would not close that, since seeds may be as old as the disks, and one
-retired seed would then make every power cut need a vouch.
+**What remains, and why no fix exists.** Take two runs. In one, three nodes lose power and return. In the other they return on copies from before
+three others joined and took everything, with their first options, and nobody calls them. They hold the same bytes and hear the same things, so they act
+alike, and the first must recover. The same holds with one silent known node in both. `known-issues/old_disks_form_a_second_group.py` shows it.

@@ -14,3 +14,8 @@ stamp, and starts from the lowest that is not.
 late, never early, until the third returns, and its bidders count down by that same time.
 
 **Test.** `ShardClockTest.aClockThatIsBehindTheLogDoesNotSetTheTimeWhileOneReplicaIsDown` and `aFastClockDoesNotSetItEither`.
+
+**Why the rest stays.** Two clocks read T and T plus an hour, and the log is older than both. That is one slow clock at the later time, or one fast clock
+at the earlier, and the two replicas see the same. Choosing the later would close lots early, which cannot be undone. Waiting for the third would let one
+dead node stop the shard. A gateway's clock could break the tie, but often shares a machine with one of the two, and is not built.
+`aSlowClockStillSetsTheTimeAfterALongerIdleWithOneReplicaDown` is expected to fail.

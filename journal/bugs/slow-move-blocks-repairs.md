@@ -14,4 +14,4 @@ after. Meanwhile a lost node's replicas were not rebuilt.
 **Test.** `PlacementTest.aMoveThatDoesNotEndHoldsUpNoRepair`.
 
 **What remains.** A repair still waits if its best target is the node that is not catching up, or if its own shard is the one moving, until that move is judged to have stalled. A voter
-that reports but never catches up is not replaced until an operator drains it.
+that reports but never catches up is [now replaced](voter-never-caught-up.md).

@@ -19,3 +19,8 @@ serves an empty cluster: nothing within its reach says otherwise. Gateways that 
 
 **Options.** An id in the handshake would need a place on disk before the directory exists, and a rule for clusters that have none. The
 policy is already copied to every node and kept in backups, and its missing field reads as the oldest cluster there can be.
+
+**Why the rest has no fix.** A sole founder with no other seed, on an empty machine, has exactly the inputs of its first start, which had to found a
+cluster and serve. Only something outside the command line could differ. A mark beside the secrets is lost with the machine. Serving nothing until three
+nodes have joined would end clusters of one, and founding by a separate command would break every documented first start.
+`known-issues/wiped_founder_serves_nothing.py` shows it.

@@ -1,6 +1,7 @@
 package gavel.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
@@ -58,6 +59,15 @@ class ShardClockTest {
     run(100, RIGHT, RIGHT + HOUR);
     clock.continueFrom(RIGHT + 600);
     assertThat(clock.now()).isEqualTo(RIGHT + 600);
+  }
+
+  /** Expected to fail: two clocks and an older log do not show which clock is right. */
+  @Test
+  void aSlowClockStillSetsTheTimeAfterALongerIdleWithOneReplicaDown() {
+    run(100, RIGHT - HOUR, RIGHT);
+    clock.continueFrom(RIGHT - 2 * HOUR);
+    assertThatThrownBy(() -> assertThat(clock.now()).isEqualTo(RIGHT + 100))
+        .isInstanceOf(AssertionError.class);
   }
 
   private void run(long millis, long... offsets) {

@@ -1,0 +1,36 @@
+"""A node that returns on an old disk should not vote, though its memory went back with it.
+
+Putting the witness back with the data folder stands for restoring a virtual machine's snapshot.
+"""
+
+import shutil
+import time
+
+from kit import Site, main, rfc3339, within
+
+KEPT = ["l1", "l1.witness"]
+
+
+def check(site: Site) -> str | None:
+    site.sale()
+    site.lot(1, ends_at=rfc3339(time.time() + 3600))
+    token = site.token("bob")
+    site.kill("l1")
+    for folder in KEPT:
+        shutil.copytree(site.dir / folder, site.dir / f"{folder}.copy")
+    site.start("l1")
+    site.wait_healthy()
+    site.kill("l3")
+    site.bid(1, "ann", 1000)
+    site.kill("l2", "g1")
+    site.lose("l1")
+    for folder in KEPT:
+        (site.dir / f"{folder}.copy").rename(site.dir / folder)
+    site.start("l1", "l3", "g1")
+    bid = ("POST", "/v1/sales/s/lots/1/bids", {"amount": 20, "kind": "exact"}, token, "low")
+    if within(25, lambda: site.call(*bid).status == 201):
+        return "a bid of 20 got a receipt on a lot that stood at 1000"
+    return None
+
+
+main(check)
