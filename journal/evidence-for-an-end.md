@@ -28,6 +28,7 @@ the bid counts and its rivals can answer.
 
 - **A gateway that reaches no ledger node.** The owner sees exactly what it would see of a dead one, and a rule that waits
   for the dead never closes a lot. Its bidders get one gap in which to move.
+- **A gateway on the minority side of a split,** [for the same reason](bugs/minority-side-gateway.md).
 - **Time before the socket.** A bid that the bidder's network delayed and one that was sent late are the same bytes at the same time.
 - **A token that cannot be checked.** Time given back for it would be given to any forger.
 - **Most of a shard's clocks wrong the same way.** The shard has no other source of time.

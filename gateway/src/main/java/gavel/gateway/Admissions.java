@@ -1,5 +1,6 @@
 package gavel.gateway;
 
+import gavel.ports.Loop;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
@@ -11,6 +12,9 @@ import java.util.function.LongSupplier;
  * bid on a new connection would wait for seconds before any deadline began.
  */
 final class Admissions extends ChannelInboundHandlerAdapter {
+  /** The most connections that can wait to be accepted. */
+  static final int BACKLOG = 16_384;
+
   private static final int FEWEST = 8;
 
   /** A longer interval is more likely to be a lull than a turn. */
@@ -24,6 +28,7 @@ final class Admissions extends ChannelInboundHandlerAdapter {
   private final long nanosEach;
   private final LongSupplier nanos;
   private long acceptedAt;
+  private long accepted;
 
   Admissions(boolean tls, LongSupplier nanos) {
     this.nanos = nanos;
@@ -36,6 +41,34 @@ final class Admissions extends ChannelInboundHandlerAdapter {
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
     context.channel().config().setRecvByteBufAllocator(batch);
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object connection) {
+    accepted++;
+    context.fireChannelRead(connection);
+  }
+
+  /**
+   * Runs a task once all who are now waiting have been accepted. Newcomers cannot put that off for
+   * ever, since they queue behind. Call on the listener's loop.
+   */
+  void whenAccepted(Loop loop, Runnable task) {
+    // The first task may run in this very turn, before the listener has been looked at again.
+    loop.schedule(0, () -> awaitShortBatch(loop, accepted + BACKLOG, task));
+  }
+
+  private void awaitShortBatch(Loop loop, long last, Runnable task) {
+    long before = accepted;
+    loop.schedule(
+        0,
+        () -> {
+          if (accepted - before < FEWEST || accepted >= last) {
+            task.run();
+          } else {
+            awaitShortBatch(loop, last, task);
+          }
+        });
   }
 
   @Override

@@ -51,7 +51,6 @@ public final class Gateway implements AutoCloseable {
   private static final int TURNS_A_ROUND = 4;
   private static final long KEY_REVIEW_MILLIS = 10_000;
   private static final long IDS_PATIENCE_MILLIS = 5_000;
-  private static final int BACKLOG = 16_384;
   private static final Duration LONGEST_LINKING = Duration.ofSeconds(3);
   private static final Duration SHED_GAP = Duration.ofMillis(5);
   private static final Duration LONGEST_SHED = Duration.ofSeconds(15);
@@ -89,6 +88,7 @@ public final class Gateway implements AutoCloseable {
               () -> {
                 Loop requests = timing.forRequests(loop);
                 var router = new Router(requests, new NettyNetwork(loop, self), config.ledgers());
+                router.starting();
                 var streams =
                     new Streams(
                         timing.forStreams(loop),
@@ -108,7 +108,8 @@ public final class Gateway implements AutoCloseable {
     }
     awaitLinks();
     watchProviders(config.providers(), tokens);
-    ChannelFuture bound = bootstrap().bind(config.listen()).awaitUninterruptibly();
+    var admissions = new Admissions(tls != null, System::nanoTime);
+    ChannelFuture bound = bootstrap(admissions).bind(config.listen()).awaitUninterruptibly();
     if (!bound.isSuccess()) {
       release();
       throw new IOException(
@@ -116,6 +117,23 @@ public final class Gateway implements AutoCloseable {
     }
     listener = bound.channel();
     address = (InetSocketAddress) listener.localAddress();
+    lanes.forEach(
+        (executor, lane) ->
+            executor.submit(() -> open(lane.api(), admissions)).awaitUninterruptibly());
+  }
+
+  private void open(Api.Lane lane, Admissions admissions) {
+    lane.router().listening();
+    // With TLS, nobody can send a bid before they have been accepted.
+    if (tls == null) {
+      Loop door = new NettyLoop(listener.eventLoop());
+      lane.router()
+          .intake()
+          .acceptsWith(
+              task ->
+                  door.execute(
+                      () -> admissions.whenAccepted(door, () -> lane.loop().execute(task))));
+    }
   }
 
   /** A gateway starts even if no ledger answers. It then takes providers' tokens once one has. */
@@ -213,13 +231,13 @@ public final class Gateway implements AutoCloseable {
     api.close();
   }
 
-  private ServerBootstrap bootstrap() {
+  private ServerBootstrap bootstrap(Admissions admissions) {
     return new ServerBootstrap()
         .group(loops)
         .channelFactory(Sockets.servers(loops))
         .option(ChannelOption.SO_REUSEADDR, true)
-        .option(ChannelOption.SO_BACKLOG, BACKLOG)
-        .handler(new Admissions(tls != null, System::nanoTime))
+        .option(ChannelOption.SO_BACKLOG, Admissions.BACKLOG)
+        .handler(admissions)
         .childOption(ChannelOption.TCP_NODELAY, true)
         .childOption(
             ChannelOption.RECVBUF_ALLOCATOR,

@@ -49,10 +49,21 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** Netty reads even a paused socket to its end once the client has half closed it. */
   static final int MAX_EARLY_PARTS = 1_024;
 
+  /** A request that takes this long has met a fault, and is answered by the second of these. */
+  private static final long SLOW_MILLIS = 250;
+
+  private static final long SLOWEST_MILLIS = 3_000;
+
   private static final Set<String> CHECKS = Set.of("/healthz", "/readyz", "/metrics");
 
   /** A part that waits its turn. The last part of a bid keeps the bid's date. */
   private record Early(HttpObject part, Intake.@Nullable Hold bid) {
+    void review() {
+      if (bid != null) {
+        bid.review();
+      }
+    }
+
     void drop() {
       ReferenceCountUtil.release(part);
       if (bid != null) {
@@ -79,7 +90,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private @Nullable Semaphore heldIn;
   private int heldBytes;
   private boolean answering;
-  private boolean earlyBid;
+  private @Nullable HttpRequest earlyBid;
+  private long handledAt;
   private boolean closing;
   private boolean lastRequest;
   private long usedAt;
@@ -115,10 +127,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       ReferenceCountUtil.release(message);
     } else if (answering) {
       if (part instanceof HttpRequest request) {
-        earlyBid = lane.api().isBiddersBid(request);
+        earlyBid = lane.api().isBiddersBid(request) ? request : null;
       }
-      boolean endsBid = earlyBid && part instanceof LastHttpContent;
-      early.add(new Early(part, endsBid ? lane.api().router().intake().hold() : null));
+      HttpRequest bid = part instanceof LastHttpContent ? earlyBid : null;
+      early.add(new Early(part, bid == null ? null : keepDate(bid)));
       channel.config().setAutoRead(false);
       if (early.size() > MAX_EARLY_PARTS) {
         closing = true;
@@ -127,6 +139,21 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     } else {
       take(part);
     }
+  }
+
+  private Intake.Hold keepDate(HttpRequest bid) {
+    boolean known = lane.api().hasGoodToken(bid);
+    return lane.api().router().intake().hold(() -> known && isHeldUpByAFault());
+  }
+
+  /** Waits that a client can bring about are not faults: for its socket, or for a token's key. */
+  private boolean isHeldUpByAFault() {
+    long taken = lane.api().loop().millis() - handledAt;
+    return answering
+        && current != null
+        && taken >= SLOW_MILLIS
+        && taken < SLOWEST_MILLIS
+        && (!Api.isBid(current) || lane.api().hasGoodToken(current));
   }
 
   @Override
@@ -227,6 +254,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     head = null;
     body = Unpooled.EMPTY_BUFFER;
     answering = true;
+    handledAt = lane.api().loop().millis();
     cancelDeadline();
     boolean keepAlive =
         request.protocolVersion().isKeepAliveDefault() && HttpUtil.isKeepAlive(request);
@@ -278,6 +306,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void respond(FullHttpResponse response, boolean keepAlive) {
+    if (!early.isEmpty() && isHeldUpByAFault()) {
+      early.forEach(Early::review);
+    }
     giveBack();
     // A command has been carried out by now, so its answer is sent whatever the room.
     boolean isRead = current != null && current.method().equals(HttpMethod.GET);

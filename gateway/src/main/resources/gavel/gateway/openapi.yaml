@@ -759,7 +759,7 @@ paths:
     get:
       operationId: getReadiness
       tags: [Cluster]
-      summary: Whether this gateway hears from a ledger node
+      summary: Whether this gateway hears from an owner, or from most of the ledger nodes
       security: []
       responses:
         "200":

@@ -2,6 +2,7 @@ package gavel.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.transport.NettyLoop;
 import gavel.transport.Sockets;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -9,12 +10,15 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.handler.logging.LogLevel;
+import io.netty.handler.logging.LoggingHandler;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -36,10 +40,51 @@ class AdmissionsTest {
     assertThat(batches(true, 100)).containsExactly(8, 25, 25, 25, 17);
   }
 
+  @Test
+  void aTaskWaitsForAllWhoWereWaiting() throws Exception {
+    var admissions = new Admissions(false, () -> 0);
+    BlockingQueue<Integer> turns = new LinkedBlockingQueue<>();
+    var acceptedByThen = new CompletableFuture<Integer>();
+    withACrowd(
+        admissions,
+        turns,
+        listener -> {
+          listener
+              .eventLoop()
+              .execute(
+                  () -> {
+                    listener.config().setAutoRead(true);
+                    admissions.whenAccepted(
+                        new NettyLoop(listener.eventLoop()),
+                        () -> acceptedByThen.complete(turns.stream().mapToInt(n -> n).sum()));
+                  });
+          assertThat(acceptedByThen.get()).isEqualTo(WAITING);
+        });
+  }
+
   /** How many waiting connections each turn accepts, if turns are this long. */
   private static List<Integer> batches(boolean tls, long turnMillis) throws Exception {
     AtomicLong clock = new AtomicLong();
     BlockingQueue<Integer> turns = new LinkedBlockingQueue<>();
+    List<Integer> batches = new ArrayList<>();
+    withACrowd(
+        new Admissions(tls, () -> clock.getAndAdd(turnMillis * 1_000_000)),
+        turns,
+        listener -> {
+          listener.config().setAutoRead(true);
+          for (int accepted = 0; accepted < WAITING; accepted += batches.getLast()) {
+            batches.add(turns.take());
+          }
+        });
+    return batches;
+  }
+
+  private interface Trial {
+    void run(Channel listener) throws Exception;
+  }
+
+  private static void withACrowd(Admissions admissions, BlockingQueue<Integer> turns, Trial trial)
+      throws Exception {
     List<Socket> clients = new ArrayList<>();
     EventLoopGroup loops = Sockets.loops("test", 1);
     try {
@@ -48,8 +93,8 @@ class AdmissionsTest {
               .group(loops)
               .channelFactory(Sockets.servers(loops))
               .option(ChannelOption.AUTO_READ, false)
-              .handler(new Admissions(tls, () -> clock.getAndAdd(turnMillis * 1_000_000)))
-              .childHandler(new ChannelInboundHandlerAdapter())
+              .handler(admissions)
+              .childHandler(new LoggingHandler(LogLevel.TRACE))
               .bind(InetAddress.getLoopbackAddress(), 0)
               .sync()
               .channel();
@@ -58,12 +103,7 @@ class AdmissionsTest {
       while (clients.size() < WAITING) {
         clients.add(new Socket(address.getAddress(), address.getPort()));
       }
-      listener.config().setAutoRead(true);
-      List<Integer> batches = new ArrayList<>();
-      for (int accepted = 0; accepted < WAITING; accepted += batches.getLast()) {
-        batches.add(turns.take());
-      }
-      return batches;
+      trial.run(listener);
     } finally {
       for (Socket client : clients) {
         client.close();
@@ -83,7 +123,7 @@ class AdmissionsTest {
     @Override
     public void channelRead(ChannelHandlerContext context, Object connection) {
       accepted++;
-      ((Channel) connection).unsafe().closeForcibly();
+      context.fireChannelRead(connection);
     }
 
     @Override

@@ -16,7 +16,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,9 @@ final class ScriptedOwner extends StandInOwner {
   /** When each bid says that it was read. */
   final List<Long> readTimes = new CopyOnWriteArrayList<>();
 
+  /** For each watermark, whether its lane said that it takes clients. */
+  final BlockingQueue<Boolean> serving = new LinkedBlockingQueue<>();
+
   private final List<Runnable> held = new ArrayList<>();
   private @Nullable Link lastHeard;
   private boolean holding;
@@ -54,6 +59,9 @@ final class ScriptedOwner extends StandInOwner {
   public void received(Link link, Message message) {
     if (message.getWatermark().getStopping()) {
       farewells.release();
+    }
+    if (message.hasWatermark()) {
+      serving.add(!message.getWatermark().getLeaving());
     }
     if (message.getRequest().hasReadAt()) {
       readTimes.add(message.getRequest().getReadAt());
@@ -123,6 +131,15 @@ final class ScriptedOwner extends StandInOwner {
         () -> {
           stoppedClock = time;
           beatAll();
+        });
+  }
+
+  /** Answers what is held, and goes on holding. */
+  void answerHeld() {
+    run(
+        () -> {
+          held.forEach(Runnable::run);
+          held.clear();
         });
   }
 

@@ -44,12 +44,6 @@ final class Calls implements Locator.Listener {
 
   static final long MAX_BYTES = 64 << 20;
 
-  /**
-   * A lane that has heard no node for this long may have been given up, with one gap. Its bidders
-   * must be told now, to reach another gateway within that gap.
-   */
-  static final long CUT_OFF_MILLIS = 1500;
-
   /** An owner that has been silent for this long is not merely busy. */
   static final long MISSED_BEATS_MILLIS = 450;
 
@@ -187,9 +181,7 @@ final class Calls implements Locator.Listener {
 
   private long patience(Call call, long now, long turn) {
     Shard shard = call.shard;
-    if (call.isBid
-        && now - ledgers.heardAt() >= CUT_OFF_MILLIS
-        && !watermarks.intake.isCatchingUp(now)) {
+    if (call.isBid && isCutOff(shard) && !watermarks.intake.isCatchingUp(now)) {
       return OUTAGE_PATIENCE_MILLIS;
     }
     if (call.kind != Call.Kind.COMMAND || shard == null || shard.owner != null) {
@@ -198,6 +190,12 @@ final class Calls implements Locator.Listener {
     return isInOutage(shard, now)
         ? OUTAGE_PATIENCE_MILLIS
         : Math.min(FAILOVER_MILLIS, LAGGING_MILLIS - 3 * turn);
+  }
+
+  private boolean isCutOff(@Nullable Shard shard) {
+    return shard == null
+        ? ledgers.isCutOff()
+        : shard.owner == null && ledgers.isCutOffFrom(shard.replicas);
   }
 
   private static boolean isInOutage(Shard shard, long now) {

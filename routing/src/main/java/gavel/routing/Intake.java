@@ -1,8 +1,12 @@
 package gavel.routing;
 
 import gavel.ports.Loop;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,21 +17,37 @@ public final class Intake {
   /** A busy lane's turns are shorter than this. */
   private static final long STALL_MILLIS = 500;
 
-  /** After a stall, enough to accept a connection and to read its request. */
+  /** Once the connections that came during a stall are accepted, enough to read their requests. */
   private static final int CATCH_UP_TICKS = 3;
 
+  private static final class Stall {
+    final long from;
+    boolean accepted;
+    int ticks;
+
+    Stall(long from) {
+      this.from = from;
+    }
+  }
+
   /**
-   * A bid that has been read, and must wait before it can be routed. It delays closes, but for no
-   * longer than a routed bid can, and it moves no end. So its sender need not be known yet.
+   * A bid that has been read, and must wait before it can be routed. It delays closes, but unless
+   * it is excused for no longer than a routed bid can, and it moves no end. So its sender need not
+   * be known yet.
    */
   public final class Hold {
     private final Reading reading = reading();
+    private final BooleanSupplier excused;
+    private long excusedMillis;
+    private long reviewedAt = reading.at();
 
-    private Hold() {}
+    private Hold(BooleanSupplier excused) {
+      this.excused = excused;
+    }
 
     /** Runs a step, and dates any bid that it routes from when this hold began. */
     public void resume(Runnable step) {
-      resumed = isOver() ? null : reading;
+      resumed = !holds.contains(this) || isOver() ? null : reading;
       try {
         step.run();
       } finally {
@@ -40,18 +60,26 @@ public final class Intake {
       holds.remove(this);
     }
 
+    /** Brings its excused time up to date. Call just before an excuse ends. */
+    public void review() {
+      long now = loop.millis();
+      excusedMillis += excused.getAsBoolean() ? now - reviewedAt : 0;
+      reviewedAt = now;
+    }
+
     /** Whether the bid has waited too long to be waited for. */
     public boolean isOver() {
-      return loop.millis() - reading.at() >= Calls.PATIENCE_MILLIS;
+      review();
+      return loop.millis() - reading.at() - excusedMillis >= Calls.PATIENCE_MILLIS;
     }
   }
 
   private final Loop loop;
   private final SequencedSet<Hold> holds = new LinkedHashSet<>();
+  private final Deque<Stall> stalls = new ArrayDeque<>();
   private @Nullable Reading resumed;
   private long awakeAt;
-  private long stalledAt;
-  private int ticksToCatchUp;
+  private Consumer<Runnable> whenAccepted = Runnable::run;
 
   Intake(Loop loop) {
     this.loop = loop;
@@ -60,9 +88,19 @@ public final class Intake {
 
   /** Call on reading a bid that cannot be routed at once. */
   public Hold hold() {
-    Hold hold = new Hold();
+    return hold(() -> false);
+  }
+
+  /** A hold whose time does not run while {@code excused} says that a fault keeps it waiting. */
+  public Hold hold(BooleanSupplier excused) {
+    Hold hold = new Hold(excused);
     holds.add(hold);
     return hold;
+  }
+
+  /** Sets what runs a task, on this loop, once the connections now waiting have been accepted. */
+  public void acceptsWith(Consumer<Runnable> whenAccepted) {
+    this.whenAccepted = whenAccepted;
   }
 
   /** The date of a bid that is being handled now. */
@@ -71,12 +109,12 @@ public final class Intake {
       return resumed;
     }
     long now = loop.millis();
-    return new Reading(isCatchingUp(now) ? stalledAt : now, now);
+    return new Reading(isCatchingUp(now) ? stalls.element().from : now, now);
   }
 
   /** When the oldest bid that has yet to be routed may have come, or {@code Long.MAX_VALUE}. */
   long oldest() {
-    long oldest = isCatchingUp(loop.millis()) ? stalledAt : Long.MAX_VALUE;
+    long oldest = isCatchingUp(loop.millis()) ? stalls.element().from : Long.MAX_VALUE;
     for (Hold hold : holds) {
       oldest = Math.min(oldest, hold.reading.from());
     }
@@ -86,7 +124,8 @@ public final class Intake {
   void tick() {
     long now = loop.millis();
     if (isCatchingUp(now)) {
-      ticksToCatchUp--;
+      stalls.forEach(stall -> stall.ticks += stall.accepted ? 1 : 0);
+      stalls.removeIf(stall -> stall.ticks >= CATCH_UP_TICKS);
     }
     awakeAt = now;
     holds.removeIf(Hold::isOver);
@@ -95,10 +134,11 @@ public final class Intake {
   /** Whether the lane has just stalled, so that its sockets may hold much that it has not read. */
   boolean isCatchingUp(long now) {
     if (now - awakeAt >= STALL_MILLIS) {
-      stalledAt = awakeAt;
+      Stall stall = new Stall(awakeAt);
+      stalls.add(stall);
       awakeAt = now;
-      ticksToCatchUp = CATCH_UP_TICKS;
+      whenAccepted.accept(() -> stall.accepted = true);
     }
-    return ticksToCatchUp > 0;
+    return !stalls.isEmpty();
   }
 }

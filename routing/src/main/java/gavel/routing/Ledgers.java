@@ -8,6 +8,7 @@ import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Node;
 import gavel.protocol.wire.Relayed;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,12 @@ final class Ledgers {
   /** By now a second link has had its chance. An owner gives a lane up after 1.5 s. */
   private static final long RELAY_MILLIS = 1000;
 
+  /**
+   * A lane that has reached no owner for this long may have been given up, with one gap. Its
+   * bidders must be told now, to reach another gateway within that gap.
+   */
+  static final long CUT_OFF_MILLIS = 1500;
+
   private final Loop loop;
   private final Network network;
   private final List<String> seeds;
@@ -45,8 +52,12 @@ final class Ledgers {
   private final Consumer<Link> onClosed;
   private final Map<String, Ledger> byAddress = new LinkedHashMap<>();
   private final Map<Long, RelayedLink> relayed = new LinkedHashMap<>();
+  private final Map<String, Long> beatsAt = new HashMap<>();
+  private final long startedAt;
+  private List<Node> lastRoster = List.of();
   private long lastRelayed;
   private long heardAt;
+  private long ownerHeardAt;
   private int turn;
 
   Ledgers(
@@ -58,7 +69,9 @@ final class Ledgers {
       Consumer<Link> onClosed) {
     this.loop = loop;
     this.network = network;
-    heardAt = loop.millis();
+    startedAt = loop.millis();
+    heardAt = startedAt;
+    ownerHeardAt = startedAt;
     // Other lanes' numbers lie far off.
     lastRelayed = Long.reverse(lane) ^ lane;
     this.seeds = List.copyOf(seeds);
@@ -122,9 +135,21 @@ final class Ledgers {
     }
   }
 
-  /** When any node last spoke, or else when this lane began. */
-  long heardAt() {
-    return heardAt;
+  /** Whether this lane has long heard no node, or only a minority in which none owns a shard. */
+  boolean isCutOff() {
+    long since = loop.millis() - CUT_OFF_MILLIS;
+    return heardAt <= since || (ownerHeardAt <= since && isCutOffFrom(lastRoster));
+  }
+
+  /**
+   * Whether it has long heard no majority of these nodes. An owner is in touch with a majority of
+   * its replicas, so a lane that hears one too has a node that can relay.
+   */
+  boolean isCutOffFrom(List<Node> nodes) {
+    long since = loop.millis() - CUT_OFF_MILLIS;
+    long heard =
+        nodes.stream().filter(n -> beatsAt.getOrDefault(n.getName(), startedAt) > since).count();
+    return !nodes.isEmpty() && 2 * heard <= nodes.size();
   }
 
   boolean isLinking() {
@@ -198,6 +223,7 @@ final class Ledgers {
     void drop() {
       dropped = true;
       byAddress.remove(address);
+      beatsAt.remove(name);
       closeSecond();
       closeDetour();
       if (link != null) {
@@ -260,11 +286,14 @@ final class Ledgers {
       }
       if (message.hasBeat()) {
         beatAt = now;
+        beatsAt.put(from.peer(), now);
+        ownerHeardAt = message.getBeat().getOwnedCount() > 0 ? now : ownerHeardAt;
         everHeard = true;
         tried = true;
       }
       if (message.hasRoster()) {
         roster = message.getRoster().getNodesList();
+        lastRoster = roster;
         want(roster);
       } else if (message.hasRelayed()) {
         RelayedLink inner = relayed.get(message.getRelayed().getLink());

@@ -77,6 +77,15 @@ public final class Router {
     return watermarks.intake;
   }
 
+  /** Tells owners that this lane is no way in for bidders until {@link #listening}. */
+  public void starting() {
+    watermarks.starting(true);
+  }
+
+  public void listening() {
+    watermarks.starting(false);
+  }
+
   /** Tells owners that this lane takes no more clients, so that it is no way in for bidders. */
   public void leaving() {
     watermarks.leaving(Long.MAX_VALUE);
@@ -159,9 +168,9 @@ public final class Router {
     return shard == null || shard.clock == null ? clock.now() : shard.clock.now();
   }
 
-  /** Whether any ledger node has been heard from lately. */
+  /** Whether a ledger node has been heard from lately, and an owner may be within reach. */
   public boolean isConnected() {
-    return !ledgers.responsive().isEmpty();
+    return !ledgers.responsive().isEmpty() && !ledgers.isCutOff();
   }
 
   /** Whether some node has yet to answer or refuse this lane's first attempt to link to it. */
@@ -196,15 +205,17 @@ public final class Router {
         questions.tick();
       }
       case ECHO -> watermarks.echoed(link, message.getEcho());
-      case STAND_DOWN -> standDown();
+      case STAND_DOWN -> standDown(message.getStandDown());
       default -> {
         // A newer ledger node may say things that this gateway has no use for.
       }
     }
   }
 
-  private void standDown() {
-    if (!isLeaving()) {
+  private void standDown(boolean down) {
+    if (!down) {
+      watermarks.recalled();
+    } else if (!isLeaving()) {
       watermarks.leaving(loop.millis() + STAND_DOWN_MILLIS);
       onStandDown.run();
     }

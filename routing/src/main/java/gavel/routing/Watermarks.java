@@ -47,6 +47,7 @@ final class Watermarks {
 
   private final long lane;
   private long leavingUntil = Long.MIN_VALUE;
+  private boolean starting;
   private boolean stopping;
 
   Watermarks(Loop loop, long lane, IntFunction<Shard> shards) {
@@ -101,7 +102,7 @@ final class Watermarks {
         }
       }
     }
-    mark.setLeaving(isLeaving()).setStopping(stopping);
+    mark.setLeaving(starting || isLeaving()).setStopping(stopping);
     link.send(Message.newBuilder().setWatermark(mark).build());
   }
 
@@ -135,6 +136,23 @@ final class Watermarks {
   /** Says that the lane takes no new clients before this time. */
   void leaving(long until) {
     leavingUntil = Math.max(leavingUntil, until);
+    announce();
+  }
+
+  /** Takes clients again at once, unless the lane is leaving for good. */
+  void recalled() {
+    if (isLeaving() && leavingUntil != Long.MAX_VALUE) {
+      leavingUntil = Long.MIN_VALUE;
+      announce();
+    }
+  }
+
+  void starting(boolean notYetListening) {
+    starting = notYetListening;
+    announce();
+  }
+
+  private void announce() {
     nodes.forEach(
         (link, node) -> {
           send(link, node);

@@ -10,6 +10,7 @@ import gavel.protocol.wire.Located;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Reply;
 import gavel.protocol.wire.Request;
+import gavel.protocol.wire.Roster;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -436,12 +437,33 @@ class CommandRoutingTest extends RouterFixture {
     router.bid("sale", BID, this::hear);
     theRequestAt(a);
     Stream.of(a, b, c).forEach(node -> node.silent = true);
-    cluster.pass(Calls.CUT_OFF_MILLIS + 50);
+    cluster.pass(Ledgers.CUT_OFF_MILLIS + 50);
     assertThat(heard).containsExactly("OUTCOME_UNKNOWN");
 
     router.bid("sale", BID, this::hear);
     cluster.pass(300);
     assertThat(heard).containsExactly("OUTCOME_UNKNOWN", "NO_QUORUM");
+  }
+
+  @Test
+  void aLaneThatReachesOnlyAMinorityIsNotReadyAndRefusesBidsPromptly() {
+    var roster = Roster.newBuilder();
+    cluster.replicas.forEach(name -> roster.addNodes(FakeCluster.named(name)));
+    a.say(Message.newBuilder().setRoster(roster));
+    router.bid("sale", BID, this::hear);
+    theRequestAt(a);
+    a.silent = true;
+    cluster.pass(Ledgers.CUT_OFF_MILLIS + 50);
+    assertThat(heard).as("a majority can elect an owner").isEmpty();
+    assertThat(router.isConnected()).isTrue();
+
+    b.silent = true;
+    cluster.pass(Ledgers.CUT_OFF_MILLIS + 50);
+    heard.clear();
+    assertThat(router.isConnected()).isFalse();
+    router.bid("sale", BID, this::hear);
+    cluster.pass(300);
+    assertThat(heard).containsExactly("NO_QUORUM");
   }
 
   private void bid() {

@@ -7,6 +7,7 @@ import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Reply;
 import gavel.protocol.wire.Request;
 import gavel.protocol.wire.Watermark;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -94,6 +95,56 @@ class WatermarksTest extends RouterFixture {
     assertThat(watermark().hasLocating()).isFalse();
     assertThat(watermark().getShardsList()).isEmpty();
     assertThat(watermark().getSalesList()).isEmpty();
+  }
+
+  @Test
+  void aHoldDoesNotRunOutWhileAFaultExcusesIt() {
+    Intake.Hold hold = router.intake().hold(() -> cluster.millis() < 4000);
+    router.intake().hold(() -> cluster.millis() < 4000);
+    cluster.pass(4000);
+    hold.resume(() -> router.bid("sale", BID, this::hear));
+    assertThat(theRequestAt(a).getReadAt()).isEqualTo(6000);
+    assertThat(watermark().getLocating()).isEqualTo(6000);
+
+    cluster.pass(Calls.PATIENCE_MILLIS);
+    assertThat(watermark().hasLocating()).isFalse();
+  }
+
+  @Test
+  void aStallIsNotOverUntilItsCrowdHasBeenAccepted() {
+    List<Runnable> accepted = new ArrayList<>();
+    router.intake().acceptsWith(accepted::add);
+    cluster.lag(1200);
+    cluster.pass(1000);
+    assertThat(watermark().getLocating()).isEqualTo(6000);
+    assertThat(bid().getPerhapsFrom()).isEqualTo(6000);
+
+    accepted.forEach(Runnable::run);
+    cluster.pass(200);
+    assertThat(watermark().hasLocating()).isFalse();
+  }
+
+  @Test
+  void aSecondStallDoesNotHideTheFirstButStallsDoNotAddUpForEver() {
+    cluster.lag(600);
+    cluster.lag(600);
+    assertThat(watermark().getLocating()).isEqualTo(6000);
+    for (int turn = 0; turn < 8; turn++) {
+      cluster.lag(600);
+    }
+    assertThat(watermark().getLocating()).isGreaterThan(10_000);
+  }
+
+  @Test
+  void aLaneIsCalledBackFromStandingDownButNotFromLeaving() {
+    a.say(Message.newBuilder().setStandDown(true));
+    assertThat(router.isLeaving()).isTrue();
+    a.say(Message.newBuilder().setStandDown(false));
+    assertThat(router.isLeaving()).isFalse();
+
+    router.leaving();
+    a.say(Message.newBuilder().setStandDown(false));
+    assertThat(watermark().getLeaving()).isTrue();
   }
 
   @Test

@@ -20,6 +20,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** A gateway's HTTP interface. One instance serves every lane. */
 public final class Api implements AutoCloseable {
@@ -119,9 +120,17 @@ public final class Api implements AutoCloseable {
 
     /** Whether a request bears a good token of a member of staff. */
     public boolean isStaff(HttpRequest head) {
+      return hasToken(head, role -> role != Role.BIDDER);
+    }
+
+    public boolean hasGoodToken(HttpRequest head) {
+      return hasToken(head, _ -> true);
+    }
+
+    private boolean hasToken(HttpRequest head, Predicate<Role> ofRole) {
       String token = Tokens.bearer(head.headers().get(HttpHeaderNames.AUTHORIZATION));
       try {
-        return token != null && tokens.verify(token).role() != Role.BIDDER;
+        return token != null && ofRole.test(tokens.verify(token).role());
       } catch (Problem _) {
         return false;
       }

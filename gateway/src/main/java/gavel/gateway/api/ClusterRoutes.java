@@ -63,7 +63,8 @@ final class ClusterRoutes {
 
   static void readiness(Call call) {
     if (!call.lane().router().isConnected()) {
-      throw new Problem(503, "no_quorum", "this gateway hears from no ledger node");
+      throw new Problem(
+          503, "no_quorum", "this gateway hears from no ledger node, or only from a minority");
     }
     health(call);
   }
