@@ -9,8 +9,8 @@
 
 **Fix.** `Hammers` keeps a hammer or a pass out of the log until every lane's watermark has passed its arrival, and 2 s have
 passed since a bid was turned away or a silent lane was given up. A bid that gets in makes the command stale, by the rule
-that was already there, so no format changes. A retry keeps the first attempt's place, or a lane that is always 2 s behind
-would stop the sale. Lanes that hold it up for 10 s stand down.
+that was already there, so no format changes. A retry [has a place of its own](retried-hammer-overtook-bids.md).
+Lanes that hold it up for 10 s stand down.
 
 **Cost.** A hammer takes one more round trip. After a gateway dies it waits up to 3.5 s, and while a shard turns bids away no
 hammer falls in it.

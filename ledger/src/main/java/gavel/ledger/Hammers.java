@@ -8,9 +8,11 @@ import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Rostrum;
 import gavel.protocol.wire.Reply.Status;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * A live lot ends when the clerk hammers or passes it. Such a command is logged only once the bids
@@ -27,7 +29,14 @@ final class Hammers {
   private static final long REMEMBER_MILLIS = 30_000;
   private static final int MAX_HELD = 4096;
 
-  private record Held(ByteString command, Answer answer, long firstCameAt, long cameAt) {}
+  private static final Answer NOBODY = (_, _) -> {};
+
+  /** One attempt. Its answer goes to {@link #NOBODY} once it has been told to try again. */
+  private record Held(ByteString command, Answer answer, long firstCameAt, long cameAt) {
+    boolean isAnswered() {
+      return answer.equals(NOBODY);
+    }
+  }
 
   private final AuctionMachine auction;
   private final int shard;
@@ -37,7 +46,7 @@ final class Hammers {
   private final long ownedAt;
   private final List<Held> held = new ArrayList<>();
 
-  /** For commands that were told to try again. A retry waits for no bids that came since. */
+  /** For commands that were told to try again. */
   private final Map<ByteString, Long> firstCameAt = new LinkedHashMap<>();
 
   private long reviewedAt = Long.MIN_VALUE;
@@ -86,17 +95,37 @@ final class Hammers {
     }
     reviewedAt = now;
     long heard = survey(owner, now);
-    for (Held each : List.copyOf(held)) {
-      if (each.firstCameAt <= heard) {
-        held.remove(each);
+    Set<ByteString> logged = new HashSet<>();
+    List<Held> attempts = List.copyOf(held);
+    held.clear();
+    for (Held each : attempts) {
+      if (each.cameAt <= heard || logged.contains(each.command)) {
         firstCameAt.remove(each.command);
-        backlog.offer(each.command, Long.MAX_VALUE, each.answer);
+        if (logged.add(each.command) || !each.isAnswered()) {
+          backlog.offer(each.command, Long.MAX_VALUE, each.answer);
+        }
+      } else if (each.isAnswered()) {
+        if (heard != Long.MIN_VALUE && now - each.cameAt < REMEMBER_MILLIS) {
+          held.add(each);
+        }
       } else if (now - each.cameAt >= Undecided.LONGEST_MILLIS) {
-        held.remove(each);
-        firstCameAt.put(each.command, each.firstCameAt);
-        each.answer.give(Status.OK, AuctionMachine.undecided());
+        tellToRetry(each);
+      } else {
+        held.add(each);
       }
     }
+  }
+
+  /**
+   * A first attempt ends here. A retry goes on waiting for lanes that lag, or one that lags by more
+   * than any attempt can wait would stop the sale.
+   */
+  private void tellToRetry(Held attempt) {
+    firstCameAt.put(attempt.command, attempt.firstCameAt);
+    if (attempt.firstCameAt < attempt.cameAt) {
+      held.add(new Held(attempt.command, NOBODY, attempt.firstCameAt, attempt.cameAt));
+    }
+    attempt.answer.give(Status.OK, AuctionMachine.undecided());
   }
 
   void abandon() {
@@ -106,11 +135,14 @@ final class Hammers {
   /** Returns the time up to which no bid is still on its way, and asks lanes that are behind. */
   private long survey(Owner owner, long now) {
     Roll roll = publisher.roll();
-    long heard = roll.isGathering() ? Long.MIN_VALUE : now;
+    // Time in which no lane was a way in gave nobody a chance to retry or to move.
+    long reopenedAt = roll.reopenedAt();
+    long heard = roll.isGathering() || now - reopenedAt < RETRY_MILLIS ? Long.MIN_VALUE : now;
     List<Roll.Lane> turningAway = new ArrayList<>();
     int sound = 0;
     for (Roll.Lane lane : roll.lanes()) {
-      if (lane.watermark == null || now - lane.heardAt >= Hearing.WAIT_MILLIS + RETRY_MILLIS) {
+      long silence = now - Math.max(lane.heardAt, reopenedAt);
+      if (lane.watermark == null || silence >= Hearing.WAIT_MILLIS + RETRY_MILLIS) {
         continue;
       }
       LaneReport report = LaneReport.of(lane.watermark, shard, ownedAt, auction);

@@ -32,6 +32,10 @@ record LaneReport(long answered, long turnedAwayAt, boolean serves) {
         turnedAwayAt = Math.max(turnedAwayAt, sale.getTurnedAwayAt());
       }
     }
-    return new LaneReport(answered, turnedAwayAt, !mark.getLeaving() && !mark.getStopping());
+    return new LaneReport(answered, turnedAwayAt, serves(mark));
+  }
+
+  static boolean serves(Watermark mark) {
+    return !mark.getLeaving() && !mark.getStopping();
   }
 }

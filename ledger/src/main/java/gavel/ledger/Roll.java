@@ -46,7 +46,12 @@ final class Roll {
 
     /** Asks the lane to send its clients to others. */
     void standDown() {
-      link.send(Message.newBuilder().setStandDown(true).build());
+      standDown(true);
+    }
+
+    /** With false, calls it back: a poor way in is better than none. */
+    private void standDown(boolean down) {
+      link.send(Message.newBuilder().setStandDown(down).build());
     }
   }
 
@@ -54,6 +59,8 @@ final class Roll {
   private final Map<Long, Lane> lanes = new LinkedHashMap<>();
   private long heardAt = Long.MIN_VALUE;
   private long gatheredAt = Long.MIN_VALUE;
+  private long servedAt = LaneReport.NEVER;
+  private long reopenedAt = LaneReport.NEVER;
   private long changes;
 
   Roll(Loop loop) {
@@ -73,6 +80,7 @@ final class Roll {
     lane.watermark = watermark;
     lane.reportedAt = loop.millis();
     lane.owedAnEcho = watermark.hasSentAt();
+    noteWayIn(lane, watermark);
     Lane known = lanes.get(watermark.getLane());
     if (known == null
         || known.watermark == null
@@ -80,6 +88,25 @@ final class Roll {
       lanes.put(watermark.getLane(), lane);
       changes++;
     }
+  }
+
+  private void noteWayIn(Lane lane, Watermark watermark) {
+    if (LaneReport.serves(watermark)) {
+      reopenedAt = isShut() ? loop.millis() : reopenedAt;
+      servedAt = loop.millis();
+    } else if (isShut()) {
+      lane.standDown(false);
+    }
+  }
+
+  /** Whether the lanes that took clients have all left or fallen silent. */
+  private boolean isShut() {
+    return servedAt != LaneReport.NEVER && loop.millis() - servedAt >= Hearing.WAIT_MILLIS;
+  }
+
+  /** When bidders last had no way in to this node, which may be now. */
+  long reopenedAt() {
+    return isShut() && !lanes.isEmpty() ? loop.millis() : reopenedAt;
   }
 
   /** A lane that gave notice, with nothing to report, leaves at once. Any other may hold bids. */

@@ -15,6 +15,7 @@ import gavel.protocol.wire.Watermark;
 import gavel.routing.Outcome;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /** A calm cluster with one timed lot, for faults and bids that are timed against its end. */
@@ -27,6 +28,9 @@ abstract class ClosingLot {
   final Clients clients;
   long end;
   long amount;
+
+  /** Hears what an added lane is told: true to stand down, and false to come back. */
+  Consumer<Boolean> onStandDown = _ -> {};
 
   ClosingLot(Scenario scenario) {
     cluster = new Cluster(world, scenario, evidence);
@@ -120,6 +124,9 @@ abstract class ClosingLot {
 
               @Override
               public void received(Link link, Message message) {
+                if (message.hasStandDown()) {
+                  onStandDown.accept(message.getStandDown());
+                }
                 if (message.getStandDown() && world.time() >= awayUntil) {
                   awayUntil = world.time() + 60_000;
                 }

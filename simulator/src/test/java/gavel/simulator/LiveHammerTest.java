@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Promise 7 in a live sale, where the lot's end is when the clerk, on gateway 0, hammers it. */
 class LiveHammerTest extends ClosingLot {
@@ -93,6 +95,49 @@ class LiveHammerTest extends ClosingLot {
     hammerAtTheEnd();
     assertThat(answers).singleElement().matches(Result::hasLot);
     assertThat(answeredAt - end).isBetween(10_000L, 15_000L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {5000, 30_000})
+  void theFirstGatewayBackFromAnOutageDoesNotCarryTheHammerPastTheOthers(long outage) {
+    end += outage;
+    List<String> ledgers = cluster.machines.stream().map(machine -> machine.name).toList();
+    cut(cluster.gateways.subList(0, 1), ledgers, -outage, 0);
+    cut(cluster.gateways.subList(1, 2), ledgers, -outage, 700);
+    assertTheBidComesFirst(bidAt(-900, 1));
+  }
+
+  @Test
+  void aRetriedHammerWaitsForBidsThatWereReadSinceItsFirstAttempt() {
+    lagBehind(2100);
+    ByteString hammer = command(Rostrum.Action.HAMMER);
+    at(0, () -> cluster.gateways.getFirst().tell(r -> r.command(LOT.sale(), hammer, _ -> {})));
+    List<Result> bid = bidAt(2200, 1);
+    at(3200, () -> act(hammer));
+    world.run(end + 30_000 - world.time());
+
+    assertThat(bid).singleElement().matches(Result::hasReceipt);
+    assertThat(answers.getFirst().getRefusal().getCode()).isEqualTo("stale_version");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {2500, 8000})
+  void aLaneThatLagsLongerThanAnAttemptWaitsDoesNotStopTheSale(long lag) {
+    at(-500, () -> addLane(mark -> mark.setBeat(mark.getBeat() - lag)));
+    hammerAtTheEnd();
+    assertThat(answers).singleElement().matches(Result::hasLot);
+    assertThat(answeredAt - end).isBetween(lag, lag + 2500);
+  }
+
+  /** Slows gateway 1's messages so gradually that it is never taken for lost. */
+  private void lagBehind(long lag) {
+    String gateway = cluster.gateways.get(1).process.name;
+    for (int step = 0; step <= 20; step++) {
+      long delay = lag * step / 20;
+      at(
+          -10_000 + step * 200L,
+          () -> cluster.machines.forEach(node -> cluster.network.slow(gateway, node.name, delay)));
+    }
   }
 
   private void assertTheBidComesFirst(List<Result> bid) {
