@@ -9,9 +9,13 @@
 **Fix.** A hold's time stands still while the request ahead of it has taken over 0.25 s, which only a fault brings about. The bid's
 token must be good. Waits that a client can cause still count: for its own socket, and for the key of a forged token.
 
+**Also.** A gateway that was stopping or standing down made its next answer the last, and dropped a bid that it had read behind it.
+It now answers up to the last bid that it had read by then. Later ones cannot keep the connection.
+
 **Cost.** On a slow link a close can wait for each of up to nine slow requests. A bid behind more than that is still dated late.
 
 **Rejected.** Reporting a lapsed hold as turned away would let one bidder extend a lot for ever, by leaving answers unread. Renewing
 the hold at each answer would let them delay a close for minutes, by reading slowly.
 
-**Test.** `BidDatesTest.aPipelinedBidKeepsItsDateBehindRequestsThatAFaultSlows`; `WatermarksTest.aHoldDoesNotRunOutWhileAFaultExcusesIt`.
+**Test.** `BidDatesTest.aPipelinedBidKeepsItsDateBehindRequestsThatAFaultSlows` and
+`aLaneThatSendsItsClientsAwayFirstPlacesThePipelinedBidsThatItHasRead`; `WatermarksTest.aHoldDoesNotRunOutWhileAFaultExcusesIt`.

@@ -94,6 +94,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private long handledAt;
   private boolean closing;
   private boolean lastRequest;
+
+  /** How many of the early bids had been read when the connection was told to finish. */
+  private long owedBids;
+
   private long usedAt;
   private @Nullable Future<?> deadline;
 
@@ -162,10 +166,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   /**
-   * Makes the next answer the last. Closing an idle connection could cross a request on its way
-   * here, so that waits until the client has been quiet for a while.
+   * Makes the next answer the last, but for bids that have already been read. Closing an idle
+   * connection could cross a request on its way here, so that waits until the client has been quiet
+   * for a while.
    */
   void finish() {
+    if (!lastRequest) {
+      owedBids = early.stream().filter(each -> each.bid() != null).count();
+    }
     lastRequest = true;
     if (!answering && head == null && !closing) {
       closeWhenQuiet();
@@ -319,7 +327,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       respond(Api.response(noRoom()), keepAlive);
       return;
     }
-    boolean stay = keepAlive && admitted && !lastRequest;
+    boolean stay = keepAlive && admitted && (!lastRequest || owedBids > 0);
     HttpUtil.setKeepAlive(response, stay);
     expectProgress();
     if (!stay) {
@@ -355,6 +363,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       if (next.bid() == null) {
         take(next.part());
       } else {
+        owedBids--;
         next.bid().resume(() -> take(next.part()));
       }
     }

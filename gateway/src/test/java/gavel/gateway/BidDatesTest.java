@@ -37,6 +37,21 @@ class BidDatesTest extends GatewayFixture {
     assertThat(owner.readTimes).hasSize(4).containsOnly(owner.readTimes.getFirst());
   }
 
+  @Test
+  void aLaneThatSendsItsClientsAwayFirstPlacesThePipelinedBidsThatItHasRead() throws Exception {
+    BlockingStream watcher = watching(stream(), "1");
+    owner.hold();
+    Socket socket = socket();
+    socket.getOutputStream().write((bidBy("a") + bidBy("b")).getBytes(UTF_8));
+    owner.heldRequests.acquire();
+    owner.standDown();
+    expect(watcher, "close 1012");
+    owner.resume();
+    socket.getInputStream().readAllBytes();
+
+    assertThat(owner.readTimes).hasSize(2);
+  }
+
   private static String bidBy(String bidder) {
     return "POST /v1/sales/s/lots/1/bids HTTP/1.1\r\nIdempotency-Key: k\r\nAuthorization: Bearer "
         + TOKENS.issue("h", bidder, Role.BIDDER, Duration.ofHours(1))
