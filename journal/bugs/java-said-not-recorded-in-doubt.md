@@ -9,6 +9,9 @@
 
 **Fix.** `Attempts` notes doubt from every ending, and a cancelled attempt ends as unanswered. Any 5xx leaves doubt unless its code says that nothing was recorded.
 
-**Cost.** More `IOException`s once patience is out. A final 401 after an attempt in doubt is still returned as it is; as the API's page says, it settles nothing.
+**Cost.** More `IOException`s.
+
+The first fix left a final 401 alone, and a separately run test of it showed a withdrawal that was done and answered so. `call` now throws, and the pages
+say that it may have been done. `bid` still returns the 401, since its caller has the key and must renew the token.
 
 **Tests.** `GavelClientTest.aCopysRefusalDoesNotHideThatTheFirstAttemptWentUnanswered` and `aLaterRefusalDoesNotHideAProxysTimeout`.

@@ -297,6 +297,12 @@ export const CROSSINGS = {
     await press(page, "Save");
     await page.getByRole("dialog").waitFor({ state: "detached" });
     await sees(page, "tbody tr", "£500");
+
+    await press(page, "Edit");
+    await page.getByLabel("Spending limit").fill("");
+    await staff.write("PUT", ann, { limit: 0 });
+    await press(page, "Save");
+    await sees(page, "dialog .fault", "changed the limit");
   },
 
   async "a total above 2^53 is shown to the penny"(world) {

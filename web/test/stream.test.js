@@ -235,6 +235,15 @@ test("a page with no lot to watch still leaves a gateway that has lost the sale"
   assert.equal(stream.gateway, "https://two");
 });
 
+test("the current lot is forgotten once it is no longer watched", (t) => {
+  const { stream } = connected(t);
+  stream.watchSale(() => {});
+  stream.watch([]);
+  stream.board.current = "2";
+  stream.watch(["3"]);
+  assert.equal(stream.board.current, null);
+});
+
 test("a refused watch is stale, and takes the room of one that matters less", (t) => {
   const { stream, sockets, passAnswered } = connected(t);
   const listed = Array.from({ length: 15 }, (_, n) => `${n + 1}`);

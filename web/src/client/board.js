@@ -87,7 +87,7 @@ export class Board {
 
   /** @param {LotState} state */
   takeState(state) {
-    if (state.turn && state.turn > this.#turn) {
+    if (state.turn && state.turn >= this.#turn) {
       this.#turn = state.turn;
       this.current = state.lot;
     }

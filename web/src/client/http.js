@@ -49,6 +49,10 @@ function afterAllAttempts(last, method, inDoubt) {
     const detail = "No gateway answered, and this may or may not have been done";
     return new Problem({ ...last.body, detail });
   }
+  if (last.status === 401 && method !== "GET" && inDoubt) {
+    const detail = `${last.message}, and this may or may not have been done`;
+    return new Problem({ ...last.body, detail });
+  }
   if (!["no_quorum", "overloaded"].includes(last.code)) return last;
   const detail = "The saleroom is not answering";
   if (method === "GET") return new Problem({ ...last.body, detail });

@@ -112,6 +112,7 @@ export class Stream {
     if (this.#watched.size === 0 && this.#onedition) this.#watched.add(CURRENT);
     for (const lot of before) {
       if (this.#watched.has(lot)) continue;
+      if (lot === CURRENT) this.board.current = null;
       this.#settle(lot);
       this.#unsubscribe(lot);
     }

@@ -69,7 +69,9 @@ export async function saveFields(page, target, shown, fields, edits, kept) {
     const now = await http.get(target);
     /** An earlier try, whose answer was lost, may have saved it. @param {string} name */
     const isAsWanted = (name) =>
-      edits[`clear_${name}`] ? !now[name] : name in edits && isSame(now[name], edits[name]);
+      edits[`clear_${name}`]
+        ? (now[name] ?? null) === null
+        : name in edits && isSame(now[name], edits[name]);
     const changed = fields.filter((name) => !isSame(now[name], shown[name]) && !isAsWanted(name));
     if (changed.length) throw new Clash(changed, now);
     try {

@@ -26,6 +26,7 @@ export async function upload(http, target, file, onSent) {
   for (let failures = 1; ; failures++) {
     const gateway = http.gateways[(first + failures - 1) % http.gateways.length];
     const { status, answer } = await attempt(gateway, target, headers, file, onSent);
+    if (status === 401 && doubt) return { ok: false, answer: doubt };
     if (status !== 503) return { ok: status < 300, answer };
     // That a later attempt was not recorded says nothing of an earlier one.
     if (answer.code === "outcome_unknown") doubt = answer;

@@ -82,6 +82,11 @@ final class Attempts implements AutoCloseable {
     return doubt == null ? latest : doubt;
   }
 
+  /** Whether an attempt that has ended may have been carried out. */
+  boolean isInDoubt() {
+    return doubt != null;
+  }
+
   private Ending take(Ended ended) {
     open.remove(ended.number());
     Ending ending = ended.ending();

@@ -107,7 +107,7 @@ public final class GavelClient implements AutoCloseable {
    * Any other request. All its attempts carry one key, so a command takes effect at most once. The
    * body, if any, is sent as JSON.
    *
-   * @throws IOException if patience ran out and an attempt had no answer, so it may have been done
+   * @throws IOException if an attempt may have been done, and patience or the token then ran out
    */
   public Answer call(String token, String method, String path, @Nullable Object body)
       throws IOException, InterruptedException {
@@ -149,6 +149,14 @@ public final class GavelClient implements AutoCloseable {
         URI uri = gateways.get(ending.gateway()).resolve(path);
         throw new IOException(
             "no answer to " + method + " " + uri + ": " + ending.failure(), ending.failure());
+      }
+      // A token is checked before the key is looked up, and only a bid's caller has its key.
+      if (answer.status() == 401
+          && ticket == null
+          && !method.equals("GET")
+          && attempts.isInDoubt()) {
+        throw new IOException(
+            method + " " + path + " may have been done, but its token has since been refused");
       }
       return answer;
     }

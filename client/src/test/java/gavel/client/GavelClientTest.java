@@ -301,6 +301,15 @@ class GavelClientTest {
   }
 
   @Test
+  void aTokenThatHasSinceExpiredDoesNotHideAnUnansweredCommand() throws Exception {
+    script.addAll(List.of(HANG_UP, 401));
+    GavelClient client = client(Duration.ofMinutes(1));
+    Future<Answer> answer = threads.submit(() -> client.call("token", "POST", "/pause", null));
+    stopwatch.passSleeps(1);
+    assertThatThrownBy(answer::get).cause().hasMessageContaining("may have been done");
+  }
+
+  @Test
   void takesTooManyKeysAsFinal() throws Exception {
     assertThat(bid(Duration.ofMinutes(1), 429).get().status()).isEqualTo(429);
   }
