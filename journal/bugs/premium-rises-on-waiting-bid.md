@@ -21,5 +21,5 @@ A program that names no total is not covered for time on its own network or in a
 | Option | Why not |
 |---|---|
 | The bid names the sale's edition | A lot's tax code can change too, and editions start again after a restore. A total needs no history |
-| A member of the body, or a parameter | Gateways of 0.3.0 refuse both, so a new page's bids would fail through old gateways. They ignore a header |
+| A member of the body, or a parameter | Gateways of 0.3.0 refuse both, so a new page's bids would fail through old gateways. They ignore a header, but [a page cannot send them a new one](page-could-not-bid-through-old-gateway.md) |
 | A field that waits for format 3, like the others | Every page's bid would get 503 until the last ledger was upgraded. Older formats ignore it on every replica alike |

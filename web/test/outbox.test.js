@@ -86,6 +86,15 @@ test("a bid is saved first, then sent under one key through each gateway until a
   assert.equal(saved.size, 0);
 });
 
+test("a bid names its total in a header that gateways of version 0.3.0 let through", async (t) => {
+  const { visit } = device(t, []);
+  const fetch = t.mock.method(globalThis, "fetch", async () => receipt());
+  await visit("a").place({ ...BID, total: 120 });
+  const { headers } = /** @type {any} */ (fetch.mock.calls[0].arguments[1]);
+  assert.deepEqual(Object.keys(headers).sort(), ["accept", "content-type", "idempotency-key"]);
+  assert.equal(headers.accept, "application/json; max-total=120");
+});
+
 test("a refusal is final", async (t) => {
   const { saved, sent, heard, visit } = device(t, [problem(409, "too_low")]);
   await visit("a").place(BID);

@@ -130,7 +130,9 @@ export class Outbox {
     this.#sending.set(key, attempt);
     const body = () => ({ amount, kind, abandon: this.#isAbandoned(attempt) || undefined });
     const target = path`/v1/sales/${sale}/lots/${lot}/bids`;
-    const more = Number.isSafeInteger(total) ? { "max-total": `${total}` } : undefined;
+    // A gateway of version 0.3.0 would not let a Max-Total header through its preflight.
+    const accept = `application/json; max-total=${total}`;
+    const more = Number.isSafeInteger(total) ? { accept } : undefined;
     /** @type {Promise<unknown> | undefined} */
     let turn;
     const beforeRetry = () => {

@@ -19,11 +19,14 @@ import gavel.protocol.wire.Topic;
 import io.netty.handler.codec.http.FullHttpResponse;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Cataloguing lots, reading them and bidding on them. */
 final class LotRoutes {
   private static final Pattern TOTAL = Pattern.compile("[1-9][0-9]{0,17}");
+  private static final Pattern TOTAL_IN_ACCEPT = Pattern.compile("(?i);\\s*max-total=([^;,\\s]*)");
 
   private LotRoutes() {}
 
@@ -35,14 +38,27 @@ final class LotRoutes {
     }
     Fields fields = request.fields().only("amount", "kind", "abandon");
     Command bid = Bids.command(request.caller(), request.sale(), request.lot(), key, fields);
-    // Not in the body, where a gateway of version 0.3.0 would refuse it.
-    String maxTotal = request.header("max-total");
+    String maxTotal = maxTotal(request);
     if (maxTotal != null && !TOTAL.matcher(maxTotal).matches()) {
       throw Problem.invalid("Max-Total must be a whole number of minor units, above 0");
     }
     call.bid(
         maxTotal == null ? bid : bid.toBuilder().setMaxTotal(Long.parseLong(maxTotal)).build(),
         result -> Responses.of(Answer.of(result.getReceipt())));
+  }
+
+  /**
+   * A gateway of version 0.3.0 would refuse it in the body, and lets no page of another origin send
+   * a header of its own, so pages put it in Accept.
+   */
+  private static @Nullable String maxTotal(Request request) {
+    String header = request.header("max-total");
+    String accept = request.header("accept");
+    if (header != null || accept == null) {
+      return header;
+    }
+    Matcher parameter = TOTAL_IN_ACCEPT.matcher(accept);
+    return parameter.find() ? parameter.group(1) : null;
   }
 
   /** Goes by the router's confirmation, which all who ask at once can share. */

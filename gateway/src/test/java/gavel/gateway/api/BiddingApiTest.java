@@ -110,10 +110,15 @@ class BiddingApiTest extends ApiFixture {
     String refusal = bidWithin("k", "12880").is(409, "code=charges_changed").text();
     assertThat(bid("a", "k", "{'amount':10000}").text()).isEqualTo(refusal);
     bidWithin("l", "140.00").is(400);
+    bidWith("m", "Accept", "application/json; max-total=13999").is(409, "code=charges_changed");
     bidWithin("l", "14000").is(201);
   }
 
   private Reply bidWithin(String key, String total) {
+    return bidWith(key, "Max-Total", total);
+  }
+
+  private Reply bidWith(String key, String header, String value) {
     return send(
         "POST",
         LOT + "/bids",
@@ -121,7 +126,7 @@ class BiddingApiTest extends ApiFixture {
         "{\"amount\":10000}",
         "Idempotency-Key",
         key,
-        "Max-Total",
-        total);
+        header,
+        value);
   }
 }
