@@ -8,13 +8,20 @@
 
 **Fix.** Two parts, both in format 3, since a bid can wait on either side of a gateway's read.
 
-- A bid takes the charges in force when a gateway read it, if those are cheaper. The log already had that time. This covers every client.
+- A bid takes the charges in force when a gateway read it, if those are cheaper at the hammer. The log already had that time. This covers every client.
 - The page sends the total that it showed, and a bid that would come to more is refused as `charges_changed`.
 
 **Cost.** One sum, and a few bytes of log, for a bid that names a total. A bidder whose bid is refused must bid again.
 A program that names no total is not covered for time on its own network or in a frozen gateway's socket. The Java client shows no total, and names none.
 
 **Tests.** `ChargesAtTheBidTest`, `BiddingApiTest`, and the browser's "a bid that waits is not charged more than was confirmed".
+
+**Wrong turn.** The first fix chose the cheaper terms at the bid's maximum, though with tiers the others can be cheaper at the hammer. It also
+used the lot's present tax code. A second test found both. The choice now waits for the close, and a lot keeps its last change of code, dated
+by the commit if an import made it. A bid that crosses two such changes is refused, so that the lot's record stays bounded.
+
+**What remains.** A bid with no total that is delayed before any gateway reads it; `ChargesAtTheBidTest` has it as an expected failure.
+A total is compared at the maximum, so for such a delay it does not catch new tiers that are dearer only at a lower price.
 
 **Rejected.**
 

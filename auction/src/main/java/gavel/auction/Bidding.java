@@ -54,9 +54,8 @@ final class Bidding {
     if (refusal == null) {
       refusal = leading ? checkRaise(sale, lot, amount, kind) : checkAmount(sale, lot, amount);
     }
-    int terms = charges.ofBid(sale, lot, amount, readAt);
-    if (refusal == null && maxTotal != 0 && books.shard.hasThirdRules()) {
-      refusal = checkTotal(sale, charges.total(sale, lot, terms, amount), maxTotal);
+    if (refusal == null) {
+      refusal = charges.check(sale, lot, amount, readAt, maxTotal);
     }
     if (refusal == null) {
       if (!leading) {
@@ -64,7 +63,7 @@ final class Bidding {
       }
       event.setType(Event.Type.BID_ACCEPTED).setLeading(accept(sale, lot, bidder, amount, kind));
       if (event.getLeading()) {
-        lot.state.setChargeChanges(terms);
+        charges.noteLead(sale, lot, readAt);
       }
     } else {
       event.setType(Event.Type.BID_REFUSED).setCode(refusal.getCode());
@@ -113,12 +112,6 @@ final class Bidding {
     return amount < ask
         ? Code.TOO_LOW.refusal("the ask is " + sale.money(ask))
         : checkRung(sale, lot, amount);
-  }
-
-  private static Refusal.@Nullable Builder checkTotal(Sale sale, long total, long maxTotal) {
-    return total > maxTotal
-        ? Code.CHARGES_CHANGED.refusal("with premium and tax it now comes to " + sale.money(total))
-        : null;
   }
 
   private static Refusal.@Nullable Builder checkRaise(

@@ -158,6 +158,7 @@ final class Catalogue {
         lot.state.setSupersededReserve(before.getReserve());
       }
     }
+    new Charges(books).replaceTaxCode(sale, lot, spec.getTaxCode());
     lot.revise(sale, before, spec);
     if (spec.getEndsAt() != before.getEndsAt()) {
       timers.refile(sale, lot);

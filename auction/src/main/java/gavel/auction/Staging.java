@@ -317,6 +317,7 @@ final class Staging {
           .setShift(sale.state.getShift());
       if (open.getOfLots() && books.shard.hasThirdRules()) {
         open.setLotsAfter(sale.state.getLots() + counts.getCreated());
+        open.setCommittedAt(books.shard.now());
       }
       books.shard.countOpenLots(sale, open.getOfLots() ? counts.getCreated() : 0);
     }

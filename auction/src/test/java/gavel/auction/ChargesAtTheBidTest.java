@@ -7,12 +7,14 @@ import static gavel.auction.Saleroom.pounds;
 import static gavel.auction.Saleroom.terms;
 import static gavel.protocol.auction.BidKind.MAX;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.protocol.auction.Adjust;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.SaleTerms;
 import gavel.protocol.disk.Batch;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ChargesAtTheBidTest {
@@ -78,6 +80,52 @@ class ChargesAtTheBidTest {
     assertThat(Saleroom.code(room.send(raise))).isEqualTo("charges_changed");
     room.runUntil(at("20:00:00"));
     assertThat(total("1")).isEqualTo(pounds(110));
+  }
+
+  @Test
+  void aBidThatWaitedKeepsItsTermsThoughNewOnesAreCheaperAtItsMaximum() {
+    long readAt = room.now + 100;
+    room.now += 200;
+    var upper = SaleTerms.PremiumTier.newBuilder().setFrom(pounds(200)).setBps(100);
+    accepted(room.send(room.staff().setPutSale(premium(30).addPremium(upper))));
+    accepted(bidReadAt(readAt, room.bid("A", "1", pounds(5000), MAX)));
+    room.runUntil(at("20:00:00"));
+    assertThat(total("1")).isEqualTo(pounds(110));
+  }
+
+  @Test
+  void aBidThatWaitedKeepsTheTaxCodeThatItsLotHad() {
+    var code = SaleTerms.TaxCode.newBuilder().setCode("V").setHammerBps(2000);
+    accepted(room.send(room.staff().setPutSale(premium(10).addTaxCodes(code))));
+    long readAt = room.now + 100;
+    room.now += 200;
+    for (String id : List.of("1", "2", "3")) {
+      accepted(room.send(room.staff().setPutLot(lot(id).setTaxCode("V"))));
+    }
+    room.now += 200;
+    accepted(room.send(room.staff().setPutLot(lot("3"))));
+    accepted(bidReadAt(readAt, room.bid("A", "1", pounds(100), MAX).setMaxTotal(pounds(110))));
+    accepted(bidReadAt(readAt, room.bid("A", "2", pounds(100), MAX)));
+    accepted(room.max("B", "2", 200));
+    assertThat(Saleroom.code(bidReadAt(readAt, room.bid("A", "3", pounds(100), MAX))))
+        .isEqualTo("charges_changed");
+    room.runUntil(at("20:00:00"));
+    assertThat(total("1")).isEqualTo(pounds(110));
+    assertThat(total("2")).isEqualTo(pounds(143));
+  }
+
+  /** Expected to fail, for this bug is open: nothing says when such a bid was sent. */
+  @Test
+  void aBidWithNoTotalThatIsDelayedBeforeAnyGatewayIsStillChargedMore() {
+    Command.Builder sentAtTenPercent = room.bid("A", "1", pounds(100), MAX);
+    room.now += 200;
+    setPremium(30);
+    room.now += 200;
+    accepted(bidReadAt(room.now, sentAtTenPercent));
+    room.runUntil(at("20:00:00"));
+    long charged = total("1");
+    assertThatThrownBy(() -> assertThat(charged).isEqualTo(pounds(110)))
+        .isInstanceOf(AssertionError.class);
   }
 
   private Result bidReadAt(long readAt, Command.Builder bid) {
