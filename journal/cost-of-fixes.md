@@ -14,6 +14,12 @@ All figures are milliseconds, as before and after. No run had a violation, and n
 | `62d4348`, ends final only on evidence | 28, 15, 14 and 16, 11, 18 | 178, 167, 172 and 164, 170, 157 | 13, 12, 21 and 9, 16, 8 |
 | 0.3.0 and `4ba42dc`, which has all four | 24, 15, 21 and 19, 15, 15 | 168, 166, 166 and 168, 172, 171 | 11, 12, 12 and 12, 12, 10 |
 | 0.3.0 and `1268508`, with the smaller changes too | 32, 21, 18 and 13, 17, 17 | 182, 160, 175 and 164, 172, 166 | 13, 9, 10 and 14, 11, 8 |
+| `4990d1a`, a bid's terms fixed at its read | 24, 13, 8 and 13, 18, 13 | 163, 149, 164 and 171, 158, 179 | 12, 11, 13 and 10, 11, 12 |
+| `a15fc2a`, no update forgotten as it is encoded | 16, 11, 17 and 18, 14, 14 | 181, 173, 163 and 173, 151, 158 | 13, 14, 12 and 13, 11, 12 |
+| `388368b` and `a172c8f`: lives counted on replication, stream keys checked | 24, 17, 15 and 14, 12, 11 | 173, 170, 175 and 180, 143, 151 | 10, 11, 14 and 14, 15, 13 |
+| `2a78357` and `0613a00`: bids' dates at starting and stalled gateways | 21, 13, 14 and 13, 14, 11 | 171, 172, 158 and 165, 152, 154 | 17, 13, 8 and 14, 12, 11 |
 
-Receipts are no slower. Bid-to-screen p99 was higher in all three pairs of the first row, by 2 to 18 ms.
+From `d159fc8` until `a15fc2a` a busy lot's watchers [froze after 4,096 updates](bugs/close-not-shown.md). This storm has about a thousand, so it never showed that.
+
+Receipts are no slower. Bid-to-screen p99 was higher in all three pairs of the first row, by 2 to 18 ms, and of `4990d1a`, by 8 to 15 ms.
 One build varies by as much between runs. The smaller changes to a bid's path were not timed one by one.
