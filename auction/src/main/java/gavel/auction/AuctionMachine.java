@@ -282,14 +282,22 @@ public final class AuctionMachine implements StateMachine {
     return outbox.isDelivered(settlement.getSequence());
   }
 
-  /** Whether this is an adjustment to a settlement that is still to be delivered. */
+  /**
+   * Whether this follows a settlement that is still to be delivered: the one that it adjusts, or
+   * the void of the lot that it re-offers. A recovery that found only the re-offer in the books
+   * would sell the same goods again.
+   */
   public boolean awaitsItsSettlement(Settlement pending) {
-    if (pending.getAdjusts().isEmpty() || outbox.isKept(pending.getSequence())) {
+    if (outbox.isKept(pending.getSequence())) {
       return false;
     }
     Sale sale = Objects.requireNonNull(books.findSale(pending.getSale()));
-    return !outbox.isDelivered(
-        books.lot(sale, pending.getLot()).state.getSettlement().getSequence());
+    Lot lot = books.lot(sale, pending.getLot());
+    if (pending.getAdjusts().isEmpty()) {
+      String voided = lot.state.getReofferOf();
+      lot = voided.isEmpty() ? null : books.findLot(sale, voided);
+    }
+    return lot != null && !outbox.isDelivered(lot.state.getSettlement().getSequence());
   }
 
   public int format() {

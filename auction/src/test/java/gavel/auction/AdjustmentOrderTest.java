@@ -8,6 +8,7 @@ import static gavel.auction.Saleroom.terms;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.protocol.auction.Adjust;
+import gavel.protocol.auction.Reoffer;
 import gavel.protocol.auction.Settlement;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -24,6 +25,19 @@ class AdjustmentOrderTest {
     assertThat(pending).map(room.machine::awaitsItsSettlement).containsExactly(false, false, true);
 
     room.entry(AuctionMachine.settled(List.of(room.settlement("2").getSettlement().getSequence())));
+    assertThat(room.machine.awaitsItsSettlement(pending.getLast())).isFalse();
+  }
+
+  @Test
+  void aReofferAwaitsTheDeliveryOfItsVoid() {
+    var room = Saleroom.of(terms(), lot("1"));
+    accepted(room.send(room.staff().setReoffer(Reoffer.newBuilder().setLot("1"))));
+    room.exact("A", "1-R", 100);
+    room.runUntil(at("20:00:00"));
+    List<Settlement> pending = room.machine.pendingSettlements(0, 10);
+    assertThat(pending).map(room.machine::awaitsItsSettlement).containsExactly(false, true);
+
+    room.entry(AuctionMachine.settled(List.of(pending.getFirst().getSequence())));
     assertThat(room.machine.awaitsItsSettlement(pending.getLast())).isFalse();
   }
 }

@@ -83,7 +83,7 @@ final class DeliveryWindow {
   private long restGrowsAt = Long.MIN_VALUE;
   private long conflictsDueAt;
 
-  /** {@code mustWait} is true of an adjustment until its settlement's delivery is logged. */
+  /** {@code mustWait} is true until the delivery of the settlement that one follows is logged. */
   DeliveryWindow(Outbox outbox, Predicate<Settlement> mustWait) {
     this.outbox = outbox;
     this.mustWait = mustWait;
