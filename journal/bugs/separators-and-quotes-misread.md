@@ -22,3 +22,4 @@ cannot be told from a whole one.
 
 Refusing `100,200` too where some rows are short was tried later, and undone: it refused the tests' own ordinary file with short rows,
 at an opening of 100 and a reserve of 150. The two readings are the same bytes, and only one is valid CSV.
+`TwoReadingsTest` has it as an expected failure.

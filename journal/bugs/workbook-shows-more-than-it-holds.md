@@ -9,7 +9,8 @@ held 11/07 as 7 November, beside the text 13/07, and was imported so even with `
 **Cause.** Only a format of plain zeros was understood, and its text was dropped. A cell that was a date or a number was trusted.
 
 **Fix.** An id whose format adds text is refused, and zeros are taken from a format's first section. A date that could be swapped is refused
-if its column has such text. So is text like `1.200,50` beside numbers under 1,000.
+if its column has such text. So is text like `1.200,50` beside numbers under 1,000. The first rule wanted a comma and no sign, so a second test
+got 25.000 saved as 25 beside `1.000.000` and `1.200,50 €`; those count now.
 
 **Cost.** A sound workbook with such a mixed column must be made uniform.
 

@@ -28,6 +28,7 @@ final class Amounts {
   private static final Pattern WITH_COMMA = figures("[.'’\\h]", ",");
   private static final Pattern RANGE = Pattern.compile("(?<![.,-])[-–—](?=.*\\d)|\\bto\\b");
   private static final Pattern UNDER_A_THOUSAND = Pattern.compile("[1-9]\\d{0,2}(\\.\\d+)?");
+  private static final Pattern GROUPED_OR_COMMA = Pattern.compile("\\d,\\d|\\.\\d{3}\\.\\d");
   private static final Pattern NOTHING =
       Pattern.compile("(?i)\\p{Sc}?\\h*[-–—]|n/?[ar]|none|nil|null|no reserve");
 
@@ -210,7 +211,7 @@ final class Amounts {
 
   private boolean isLeftAsText(Cell cell) {
     return (shows(cell, WITH_COMMA, WITH_POINT) || shows(cell, WITH_POINT, WITH_COMMA))
-        && cell.text().matches("[\\d.]*,[\\d.,]*");
+        && GROUPED_OR_COMMA.matcher(cell.text()).find();
   }
 
   /** As in 25,0000, which is more likely a slip for 25,000 than a way to write 25. */

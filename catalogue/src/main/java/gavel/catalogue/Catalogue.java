@@ -228,13 +228,16 @@ public final class Catalogue {
         StatedZone.in(Headings.remark(table.cell(header, END_DATE).text()))
             .and(StatedZone.in(Headings.remark(table.cell(header, ENDS).text())));
     Map<Cell, StatedZone> zones = new HashMap<>();
+    Map<String, StatedZone> zonesOfFormats = new HashMap<>();
     for (Entry entry : entries) {
       Row row = entry.row();
       if (!table.cell(row, ENDS).isEmpty() || !table.cell(row, END_DATE).isEmpty()) {
         StatedZone stated =
             zones.computeIfAbsent(
                 table.cell(row, ZONE), cell -> headed.and(StatedZone.in(cell.text())));
-        entry.lot().setEndsAt(ownTime(row, stated));
+        String formats = table.cell(row, END_DATE).unit() + " " + table.cell(row, ENDS).unit();
+        StatedZone shown = zonesOfFormats.computeIfAbsent(formats, StatedZone::inFormat);
+        entry.lot().setEndsAt(ownTime(row, stated.and(shown)));
       }
     }
   }

@@ -8,7 +8,8 @@ import java.util.regex.Pattern;
 /**
  * One cell, whatever kind of file it came from.
  *
- * @param unit the signs of currencies and other units that a workbook's format shows beside it
+ * @param unit the signs of currencies and other units that a workbook's format shows beside it; for
+ *     a date, any text, which may name a zone
  * @param dressed whether that format shows any text with it, as in V0012
  */
 record Cell(Kind kind, String text, String unit, boolean dressed) {
@@ -98,7 +99,7 @@ record Cell(Kind kind, String text, String unit, boolean dressed) {
 
   /** The cell as its sheet shows it, for a message. */
   String shown() {
-    return (unit.equals("%") ? text : unit + text).replace('\n', ' ');
+    return (unit.equals("%") || kind == Kind.DATE ? text : unit + text).replace('\n', ' ');
   }
 
   /** The text in lower case, if it is short enough to be a word or two that a field knows. */

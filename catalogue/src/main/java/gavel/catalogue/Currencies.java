@@ -33,6 +33,10 @@ public final class Currencies {
       Map.of(
           "GBP", List.of("STERLING", "STG", "UK"),
           "CNY", List.of("RMB", "RENMINBI", "元"),
+          "CHF", List.of("FR", "SFR"),
+          "TRY", List.of("TL"),
+          "RUB", List.of("Р", "РУБ"),
+          "AED", List.of("دإ"),
           "JPY", List.of("円"),
           // ICU has this only as the sign of other rupees.
           "INR", List.of("RS"));

@@ -1,6 +1,7 @@
 package gavel.catalogue;
 
 import java.math.BigDecimal;
+import java.util.function.Function;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -10,7 +11,8 @@ import java.util.stream.Collectors;
  * What a workbook's format says about a number.
  *
  * @param hours whether a date shows its time of day
- * @param unit the signs and words that it shows which may be units, with spaces between
+ * @param unit the signs and words that it shows which may be units, with spaces between; for a
+ *     date, all its text
  * @param dressed whether it shows any text beside the number or within it
  * @param digits the least that it shows before the point
  * @param decimals likewise, after the point
@@ -36,11 +38,14 @@ record NumberFormat(
     String bare = LITERALS.matcher(code).replaceAll("");
     Matcher zeros = ZEROS.matcher(bare.split(";", -1)[0]);
     boolean plain = zeros.matches();
-    String text = text(code);
+    String text = text(code, NumberFormat::shown);
+    boolean date = DATE_PARTS.matcher(bare).find();
+    String units =
+        bare.contains("%") ? "%" : units(text, SCALED.matcher(bare.replace(",,", ",")).find());
     return new NumberFormat(
-        DATE_PARTS.matcher(bare).find(),
+        date,
         bare.contains("h") || bare.contains("H"),
-        bare.contains("%") ? "%" : units(text, SCALED.matcher(bare.replace(",,", ",")).find()),
+        date ? text(code, NumberFormat::shownInDate) : units,
         !LABEL.matcher(text).matches(),
         plain ? zeros.group(1).length() : 0,
         plain && zeros.group(2) != null ? zeros.group(2).length() : 0);
@@ -53,11 +58,11 @@ record NumberFormat(
   }
 
   /** What is shown of a positive number, with spaces for its figures. */
-  private static String text(String code) {
+  private static String text(String code, Function<MatchResult, String> shown) {
     return PART.matcher(code)
         .results()
         .takeWhile(part -> !part.group().equals(";"))
-        .map(NumberFormat::shown)
+        .map(shown)
         .collect(Collectors.joining());
   }
 
@@ -68,6 +73,14 @@ record NumberFormat(
       }
     }
     return " ";
+  }
+
+  /** An offset's zeros need no quotes in a date. */
+  private static String shownInDate(MatchResult part) {
+    if (part.group().equals("0")) {
+      return "0";
+    }
+    return DATE_PARTS.matcher(part.group()).matches() ? " " : shown(part);
   }
 
   private static String units(String text, boolean scaled) {

@@ -18,7 +18,7 @@ record StatedZone(List<String> names) {
 
   private static final String PLACES =
       ZoneId.getAvailableZoneIds().stream()
-          .filter(id -> id.matches("(Africa|America|Asia|Australia|Europe|Pacific|US)/.*"))
+          .filter(id -> id.matches("(Africa|America|Asia|Australia|Europe|Pacific)/.*"))
           .map(id -> id.substring(id.lastIndexOf('/') + 1).replace("_", "[_ ]"))
           .collect(Collectors.joining("|"));
 
@@ -33,14 +33,27 @@ record StatedZone(List<String> names) {
               "[A-Z]{2,3}T)(?!\\p{L})"));
 
   private static final Pattern WORD = Pattern.compile("\\p{L}+");
+  private static final Pattern LONG_WORD = Pattern.compile("\\p{L}{4}");
+  private static final Pattern SUMMER = Pattern.compile("(?i)\\b(daylight|summer)\\b");
+  private static final Pattern NORTH_AMERICAN = Pattern.compile("(?i)^US | US( Canada)?$");
 
   /** Words that are not understood count as one more name, which must be the zone's own. */
   static StatedZone in(String text) {
     String rest = placeIn(NAME.matcher(text).replaceAll(" "));
     Stream<String> names = NAME.matcher(text).results().map(name -> name.group().strip());
     return new StatedZone(
-        Stream.concat(names, Stream.of(rest))
-            .filter(name -> !name.isEmpty() && !Remarks.isNoZone(name))
+        Stream.concat(
+                Stream.concat(names, Stream.of(rest))
+                    .filter(name -> !name.isEmpty() && !Remarks.isNoZone(name)),
+                SUMMER.matcher(text).results().map(MatchResult::group))
+            .toList());
+  }
+
+  /** The text of a date's format also has short words that are no zone, such as T, de and Uhr. */
+  static StatedZone inFormat(String text) {
+    return new StatedZone(
+        in(text).names.stream()
+            .filter(name -> NAME.matcher(name).matches() || LONG_WORD.matcher(name).find())
             .toList());
   }
 
@@ -69,13 +82,14 @@ record StatedZone(List<String> names) {
 
   /** GMT alone is an offset, but GMT/BST is London all year. */
   private boolean isOneOfBothSeasons(String name, ZoneId zone) {
-    List<String> seasons = seasons(zone, TimeZone.SHORT).distinct().toList();
+    List<String> seasons = seasons(zone).distinct().toList();
     return seasons.size() == 2 && seasons.contains(name) && names.containsAll(seasons);
   }
 
-  private static Stream<String> seasons(ZoneId zone, int style) {
+  private static Stream<String> seasons(ZoneId zone) {
     TimeZone named = TimeZone.getTimeZone(zone);
-    return Stream.of(false, true).map(summer -> named.getDisplayName(summer, style, Locale.US));
+    return Stream.of(false, named.observesDaylightTime())
+        .map(summer -> named.getDisplayName(summer, TimeZone.SHORT, Locale.US));
   }
 
   private static boolean agrees(String name, ZonedDateTime read) {
@@ -85,15 +99,27 @@ record StatedZone(List<String> names) {
       return stated.getRules().getOffset(read.toInstant()).equals(read.getOffset());
     } catch (DateTimeException notAnId) {
       ZoneId zone = read.getZone();
-      return Stream.of(
-              Stream.of(
-                  zone.getId(),
-                  zone.getId().replaceFirst(".*/", "").replace('_', ' '),
-                  zone.getDisplayName(TextStyle.SHORT, Locale.US)),
-              seasons(zone, TimeZone.SHORT),
-              seasons(zone, TimeZone.LONG).map(StatedZone::placeIn))
-          .flatMap(spellings -> spellings)
-          .anyMatch(name::equalsIgnoreCase);
+      return isLongName(name, read)
+          || Stream.of(
+                  Stream.of(
+                      zone.getId(),
+                      zone.getId().replaceFirst(".*/", "").replace('_', ' '),
+                      zone.getDisplayName(TextStyle.SHORT, Locale.US)),
+                  seasons(zone))
+              .flatMap(spellings -> spellings)
+              .anyMatch(name::equalsIgnoreCase);
     }
+  }
+
+  /** Whether it is part of the zone's name at that time of year, as Greenwich is only in winter. */
+  private static boolean isLongName(String name, ZonedDateTime read) {
+    TimeZone zone = TimeZone.getTimeZone(read.getZone());
+    if (SUMMER.matcher(name).matches()) {
+      return zone.observesDaylightTime();
+    }
+    boolean summer = read.getZone().getRules().isDaylightSavings(read.toInstant());
+    // Mexico's Central time and Arizona's Mountain time do not change with those of the US.
+    String place = zone.observesDaylightTime() ? NORTH_AMERICAN.matcher(name).replaceAll("") : name;
+    return place.equalsIgnoreCase(placeIn(zone.getDisplayName(summer, TimeZone.LONG, Locale.US)));
   }
 }

@@ -218,6 +218,6 @@ final class Workbook {
     } else if (days.stripTrailingZeros().scale() <= 0 && !format.hours()) {
       parts = DateTimeFormatter.ISO_LOCAL_DATE;
     }
-    return new Cell(Cell.Kind.DATE, parts.format(time));
+    return new Cell(Cell.Kind.DATE, parts.format(time), format.unit(), false);
   }
 }

@@ -7,6 +7,7 @@ import static gavel.catalogue.Samples.hints;
 import static gavel.catalogue.Samples.lots;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.LotSpec;
@@ -188,6 +189,10 @@ class TwoReadingsTest {
       GBP | Reserve (in £s)
       GBP | Reserve (pounds sterling, if any)
       CNY | Reserve (RMB)
+      CHF | Reserve (SFr.)
+      TRY | Reserve (TL)
+      RUB | Reserve (р.)
+      AED | Reserve (د.إ.)
       """)
   void aHeadingInTheSalesMoneyIsRead(String code, String heading) throws BadFile {
     assertThat(lots("Lot|Title|Opening|" + heading + "\n1|a|5|80", in(code)))
@@ -265,6 +270,50 @@ class TwoReadingsTest {
   void anOpeningAndAReserveAreNotOneAmount(String rows) throws BadFile {
     assertThat(lots("Lot,Title,Opening,Reserve\n" + rows, LIVE).getFirst().getReserve())
         .isEqualTo(20_000);
+  }
+
+  /** Expected to fail, for this bug is open: the bytes are also those of an ordinary row. */
+  @Test
+  void anUnquotedHundredThousandIsStillReadAsTwoAmounts() throws BadFile {
+    String file = "Lot,Title,Opening,Reserve\n1,Vase,100,200\n2,Rug,50\n";
+    long opening = lots(file, LIVE).getFirst().getOpening();
+    assertThatThrownBy(() -> assertThat(opening).isEqualTo(10_020_000))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  private static String inJuly(String zone) {
+    return "Lot|Title|Opening|Ends At|Time Zone\n1|a|5|2030-07-01 19:00|" + zone;
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Europe/London, Greenwich Mean Time",
+    "America/Phoenix, MDT",
+    "America/Phoenix, Mountain Daylight Time",
+    "Australia/Brisbane, AEDT",
+    "America/Mexico_City, US Central",
+    "America/Chicago, US Eastern",
+    "Europe/Paris, Eastern European Time"
+  })
+  void aNameOfAnotherSeasonOrZoneIsRefused(String zone, String name) {
+    assertThat(fault(inJuly(name), Samples.sale("GBP", SaleTerms.Kind.TIMED, zone)))
+        .contains("but would be read in " + zone);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Europe/Paris, Central European Time, 17",
+    "Europe/Berlin, Central European Summer Time, 17",
+    "Europe/Athens, Eastern European Time, 16",
+    "America/New_York, Eastern, 23",
+    "America/New_York, Eastern Daylight Time, 23",
+    "America/New_York, US Eastern, 23",
+    "America/New_York, Eastern Time (US & Canada), 23",
+    "Australia/Brisbane, AEST, 09"
+  })
+  void theZonesOwnNameIsRead(String zone, String name, String hour) throws BadFile {
+    assertThat(end(inJuly(name), Samples.sale("GBP", SaleTerms.Kind.TIMED, zone)))
+        .isEqualTo("2030-07-01T" + hour + ":00:00Z");
   }
 
   @Test

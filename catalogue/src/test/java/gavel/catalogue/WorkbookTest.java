@@ -151,6 +151,42 @@ class WorkbookTest {
     assertThat(faults(() -> lots(amounts))).singleElement().asString().contains("among numbers");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"1.000.000", "1.200,50 £", "£1,000,000"})
+  void anyAmountLeftAsTextCastsDoubtOnSmallNumbers(String text) throws IOException {
+    byte[] file = threeLots(sheet -> sheet.value(4, 4, text));
+    assertThat(faults(() -> lots(file))).singleElement().asString().contains("among numbers");
+  }
+
+  private static byte[] endingIn(String format) throws IOException {
+    return workbook(book -> catalogue(book, "Vase").style(3, 5).format(format).set());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\"Z\"", " \"UTC\"", "\"-04:00\"", "\\-04:00", " \"Eastern\""})
+  void aZoneInADatesFormatMustBeTheOneInForce(String zone) throws IOException {
+    byte[] file = endingIn("yyyy\\-mm\\-dd\"T\"hh:mm:ss" + zone);
+    assertThat(faults(() -> Catalogue.read(file, LONDON, hints())))
+        .singleElement()
+        .asString()
+        .contains("would be read in Europe/London");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "yyyy-mm-dd hh:mm \"BST\"",
+        "yyyy-mm-dd\"T\"hh:mm:ss.000\"+01:00\"",
+        "[$-409]dddd, d-mmm-yy h:mm AM/PM;@",
+        "dd.mm.yyyy hh:mm \"Uhr\"",
+        "d \"de\" mmmm \"de\" yyyy hh\"h\"mm",
+        "yyyy\"年\"m\"月\"d\"日\" h\"時\"mm\"分\""
+      })
+  void otherTextInADatesFormatChangesNothing(String format) throws Exception {
+    assertThat(Catalogue.read(endingIn(format), LONDON, hints()).items().getFirst().getEndsAt())
+        .isEqualTo(Instant.parse("2030-07-01T18:10:00Z").toEpochMilli());
+  }
+
   @Test
   void aPercentageIsNoAmount() throws IOException {
     byte[] file = threeLots(sheet -> sheet.style(4, 3).format("0%").set());
