@@ -11,6 +11,9 @@ a name or email that staff had corrected.
 out of the key's digest, so a file sent again across the upgrade is still a copy. In a sale from format 1, a differing name or email that no file is
 known to have given is refused, as a limit already was.
 
-**Cost.** In such a sale that refusal also meets bidders who typed their own names. A firm with only a Last Name is renamed through a Name column.
+**Cost.** In such a sale that refusal also meets bidders who typed their own names.
+
+**Wrong turn.** At first a firm listed under Last Name alone could not be corrected there, as a second test found. The record of what files
+said now keeps the mark, and one part may replace a name that came as one part. It does not say which part, so a lone last name replaces a lone first name.
 
 **Tests.** `ReimportApiTest.halfANameNeverReplacesAWholeOne` and `EditsDuringImportTest`.

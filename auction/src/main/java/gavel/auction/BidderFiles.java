@@ -32,6 +32,9 @@ final class BidderFiles {
       refuseOld("limit", problems);
     }
     BidderSpec listed = update(last, written);
+    if (!written.getName().isEmpty()) {
+      listed = listed.toBuilder().setHalfName(given.getHalfName()).build();
+    }
     if (!listed.equals(last)) {
       row.setListed(listed);
       open.setRelists(true);
@@ -73,12 +76,16 @@ final class BidderFiles {
     return news.setBidder(row.getBidder()).build();
   }
 
-  /** A sale keeps a name in one piece, so half of one can only agree with it. */
+  /**
+   * A sale keeps a name in one piece, so half of one can only agree with it, unless a file gave
+   * that name as a half too.
+   */
   private BidderSpec keepWholeName(
       Sale sale, BidderSpec.Builder row, BidderSpec last, Problems problems) {
     String whole = books.bidder(sale, row.getBidder()).state.getName();
     String half = row.getName();
-    if (row.getHalfName() && !whole.isEmpty() && !half.equals(whole)) {
+    boolean onePart = last.getHalfName() && whole.equals(last.getName());
+    if (row.getHalfName() && !whole.isEmpty() && !half.equals(whole) && !onePart) {
       problems.require(
           half.equals(last.getName()) || whole.startsWith(half + " ") || whole.endsWith(" " + half),
           "name",

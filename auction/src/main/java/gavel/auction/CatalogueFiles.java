@@ -94,6 +94,13 @@ final class CatalogueFiles {
         table.setNext(spec.getEndsAt()).setLastLot(before == null ? "" : spec.getLot());
       }
     } else if (before != null) {
+      boolean afterNewLotsOnly = table.getBegun() && table.getLastEnd() == 0;
+      if (afterNewLotsOnly && file.hasFirstClose() && !file.hasGapMs()) {
+        problems.require(
+            planned(sale, before) != file.getFirstClose(),
+            "ends_at",
+            "would be shared with the new first lot; give an earlier first close, or a gap");
+      }
       spec.setEndsAt(reschedule(sale, file, before, table));
     } else if (table.hasNext()) {
       if (!file.hasGapMs() && !table.getLastLot().isEmpty()) {

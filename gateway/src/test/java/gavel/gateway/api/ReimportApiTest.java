@@ -150,7 +150,9 @@ class ReimportApiTest extends ApiFixture {
   @Test
   void numbersThatOnlyLookAlikeAreOtherLots() {
     lots(AT_SEVEN, HEADER + "1.1,Vase,5\n10,Vase,5").is(200);
-    lots(AT_SEVEN, HEADER + "1,Vase,5\n1.01,Vase,5\n1.1,Vase,5\n1.10,Vase,5\n100,Vase,5")
+    lots(
+            AT_SEVEN + "&gap=30s",
+            HEADER + "1,Vase,5\n1.01,Vase,5\n1.1,Vase,5\n1.10,Vase,5\n100,Vase,5")
         .is(200, "created=4");
   }
 
@@ -192,6 +194,26 @@ class ReimportApiTest extends ApiFixture {
     assertThat(ends())
         .containsExactly(
             "1 19:00:00", "1A 19:00:15", "1B 19:00:22", "2 19:00:30", "10 19:01:00", "11 19:01:30");
+  }
+
+  @Test
+  void aNameGivenInOnePartIsCorrectedInOnePart() {
+    String header = "Bidder,First Name,Last Name\n";
+    for (String name : List.of("Acme Ltd", "Acme Limited", "Acme")) {
+      bidders("", header + "ann,," + name).is(200);
+      get(ANN, admin).is(200, "name=" + name);
+    }
+    bidders("", header + "ann,Ann,Lee").is(200, "updated=1");
+    bidders("", header + "ann,,Lee").is(200, "unchanged=1");
+    get(ANN, admin).is(200, "name=Ann Lee");
+  }
+
+  @Test
+  void aNewFirstLotMayNotShareItsEndWithTheNext() {
+    lots(AT_SEVEN, HEADER + "2,Rug,50\n3,Jug,50").is(200);
+    String all = HEADER + "1,Vase,50\n2,Rug,50\n3,Jug,50";
+    lots(AT_SEVEN, all).is(422, "errors/0/row=3");
+    lots(AT_SEVEN + "&gap=30s", all).is(200, "created=1", "updated=2");
   }
 
   @Test
