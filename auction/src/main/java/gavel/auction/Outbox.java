@@ -19,14 +19,23 @@ final class Outbox {
   /** Gives a settlement its sequences and its time, and queues it. */
   Settlement add(Sale sale, Settlement.Builder draft) {
     if (shard.hasThirdRules()) {
-      var state = sale.state;
-      // Closes in an earlier format took the shard's sequences, which these must follow.
-      boolean follows = !state.hasPublicSequence() && sale.closedLots() > 0;
-      long last = follows ? shard.state.getSettlements() : state.getPublicSequence();
-      state.setPublicSequence(shard.next(last));
-      draft.setPublicSequence(state.getPublicSequence());
+      sale.state.setPublicSequence(shard.next(lastTold(sale)));
+      draft.setPublicSequence(sale.state.getPublicSequence());
     }
     return queue(sale, draft.setClosedAt(shard.now()));
+  }
+
+  /** The books let the highest sequence stand, and a booking's may be from a later epoch. */
+  void outrank(Sale sale, long booked) {
+    if (booked > lastTold(sale)) {
+      sale.state.setPublicSequence(booked);
+    }
+  }
+
+  /** Closes in an earlier format took the shard's sequences, which a sale's own must follow. */
+  private long lastTold(Sale sale) {
+    boolean follows = !sale.state.hasPublicSequence() && sale.closedLots() > 0;
+    return follows ? shard.state.getSettlements() : sale.state.getPublicSequence();
   }
 
   /** The sequence that the accounts system is told, or 0 if that was lost. */

@@ -322,6 +322,7 @@ final class Reconciliation {
       registry.recover(sale, booking.getBuyer(), booking.getPaddle());
     }
     long told = shard.hasThirdRules() ? Outbox.told(booking) : 0;
+    outbox.outrank(sale, told);
     return booking.toBuilder().clearSequence().setPublicSequence(told).build();
   }
 

@@ -153,6 +153,18 @@ class OverruledTailTest {
     assertThat(lines(survivor)).isEqualTo(lines(real));
   }
 
+  @Test
+  void anAdjustmentOutranksACloseThatALaterEpochBooked() {
+    Branch.TO_BOB.play.accept(real);
+    Branch.TO_ANN.play.accept(survivor);
+    long booked = EPOCH << 32;
+    book(settle(real).getFirst().toBuilder().setSequence(booked).clearPublicSequence().build());
+
+    adjust(survivor, 80);
+
+    assertThat(Outbox.told(settle(survivor).getFirst())).isGreaterThan(booked);
+  }
+
   private void vouch() {
     survivor.now = at("20:10:00");
     survivor.machine.apply((EPOCH << 32) + (1L << 31), survivor.now, List.of());

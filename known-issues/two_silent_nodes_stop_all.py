@@ -1,0 +1,28 @@
+"""After a power cut, a shard whose members are all back must resume."""
+
+import json
+from typing import Any
+
+from kit import Site, main, need, within
+
+
+def shards(site: Site) -> Any:
+    return json.loads(site.operate("status", "--json", check=False) or "{}").get("shards") or [{}]
+
+
+def check(site: Site) -> str | None:
+    def spread() -> bool:
+        return len({node for shard in shards(site) for node in shard.get("replicas", [])}) == 5
+
+    site.join("l4", "l5")
+    need(within(30, spread), "the new nodes were given no replicas")
+    site.wait_healthy()
+    members = shards(site)[0]["replicas"]
+    site.reboot(*site.ledgers)
+    site.start(*members)
+    if within(15, lambda: shards(site)[0].get("owner")):
+        return None
+    return "the directory has all its members back, and no owner after 15 s"
+
+
+main(check)
