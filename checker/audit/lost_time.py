@@ -49,7 +49,8 @@ def silences(record: SaleRecord, *unheard: str) -> list[Silence]:
 
 
 def _moves(record: SaleRecord, lot: str, events: list[Json]) -> Iterator[Move]:
-    events = [event for event in events if event.get("code") != "paused"]
+    # A pause moves ends only when it is over, and either refusal may come during one.
+    events = [event for event in events if event.get("code") not in ("paused", "abandoned")]
     for before, after in zip(events, events[1:]):
         if before["status"] == "open" and before.get("ends_at"):
             old, at = millis(before["ends_at"]), millis(after["at"])

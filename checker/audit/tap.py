@@ -43,7 +43,11 @@ class Tap:
             while True:
                 first, headers = await read_head(reader)
                 body = (await read_body(reader, headers)).decode()
-                status = await self.deliver(Request(source, first[1], headers, body))
+                request = Request(source, first[1], headers, body)
+                if first[0] == "POST":
+                    status = await self.deliver(request)
+                else:  # A recovered shard raises the receiver's fence, which books nothing.
+                    status, _ = await self._send(first[0], request)
                 losing = self._lose_replies_while and self._lose_replies_while.exists()
                 if status == NO_ANSWER or losing:
                     return
@@ -68,13 +72,14 @@ class Tap:
                     await self._forward(undelivered.pop(late.body))
         return status
 
-    async def _forward(self, request: Request) -> int:
+    async def _send(self, method: str, request: Request) -> tuple[int, str]:
         headers = {name: value for name, value in request.headers.items() if name != "host"}
+        return await self._accounts.send(method, request.path, headers, request.body.encode())
+
+    async def _forward(self, request: Request) -> int:
         at = self._now()
-        status, text = await self._accounts.send(
-            "POST", request.path, headers, request.body.encode()
-        )
-        ids = (headers.get("webhook-id", ""), headers.get("idempotency-key", ""))
+        status, text = await self._send("POST", request)
+        ids = (request.headers.get("webhook-id", ""), request.headers.get("idempotency-key", ""))
         delivery = Delivery(at, request.source, *request.fence, *ids, request.body, status, text)
         self._file.write(json.dumps(delivery) + "\n")
         return status

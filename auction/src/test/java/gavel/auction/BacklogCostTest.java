@@ -8,6 +8,7 @@ import static gavel.auction.Saleroom.list;
 import static gavel.auction.Saleroom.lot;
 import static gavel.auction.Saleroom.terms;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.LotStatus;
@@ -89,6 +90,20 @@ class BacklogCostTest {
 
     assertThat(room.end("next")).isGreaterThanOrEqualTo(at("20:00:16"));
     assertThat(room.end("last") - room.end("next")).isEqualTo(at("20:10:00") - at("20:00:12"));
+  }
+
+  /** Expected to fail: only that lot can tell that it was due. */
+  @Test
+  void aDueLotThatIsHiddenInTheBacklogStillMovesAlone() {
+    runOnBehindTheBacklog();
+    room.tickUntil(at("20:01:00"));
+    room.failOver(3 * SECOND);
+
+    long moved = room.end("4000") - at("20:01:01");
+    long last = room.end("last");
+    assertThat(moved).isPositive();
+    assertThatThrownBy(() -> assertThat(last).isEqualTo(at("20:10:00") + moved))
+        .isInstanceOf(AssertionError.class);
   }
 
   private void runOnBehindTheBacklog() {

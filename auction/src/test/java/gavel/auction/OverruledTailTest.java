@@ -8,6 +8,7 @@ import static gavel.auction.Saleroom.pounds;
 import static gavel.auction.Saleroom.query;
 import static gavel.auction.Saleroom.terms;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.ports.MemoryStore;
 import gavel.protocol.auction.Adjust;
@@ -163,6 +164,22 @@ class OverruledTailTest {
     adjust(survivor, 80);
 
     assertThat(Outbox.told(settle(survivor).getFirst())).isGreaterThan(booked);
+  }
+
+  /** Expected to fail: the key keeps the answer that the tail gave it. */
+  @Test
+  void aRetryOfAnOverruledWithdrawalIsStillToldThatItWasDone() {
+    Branch.TO_BOB.play.accept(real);
+    Branch.WITHDRAWN.play.accept(survivor);
+    vouch();
+    settle(real).forEach(this::book);
+    survivor.entry(AuctionMachine.booksRead(EPOCH));
+    assertThat(survivor.view("1").getStatus()).isEqualTo(LotStatus.SOLD);
+
+    var again = survivor.staff().setKey("w").setWithdraw(Withdraw.newBuilder().setLot("1"));
+    LotStatus told = survivor.send(again).getLot().getView().getStatus();
+    assertThatThrownBy(() -> assertThat(told).isNotEqualTo(LotStatus.WITHDRAWN))
+        .isInstanceOf(AssertionError.class);
   }
 
   private void vouch() {

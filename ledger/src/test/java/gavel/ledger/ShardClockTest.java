@@ -70,6 +70,14 @@ class ShardClockTest {
         .isInstanceOf(AssertionError.class);
   }
 
+  /** Expected to fail: nothing shows that the majority is wrong, so lots close an hour early. */
+  @Test
+  void twoFastClocksOfThreeStillSetTheTime() {
+    run(1000, RIGHT, RIGHT + HOUR, RIGHT + HOUR);
+    assertThatThrownBy(() -> assertThat(clock.now()).isEqualTo(RIGHT + 1000))
+        .isInstanceOf(AssertionError.class);
+  }
+
   private void run(long millis, long... offsets) {
     Arrays.sort(offsets);
     for (long passed = 0; passed < millis; passed += 100) {
