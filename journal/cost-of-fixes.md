@@ -19,6 +19,7 @@ All figures are milliseconds, as before and after. No run had a violation, and n
 | `388368b` and `a172c8f`: lives counted on replication, stream keys checked | 24, 17, 15 and 14, 12, 11 | 173, 170, 175 and 180, 143, 151 | 10, 11, 14 and 14, 15, 13 |
 | `2a78357` and `0613a00`: bids' dates at starting and stalled gateways | 21, 13, 14 and 13, 14, 11 | 171, 172, 158 and 165, 152, 154 | 17, 13, 8 and 14, 12, 11 |
 | `9651e70` and `55b1da7`: a bid's total in `Accept`, its terms kept until the close | 22, 11, 17 and 12, 20, 15 | 176, 152, 156 and 173, 148, 168 | 10, 9, 11 and 14, 10, 10 |
+| 0.3.0 and `a972bc4`, which has them all | 26, 15, 16 and 27, 14, 17 | 168, 160, 164 and 167, 170, 169 | 11, 18, 12 and 17, 13, 11 |
 
 From `d159fc8` until `a15fc2a` a busy lot's watchers [froze after 4,096 updates](bugs/close-not-shown.md). This storm has about a thousand, so it never showed that.
 

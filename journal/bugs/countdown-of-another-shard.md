@@ -12,4 +12,7 @@ shards.
 
 **Cost.** A stream that watches several sales, or none yet, still gets one time for the cluster.
 
+**Still open in part.** Of four later runs that could judge the first case, one showed it again. The likely cause, not confirmed, is a first `ping` that is answered
+before the watch is placed, with the cluster's time, and then kept as the client's best sample. That has no test.
+
 **Test.** `CommandRoutingTest.aSaleHasTheTimeOfItsOwnShard`.
