@@ -98,7 +98,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [The cluster simulator, and what it found](cluster-simulator.md)
 - [The checker and the faults](checker.md)
 - [A check from outside](independent-check.md)
-- [What the stricter outside checks showed](strict-checks.md)
+- [What the loosened checks had hidden](loosened-checks.md)
 - [Reading the code against the promises](review.md)
 - [Taking chance out of the tests](steady-tests.md)
 - [Tests that passed with their own fault planted](tests-that-cannot-fail.md)

@@ -25,7 +25,7 @@ final class Cluster {
   Cluster(World world, Scenario scenario, Evidence evidence) {
     this.scenario = scenario;
     this.evidence = evidence;
-    network = new SimNetwork(world, scenario.calm(), scenario.replicas());
+    network = new SimNetwork(world, scenario.calm());
     receiver = new Receiver(world, evidence);
     for (String name : scenario.ledgers()) {
       Machine machine = new Machine(network, receiver, evidence, scenario, name);

@@ -25,6 +25,7 @@ final class Gateway {
   private final Evidence evidence;
   private final Router router;
   private final Map<Lot, Screen> screens = new LinkedHashMap<>();
+  private long stalledAt;
 
   Gateway(SimNetwork network, Evidence evidence, String name, List<String> seeds) {
     this.world = network.world;
@@ -33,6 +34,7 @@ final class Gateway {
     process = new SimProcess(world, network, name, Link.Role.GATEWAY, () -> clockError);
     router = new Router(process, process, seeds);
     this.network = network;
+    process.onRunning = _ -> stalledAt = world.time();
   }
 
   /** Makes one request. A client whose gateway has died or frozen cannot know what became of it. */
@@ -79,8 +81,9 @@ final class Gateway {
         : outcome;
   }
 
+  /** Whether it has run, and could reach some ledger node if any gateway could, since that time. */
   boolean hasWorkedSince(long time) {
-    return !network.absences.anySince(process, time);
+    return process.isRunning() && Math.max(stalledAt, network.strandedAt(process.name)) < time;
   }
 
   void watch(Lot lot) {

@@ -14,6 +14,9 @@ public final class Seeds {
       usage: simulate FIRST COUNT   run COUNT seeds from FIRST, on every core, until one fails
              simulate SEED          replay one seed, printing every message and fault""";
 
+  /** Expected to fail, by journal/bugs/gateway-that-looks-dead.md. Each is still reported. */
+  private static final Map<Long, Check> OPEN_BUGS = Map.of(2277L, Check.IN_TIME);
+
   private Seeds() {}
 
   public static void main(String[] args) {
@@ -26,9 +29,15 @@ public final class Seeds {
         args.length == 1
             ? List.of(Simulation.run(first, System.out::println))
             : run(first, Long.parseLong(args[1]));
-    List<Report> failures = reports.stream().filter(report -> report.broken() != null).toList();
+    List<Report> failures = reports.stream().filter(Seeds::fails).toList();
     for (Report report : failures) {
       System.out.printf("seed %d broke %s: %s%n", report.seed(), report.broken(), report.detail());
+    }
+    for (Report report : reports) {
+      if (OPEN_BUGS.containsKey(report.seed()) && !fails(report)) {
+        String verdict = report.broken() == null ? "PASSED UNEXPECTEDLY" : "fails as expected";
+        System.out.printf("seed %d %s%n", report.seed(), verdict);
+      }
     }
     System.out.printf(
         "%d seeds, %d faults, %d bids, %d receipts, %d bookings; %d failed%n",
@@ -39,6 +48,10 @@ public final class Seeds {
         reports.stream().mapToLong(Report::bookings).sum(),
         failures.size());
     System.exit(failures.isEmpty() ? 0 : 1);
+  }
+
+  private static boolean fails(Report report) {
+    return report.broken() != null && report.broken() != OPEN_BUGS.get(report.seed());
   }
 
   /** Runs seeds in order on every core, and starts no more once one has failed. */
@@ -53,7 +66,7 @@ public final class Seeds {
               for (long seed = next.getAndIncrement(); seed < end; seed = next.getAndIncrement()) {
                 Report report = Simulation.run(seed, null);
                 reports.put(seed, report);
-                if (report.broken() != null) {
+                if (fails(report)) {
                   next.set(end);
                 }
               }

@@ -24,33 +24,57 @@ final class SimNetwork {
   record Cut(List<String> from, List<String> to) {}
 
   final World world;
-  final Absences absences;
   Weather weather;
 
   private final Map<String, SimProcess> processes = new LinkedHashMap<>();
   private final List<Cut> cuts = new ArrayList<>();
   private final Map<List<String>, Long> slowed = new HashMap<>();
+  private final Map<String, Long> strandedUntil = new HashMap<>();
 
-  SimNetwork(World world, Weather weather, int replicas) {
+  SimNetwork(World world, Weather weather) {
     this.world = world;
     this.weather = weather;
-    absences = new Absences(this, processes.values(), replicas);
   }
 
   void add(SimProcess process) {
-    absences.note();
+    beforeChange();
     processes.put(process.name, process);
   }
 
   void cut(Cut cut) {
-    absences.note();
+    beforeChange();
     cuts.add(cut);
   }
 
   void mend(Cut cut) {
-    absences.note();
+    beforeChange();
     cuts.remove(cut);
     processes.values().forEach(process -> process.links.forEach(SimLink::retransmit));
+  }
+
+  /** Call before anything changes who can reach whom. */
+  void beforeChange() {
+    List<SimProcess> gateways =
+        processes.values().stream().filter(p -> p.role == Link.Role.GATEWAY).toList();
+    if (gateways.stream().anyMatch(this::reachesALedger)) {
+      gateways.stream()
+          .filter(gateway -> !reachesALedger(gateway))
+          .forEach(gateway -> strandedUntil.put(gateway.name, world.time()));
+    }
+  }
+
+  /** When a gateway last reached no ledger node while some other gateway did. */
+  long strandedAt(String gateway) {
+    beforeChange();
+    return strandedUntil.getOrDefault(gateway, 0L);
+  }
+
+  private boolean reachesALedger(SimProcess gateway) {
+    return gateway.isRunning()
+        && processes.values().stream()
+            .filter(p -> p.role == Link.Role.LEDGER && p.isRunning())
+            .filter(ledger -> gateway.dialled.contains(ledger.name))
+            .anyMatch(l -> passes(gateway.name, l.name) && passes(l.name, gateway.name));
   }
 
   boolean passes(String from, String to) {

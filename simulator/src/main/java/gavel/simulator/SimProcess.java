@@ -120,7 +120,7 @@ final class SimProcess implements Loop, Network {
   }
 
   private void become(boolean nowAlive, boolean nowPaused) {
-    network.absences.note();
+    network.beforeChange();
     boolean wasRunning = isRunning();
     alive = nowAlive;
     paused = nowPaused;

@@ -1,0 +1,19 @@
+# Two more kinds of live gateway lose bids that they read in time
+
+**Found by** the simulator, once `IN_TIME` was [made strict](../loosened-checks.md): six of 12,000 seeds at `03c04e3`. **Still open**. Only the simulator has shown the second kind.
+
+**How it shows.** A bid that was read over 100 ms before the end is refused as `closed`, at a gateway that:
+
+- reaches only ledger nodes which are cut off from the owner, as when a zone is cut off. It says `no_quorum`; or
+- is back from a long stall or cut, and reads the bid before the owner has heard it again.
+
+**Cause.** The owner gives a silent gateway one short gap, and then stops waiting for it. Neither kind can be told from a dead one.
+
+**What was tried.** No fix was built for the loss. An owner that waited would never close a lot after a gateway's death. The first kind [now refuses
+sooner](minority-side-gateway.md), so that more of its bidders move in time.
+
+**Test.** `FinalEndTest.aGatewayThatReachesOnlyACutOffLedgerIsKnownToLoseItsBidders` and `aGatewayThatWakesAndIsSlowToLinkIsKnownToLoseItsBidders`
+pin what happens. Seed 2277, the only one of the gate's 3,000 that shows it, is listed in `Seeds` as expected to fail.
+
+**Wrong turn.** At first `IN_TIME` was widened to excuse both kinds, so that the gate would pass. That weakened a check after it had failed, and could have hidden
+other losses, so it was undone. The price is that a change which shifts the random draws can move the failure to another seed.

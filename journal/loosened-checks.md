@@ -1,0 +1,40 @@
+# What the loosened checks had hidden
+
+A review of 0.3.0 listed checks that had been loosened after they failed, or that never looked. Each was made strict again for 0.4.0.
+
+| Check | What it let through | What the strict one showed |
+|---|---|---|
+| The simulator's `IN_TIME` | Any gateway cut from one node, one with no link yet, and 1.5 s after any trouble | Seeds 0 to 2,999 passed at first. Six of 12,000 failed at `03c04e3`: [two more kinds of gateway that look dead](bugs/gateway-that-looks-dead.md) |
+| Planted bugs | One was deleted because few seeds caught it, and others hung on a rare seed | Of the 32, nine had no scripted test in the modules that were tried. Each now names one. Eight, first caught after seed 250, no longer need a seed |
+| Seed 33630 | New messages had changed what it does | `DefeatedDialsTest` scripts its chain. Four of seven timings fail on 0.3.0, and none now |
+| `World.run` | Negative times | No test still used one |
+| Abandoned bids, cut maximums | Neither was ever sent | No wrong answer. A new cluster with a node down can answer an `abandon` with 503 `upgrading` (five of 12,000 seeds), which the simulator now takes as not recorded |
+| `ReturningOwnerTest`, `SyncRaceTest` | Drew seeds until enough fitted; passed with other thresholds | Nothing |
+| The checker's time given back | Errors of up to 3.5 s, and short gaps close to others | Nothing. The old check stays, beside two that allow 0.1 s after a failover and 0.6 s after a 503. The length of a long gap is still judged loosely |
+| Late receipts, notices, invoices, restored histories | Not checked | Nothing |
+| The checker's spending limits | Ordered lots by stamp | A false alarm: a delayed bid is stamped 1 ms before the end, but used a limit that was freed 7 ms after its stamp. Such a stamp now stands for a span, which that case passes. Moving the limit by 10 either way still raises dozens of violations |
+| The vouch drill | Had not run since a vouch began to lift versions and pause sales | Thousands of false alarms, until the replay learned both |
+| `bench/outages` | Asserted nothing | It fails: see below |
+
+## The runs
+
+All were on one machine of 32 cores that other work kept busy, so their times prove little. The load average is given.
+
+| Run | Build | Load | Result |
+|---|---|---|---|
+| Six `close-*` runs, old checker | `49809b7` | 11 to 39 | No miss |
+| `close-overloaded`, old checker | `49809b7` | 30 to 39 | An error took 3,268 ms |
+| `restore` | `49809b7` | 80 | No miss, and none when judged again with histories and invoices |
+| `vouch-after-kills` | `49809b7` | 82 to 216 | Seven misses, all from what the checker and its aims did not know of a vouch. No violation when judged again |
+| `process-faults-3`, 1.58 million requests | After `d0bc1a4` | 75 to 216 | 52 misses. The only violation was the false alarm above. Gaps of up to 1.8 s for a paused owner, with `outcome_unknown`; errors of up to 5.7 s; bids written up to 362 ms before the end and refused; a late storm; a cut that struck no owner |
+| `process-faults-5`, 1.64 million | The same | 90 to 170 | 41 misses and no violation. Gaps of up to 1.8 s; an error of 4.4 s; bids written up to 335 ms before the end and refused |
+| Pauses alone, at 600 bids a second | `02915f7` | 37 to 54 | No miss, and gaps of 426 ms at most. So the 1.8 s was probably starvation, but this run had no storm |
+| `vouch-after-kills` | `02915f7` | 30 to 54 | Failed. The drill's tap relayed the new call that fences the receiver as a settlement, so the vouch could not finish. `a972bc4` changed the tap |
+| Six `close-*` runs, strict checker | `02915f7` | 29 to 44 | No miss |
+| `bench/outages --unbounded-retries` | After `d0bc1a4` | 66 to 107 | Failed: an error took 34.9 s, and the tool itself stalled for 10.6 s |
+| The same | `02915f7` | 20 to 29 | Failed: 5.4 s, with a stall of 1.8 s. Neither run had a violation or a bid without an answer |
+| `vouch-after-kills` | `37caffe` | About 30 | 39 ends seemed not to have moved. The one that was traced was an `abandoned` refusal during the vouch's pause, and ends move only at the resume. With those refusals skipped, as `paused` ones were, that check passes the same record |
+| `restore` | `37caffe` | 35 to 52 | No miss |
+| `process-faults-3`, 1.71 million requests | `37caffe` | 9 to 25 | No violation, and no bid refused that was written in time. One cut struck no owner |
+
+Nothing was run on an idle machine. `restarts`, `saturation` and every fault of power, file systems or clocks were not run.
