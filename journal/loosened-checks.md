@@ -5,7 +5,7 @@ A review of 0.3.0 listed checks that had been loosened after they failed, or tha
 | Check | What it let through | What the strict one showed |
 |---|---|---|
 | The simulator's `IN_TIME` | Any gateway cut from one node, one with no link yet, and 1.5 s after any trouble | Seeds 0 to 2,999 passed at first. Six of 12,000 failed at `03c04e3`: [two more kinds of gateway that look dead](bugs/gateway-that-looks-dead.md) |
-| Planted bugs | One was deleted because few seeds caught it, and others hung on a rare seed | Of the 32, nine had no scripted test in the modules that were tried. Each now names one. Eight, first caught after seed 250, no longer need a seed |
+| Planted bugs | One was deleted because few seeds caught it, and others hung on a rare seed | Of the 32, nine had no scripted test in the modules that were tried. Each now names one. Eight were let off needing a seed; a second reader objected, and the five older ones need one again |
 | Seed 33630 | New messages had changed what it does | `DefeatedDialsTest` scripts its chain. Four of seven timings fail on 0.3.0, and none now |
 | `World.run` | Negative times | No test still used one |
 | Abandoned bids, cut maximums | Neither was ever sent | No wrong answer. A new cluster with a node down can answer an `abandon` with 503 `upgrading` (five of 12,000 seeds), which the simulator now takes as not recorded |
@@ -38,3 +38,12 @@ All were on one machine of 32 cores that other work kept busy, so their times pr
 | `process-faults-3`, 1.71 million requests | `37caffe` | 9 to 25 | No violation, and no bid refused that was written in time. One cut struck no owner |
 
 Nothing was run on an idle machine. `restarts`, `saturation` and every fault of power, file systems or clocks were not run.
+
+## What a second reader found weaker
+
+The spending-limit check had stopped counting a delayed maximum that was beaten at once; it counts it again. These are not yet put right:
+
+- The checker forgives a version that jumps by an epoch in every run, not only after a recovery.
+- The vouch drills allow `recovering` to bids too, which should never get it.
+- No test pins a format-2 gap behind a backlog, and no planted bug undoes the fix for seed 33630.
+- A vouch's overruled close and late booking have unit tests, but no longer a run on real processes.

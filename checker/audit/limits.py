@@ -63,6 +63,20 @@ def _surely_held(stakes: list[Stake]) -> Iterator[tuple[float, int]]:
         yield at, total
 
 
+def _fleeting(stakes: list[Stake]) -> Iterator[tuple[float, int]]:
+    """Likewise for each stake that is sure of no one moment, with what was held all through it."""
+    for new in stakes:
+        if new.began.latest >= new.ended.earliest:
+            beside = (
+                stake.amount
+                for stake in stakes
+                if stake.lot != new.lot
+                and stake.began.latest < new.began.earliest
+                and new.began.latest < stake.ended.earliest
+            )
+            yield new.began.earliest, new.amount + sum(beside)
+
+
 def _most_held(stakes: list[Stake], moment: Moment, but_for: str) -> int:
     most: Counter[str] = Counter()
     for lot, amount, began, ended in stakes:
@@ -76,7 +90,7 @@ def limits_hold(record: SaleRecord) -> Iterator[str]:
         return
     stakes = _stakes(record)
     for bidder, own in stakes.items():
-        for at, total in _surely_held(own):
+        for at, total in (*_surely_held(own), *_fleeting(own)):
             if total > limit:
                 yield f"at {at} {bidder} holds {total}, over the limit of {limit}"
     for name, events in record.histories.items():

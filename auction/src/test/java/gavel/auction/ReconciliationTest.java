@@ -191,6 +191,7 @@ class ReconciliationTest {
     Settlement passed = booked.get(2);
     accepted(book(passed));
     accepted(book(first));
+    long unsettled = restored.machine.unsettledLots();
     assertThat(
             Stream.of(
                     first.toBuilder().setLot("9").setId(Settlements.id(Saleroom.SALE, "9")),
@@ -205,6 +206,7 @@ class ReconciliationTest {
                 .map(booking -> code(book(booking.build()))))
         .containsExactly(
             "no_such_lot", "invalid", "invalid", "invalid", "booking_differs", "not_sold");
+    assertThat(restored.machine.unsettledLots()).isEqualTo(unsettled);
     assertThat(restored.settlement("1").getBuyer()).isEqualTo("A");
     assertThat(restored.view("2").getStatus()).isEqualTo(LotStatus.OPEN);
   }
