@@ -1,4 +1,4 @@
-"""Strangers at one address must not take every connection that bidders and staff need."""
+"""Strangers must not keep out the stream of a bidder who seems to share their address."""
 
 import contextlib
 import socket
@@ -12,6 +12,12 @@ UPGRADE = (
 )
 
 
+def opens(site: Site, kept: contextlib.ExitStack) -> bool:
+    stream = kept.enter_context(socket.create_connection(("127.0.0.1", site.ports["g2"]), 10))
+    stream.sendall(UPGRADE)
+    return stream.recv(4096).startswith(b"HTTP/1.1 101")
+
+
 def check(site: Site) -> str | None:
     site.start("g2", more=("--max-connections", str(MOST)))
     site.sale()
@@ -19,13 +25,11 @@ def check(site: Site) -> str | None:
     with contextlib.ExitStack() as strangers:
         opened = 0
         for _ in range(MOST + 5):
-            address = ("127.0.0.1", site.ports["g2"])
-            stream = socket.create_connection(address, 10, source_address=("127.0.0.2", 0))
-            strangers.enter_context(stream).sendall(UPGRADE)
-            opened += stream.recv(4096).startswith(b"HTTP/1.1 101")
+            opened += opens(site, strangers)
         need(opened, "no stream opened")
-        status = site.call("GET", "/v1/sales/s", via="g2").status
-    return None if status == 200 else f"beside {opened} strangers' streams, staff got {status}"
+        if opens(site, strangers):
+            return None
+    return f"beside {opened} strangers' streams, a newcomer could not open one to sign in on"
 
 
 main(check, ledgers=1)

@@ -12,7 +12,8 @@ shards.
 
 **Cost.** A stream that watches several sales, or none yet, still gets one time for the cluster.
 
-**Still open in part.** Of four later runs that could judge the first case, one showed it again. The likely cause, not confirmed, is a first `ping` that is answered
-before the watch is placed, with the cluster's time, and then kept as the client's best sample. That has no test.
+**It came back** in one run of four. A client's first `ping` went before its watches, so the pong had the cluster's time, and the next ping was up to 10 s away.
+Both clients now ping again at the first state that a gateway shows, and a page that has a clock ignores pongs before that. A new page can still
+be wrong for one round trip. Naming the sale in the `ping` would end that too, but older gateways refuse a field that they do not know.
 
-**Test.** `CommandRoutingTest.aSaleHasTheTimeOfItsOwnShard`.
+**Test.** `CommandRoutingTest.aSaleHasTheTimeOfItsOwnShard`, `LotStreamTest.asksForTheTimeAgainOnceTheSaleIsShown`, and "the clock is the sale's" in `stream.test.js`.

@@ -10,8 +10,8 @@ fresh beat came.
 **Fix.** For 0.9 s after its wall clock gains on the monotonic one, a lane holds its pongs. A held pong is still stamped between the ping's
 departure and its own arrival, so the client's bounds stay true.
 
-**Cost.** Pongs are up to 0.9 s late after a suspend or a step of the clock. A gateway that hears no ledger in that time is still slow, and
-marks its lots stale.
+**Cost.** Pongs are up to 0.9 s late after a suspend or a step of the clock. A gateway that has heard no ledger since the jump
+answers no ping until it has, so its clients look elsewhere. The first fix had let it tell its slow time.
 
 **Test.** `SuspendsTest`. No machine was really suspended.
 

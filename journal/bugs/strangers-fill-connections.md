@@ -1,21 +1,26 @@
-# Strangers can take all of a gateway's connections, or of a monitor port's
+# Strangers could take all of a gateway's connections, or of a monitor port's
 
-**Found by** reading. **Still open.**
+**Found by** reading. **Fixed but for one case.**
 
-**How it shows.** One address opens streams up to `--max-connections`. New streams and staff's requests then get 503 `overloaded`. A bid
-over HTTP is still taken, once on each new connection. On a ledger's `--monitor` port, 256 idle connections keep health checks out.
+**How it showed.** One address opened streams up to `--max-connections`. New streams and staff's requests then got 503 `overloaded`.
+On a ledger's `--monitor` port, 256 idle connections kept health checks out.
 
-**Cause.** Connections are counted for the whole process, first come, first served.
+**Cause.** Connections were counted for the whole process, first come, first served.
 
-**Options, none built.**
+**Fix.** `Places` counts each connection against a person once it has shown a token, and otherwise against an address. Nothing changes while there is room.
+When there is none, the client that holds most gives its newest up to one that holds fewer. A person's first 16 count for nothing, so they outrank every
+stranger and are never taken. The loser keeps at least as many as the winner, so two crowds do not chase each other. The monitor port now runs on the receiver's
+server, which already closed the oldest connection of the busiest address.
 
-| Option | Why not |
+**Cost.** A full gateway closes one anonymous stream for each newcomer of higher rank, and that may be a room's display, which then reconnects. A lock and a few map
+operations for each connection, and none for a bid on one that is known. The monitor's `/metrics` is now always plain Prometheus text, uncompressed.
+
+**What is left.** A browser cannot send a token with a stream's handshake, nor when it loads a page. So a new bidder's stream is still refused if the strangers
+seem to have the bidder's own address, as behind a TCP balancer, or have one address each. Staff's and bidders' HTTP requests get in even then.
+
+| Rejected | Why |
 |---|---|
-| A cap for each address | A saleroom, or a mobile carrier, puts thousands of real bidders behind one address, and a TCP balancer puts all of them there |
-| A share kept for those with a token | A browser cannot send one with its handshake. A newcomer would need admitting on probation, and a flood then fills the probation places |
-| Drop an anonymous stream for each newcomer who signs in | The same probation, and the room's display is anonymous |
+| A cap for each address | A saleroom or a mobile carrier puts thousands of real bidders behind one. This was first taken to rule out using addresses at all, but they do no harm if they count only when the gateway is full |
+| Admitting a stream on probation | A client takes an open stream for a working gateway, and stops looking for one with room |
 
-A balancer that sees addresses and history is better placed. The monitor port belongs on a private network, and the JDK's server has no hook
-between accepting a connection and reading its request.
-
-**Tests.** `known-issues/strangers_fill_connections.py` and `known-issues/monitor_port_filled.py`.
+**Tests.** `PlacesTest`, `FullGatewayTest` and `ExposedNodesIT.idleConnectionsKeepNoCheckFromTheMonitor`. `known-issues/strangers_fill_connections.py` shows the rest.

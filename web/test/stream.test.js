@@ -49,6 +49,7 @@ function connected(t, jitter = 0.5) {
   stream.watch(["1"]);
   sockets[0].accept();
   sockets[0].say({ type: "lot", lot: "1", version: 7 });
+  sockets[0].say({ type: "pong", id: Date.now(), server_time: "2030-01-01T00:00:00.000Z" });
   const pass = (/** @type {number} */ ms) => {
     for (let step = 0; step < ms; step += 10) t.mock.timers.tick(10);
   };
@@ -151,7 +152,7 @@ test("a stream that keeps hearing of lots is not pinged for signs of life", (t) 
     pass(1000);
     sockets[0].say({ type: "lot", lot: "1", version });
   }
-  assert.equal(sockets[0].sent.filter(({ type }) => type === "ping").length, 1);
+  assert.equal(sockets[0].sent.filter(({ type }) => type === "ping").length, 2);
 });
 
 test("a hidden tab, whose timers run once a minute, stays connected", (t) => {
@@ -297,4 +298,17 @@ test("an underbidder who is made the buyer has won, whatever their list had said
   stream.board.takeMyBids([{ standing: "lost", amount: 100, kind: "max", lot }]);
   sockets[0].say({ type: "standing", lot: "1", version: 8, leads: true, adjustments: 1 });
   assert.equal(stream.board.standing("1"), "won");
+});
+
+test("the clock is the sale's, though a gateway's first pong has the cluster's time", (t) => {
+  const { stream, sockets, pass } = connected(t);
+  const pings = sockets[0].sent.filter(({ type }) => type === "ping");
+  const minute = () => new Date(stream.clock.now()).getUTCMinutes();
+  assert.equal(pings.length, 2, "it asks again once the lot is shown");
+  sockets[0].say({ type: "pong", id: Date.now(), server_time: "2030-01-01T00:10:00.000Z" });
+  assert.equal(minute(), 10);
+  sockets[0].onclose();
+  pass(1000);
+  sockets[1].accept();
+  assert.equal(minute(), 10, "the next gateway's first pong does not set it back");
 });

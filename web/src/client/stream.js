@@ -5,6 +5,7 @@ import { dial, hangUp, patience, Scout } from "./scout.js";
 
 /** @import { Edition, Notice, Word } from "./types.js" */
 
+const STATES = ["lot", "no_lot", "sale"];
 const CHECK_MS = 100;
 /** A stream is pinged when it has been quiet, and otherwise only for the clock's sake. */
 const QUIET_MS = 2000;
@@ -76,6 +77,8 @@ export class Stream {
   #wallAhead = Date.now() - performance.now();
   /** Whether nothing has been heard since the last ping. */
   #pinged = false;
+  /** Until a gateway has shown something of the sale, its pongs may bear another shard's time. */
+  #saleShown = false;
   #gateways;
   #sale;
   #token;
@@ -162,6 +165,7 @@ export class Stream {
     this.gateway = gateway;
     this.#turn = this.#gateways.indexOf(gateway) + 1;
     this.#heardAt = performance.now();
+    this.#saleShown = false;
     this.#standings.clear();
     this.#signIn();
     this.#send({ type: "explicit" });
@@ -333,6 +337,10 @@ export class Stream {
       this.#keep(this.#socket);
       this.#resume();
     }
+    if (!this.#saleShown && STATES.includes(message.type)) {
+      this.#saleShown = true;
+      this.#ping();
+    }
     const watch = message.turn ? CURRENT : (message.lot ?? CURRENT);
     if (message.type === "lot") {
       this.#settle(watch);
@@ -348,7 +356,7 @@ export class Stream {
     } else if (message.type === "sale") {
       this.#onedition?.(message);
     } else if (message.type === "pong") {
-      if (message.id >= this.#wokeAt)
+      if (message.id >= this.#wokeAt && (this.#saleShown || !this.clock.known))
         this.clock.sample(message.id, Date.parse(message.server_time), this.#heardAt);
       this.#answered();
     } else if (message.type === "stale" && this.#watched.has(watch)) {

@@ -11,8 +11,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the receiver's connections within a limit. Anyone may connect, so those that have brought
- * no signed request give way: the oldest, of the address that has most of them.
+ * Keeps a port's connections within a limit. Anyone may connect, so those that have brought no
+ * signed request give way: the oldest, of the address that has most of them.
  */
 final class Connections<C> {
   private final int limit;

@@ -33,9 +33,10 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The receiver's HTTP server. It answers each connection's requests in turn, on virtual threads.
+ * The HTTP server of the receiver, and of a ledger's monitor port. It answers each connection's
+ * requests in turn, on virtual threads.
  */
-final class HttpPort implements AutoCloseable {
+public final class HttpPort implements AutoCloseable {
   private static final int MAX_HEAD_BYTES = 16 << 10;
   private static final int MAX_BODY_BYTES = 16 << 10;
   private static final int THREADS = 2;
@@ -48,7 +49,8 @@ final class HttpPort implements AutoCloseable {
 
   /** {@code trust} keeps its connection from being closed to make room. */
   @SuppressWarnings("ArrayRecordComponent")
-  record Request(String method, String target, HttpHeaders headers, byte[] body, Runnable trust) {
+  public record Request(
+      String method, String target, HttpHeaders headers, byte[] body, Runnable trust) {
     /** Empty if there is none. */
     String header(String name) {
       return headers.get(name, "");
@@ -57,12 +59,12 @@ final class HttpPort implements AutoCloseable {
 
   private final EventLoopGroup loops =
       new MultiThreadIoEventLoopGroup(
-          THREADS, new DefaultThreadFactory("receiver"), NioIoHandler.newFactory());
+          THREADS, new DefaultThreadFactory("http"), NioIoHandler.newFactory());
   private final Function<Request, FullHttpResponse> handler;
   private final Connections<Channel> connections;
   private final Channel listener;
 
-  HttpPort(
+  public HttpPort(
       InetSocketAddress listen,
       @Nullable SslContext tls,
       int maxConnections,

@@ -7,7 +7,6 @@ import gavel.gateway.auth.IdentityProvider;
 import gavel.gateway.auth.Role;
 import gavel.gateway.auth.Tokens;
 import gavel.gateway.json.Problem;
-import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -52,12 +51,11 @@ final class AccountsCommand implements Callable<Integer> {
             providers.stream().map(IdentityProvider::parse).toList(),
             InstantSource.system());
     Ports.requireFree(listen);
-    SslContextBuilder tls = http.tls(listen, secrets);
     return NodeOptions.serve(
         "accounts",
         Receiver.start(
             listen,
-            tls == null ? null : tls.build(),
+            http.tls(listen, secrets),
             data,
             secrets.webhook(),
             (token, sale) -> house(tokens, token, sale)));

@@ -6,7 +6,6 @@ import gavel.gateway.GatewayConfig;
 import gavel.gateway.Limits;
 import gavel.gateway.auth.IdentityProvider;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -145,11 +144,7 @@ final class GatewayCommand implements Callable<Integer> {
       }
       return CertificateFiles.watch(tls.certificate, tls.key);
     }
-    SslContextBuilder issued = http.tls(listen, secrets);
-    if (issued == null) {
-      return null;
-    }
-    SslContext context = issued.build();
-    return () -> context;
+    SslContext issued = http.tls(listen, secrets);
+    return issued == null ? null : () -> issued;
   }
 }

@@ -2,6 +2,7 @@ package gavel.cli;
 
 import gavel.transport.Authority;
 import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.netty.util.NetUtil;
@@ -38,7 +39,7 @@ final class HttpOptions {
   }
 
   /** TLS with a certificate from the cluster's authority, or null for none. */
-  @Nullable SslContextBuilder tls(InetSocketAddress listen, Secrets secrets) throws IOException {
+  @Nullable SslContext tls(InetSocketAddress listen, Secrets secrets) throws IOException {
     if (plain && !names.isEmpty()) {
       throw new Failure("--tls-name does not go with --plain-http");
     }
@@ -50,13 +51,7 @@ final class HttpOptions {
         .atInfo()
         .addKeyValue("names", String.join(",", all))
         .log("serving HTTPS under the cluster's own authority, which 'gavel ca' prints");
-    return Authority.of(secrets.cluster().getFirst()).server(all);
-  }
-
-  /** The same, for the JDK's HTTP server. */
-  @Nullable SSLContext jdkTls(InetSocketAddress listen, Secrets secrets) throws IOException {
-    SslContextBuilder tls = tls(listen, secrets);
-    return tls == null ? null : jdk(tls);
+    return Authority.of(secrets.cluster().getFirst()).server(all).build();
   }
 
   static SSLContext jdk(SslContextBuilder tls) throws IOException {

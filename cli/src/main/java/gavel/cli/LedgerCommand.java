@@ -120,7 +120,7 @@ final class LedgerCommand implements Callable<Integer> {
       var _ =
           new LedgerMonitor(
               monitor,
-              http.jdkTls(monitor, secrets),
+              http.tls(monitor, secrets),
               http.exposes(monitor) ? new MetricsToken(secrets.cluster()) : null,
               () ->
                   ledger.ask(

@@ -9,8 +9,11 @@ import gavel.client.LotState;
 import gavel.client.LotStream;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -117,6 +120,26 @@ class ExposedNodesIT {
     for (int port : List.of(ACCOUNTS, MONITOR)) {
       assertThat(patient(https(port), "x".repeat(9_000)).get("/healthz").ok()).isTrue();
       assertThat(api(https(port), "x".repeat(20_000)).get("/healthz").ok()).isFalse();
+    }
+  }
+
+  @Test
+  void idleConnectionsKeepNoCheckFromTheMonitor() throws Exception {
+    var idle = new ArrayList<Socket>();
+    try {
+      URI monitor = URI.create(https(MONITOR));
+      while (idle.size() < 300) {
+        idle.add(new Socket(monitor.getHost(), monitor.getPort()));
+      }
+      var check = HttpRequest.newBuilder(monitor.resolve("/healthz")).build();
+      var trust = HttpOptions.jdk(SslContextBuilder.forClient().trustManager(authority.toFile()));
+      try (var fresh = HttpClient.newBuilder().sslContext(trust).build()) {
+        assertThat(fresh.send(check, BodyHandlers.discarding()).statusCode()).isIn(200, 503);
+      }
+    } finally {
+      for (Socket socket : idle) {
+        socket.close();
+      }
     }
   }
 

@@ -39,6 +39,7 @@ final class Connection implements WebSocket.Listener {
   // A WebSocket takes one message at a time, so sends are chained.
   private CompletableFuture<WebSocket> sending = opened;
   private long nextPing;
+  private boolean anyState;
 
   // Counted in checks, so that a pause of this process does not pass for the gateway's.
   private int quietChecks;
@@ -71,6 +72,14 @@ final class Connection implements WebSocket.Listener {
     checksSincePing = 0;
     pings.put(++nextPing, Instant.now());
     send(Map.of("type", "ping", "id", nextPing));
+  }
+
+  /** Until a gateway has shown a lot, its pongs may bear another shard's time than the sale's. */
+  void pingAtFirstState() {
+    if (!anyState) {
+      anyState = true;
+      ping();
+    }
   }
 
   boolean awaitsPong() {

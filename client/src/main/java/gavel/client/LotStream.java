@@ -332,7 +332,10 @@ public final class LotStream implements AutoCloseable {
       JsonNode message = Json.MAPPER.readTree(json);
       var id = new LotId(message.path("sale").asString(""), message.path("lot").asString(""));
       switch (message.path("type").asString()) {
-        case "lot" -> show(Json.MAPPER.treeToValue(message, LotState.class));
+        case "lot" -> {
+          connection.pingAtFirstState();
+          show(Json.MAPPER.treeToValue(message, LotState.class));
+        }
         case "stale" -> markStale(id);
         case "standing" -> takeStanding(id, (ObjectNode) message);
         case "outbid" -> takeOutbid(id, message);

@@ -15,6 +15,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.security.MessageDigest;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -181,6 +182,18 @@ class LotStreamTest implements LotStream.Listener {
       thread.advance(LotStream.SILENCE);
       assertThat(heard.remove()).isEqualTo("stale");
     }
+  }
+
+  @Test
+  void asksForTheTimeAgainOnceTheSaleIsShown() throws Exception {
+    stream.watch("s", "2");
+    thread.advance(Duration.ZERO);
+    var sent = new ArrayList<String>();
+    for (int watches = 0; watches < 2; watches += sent.getLast().equals("watch") ? 1 : 0) {
+      sent.add(next(first, "type"));
+    }
+    // One at the start, one at the first state, and one for the silence.
+    assertThat(sent).filteredOn("ping"::equals).hasSize(3);
   }
 
   @Test

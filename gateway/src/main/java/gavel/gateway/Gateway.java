@@ -36,7 +36,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -62,13 +61,13 @@ public final class Gateway implements AutoCloseable {
   private final EventLoopGroup loops;
   private final Map<EventExecutor, Lane> lanes = new HashMap<>();
   private final AtomicInteger connections = new AtomicInteger();
-  private final Semaphore places;
+  private final Places places;
   private final Channel listener;
   private final InetSocketAddress address;
 
   private Gateway(GatewayConfig config, Timing timing) throws IOException {
     limits = config.limits();
-    places = new Semaphore(limits.connections());
+    places = new Places(limits.connections());
     shedGrace = timing.shedGrace();
     tls = config.tls();
     var tokens = new Tokens(config.tokenSecrets(), config.providers(), timing.forTokens());
@@ -258,15 +257,14 @@ public final class Gateway implements AutoCloseable {
       return;
     }
     connections.incrementAndGet();
-    boolean admitted = places.tryAcquire();
+    Places.Place place =
+        places.enter(Client.of(channel.remoteAddress().getAddress()), channel::close);
     channel
         .closeFuture()
         .addListener(
             _ -> {
               connections.decrementAndGet();
-              if (admitted) {
-                places.release();
-              }
+              place.leave();
             });
     if (tls != null) {
       channel.pipeline().addLast("tls", tls.get().newHandler(channel.alloc()));
@@ -277,6 +275,6 @@ public final class Gateway implements AutoCloseable {
             "codec",
             new HttpServerCodec(
                 new HttpDecoderConfig().setMaxHeaderSize(16 << 10), HttpConnection.MAX_EARLY_PARTS))
-        .addLast("http", new HttpConnection(lane, channel, admitted));
+        .addLast("http", new HttpConnection(lane, channel, place));
   }
 }

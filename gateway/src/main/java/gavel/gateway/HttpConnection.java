@@ -24,6 +24,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
+import java.net.InetAddress;
 import java.util.ArrayDeque;
 import java.util.Set;
 import java.util.concurrent.Future;
@@ -78,7 +79,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final Lane lane;
   private final SocketChannel channel;
   private final Backlog backlog;
-  private final boolean admitted;
+  private final Places.Place place;
   private final ArrayDeque<Early> early = new ArrayDeque<>(1);
 
   private @Nullable HttpRequest head;
@@ -101,8 +102,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private long usedAt;
   private @Nullable Future<?> deadline;
 
-  HttpConnection(Lane lane, SocketChannel channel, boolean admitted) {
-    this.admitted = admitted;
+  HttpConnection(Lane lane, SocketChannel channel, Places.Place place) {
+    this.place = place;
     this.lane = lane;
     this.channel = channel;
     backlog = new Backlog(channel);
@@ -212,15 +213,28 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       request.setUri(ORIGIN.matcher(request.uri()).replaceFirst("/"));
     }
     current = request;
-    if (!admitted && !isCheck(request) && !isSmallBid(request)) {
-      throw new Problem(503, "overloaded", "this gateway has no room for another connection");
-    }
+    requirePlace(request);
     lane.api().requireFit(request, HttpUtil.getContentLength(request, 0L));
     head = request;
     body = Unpooled.buffer(0);
     if (HttpUtil.is100ContinueExpected(request)) {
       channel.writeAndFlush(
           new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+    }
+  }
+
+  private void requirePlace(HttpRequest request) {
+    if (place.isPersonal() || isCheck(request) || (!place.isHeld() && isSmallBid(request))) {
+      return;
+    }
+    InetAddress peer = channel.remoteAddress().getAddress();
+    Client client = Client.of(request.headers(), peer, lane.api().tokens());
+    place.countAgainst(client);
+    if (!place.isHeld()) {
+      place.claim(client);
+    }
+    if (!place.isHeld()) {
+      throw new Problem(503, "overloaded", "this gateway has no room for another connection");
     }
   }
 
@@ -267,7 +281,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     boolean keepAlive =
         request.protocolVersion().isKeepAliveDefault() && HttpUtil.isKeepAlive(request);
     try {
-      lane.handle(channel, whole, response -> respond(response, keepAlive));
+      lane.handle(channel, place, whole, response -> respond(response, keepAlive));
     } finally {
       whole.release();
     }
@@ -327,7 +341,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       respond(Api.response(noRoom()), keepAlive);
       return;
     }
-    boolean stay = keepAlive && admitted && (!lastRequest || owedBids > 0);
+    boolean stay = keepAlive && place.isHeld() && (!lastRequest || owedBids > 0);
     HttpUtil.setKeepAlive(response, stay);
     expectProgress();
     if (!stay) {
@@ -386,7 +400,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void expectProgress() {
     usedAt = lane.api().loop().millis();
-    closeAfter(admitted ? lane.limits().requestTimeout().toMillis() : LINGER_MILLIS);
+    closeAfter(place.isHeld() ? lane.limits().requestTimeout().toMillis() : LINGER_MILLIS);
   }
 
   private void closeAfter(long millis) {

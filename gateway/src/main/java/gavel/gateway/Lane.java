@@ -71,13 +71,17 @@ final class Lane {
   }
 
   /** May throw a {@link Problem} in place of replying. A stream's handshake gets no reply. */
-  void handle(SocketChannel channel, FullHttpRequest request, Consumer<FullHttpResponse> reply) {
+  void handle(
+      SocketChannel channel,
+      Places.Place place,
+      FullHttpRequest request,
+      Consumer<FullHttpResponse> reply) {
     switch (new QueryStringDecoder(request.uri()).rawPath()) {
       case Streams.PATH -> {
         if (api.router().isLeaving()) {
           throw new Problem(503, "overloaded", "this gateway takes no new streams; use another");
         }
-        streams.upgrade(channel, request);
+        streams.upgrade(channel, place, request);
       }
       case "/metrics" -> reply.accept(metrics.scrape(request));
       // A balancer's checks must not fail for what its clients do.

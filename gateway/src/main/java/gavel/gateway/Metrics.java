@@ -8,6 +8,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
@@ -15,17 +16,18 @@ import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One gateway's Prometheus registry. It names no sale, lot or bidder. */
-final class Metrics {
+public final class Metrics {
   private final PrometheusRegistry registry = new PrometheusRegistry();
-  private final PrometheusTextFormatWriter format = PrometheusTextFormatWriter.create();
   private final Histogram requestSeconds =
       StreamMetrics.answerSeconds(registry, "http_request_seconds", "an HTTP request");
 
@@ -54,12 +56,19 @@ final class Metrics {
   }
 
   FullHttpResponse scrape(HttpRequest request) {
-    if (token != null && !token.isIn(request.headers().get(HttpHeaderNames.AUTHORIZATION))) {
+    return scrape(request.headers(), token, registry::scrape);
+  }
+
+  /** The answer to a request for any node's metrics. */
+  public static FullHttpResponse scrape(
+      HttpHeaders headers, @Nullable MetricsToken token, Supplier<MetricSnapshots> metrics) {
+    if (token != null && !token.isIn(headers.get(HttpHeaderNames.AUTHORIZATION))) {
       return Api.response(Problem.unauthorized("send the token that 'gavel metrics-token' prints"));
     }
+    var format = PrometheusTextFormatWriter.create();
     var text = new ByteArrayOutputStream();
     try {
-      format.write(text, registry.scrape());
+      format.write(text, metrics.get());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

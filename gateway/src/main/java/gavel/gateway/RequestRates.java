@@ -1,18 +1,11 @@
 package gavel.gateway;
 
-import gavel.gateway.auth.Caller;
-import gavel.gateway.auth.Role;
 import gavel.gateway.auth.Tokens;
 import gavel.gateway.json.Problem;
 import gavel.gateway.stream.Allowance;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.util.NetUtil;
-import java.net.Inet6Address;
 import java.net.InetAddress;
-import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
-import java.util.List;
 
 /** The allowances of one lane's HTTP clients. Used only on that lane. */
 final class RequestRates {
@@ -24,13 +17,6 @@ final class RequestRates {
 
   /** An answer counts as one more request for each of these. */
   private static final int ANSWER_BYTES = 16 << 10;
-
-  private sealed interface Client {}
-
-  private record Person(String house, String name, boolean staff) implements Client {}
-
-  /** An IPv4 address, or the /64 that one IPv6 subscriber is given. */
-  private record Network(long prefix) implements Client {}
 
   private final int perSecond;
   private final Tokens tokens;
@@ -44,7 +30,8 @@ final class RequestRates {
   /** The allowance that a request from this peer draws on. */
   Allowance of(HttpHeaders headers, InetAddress peer, long now) {
     Allowance allowance =
-        latestLast.computeIfAbsent(client(headers, peer), it -> new Allowance(rate(it), now));
+        latestLast.computeIfAbsent(
+            Client.of(headers, peer, tokens), it -> new Allowance(rate(it), now));
     if (latestLast.size() > REMEMBERED_CLIENTS) {
       latestLast.pollFirstEntry();
     }
@@ -76,44 +63,8 @@ final class RequestRates {
   }
 
   private int rate(Client client) {
-    return client instanceof Person person && person.staff() ? STAFF_FACTOR * perSecond : perSecond;
-  }
-
-  /** A saleroom shares one address, so whoever has a token is judged apart from it. */
-  private Client client(HttpHeaders headers, InetAddress peer) {
-    String token = Tokens.bearer(headers.get(HttpHeaderNames.AUTHORIZATION));
-    if (token == null) {
-      return network(headers, peer);
-    }
-    try {
-      Caller caller = tokens.verify(token);
-      return new Person(caller.house(), caller.name(), caller.role() != Role.BIDDER);
-    } catch (Problem refused) {
-      return network(headers, peer);
-    }
-  }
-
-  private static Network network(HttpHeaders headers, InetAddress peer) {
-    var bytes = ByteBuffer.wrap(origin(headers, peer).getAddress());
-    return new Network(bytes.remaining() == Integer.BYTES ? bytes.getInt() : bytes.getLong());
-  }
-
-  /** Only a peer on a private network can be our balancer, and only the last hop is its word. */
-  private static InetAddress origin(HttpHeaders headers, InetAddress peer) {
-    List<String> forwarded = headers.getAll("x-forwarded-for");
-    if (forwarded.isEmpty() || !isPrivate(peer)) {
-      return peer;
-    }
-    String hops = forwarded.getLast();
-    InetAddress named =
-        NetUtil.createInetAddressFromIpAddressString(
-            hops.substring(hops.lastIndexOf(',') + 1).strip());
-    return named == null ? peer : named;
-  }
-
-  private static boolean isPrivate(InetAddress address) {
-    return address.isLoopbackAddress()
-        || address.isSiteLocalAddress()
-        || (address instanceof Inet6Address && (address.getAddress()[0] & 0xfe) == 0xfc);
+    return client instanceof Client.Person person && person.staff()
+        ? STAFF_FACTOR * perSecond
+        : perSecond;
   }
 }

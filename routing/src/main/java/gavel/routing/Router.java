@@ -162,6 +162,11 @@ public final class Router {
     return clock.now();
   }
 
+  /** When a ledger last told its time, on the loop's clock. */
+  public long serverTimeHeardAt() {
+    return clock.heardAt();
+  }
+
   /** The time by which a sale's lots close, or {@link #serverTime()} until that is known. */
   public long serverTime(String sale) {
     Shard shard = shards.holding(sale);

@@ -58,6 +58,10 @@ final class ServerClock {
     }
   }
 
+  long heardAt() {
+    return heardAt;
+  }
+
   long now() {
     long now = loop.millis();
     if (changed && (samples.size() <= FEW || now >= nextMedianAt)) {

@@ -1,15 +1,16 @@
 package gavel.cli.operator;
 
-import com.sun.net.httpserver.Authenticator;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpPrincipal;
-import com.sun.net.httpserver.HttpsConfigurator;
+import gavel.accounts.HttpPort;
+import gavel.gateway.Metrics;
 import gavel.gateway.auth.MetricsToken;
 import gavel.protocol.directory.NodeStatus;
 import gavel.protocol.directory.ReplicaStatus;
-import io.prometheus.metrics.exporter.httpserver.HTTPServer;
-import io.prometheus.metrics.model.registry.MultiCollector;
-import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.ssl.SslContext;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
@@ -21,24 +22,16 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
-import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /** A ledger node's {@code /metrics}, {@code /healthz} and {@code /readyz}. */
 public final class LedgerMonitor implements AutoCloseable {
   private static final long PATIENCE_SECONDS = 2;
 
-  static {
-    // Anyone may connect, and each connection takes up to 120 KB of the ledger's heap. The JDK's
-    // server takes its limits only as system properties.
-    System.setProperty("jdk.httpserver.maxConnections", "256");
-    System.setProperty("sun.net.httpserver.maxReqHeaderSize", Integer.toString(16 << 10));
-    System.setProperty("sun.net.httpserver.maxReqTime", "5");
-    System.setProperty("sun.net.httpserver.maxRspTime", "30");
-  }
+  /** Anyone may connect, and each connection takes some of the ledger's heap. */
+  private static final int MAX_CONNECTIONS = 256;
 
   /** One look at the node. */
   public record Sample(NodeStatus status, boolean ready) {}
@@ -49,60 +42,19 @@ public final class LedgerMonitor implements AutoCloseable {
   }
 
   private final Source source;
-  private final HTTPServer server;
+  private final @Nullable MetricsToken token;
+  private final HttpPort server;
 
   /** Without a token, anyone may read the metrics. */
   public LedgerMonitor(
       InetSocketAddress address,
-      @Nullable SSLContext tls,
+      @Nullable SslContext tls,
       @Nullable MetricsToken token,
       Source source)
       throws IOException {
     this.source = source;
-    PrometheusRegistry registry = new PrometheusRegistry();
-    registry.register((MultiCollector) () -> metrics(sample().orElseThrow()));
-    HTTPServer.Builder builder = HTTPServer.builder();
-    if (tls != null) {
-      builder.httpsConfigurator(new HttpsConfigurator(tls));
-    }
-    if (token != null) {
-      builder.authenticator(new Guard(token));
-    }
-    try {
-      server =
-          builder
-              .inetAddress(address.getAddress())
-              .port(address.getPort())
-              .executorService(Executors.newVirtualThreadPerTaskExecutor())
-              .registry(registry)
-              .defaultHandler(this::check)
-              .buildAndStart();
-    } catch (IOException e) {
-      throw new IOException("cannot serve metrics on " + address + ": " + e.getMessage(), e);
-    }
-  }
-
-  /** Lets anyone at the health checks, and only the token's holder at anything else. */
-  private static final class Guard extends Authenticator {
-    private final MetricsToken token;
-
-    Guard(MetricsToken token) {
-      this.token = token;
-    }
-
-    @Override
-    public Result authenticate(HttpExchange exchange) {
-      if (List.of("/healthz", "/readyz").contains(exchange.getRequestURI().getPath())
-          || token.isIn(exchange.getRequestHeaders().getFirst("Authorization"))) {
-        return new Success(new HttpPrincipal("monitor", "gavel"));
-      }
-      exchange.getResponseHeaders().set("WWW-Authenticate", "Bearer");
-      return new Retry(401);
-    }
-  }
-
-  int port() {
-    return server.getPort();
+    this.token = token;
+    server = new HttpPort(address, tls, MAX_CONNECTIONS, this::answer);
   }
 
   /** Empty if the node's loop is stuck. */
@@ -114,16 +66,22 @@ public final class LedgerMonitor implements AutoCloseable {
         .join();
   }
 
-  private void check(HttpExchange exchange) throws IOException {
-    try (exchange) {
-      int status =
-          switch (exchange.getRequestURI().getPath()) {
-            case "/healthz" -> sample().isPresent() ? 200 : 503;
-            case "/readyz" -> sample().filter(Sample::ready).isPresent() ? 200 : 503;
-            default -> 404;
-          };
-      exchange.sendResponseHeaders(status, -1);
-    }
+  private FullHttpResponse answer(HttpPort.Request request) {
+    return switch (new QueryStringDecoder(request.target()).rawPath()) {
+      case "/healthz" -> verdict(sample().isPresent());
+      case "/readyz" -> verdict(sample().filter(Sample::ready).isPresent());
+      case "/metrics" ->
+          sample()
+              .map(it -> Metrics.scrape(request.headers(), token, () -> metrics(it)))
+              .orElseGet(() -> verdict(false));
+      default -> new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.NOT_FOUND);
+    };
+  }
+
+  private static FullHttpResponse verdict(boolean well) {
+    return new DefaultFullHttpResponse(
+        HttpVersion.HTTP_1_1,
+        well ? HttpResponseStatus.OK : HttpResponseStatus.SERVICE_UNAVAILABLE);
   }
 
   private static MetricSnapshots metrics(Sample sample) {

@@ -145,6 +145,9 @@ final class Session {
     Bidders.Bidder before = bidder;
     pass = next;
     Caller who = next == null ? null : next.caller;
+    if (who != null) {
+      socket.place.signedIn(who);
+    }
     if (who != null && who.role() == Role.BIDDER) {
       bidder =
           lane.bidders.signIn(new Bidders.Id(who.house(), who.name()), screen, lane.loop.nanos());

@@ -1,5 +1,6 @@
 package gavel.gateway.stream;
 
+import gavel.gateway.Places;
 import gavel.gateway.json.Problem;
 import gavel.gateway.stream.Sweeper.Turn;
 import io.netty.buffer.ByteBufUtil;
@@ -47,6 +48,8 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> {
     CLOSING
   }
 
+  final Places.Place place;
+
   private final Streams lane;
   private final Channel channel;
   private final Outbox outbox;
@@ -63,7 +66,8 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> {
   private int blockedChecks;
   private int writesAtCheck = -1;
 
-  Socket(Streams lane, Channel channel, ChannelFuture handshake) {
+  Socket(Streams lane, Channel channel, Places.Place place, ChannelFuture handshake) {
+    this.place = place;
     this.lane = lane;
     this.channel = channel;
     outbox = new Outbox(channel, this::unblocked);

@@ -1,6 +1,7 @@
 package gavel.gateway.stream;
 
 import gavel.gateway.Limits;
+import gavel.gateway.Places;
 import gavel.gateway.auth.Tokens;
 import gavel.gateway.json.Problem;
 import gavel.ports.Loop;
@@ -69,7 +70,7 @@ public final class Streams {
     this.limits = limits;
     this.metrics = metrics;
     sweeper = new Sweeper(loop, lanes, metrics);
-    suspends = new Suspends(loop);
+    suspends = new Suspends(loop, router::serverTimeHeardAt);
     decoding =
         WebSocketDecoderConfig.newBuilder()
             .maxFramePayloadLength(limits.messageBytes())
@@ -83,7 +84,7 @@ public final class Streams {
    *
    * @throws Problem if the request is not a WebSocket handshake
    */
-  public void upgrade(Channel channel, FullHttpRequest request) {
+  public void upgrade(Channel channel, Places.Place place, FullHttpRequest request) {
     String version = request.headers().get(HttpHeaderNames.SEC_WEBSOCKET_VERSION);
     if (!"13".equals(version)) {
       String detail = PATH + " takes only a WebSocket handshake, of version 13";
@@ -103,7 +104,7 @@ public final class Streams {
     int patience = Math.toIntExact(limits.idleTimeout().toMillis());
     channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, patience);
     channel.config().setAutoRead(true);
-    var socket = new Socket(this, channel, handshake);
+    var socket = new Socket(this, channel, place, handshake);
     sockets.add(socket);
     metrics.streams.inc();
     channel.pipeline().remove(WebSocketFrameEncoder.class);

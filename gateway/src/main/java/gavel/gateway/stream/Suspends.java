@@ -1,6 +1,7 @@
 package gavel.gateway.stream;
 
 import gavel.ports.Loop;
+import java.util.function.LongSupplier;
 
 /**
  * Server time is carried forward on the monotonic clock, which may stop while a machine is
@@ -12,12 +13,18 @@ final class Suspends {
   /** Time for a link to be made again, and for ledgers that slept too to set their clocks. */
   static final long DOUBT_MILLIS = 900;
 
+  /** Beats that are heard sooner after a jump may have waited through it. */
+  private static final long WAITED_MILLIS = 400;
+
   private final Loop loop;
+  private final LongSupplier ledgerHeardAt;
+  private long trustedFrom = Long.MIN_VALUE;
   private long wallAhead;
   private long doubtUntil;
 
-  Suspends(Loop loop) {
+  Suspends(Loop loop, LongSupplier ledgerHeardAt) {
     this.loop = loop;
+    this.ledgerHeardAt = ledgerHeardAt;
     doubtUntil = loop.millis();
     wallAhead = loop.wallMillis() - doubtUntil;
   }
@@ -29,16 +36,26 @@ final class Suspends {
     wallAhead = loop.wallMillis() - now;
     if (wallAhead - before >= JUMP_MILLIS) {
       doubtUntil = now + DOUBT_MILLIS;
+      trustedFrom = now + WAITED_MILLIS;
     }
   }
 
-  /** Runs a task that tells the time: now, or once beats have had time to correct it. */
+  /**
+   * Runs a task that tells the time: now, or once beats have had time to correct it. If none has
+   * come, the time is unknown and the task is dropped, so the client turns to another gateway.
+   */
   void outlast(Runnable tellTime) {
     look();
     long wait = doubtUntil - loop.millis();
     if (wait > 0) {
-      loop.schedule(wait * 1_000_000, tellTime);
+      loop.schedule(wait * 1_000_000, () -> runIfCorrected(tellTime));
     } else {
+      runIfCorrected(tellTime);
+    }
+  }
+
+  private void runIfCorrected(Runnable tellTime) {
+    if (ledgerHeardAt.getAsLong() >= trustedFrom) {
       tellTime.run();
     }
   }

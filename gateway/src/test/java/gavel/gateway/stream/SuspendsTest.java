@@ -8,10 +8,11 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SuspendsTest implements Loop {
-  private final Suspends suspends = new Suspends(this);
+  private final Suspends suspends = new Suspends(this, () -> Math.min(this.millis, this.cutOffAt));
   private final List<Long> waits = new ArrayList<>();
   private long millis;
   private long slept;
+  private long cutOffAt = Long.MAX_VALUE;
 
   private void ping() {
     suspends.outlast(() -> waits.add(0L));
@@ -33,6 +34,20 @@ class SuspendsTest implements Loop {
   void aPauseOrAJumpLongPastHoldsNothingUp() {
     slept += 9_400;
     suspends.look();
+    millis += 8_000;
+    ping();
+    assertThat(waits).containsExactly(0L);
+  }
+
+  @Test
+  void theTimeIsNotToldUntilALedgerHasBeenHeardSinceTheSuspend() {
+    cutOffAt = millis + 10;
+    slept += 9_400;
+    suspends.look();
+    millis += 8_000;
+    ping();
+    assertThat(waits).isEmpty();
+    cutOffAt = millis;
     millis += 8_000;
     ping();
     assertThat(waits).containsExactly(0L);

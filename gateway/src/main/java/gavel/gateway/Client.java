@@ -1,0 +1,62 @@
+package gavel.gateway;
+
+import gavel.gateway.auth.Caller;
+import gavel.gateway.auth.Role;
+import gavel.gateway.auth.Tokens;
+import gavel.gateway.json.Problem;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.util.NetUtil;
+import java.net.Inet6Address;
+import java.net.InetAddress;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** Whom a request or a connection counts against. */
+sealed interface Client {
+  record Person(String house, String name, boolean staff) implements Client {}
+
+  /** An IPv4 address, or the /64 that one IPv6 subscriber is given. */
+  record Network(long prefix) implements Client {}
+
+  /** A saleroom shares one address, so whoever has a token is judged apart from it. */
+  static Client of(HttpHeaders headers, InetAddress peer, Tokens tokens) {
+    String token = Tokens.bearer(headers.get(HttpHeaderNames.AUTHORIZATION));
+    if (token == null) {
+      return of(origin(headers, peer));
+    }
+    try {
+      return of(tokens.verify(token));
+    } catch (Problem refused) {
+      return of(origin(headers, peer));
+    }
+  }
+
+  static Client of(Caller caller) {
+    return new Person(caller.house(), caller.name(), caller.role() != Role.BIDDER);
+  }
+
+  static Client of(InetAddress address) {
+    var bytes = ByteBuffer.wrap(address.getAddress());
+    return new Network(bytes.remaining() == Integer.BYTES ? bytes.getInt() : bytes.getLong());
+  }
+
+  /** Only a peer on a private network can be our balancer, and only the last hop is its word. */
+  private static InetAddress origin(HttpHeaders headers, InetAddress peer) {
+    List<String> forwarded = headers.getAll("x-forwarded-for");
+    if (forwarded.isEmpty() || !isPrivate(peer)) {
+      return peer;
+    }
+    String hops = forwarded.getLast();
+    InetAddress named =
+        NetUtil.createInetAddressFromIpAddressString(
+            hops.substring(hops.lastIndexOf(',') + 1).strip());
+    return named == null ? peer : named;
+  }
+
+  private static boolean isPrivate(InetAddress address) {
+    return address.isLoopbackAddress()
+        || address.isSiteLocalAddress()
+        || (address instanceof Inet6Address && (address.getAddress()[0] & 0xfe) == 0xfc);
+  }
+}
