@@ -31,7 +31,7 @@ final class GatewayRequests {
     long id = request.getId();
     Replica replica = shard == Shards.DIRECTORY ? null : replicas.get(shard);
     Owner owner = replica == null ? null : replica.owner();
-    if (replica == null || owner == null) {
+    if (replica == null || owner == null || gateway.lane.isOvertaken(request)) {
       refuse(gateway, shard, id, Status.NOT_OWNER);
       return;
     }

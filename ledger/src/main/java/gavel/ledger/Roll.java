@@ -6,7 +6,9 @@ import gavel.protocol.wire.Echo;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Watermark;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import gavel.protocol.wire.Request;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -31,8 +33,16 @@ final class Roll {
     private boolean owedAnEcho;
     private boolean closed;
 
+    /** The highest route seen for each shard. All links of one lane share it. */
+    private Map<Integer, Integer> routes = new HashMap<>();
+
     Lane(Link link) {
       this.link = link;
+    }
+
+    /** Whether a later copy of a request has come, whose answer may have left no record. */
+    boolean isOvertaken(Request request) {
+      return routes.merge(request.getShard(), request.getRoute(), Math::max) > request.getRoute();
     }
 
     /** Tells the lane when its last watermark came, which bounds the error in its dates. */
@@ -82,6 +92,9 @@ final class Roll {
     lane.owedAnEcho = watermark.hasSentAt();
     noteWayIn(lane, watermark);
     Lane known = lanes.get(watermark.getLane());
+    if (known != null) {
+      lane.routes = known.routes;
+    }
     if (known == null
         || known.watermark == null
         || watermark.getBeat() >= known.watermark.getBeat()) {

@@ -236,7 +236,7 @@ final class Calls implements Locator.Listener {
     call.link = owner;
     call.token = shard.token;
     call.forwardings++;
-    Request.Builder request = call.request().setId(requestId(call)).setShard(shard.id);
+    Request.Builder request = call.request().setId(requestId(call)).setShard(shard.id).setRoute(shard.route);
     if (call.isBid) {
       watermarks.date(request, call, owner);
     }

@@ -20,6 +20,9 @@ final class Shard {
   /** The link to the holder of {@link #token}, while it is taking requests. */
   @Nullable Link owner;
 
+  /** How often {@link #owner} has been set anew. */
+  int route;
+
   /** Its time, once an owner has told it. */
   @Nullable ServerClock clock;
 

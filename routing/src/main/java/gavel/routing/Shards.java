@@ -165,6 +165,7 @@ final class Shards {
     }
     if (changed) {
       shard.window.lift();
+      shard.route++;
     }
     if (shard.token != 0 && token >>> EPOCH_SHIFT > shard.token >>> EPOCH_SHIFT) {
       // Any sale may have been lost.
