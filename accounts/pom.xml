@@ -17,6 +17,11 @@
     </dependency>
     <dependency>
       <groupId>gavel</groupId>
+      <artifactId>transport</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>gavel</groupId>
       <artifactId>ports</artifactId>
       <version>${project.version}</version>
     </dependency>

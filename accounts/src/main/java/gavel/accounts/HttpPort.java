@@ -1,5 +1,6 @@
 package gavel.accounts;
 
+import gavel.transport.HttpHeads;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
@@ -14,7 +15,6 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
-import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
@@ -37,7 +37,6 @@ import org.jspecify.annotations.Nullable;
  * requests in turn, on virtual threads.
  */
 public final class HttpPort implements AutoCloseable {
-  private static final int MAX_HEAD_BYTES = 16 << 10;
   private static final int MAX_BODY_BYTES = 16 << 10;
   private static final int THREADS = 2;
 
@@ -109,10 +108,7 @@ public final class HttpPort implements AutoCloseable {
     if (tls != null) {
       channel.pipeline().addLast(tls.newHandler(channel.alloc()));
     }
-    var limits =
-        new HttpDecoderConfig()
-            .setMaxInitialLineLength(MAX_HEAD_BYTES)
-            .setMaxHeaderSize(MAX_HEAD_BYTES);
+    var limits = HttpHeads.limits().setMaxInitialLineLength(HttpHeads.MAX_BYTES);
     channel
         .pipeline()
         .addLast(

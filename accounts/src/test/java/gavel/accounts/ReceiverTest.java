@@ -11,6 +11,7 @@ import static gavel.ports.SettlementSink.Outcome.CONFLICT;
 import static gavel.ports.SettlementSink.Outcome.FAILED;
 import static gavel.ports.SettlementSink.Outcome.FENCED;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.ports.SettlementSink.Outcome;
 import gavel.protocol.auction.LotStatus;
@@ -234,6 +235,15 @@ class ReceiverTest {
       assertThat(deliver(rotating, 1, 1, sold(2)).get()).isEqualTo(BOOKED);
     }
     assertThat(ids("settlements")).containsExactly("st_2");
+  }
+
+  @Test
+  void hangsUpOnManyShortHeaders() {
+    var request = HttpRequest.newBuilder(url("/healthz"));
+    for (int line = 0; line < 200; line++) {
+      request.header("h" + line, "x");
+    }
+    assertThatThrownBy(() -> call(request)).isInstanceOf(IOException.class);
   }
 
   @Test

@@ -10,6 +10,7 @@ import gavel.gateway.stream.Streams;
 import gavel.ports.Link;
 import gavel.ports.Loop;
 import gavel.routing.Router;
+import gavel.transport.HttpHeads;
 import gavel.transport.Identity;
 import gavel.transport.NettyLoop;
 import gavel.transport.NettyNetwork;
@@ -23,7 +24,6 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.EventExecutor;
@@ -271,10 +271,7 @@ public final class Gateway implements AutoCloseable {
     }
     channel
         .pipeline()
-        .addLast(
-            "codec",
-            new HttpServerCodec(
-                new HttpDecoderConfig().setMaxHeaderSize(16 << 10), HttpConnection.MAX_EARLY_PARTS))
+        .addLast("codec", new HttpServerCodec(HttpHeads.limits(), HttpConnection.MAX_EARLY_PARTS))
         .addLast("http", new HttpConnection(lane, channel, place));
   }
 }

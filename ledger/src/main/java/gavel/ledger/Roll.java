@@ -4,11 +4,11 @@ import gavel.ports.Link;
 import gavel.ports.Loop;
 import gavel.protocol.wire.Echo;
 import gavel.protocol.wire.Message;
+import gavel.protocol.wire.Request;
 import gavel.protocol.wire.Watermark;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import gavel.protocol.wire.Request;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 

@@ -236,7 +236,8 @@ final class Calls implements Locator.Listener {
     call.link = owner;
     call.token = shard.token;
     call.forwardings++;
-    Request.Builder request = call.request().setId(requestId(call)).setShard(shard.id).setRoute(shard.route);
+    Request.Builder request =
+        call.request().setId(requestId(call)).setShard(shard.id).setRoute(shard.route);
     if (call.isBid) {
       watermarks.date(request, call, owner);
     }

@@ -1,0 +1,47 @@
+package gavel.transport;
+
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpHeadersFactory;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+
+/** Bounds the memory that a request's head takes, on any port that strangers can reach. */
+public final class HttpHeads {
+  public static final int MAX_BYTES = 16 << 10;
+
+  /** Each line takes several objects, however short it is. */
+  public static final int MAX_LINES = 100;
+
+  private static final HttpHeadersFactory COUNTED =
+      new HttpHeadersFactory() {
+        @Override
+        public HttpHeaders newHeaders() {
+          return new Counted();
+        }
+
+        @Override
+        public HttpHeaders newEmptyHeaders() {
+          return new Counted();
+        }
+      };
+
+  private HttpHeads() {}
+
+  public static HttpDecoderConfig limits() {
+    return new HttpDecoderConfig()
+        .setMaxHeaderSize(MAX_BYTES)
+        .setHeadersFactory(COUNTED)
+        .setTrailersFactory(COUNTED);
+  }
+
+  private static final class Counted extends DefaultHttpHeaders {
+    @Override
+    public HttpHeaders add(CharSequence name, Object value) {
+      if (size() >= MAX_LINES) {
+        throw new TooLongHttpHeaderException("a request may have " + MAX_LINES + " headers");
+      }
+      return super.add(name, value);
+    }
+  }
+}
