@@ -227,6 +227,8 @@ class LoadIT {
     JsonNode figures = Json.MAPPER.readTree(run.succeeded());
     assertThat(figures.required("violations").intValue()).isZero();
     assertThat(figures.required("unanswered").intValue()).isZero();
+    // The checks of times allow this much, so a vast one would switch them off.
+    assertThat(figures.required("clock_uncertainty_ms").doubleValue()).isLessThan(60_000);
     assertThat(figures.required("bids").intValue()).isEqualTo(bids);
     assertThat(figures.required("accepted").intValue()).isPositive();
     assertThat(figures.required("bid_to_screen_pairs").intValue()).isPositive();

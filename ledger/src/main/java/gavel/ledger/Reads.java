@@ -16,15 +16,19 @@ final class Reads {
   /** The heap that a waiting read takes, beside its request. */
   private static final int OVERHEAD_BYTES = 400;
 
-  /** Those of one role in one sale, who share one place in the turns and one share of the room. */
-  record Crowd(String sale, Actor.Role role, boolean isList) {}
+  /**
+   * Those of one house and role in one sale, who share one place in the turns and one share of the
+   * room.
+   */
+  record Crowd(String sale, String house, Actor.Role role, boolean isList) {}
 
   /** Whose reads share a place in their crowd's turns. All who have no token count as one. */
   record Reader(Crowd crowd, String name) {
     static final Reader NODE = of("", Actor.getDefaultInstance(), false);
 
     static Reader of(String sale, Actor actor, boolean isList) {
-      return new Reader(new Crowd(sale, actor.getRole(), isList), actor.getSubject());
+      return new Reader(
+          new Crowd(sale, actor.getHouse(), actor.getRole(), isList), actor.getSubject());
     }
   }
 

@@ -155,6 +155,25 @@ class ReadsTest {
   }
 
   @Test
+  void anotherHousesStaffDoNotDelayASalesOwn() {
+    var admin = Actor.newBuilder().setRole(Actor.Role.ADMIN).setHouse("rival");
+    for (int i = 0; i < 3000; i++) {
+      reads.add(
+          Reads.Reader.of("s", admin.setSubject("admin " + i).build(), true),
+          0,
+          () -> {
+            loop.millis++;
+            return ByteString.EMPTY;
+          },
+          (_, _) -> {});
+    }
+    List<Status> own = addOne(Reads.Reader.of("s", admin.setHouse("own").build(), true));
+    reads.confirmed(1);
+    turns.turn();
+    assertThat(own).containsExactly(Status.OK);
+  }
+
+  @Test
   void strangersWhoTakeAllThatTheyCanLeaveRoomForOtherWatches() {
     for (int sale = 0; sale < 5; sale++) {
       List<Status> refused;

@@ -70,7 +70,8 @@ final class Run implements AutoCloseable {
       if (fault != null) {
         fault.prepare(staff, workload, clock);
       }
-      launch(0, 1, new ServerClock());
+      // Every worker reads this machine's clock.
+      launch(0, 1, Duration.ZERO, Duration.ZERO);
       workers.awaitReady(CONNECT_LIMIT);
       // Time for the lots to be created and for every watcher to get a first state.
       long lead = 1_500_000 + 15L * workload.watchers() + 150L * workload.lots().size();
@@ -113,7 +114,7 @@ final class Run implements AutoCloseable {
     ServerClock reference = measureClock();
     console.note(
         "clock offset " + reference.offset() + ", give or take " + reference.uncertainty());
-    launch(part, parts, reference);
+    launch(part, parts, reference.offset(), reference.uncertainty());
     workers.begin(RunClock.micros(startAt));
     workers.awaitReady(CONNECT_LIMIT);
     workers.awaitDone();
@@ -146,7 +147,8 @@ final class Run implements AutoCloseable {
     }
   }
 
-  private void launch(int part, int parts, ServerClock reference) throws IOException {
+  private void launch(int part, int parts, Duration offset, Duration uncertainty)
+      throws IOException {
     Files.createDirectories(folder);
     for (Share share : Workers.shares(workload, part, parts)) {
       workers.launch(
@@ -154,8 +156,8 @@ final class Run implements AutoCloseable {
               plan,
               target,
               share,
-              reference.offset(),
-              reference.uncertainty(),
+              offset,
+              uncertainty,
               patience,
               folder.toAbsolutePath().toString()));
     }
