@@ -39,6 +39,20 @@ export async function raiseThePremiumUnderABid(world) {
 }
 
 /** @param {World} world */
+export async function raiseOnlyALowTierUnderABid(world) {
+  const sale = await liveSale(world, "tiered");
+  await sale.rostrum(1, "open");
+  const page = await sale.open("a");
+  const bid = await holdUp(page, "bids", "request");
+  await bidUpTo(page, "400");
+  await bid.reached();
+  await sale.setPremium(4000, { from: 15_000, bps: 100 });
+  await bid.release();
+  await sees(page, ".answer", /was refused. The buyer's premium or tax rose/);
+  assert.equal((await sale.state(1)).bids, 0);
+}
+
+/** @param {World} world */
 export async function followTheCatalogue(world) {
   const sale = await liveSale(world, "corrected", [1, 3]);
   await sale.revise(1, { description: "Perfect" });

@@ -14,8 +14,9 @@ export async function liveSale({ cluster, browser }, sale, lots = [1, 2, 3]) {
   const api = `/v1/sales/${sale}`;
   const home = `${gateways[0]}/sales/${sale}`;
   const terms = { title: sale, currency: "GBP", kind: "live", registration: "open" };
-  /** @param {number} bps */
-  const setPremium = (bps) => staff.write("PUT", api, { ...terms, premium: [{ from: 0, bps }] });
+  /** @type {(bps: number, ...above: {from: number, bps: number}[]) => Promise<any>} */
+  const setPremium = (bps, ...above) =>
+    staff.write("PUT", api, { ...terms, premium: [{ from: 0, bps }, ...above] });
   /** @param {number | string} lot */
   const spec = (lot) => ({ lot: `${lot}`, title: `Jug ${lot}`, opening: 10_000 });
   /** @param {(number | string)[]} lots */

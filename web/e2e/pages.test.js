@@ -8,6 +8,7 @@ import {
   keepOutbidInSight,
   listMyBids,
   tellTheWinner,
+  raiseOnlyALowTierUnderABid,
   raiseThePremiumUnderABid,
 } from "./changes.js";
 import { startCluster } from "./cluster.js";
@@ -161,6 +162,9 @@ test("a bidder is told of being outbid although the panel's line is off the scre
 
 test("a bid that waits is not charged more than was confirmed", () =>
   raiseThePremiumUnderABid({ cluster, browser }));
+
+test("a maximum that waits is not charged more at a lower price", () =>
+  raiseOnlyALowTierUnderABid({ cluster, browser }));
 
 test("a bidder is told of no bids only if there are none", () => listMyBids({ cluster, browser }));
 

@@ -89,10 +89,10 @@ test("a bid is saved first, then sent under one key through each gateway until a
 test("a bid names its total in a header that gateways of version 0.3.0 let through", async (t) => {
   const { visit } = device(t, []);
   const fetch = t.mock.method(globalThis, "fetch", async () => receipt());
-  await visit("a").place({ ...BID, total: 120 });
+  await visit("a").place({ ...BID, total: 120, madeAt: 7 });
   const { headers } = /** @type {any} */ (fetch.mock.calls[0].arguments[1]);
   assert.deepEqual(Object.keys(headers).sort(), ["accept", "content-type", "idempotency-key"]);
-  assert.equal(headers.accept, "application/json; max-total=120");
+  assert.equal(headers.accept, "application/json; max-total=120; made-at=7");
 });
 
 test("a refusal is final", async (t) => {

@@ -4,6 +4,8 @@ const KEEP_MS = 60_000;
 export class Clock {
   /** @type {{offset: number, error: number, at: number} | null} */
   #best = null;
+  /** The least that the offset can be. It outlasts a sleep, which can only raise the offset. */
+  #least = -Infinity;
 
   get known() {
     return this.#best !== null;
@@ -17,6 +19,11 @@ export class Clock {
   /** Unix milliseconds. Meaningful once `known`. */
   now() {
     return performance.now() + (this.#best?.offset ?? 0);
+  }
+
+  /** The earliest that it can be now, in whole Unix milliseconds above 0. */
+  earliest() {
+    return Math.max(1, Math.floor(performance.now() + this.#least));
   }
 
   /**
@@ -37,6 +44,7 @@ export class Clock {
       Math.abs(offset - best.offset) > error + best.error
     ) {
       this.#best = { offset, error, at: received };
+      this.#least = offset - error;
     }
   }
 }

@@ -126,13 +126,15 @@ export class Outbox {
   /** @param {Attempt} attempt */
   async #deliver(attempt) {
     const { bid } = attempt;
-    const { sale, lot, key, amount, kind, total } = bid;
+    const { sale, lot, key, amount, kind, total, madeAt } = bid;
     this.#sending.set(key, attempt);
     const body = () => ({ amount, kind, abandon: this.#isAbandoned(attempt) || undefined });
     const target = path`/v1/sales/${sale}/lots/${lot}/bids`;
-    // A gateway of version 0.3.0 would not let a Max-Total header through its preflight.
-    const accept = `application/json; max-total=${total}`;
-    const more = Number.isSafeInteger(total) ? { accept } : undefined;
+    // A gateway of version 0.3.0 would not let these through its preflight as headers.
+    const conditions = Object.entries({ "max-total": total, "made-at": madeAt })
+      .filter(([, value]) => Number.isSafeInteger(value))
+      .map(([name, value]) => `; ${name}=${value}`);
+    const more = { accept: `application/json${conditions.join("")}` };
     /** @type {Promise<unknown> | undefined} */
     let turn;
     const beforeRetry = () => {

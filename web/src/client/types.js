@@ -62,7 +62,8 @@
  *   {revised: string[], read_within_ms: number}} Edition
  *
  * @typedef {{sale: string, lot: string, amount: number, kind: "exact" | "max", label?: string,
- *   total?: number}} Bid `total` is what the bidder was shown, with premium and tax
+ *   total?: number, madeAt?: number}} Bid `total` is what the bidder was shown, with premium and
+ *   tax, and `madeAt` is in server time
  * @typedef {Bid & {key: string}} KeyedBid
  * @typedef {KeyedBid & {receipt: string, standing: "leading" | "outbid", price: number,
  *   version: number, at: string}} Receipt

@@ -31,17 +31,10 @@ final class Bidding {
    *
    * @param bidder null for a hand in the room whose paddle the clerk does not know
    * @param event the history's event, with the bid's amount, kind and key
-   * @param readAt when a gateway read it
-   * @param maxTotal the most that its amount may come to, or 0
    * @return the refusal, or null if the bid is accepted
    */
   Refusal.@Nullable Builder place(
-      Sale sale,
-      Lot lot,
-      @Nullable Bidder bidder,
-      Event.Builder event,
-      long readAt,
-      long maxTotal) {
+      Sale sale, Lot lot, @Nullable Bidder bidder, Event.Builder event, Charges.Consent consent) {
     long amount = event.getAmount();
     BidKind kind = event.getKind();
     boolean leading = leads(bidder, lot);
@@ -55,7 +48,7 @@ final class Bidding {
       refusal = leading ? checkRaise(sale, lot, amount, kind) : checkAmount(sale, lot, amount);
     }
     if (refusal == null) {
-      refusal = charges.check(sale, lot, amount, readAt, maxTotal);
+      refusal = charges.check(sale, lot, amount, consent);
     }
     if (refusal == null) {
       if (!leading) {
@@ -63,7 +56,7 @@ final class Bidding {
       }
       event.setType(Event.Type.BID_ACCEPTED).setLeading(accept(sale, lot, bidder, amount, kind));
       if (event.getLeading()) {
-        charges.noteLead(sale, lot, readAt);
+        charges.noteLead(sale, lot, consent.readAt());
       }
     } else {
       event.setType(Event.Type.BID_REFUSED).setCode(refusal.getCode());

@@ -12,6 +12,18 @@ import org.jspecify.annotations.Nullable;
  * which they bid. They are numbered by the changes before them.
  */
 final class Charges {
+  /**
+   * What is known of the charges that a bidder agreed to.
+   *
+   * @param readAt when a gateway read the bid
+   * @param madeAt the earliest that it can have been made, by its sender's word, or 0
+   * @param maxTotal the most that its amount may come to, or 0
+   */
+  record Consent(long readAt, long madeAt, long maxTotal) {
+    /** Of a bid in the room. */
+    static final Consent PRESENT = new Consent(Long.MAX_VALUE, 0, 0);
+  }
+
   private final Books books;
 
   Charges(Books books) {
@@ -46,10 +58,17 @@ final class Charges {
   }
 
   /** Refuses a bid whose tax code is no longer known, or that would cost more than it allows. */
-  Refusal.@Nullable Builder check(Sale sale, Lot lot, long amount, long readAt, long maxTotal) {
-    if (lot.state.hasTaxCodeChange() && readAt < lot.state.getTaxCodeChange().getPreviousAt()) {
+  Refusal.@Nullable Builder check(Sale sale, Lot lot, long amount, Consent consent) {
+    long readAt = consent.readAt();
+    long madeAt = consent.madeAt() > 0 ? Math.min(consent.madeAt(), readAt) : readAt;
+    if (lot.state.hasTaxCodeChange() && madeAt < lot.state.getTaxCodeChange().getPreviousAt()) {
       return Code.CHARGES_CHANGED.refusal("the lot's tax changed while the bid was on its way");
     }
+    // The sender's word can only refuse a bid, or anyone could claim the cheapest terms of all.
+    if (roseBetween(sale, lot, madeAt, readAt, amount)) {
+      return Code.CHARGES_CHANGED.refusal("the premium or tax rose while the bid was on its way");
+    }
+    long maxTotal = consent.maxTotal();
     if (maxTotal == 0 || !books.shard.hasThirdRules()) {
       return null;
     }
@@ -78,6 +97,18 @@ final class Charges {
         : Money.chargeTerms(sale.terms(), state.getTaxCode());
   }
 
+  private boolean roseBetween(Sale sale, Lot lot, long earlier, long later, long amount) {
+    int number = numberAt(sale, later);
+    int numberBefore = numberAt(sale, earlier);
+    boolean formerCode = isBeforeTaxCode(lot, later);
+    boolean formerCodeBefore = isBeforeTaxCode(lot, earlier);
+    return (number != numberBefore || formerCode != formerCodeBefore)
+        && Money.hasHigherRate(
+            terms(sale, lot, number, formerCode),
+            terms(sale, lot, numberBefore, formerCodeBefore),
+            amount);
+  }
+
   private int numberAt(Sale sale, long readAt) {
     int number = sale.state.getChargeChanges();
     for (long since = sale.state.getChargesChangedAt(); number > 0 && readAt < since; ) {
@@ -92,15 +123,17 @@ final class Charges {
 
   private ChargeTerms cheaper(Sale sale, Lot lot, int number, boolean formerCode, long hammer) {
     ChargeTerms present = Money.chargeTerms(sale.terms(), lot.state.getTaxCode());
-    boolean sameTerms = number == sale.state.getChargeChanges();
-    if (sameTerms && !formerCode) {
+    if (number == sale.state.getChargeChanges() && !formerCode) {
       return present;
     }
-    ChargeTerms atBid =
-        Money.chargeTerms(
-            sameTerms ? sale.terms() : former(sale, number).getTerms(),
-            formerCode ? lot.state.getTaxCodeChange().getFrom() : lot.state.getTaxCode());
+    ChargeTerms atBid = terms(sale, lot, number, formerCode);
     return total(atBid, hammer) < total(present, hammer) ? atBid : present;
+  }
+
+  private ChargeTerms terms(Sale sale, Lot lot, int number, boolean formerCode) {
+    return Money.chargeTerms(
+        number == sale.state.getChargeChanges() ? sale.terms() : former(sale, number).getTerms(),
+        formerCode ? lot.state.getTaxCodeChange().getFrom() : lot.state.getTaxCode());
   }
 
   private static long total(ChargeTerms terms, long hammer) {

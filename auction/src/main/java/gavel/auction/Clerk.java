@@ -131,7 +131,7 @@ final class Clerk {
   private Refusal.@Nullable Builder bid(
       Sale sale, Lot lot, @Nullable Bidder bidder, Command command) {
     return bidding.place(
-        sale, lot, bidder, bidEvent(Event.Type.BID_ACCEPTED, command), Long.MAX_VALUE, 0);
+        sale, lot, bidder, bidEvent(Event.Type.BID_ACCEPTED, command), Charges.Consent.PRESENT);
   }
 
   /** Records a well-formed bid that the rostrum turned away before the bidding saw it. */

@@ -27,9 +27,9 @@ public final class Formats {
 
   /** The oldest format whose every replica understands all of a client's command. */
   public static int neededBy(ByteString command) {
-    // Every replica of an older format ignores a bid's total, and bids must not wait for an
-    // upgrade.
-    return neededByValue(parse(command).toBuilder().clearMaxTotal().build());
+    // Every replica of an older format ignores a bid's total and date, and bids must not wait for
+    // an upgrade.
+    return neededByValue(parse(command).toBuilder().clearMaxTotal().clearMadeAt().build());
   }
 
   /** The format to which a command moves its shard, or 0. */

@@ -4,6 +4,7 @@ import gavel.protocol.auction.Amounts;
 import gavel.protocol.auction.SaleTerms;
 import gavel.protocol.auction.store.ChargeTerms;
 import java.math.BigDecimal;
+import java.util.stream.Stream;
 
 /** Premium and tax, in whole minor units. */
 public final class Money {
@@ -62,6 +63,24 @@ public final class Money {
         .setTax(tax)
         .setTotal(hammer + premium + tax)
         .build();
+  }
+
+  /** Whether any rate up to this hammer is higher. If none is, no such hammer costs more. */
+  static boolean hasHigherRate(ChargeTerms terms, ChargeTerms than, long hammer) {
+    return terms.getHammerTaxBps() > than.getHammerTaxBps()
+        || terms.getPremiumTaxBps() > than.getPremiumTaxBps()
+        || Stream.concat(terms.getPremiumList().stream(), than.getPremiumList().stream())
+            .map(SaleTerms.PremiumTier::getFrom)
+            .anyMatch(from -> from < hammer && rateAbove(terms, from) > rateAbove(than, from));
+  }
+
+  private static int rateAbove(ChargeTerms terms, long amount) {
+    for (var tier : terms.getPremiumList().reversed()) {
+      if (tier.getFrom() <= amount) {
+        return tier.getBps();
+      }
+    }
+    return 0;
   }
 
   /** Adds a line to a sum, or with a sign of -1 takes it away. Throws rather than overflow. */

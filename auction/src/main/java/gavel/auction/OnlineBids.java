@@ -97,10 +97,11 @@ final class OnlineBids {
     String key = command.getKey();
     Bid bid = command.getBid();
     var event = Event.newBuilder().setKey(key).setAmount(bid.getAmount()).setKind(bid.getKind());
+    var consent = new Charges.Consent(readAt, command.getMadeAt(), command.getMaxTotal());
     Refusal.Builder refusal =
         bid.getAbandon()
             ? abandon(sale, lot, bidder, event)
-            : bidding.place(sale, lot, bidder, event, readAt, command.getMaxTotal());
+            : bidding.place(sale, lot, bidder, event, consent);
     if (refusal != null) {
       if (!books.shard.hasFirstRules() && lot.isOver(sale, event.getAt())) {
         refusal.setReceivedAt(readAt);

@@ -114,9 +114,40 @@ class ChargesAtTheBidTest {
     assertThat(total("2")).isEqualTo(pounds(143));
   }
 
+  @Test
+  void aBidMadeBeforeARiseIsRefusedIfAnyPriceUpToItsMaximumCouldCostMore() {
+    long madeAt = room.now + 100;
+    room.now += 200;
+    var upper = SaleTerms.PremiumTier.newBuilder().setFrom(pounds(200)).setBps(100);
+    accepted(room.send(room.staff().setPutSale(premium(30).addPremium(upper))));
+    long roseAt = room.now;
+    room.now += 200;
+    var delayed = room.bid("A", "1", pounds(5000), MAX).setMaxTotal(pounds(5500)).setMadeAt(madeAt);
+    assertThat(Saleroom.code(room.send(delayed))).isEqualTo("charges_changed");
+    accepted(room.send(room.bid("A", "1", pounds(5000), MAX).setMadeAt(roseAt)));
+    accepted(room.send(room.bid("A", "2", pounds(5000), MAX).setMadeAt(Long.MAX_VALUE)));
+    room.runUntil(at("20:00:00"));
+    assertThat(List.of(total("1"), total("2"))).containsOnly(pounds(130));
+  }
+
+  @Test
+  void aBidsDateRefusesItOnlyForARateThatItCouldPay() {
+    room.now += 200;
+    var upper = SaleTerms.PremiumTier.newBuilder().setFrom(pounds(200)).setBps(5000);
+    var code = SaleTerms.TaxCode.newBuilder().setCode("V").setHammerBps(2000);
+    accepted(room.send(room.staff().setPutSale(premium(5).addPremium(upper).addTaxCodes(code))));
+    accepted(room.send(room.staff().setPutLot(lot("3").setTaxCode("V"))));
+    room.now += 200;
+    accepted(room.send(room.bid("A", "1", pounds(200), MAX).setMadeAt(1)));
+    assertThat(Saleroom.code(room.send(room.bid("A", "2", pounds(300), MAX).setMadeAt(1))))
+        .isEqualTo("charges_changed");
+    assertThat(Saleroom.code(room.send(room.bid("A", "3", pounds(100), MAX).setMadeAt(1))))
+        .isEqualTo("charges_changed");
+  }
+
   /** Expected to fail, for this bug is open: nothing says when such a bid was sent. */
   @Test
-  void aBidWithNoTotalThatIsDelayedBeforeAnyGatewayIsStillChargedMore() {
+  void aBidWithNoDateThatIsDelayedBeforeAnyGatewayIsStillChargedMore() {
     Command.Builder sentAtTenPercent = room.bid("A", "1", pounds(100), MAX);
     room.now += 200;
     setPremium(30);

@@ -20,7 +20,9 @@ class FormatsTest {
 
   @Test
   void aBidsTotalDoesNotMakeItWaitForAnUpgrade() {
-    assertThat(needed(Command.newBuilder().setBid(Bid.getDefaultInstance()).setMaxTotal(5)))
+    assertThat(
+            needed(
+                Command.newBuilder().setBid(Bid.getDefaultInstance()).setMaxTotal(5).setMadeAt(5)))
         .isOne();
   }
 

@@ -1,10 +1,19 @@
 package gavel.client;
 
+import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** A bid and its key. Save it before sending, and after a crash send the same one again. */
-public record Bid(String sale, String lot, String key, long amount, Kind kind) {
+/**
+ * A bid and its key. Save it before sending, and after a crash send the same one again.
+ *
+ * @param madeAt by this machine's clock, in Unix milliseconds; null means now. The bid is refused
+ *     if the premium or tax has since risen. As in the key's request, it is no part of equality.
+ */
+public record Bid(
+    String sale, String lot, String key, long amount, Kind kind, @Nullable Long madeAt) {
   /** What reaches a gateway unchanged as a header of the JDK's client. */
   private static final Pattern KEY = Pattern.compile("(?![ \"])[ -~]{1,255}(?<! )");
 
@@ -16,6 +25,26 @@ public record Bid(String sale, String lot, String key, long amount, Kind kind) {
               + " quote at the start: "
               + key);
     }
+    madeAt = Objects.requireNonNullElseGet(madeAt, System::currentTimeMillis);
+  }
+
+  /** A bid that is made now. */
+  public Bid(String sale, String lot, String key, long amount, Kind kind) {
+    this(sale, lot, key, amount, kind, null);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Bid bid && request().equals(bid.request());
+  }
+
+  @Override
+  public int hashCode() {
+    return request().hashCode();
+  }
+
+  private List<Object> request() {
+    return List.of(sale, lot, key, amount, kind);
   }
 
   /** Whether the amount is the price offered, or a secret maximum. */

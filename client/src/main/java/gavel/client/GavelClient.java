@@ -15,7 +15,9 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,7 @@ public final class GavelClient implements AutoCloseable {
   private final Duration patience;
   private final Stopwatch stopwatch;
   private final AtomicInteger preferred;
+  private final BidDates dates;
   private final RetryTurns turns = new RetryTurns();
 
   /** {@code patience} is how long a request keeps being retried. */
@@ -57,6 +60,7 @@ public final class GavelClient implements AutoCloseable {
     this.gateways = List.copyOf(gateways);
     this.patience = patience;
     this.stopwatch = stopwatch;
+    this.dates = new BidDates(http, this.gateways, stopwatch);
     this.preferred = new AtomicInteger(ThreadLocalRandom.current().nextInt(gateways.size()));
   }
 
@@ -84,19 +88,31 @@ public final class GavelClient implements AutoCloseable {
    *     unknown
    */
   public Answer bid(String token, Bid bid) throws IOException, InterruptedException {
+    learnTime();
     try (RetryTurns.Ticket ticket = turns.ticket(token, bid.sale())) {
       return send(
           "POST",
           path(bid.sale(), bid.lot()) + "/bids",
-          Map.of("Authorization", "Bearer " + token, "Idempotency-Key", bid.key()),
+          () ->
+              Map.of(
+                  "Authorization",
+                  "Bearer " + token,
+                  "Idempotency-Key",
+                  bid.key(),
+                  "Made-At",
+                  Long.toString(dates.of(bid))),
           Map.of("amount", bid.amount(), "kind", bid.kind().label()),
           ticket);
     }
   }
 
+  void learnTime() throws InterruptedException {
+    dates.prepare(preferred.get(), COPY_AFTER);
+  }
+
   /** A lot's state, never older than any already shown to anyone. */
   public LotState lot(String sale, String lot) throws IOException, InterruptedException {
-    Answer answer = send("GET", path(sale, lot), Map.of(), null, null);
+    Answer answer = send("GET", path(sale, lot), Map::of, null, null);
     if (answer.status() != 200) {
       throw new IOException("cannot read lot " + lot + ": " + answer.body());
     }
@@ -115,7 +131,7 @@ public final class GavelClient implements AutoCloseable {
     return send(
         method,
         path,
-        Map.of("Authorization", "Bearer " + token, "Idempotency-Key", key),
+        () -> Map.of("Authorization", "Bearer " + token, "Idempotency-Key", key),
         body,
         null);
   }
@@ -129,20 +145,23 @@ public final class GavelClient implements AutoCloseable {
   private Answer send(
       String method,
       String path,
-      Map<String, String> headers,
+      Supplier<Map<String, String>> headers,
       @Nullable Object body,
       RetryTurns.@Nullable Ticket ticket)
       throws IOException, InterruptedException {
     HttpRequest.Builder request = HttpRequest.newBuilder();
-    headers.forEach(request::header);
     if (body == null) {
       request.method(method, BodyPublishers.noBody());
     } else {
       request.header("Content-Type", "application/json");
       request.method(method, BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(body)));
     }
-    try (var attempts =
-        new Attempts(http, gateways, stopwatch, to -> request.uri(to.resolve(path)).build())) {
+    Function<URI, HttpRequest> attempt =
+        to -> {
+          headers.get().forEach(request::setHeader);
+          return request.uri(to.resolve(path)).build();
+        };
+    try (var attempts = new Attempts(http, gateways, stopwatch, attempt)) {
       Ending ending = persist(attempts, ticket);
       Answer answer = ending.answer();
       if (answer == null) {
@@ -189,6 +208,7 @@ public final class GavelClient implements AutoCloseable {
       stopwatch.sleep(wait);
       if (ticket != null) {
         ticket.awaitTurn(left.getAsLong());
+        dates.prepare(preferred.get(), Duration.ZERO);
       }
       if (left.getAsLong() <= 0) {
         return attempts.lastWord(ending);

@@ -16,6 +16,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -39,9 +40,10 @@ class GavelClientTest {
   private static final int STALL_IN_BODY = 2;
   private static final int WITHHOLD = 3;
   private static final int NO_QUORUM = 4;
+  private static final Duration SERVER_BEHIND = Duration.ofDays(1);
   private static final Bid BID = Bid.of("spring sale", "27/A", 12_000, Bid.Kind.MAX);
 
-  private record Received(int port, String path, String key, String body) {}
+  private record Received(int port, String path, String key, String madeAt, String body) {}
 
   private final Queue<Integer> script = new ConcurrentLinkedQueue<>();
   private final List<Received> received = new CopyOnWriteArrayList<>();
@@ -54,6 +56,8 @@ class GavelClientTest {
 
   /** The status once the script has run out. */
   private volatile int otherwise = HANG_UP;
+
+  private volatile boolean tellsTime = true;
 
   GavelClientTest() throws IOException {}
 
@@ -69,6 +73,7 @@ class GavelClientTest {
                   server.getAddress().getPort(),
                   exchange.getRequestURI().getRawPath(),
                   String.valueOf(exchange.getRequestHeaders().getFirst("Idempotency-Key")),
+                  String.valueOf(exchange.getRequestHeaders().getFirst("Made-At")),
                   new String(exchange.getRequestBody().readAllBytes(), UTF_8)));
           if (status == SAY_NOTHING) {
             return;
@@ -95,6 +100,14 @@ class GavelClientTest {
           }
           exchange.close();
         });
+    server.createContext(
+        "/v1/gateways",
+        exchange -> {
+          String time = "{\"server_time\":\"" + Instant.now().minus(SERVER_BEHIND) + "\"}";
+          exchange.sendResponseHeaders(200, 0);
+          exchange.getResponseBody().write((tellsTime ? time : "{}").getBytes(UTF_8));
+          exchange.close();
+        });
     server.start();
     return server;
   }
@@ -106,9 +119,11 @@ class GavelClientTest {
     gateways.forEach(server -> server.stop(0));
   }
 
-  private Future<Answer> bid(Duration patience, Integer... answers) {
+  /** The time is learnt first, so that every wait after that is the bid's own. */
+  private Future<Answer> bid(Duration patience, Integer... answers) throws InterruptedException {
     script.addAll(List.of(answers));
     GavelClient client = client(patience);
+    client.learnTime();
     return threads.submit(() -> client.bid("token", BID));
   }
 
@@ -142,6 +157,37 @@ class GavelClientTest {
     for (Future<Answer> answer : answers) {
       assertThat(answer.get().status()).isEqualTo(201);
     }
+  }
+
+  @Test
+  void everyAttemptSaysWhenTheBidWasMadeInServerTime() throws Exception {
+    Instant made = Instant.now().minus(Duration.ofDays(1));
+    var bid = new Bid("s", "1", "k", 100, Bid.Kind.MAX, made.toEpochMilli());
+    String saved = Json.MAPPER.writeValueAsString(bid);
+    script.addAll(List.of(503, 201));
+    GavelClient client = client(Duration.ofMinutes(1));
+    var answer = threads.submit(() -> client.bid("token", Json.MAPPER.readValue(saved, Bid.class)));
+    stopwatch.passSleeps(1);
+    assertThat(answer.get().status()).isEqualTo(201);
+    Instant latest = made.minus(SERVER_BEHIND);
+    assertThat(received)
+        .extracting(it -> Instant.ofEpochMilli(Long.parseLong(it.madeAt())))
+        .hasSize(2)
+        .allSatisfy(it -> assertThat(it).isBetween(latest.minusSeconds(60), latest));
+  }
+
+  @Test
+  void aBidThatCannotBeDatedAcceptsNoRiseAtAll() throws Exception {
+    tellsTime = false;
+    assertThat(bid(Duration.ZERO, 201).get().status()).isEqualTo(201);
+    assertThat(received).extracting(Received::madeAt).containsExactly("1");
+  }
+
+  @Test
+  void aBidThatWasSavedWithNoDateIsTheSameBid() {
+    String saved = "{'sale':'s','lot':'1','key':'k','amount':5,'kind':'MAX'}".replace('\'', '"');
+    assertThat(Json.MAPPER.readValue(saved, Bid.class))
+        .isEqualTo(new Bid("s", "1", "k", 5, Bid.Kind.MAX, 7L));
   }
 
   private long keysSent(int times) {

@@ -26,6 +26,10 @@ paths:
           in: header
           description: What the bidder was told that the amount comes to, with premium and tax. If it is now more, the bid is refused as charges_changed.
           schema: {type: integer, format: int64, minimum: 1}
+        - name: Made-At
+          in: header
+          description: When the bid was made, in Unix milliseconds of server time. If a rate of premium or tax rose before a gateway read it, the bid is refused as charges_changed.
+          schema: {type: integer, format: int64, minimum: 1}
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/Bid"}}}
       responses:
@@ -1480,6 +1484,7 @@ components:
       properties:
         gateways: {type: array, items: {type: string}}
         demo: {type: boolean}
+        server_time: {type: string, format: date-time, description: Absent while the gateway hears no ledger.}
     Health:
       type: object
       required: [gateway]

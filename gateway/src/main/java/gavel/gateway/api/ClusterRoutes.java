@@ -3,9 +3,11 @@ package gavel.gateway.api;
 import gavel.gateway.GatewayConfig;
 import gavel.gateway.json.Json;
 import gavel.gateway.json.Problem;
+import gavel.gateway.json.Times;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.ClusterStatus;
 import gavel.protocol.directory.ShardRecord;
+import gavel.routing.Router;
 
 /** This gateway, and the cluster behind it. */
 final class ClusterRoutes {
@@ -13,8 +15,15 @@ final class ClusterRoutes {
 
   static void gateways(Call call) {
     GatewayConfig config = call.lane().config();
+    Router router = call.lane().router();
     call.reply(
-        Responses.ok(out -> out.texts("gateways", config.peers()).flag("demo", config.demo())));
+        Responses.ok(
+            out -> {
+              out.texts("gateways", config.peers()).flag("demo", config.demo());
+              if (router.isConnected()) {
+                out.text("server_time", Times.format(router.serverTime()));
+              }
+            }));
   }
 
   static void status(Call call) {

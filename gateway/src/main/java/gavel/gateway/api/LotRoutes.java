@@ -21,12 +21,11 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /** Cataloguing lots, reading them and bidding on them. */
 final class LotRoutes {
-  private static final Pattern TOTAL = Pattern.compile("[1-9][0-9]{0,17}");
-  private static final Pattern TOTAL_IN_ACCEPT = Pattern.compile("(?i);\\s*max-total=([^;,\\s]*)");
+  private static final Pattern NUMBER = Pattern.compile("[1-9][0-9]{0,17}");
+  private static final Pattern PARAMETER = Pattern.compile(";\\s*([\\w-]+)=([^;,\\s]*)");
 
   private LotRoutes() {}
 
@@ -38,27 +37,30 @@ final class LotRoutes {
     }
     Fields fields = request.fields().only("amount", "kind", "abandon");
     Command bid = Bids.command(request.caller(), request.sale(), request.lot(), key, fields);
-    String maxTotal = maxTotal(request);
-    if (maxTotal != null && !TOTAL.matcher(maxTotal).matches()) {
-      throw Problem.invalid("Max-Total must be a whole number of minor units, above 0");
-    }
     call.bid(
-        maxTotal == null ? bid : bid.toBuilder().setMaxTotal(Long.parseLong(maxTotal)).build(),
+        bid.toBuilder()
+            .setMaxTotal(condition(request, "Max-Total", "minor units"))
+            .setMadeAt(condition(request, "Made-At", "Unix milliseconds"))
+            .build(),
         result -> Responses.of(Answer.of(result.getReceipt())));
   }
 
   /**
-   * A gateway of version 0.3.0 would refuse it in the body, and lets no page of another origin send
-   * a header of its own, so pages put it in Accept.
+   * The number in a header, or 0. A gateway of version 0.3.0 would refuse it in the body, and lets
+   * no page of another origin send a header of its own, so pages put it in Accept.
    */
-  private static @Nullable String maxTotal(Request request) {
-    String header = request.header("max-total");
+  private static long condition(Request request, String name, String unit) {
+    String value = request.header(name);
     String accept = request.header("accept");
-    if (header != null || accept == null) {
-      return header;
+    if (value == null && accept != null) {
+      for (Matcher parameter = PARAMETER.matcher(accept); value == null && parameter.find(); ) {
+        value = parameter.group(1).equalsIgnoreCase(name) ? parameter.group(2) : null;
+      }
     }
-    Matcher parameter = TOTAL_IN_ACCEPT.matcher(accept);
-    return parameter.find() ? parameter.group(1) : null;
+    if (value != null && !NUMBER.matcher(value).matches()) {
+      throw Problem.invalid(name + " must be a whole number of " + unit + ", above 0");
+    }
+    return value == null ? 0 : Long.parseLong(value);
   }
 
   /** Goes by the router's confirmation, which all who ask at once can share. */

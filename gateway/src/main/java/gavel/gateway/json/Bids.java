@@ -27,6 +27,7 @@ public final class Bids {
         .setSale(sale)
         .setKey(Fields.checkText("the key", key, MAX_KEY_CHARS))
         .setMaxTotal(fields.optionalMoney("max_total"))
+        .setMadeAt(fields.optionalNumber("made_at", 1, Fields.MAX_MONEY, 0))
         .setBid(
             Bid.newBuilder()
                 .setLot(lot)

@@ -87,7 +87,17 @@ final class Session {
   private void act(Fields message) {
     switch (message.text("type", 32)) {
       case "bid" ->
-          bid(message.only("type", "sale", "lot", "key", "amount", "kind", "abandon", "max_total"));
+          bid(
+              message.only(
+                  "type",
+                  "sale",
+                  "lot",
+                  "key",
+                  "amount",
+                  "kind",
+                  "abandon",
+                  "max_total",
+                  "made_at"));
       case "watch" -> {
         socket.charge(WATCH_UNITS);
         message.only("type", "sale", "lot", "since");

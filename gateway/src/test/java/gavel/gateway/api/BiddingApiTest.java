@@ -111,6 +111,11 @@ class BiddingApiTest extends ApiFixture {
     assertThat(bid("a", "k", "{'amount':10000}").text()).isEqualTo(refusal);
     bidWithin("l", "140.00").is(400);
     bidWith("m", "Accept", "application/json; max-total=13999").is(409, "code=charges_changed");
+    bidWith("n", "Made-At", "1").is(409, "code=charges_changed");
+    bidWith("o", "Accept", "application/json; max-total=14000; made-at=1")
+        .is(409, "code=charges_changed");
+    bidWith("l", "Made-At", "yesterday").is(400);
+    assertThat(get("/v1/gateways", NOBODY).text()).contains("server_time");
     bidWithin("l", "14000").is(201);
   }
 
