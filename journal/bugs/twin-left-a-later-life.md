@@ -11,7 +11,7 @@ node distrusted its disk just when its shards had no member to spare.
 no trace. One on an old disk may survey a former fellow. That node then pulses the name's address in the directory until the real one has begun a newer life, so the proof
 happens at once.
 
-**Cost.** A first survey is dropped until the life is synced, and repeated 50 ms later. A second process on an old disk can cost the real one a failover, or a vouch if a
-fellow member is dead at that time. The duty to tell is not logged, so a restart within it forgets it.
+**Cost.** A first survey is dropped until the life is synced, and repeated 50 ms later. A second process [on an old disk](twin-on-an-old-disk.md) gets that far only while the real one
+does not answer. The duty to tell is not logged, so a restart within it forgets it.
 
 **Tests.** `TwinTest`.

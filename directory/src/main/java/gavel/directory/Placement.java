@@ -30,6 +30,8 @@ final class Placement {
 
   enum Health {
     UP,
+    /** It reports, but its release is older than the cluster's format. */
+    OUTDATED,
     SILENT,
     /** Silent for so long that its replicas should be rebuilt elsewhere. */
     LOST
@@ -144,7 +146,10 @@ final class Placement {
   private boolean outage() {
     List<Slot> holders =
         slots.values().stream().filter(slot -> slot.holdsAny && !slot.member.draining).toList();
-    long missing = holders.stream().filter(slot -> slot.member.health != Health.UP).count();
+    long missing =
+        holders.stream()
+            .filter(slot -> slot.member.health != Health.UP && slot.member.health != Health.OUTDATED)
+            .count();
     return missing > Math.max(1, holders.size() / 5);
   }
 

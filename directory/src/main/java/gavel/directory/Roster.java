@@ -148,8 +148,10 @@ final class Roster {
   Placement.Health health(String node) {
     Report report = reports.get(node);
     if (report != null && fresh(report.at)) {
-      boolean unfit = report.status.getLeaving() || report.status.getFormat() < agreedFormat;
-      return unfit ? Placement.Health.SILENT : Placement.Health.UP;
+      if (report.status.getFormat() < agreedFormat) {
+        return Placement.Health.OUTDATED;
+      }
+      return report.status.getLeaving() ? Placement.Health.SILENT : Placement.Health.UP;
     }
     long heard = report == null ? since : report.at;
     return fresh(heard) || clock.getAsLong() - heard < replaceAfterMillis

@@ -54,6 +54,7 @@ public final class LedgerNode implements Link.Listener {
   private final Relays relays;
   private final Agent agent;
   private final Vetting vetting;
+  private final Namesakes namesakes;
 
   /**
    * Reads the disk and starts running.
@@ -116,6 +117,7 @@ public final class LedgerNode implements Link.Listener {
     agent.setFormat(format);
     agent.start();
     vetting = new Vetting(name, new Lives(name, loop, random, journal, recovered), agent);
+    namesakes = new Namesakes(loop, peers, agent::addressOf);
     replicas.start(this::ticked);
     loop.every(PULSE_MILLIS, this::pulse);
     publisher.name(agent.nodes());
@@ -218,6 +220,7 @@ public final class LedgerNode implements Link.Listener {
       Reconciler.serve(replicas, link, message.getControl());
     } else if (message.hasControl()) {
       peers.heardFrom(link.peer());
+      namesakes.heard(link);
       agent.received(link, message.getControl());
     } else if (link.peerRole() == Link.Role.LEDGER && isBelieved(link, message)) {
       fromPeer(link.peer(), message);
@@ -226,7 +229,12 @@ public final class LedgerNode implements Link.Listener {
 
   /** One that is not may still ask the directory, which is how a second process learns to stop. */
   private boolean isBelieved(Link link, Message message) {
-    if (link.peer().equals(name) || !peers.admits(link)) {
+    if (message.hasPulse()) {
+      vetting.introduced(link, message.getPulse());
+    }
+    if (link.peer().equals(name)
+        || (message.hasReplication() && vetting.isLater(link) && namesakes.isContested(link))
+        || !peers.admits(link)) {
       return false;
     }
     if (message.hasPulse()) {
@@ -297,6 +305,7 @@ public final class LedgerNode implements Link.Listener {
     publisher.closed(link);
     exports.closed(link);
     vetting.closed(link);
+    namesakes.closed(link);
     if (peers.closed(link)) {
       wallClocks.forget(link.peer());
       replicas.all().forEach(replica -> replica.drive(raft -> raft.peerLost(link.peer())));

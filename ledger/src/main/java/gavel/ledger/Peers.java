@@ -23,7 +23,7 @@ final class Peers {
   private static final int MAX_HELD = 64;
 
   /** For this long after its last pulse, a node keeps its name against one at another address. */
-  private static final long TENURE_MILLIS = 1000;
+  static final long TENURE_MILLIS = 1000;
 
   /** Another node. Both ends may dial at once, so it can have several links; the newest is used. */
   private static final class Peer {
@@ -76,6 +76,11 @@ final class Peers {
     if (!sendIfLinked(name, message)) {
       dial(to.getAddress().isEmpty() ? node(name).getAddress() : to.getAddress(), message);
     }
+  }
+
+  /** Sends a control message to whoever is at an address, though another link has its name. */
+  void sendToAddress(String address, Message message) {
+    dial(address, message);
   }
 
   /** A node with its address as the directory has it, or else as its last link gave it. */

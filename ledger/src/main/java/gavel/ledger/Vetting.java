@@ -76,6 +76,13 @@ final class Vetting {
     return true;
   }
 
+  /** Notes the sender's own life, even if nothing else that it says is believed yet. */
+  void introduced(Link link, Pulse pulse) {
+    if (pulse.containsLives(link.peer())) {
+      lifeOf.merge(link, pulse.getLivesOrThrow(link.peer()), Math::max);
+    }
+  }
+
   News heard(Link link, Pulse pulse) {
     News news = News.NONE;
     for (var life : pulse.getLivesMap().entrySet()) {
@@ -84,9 +91,6 @@ final class Vetting {
         lives.record(node, life.getValue());
         news = News.LATER_LIFE;
       }
-    }
-    if (pulse.containsLives(link.peer())) {
-      lifeOf.merge(link, pulse.getLivesOrThrow(link.peer()), Math::max);
     }
     if (isLater(link)) {
       untold.remove(link.peer());
@@ -124,7 +128,7 @@ final class Vetting {
     return untold.keySet();
   }
 
-  private boolean isLater(Link link) {
+  boolean isLater(Link link) {
     return lifeOf.getOrDefault(link, 0L) > lives.of(link.peer());
   }
 

@@ -33,7 +33,16 @@ class TwinTest {
 
   @Test
   void oneThatTookNoPartInAnyShardLeavesNoTrace() {
-    call(stranger, real.name, laterLife());
+    call(stranger, real.name, 200, laterLife());
+    world.run(5000);
+
+    assertThat(lifeKnownTo(real)).isEqualTo(life);
+    assertThat(lifeKnownTo(stranger)).isLessThanOrEqualTo(life);
+  }
+
+  @Test
+  void oneOnAnOldDiskTakesNoPartWhileTheNodeAnswers() {
+    surveyFor(4000);
     world.run(5000);
 
     assertThat(lifeKnownTo(real)).isEqualTo(life);
@@ -42,13 +51,20 @@ class TwinTest {
 
   @Test
   void theNodeHearsAtOnceOfOneThatDidAndNotAtSomeLaterFault() {
-    var survey = Message.newBuilder();
-    survey.getReplicationBuilder().setShard(0).getRaftBuilder().getSurveyBuilder().setRound(1);
-    call(stranger, real.name, laterLife(), survey.build());
+    List<SimNetwork.Cut> cuts = Disaster.isolate(cluster, real);
+    surveyFor(1500);
+    cuts.forEach(cluster.network::mend);
     world.run(5000);
 
     assertThat(lifeKnownTo(real)).isGreaterThanOrEqualTo(lifeKnownTo(stranger)).isGreaterThan(life);
     assertThat(cluster.unrest()).isNull();
+  }
+
+  /** As a replica on an old disk does, which still names the stranger as a member. */
+  private void surveyFor(int millis) {
+    var survey = Message.newBuilder();
+    survey.getReplicationBuilder().setShard(0).getRaftBuilder().getSurveyBuilder().setRound(1);
+    call(stranger, real.name, millis, laterLife(), survey.build());
   }
 
   private Message laterLife() {
@@ -58,10 +74,11 @@ class TwinTest {
   /** A link's first message gives the life of both its ends. */
   private long lifeKnownTo(Machine machine) {
     String caller = machine.equals(real) ? "someone" : real.name;
-    return call(machine, caller).getFirst().getPulse().getLivesOrThrow(real.name);
+    return call(machine, caller, 200).getFirst().getPulse().getLivesOrThrow(real.name);
   }
 
-  private List<Message> call(Machine machine, String name, Message... messages) {
+  /** Repeats the messages for that long. */
+  private List<Message> call(Machine machine, String name, int millis, Message... messages) {
     var process = new SimProcess(world, cluster.network, "elsewhere", Link.Role.LEDGER, () -> 0);
     process.claimedName = name;
     List<Message> heard = new ArrayList<>();
@@ -70,7 +87,9 @@ class TwinTest {
         new Link.Listener() {
           @Override
           public void opened(Link link) {
-            List.of(messages).forEach(link::send);
+            for (int after = 0; after < millis; after += 50) {
+              process.schedule(after * World.MILLI, () -> List.of(messages).forEach(link::send));
+            }
           }
 
           @Override
@@ -81,7 +100,7 @@ class TwinTest {
           @Override
           public void closed(Link link) {}
         });
-    world.run(200);
+    world.run(millis);
     process.kill(true);
     return heard;
   }

@@ -54,6 +54,47 @@ class UpgradeTest {
     cluster.requireEqualReplicas();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void anOldNodeThatIsUpDoesNotMakeAnOutageOfOneThatIsLost(int seed) {
+    cluster = begin(seed, 6);
+    cluster.machines.forEach(this::upgrade);
+    Machine old = cluster.machines.get(4);
+    Machine lost = cluster.machines.get(5);
+    old.stop(false);
+    old.disk.wipe();
+    old.format = OLD;
+    old.start();
+    lost.stop(false);
+    world.run(90_000);
+
+    assertThat(cluster.machines.subList(0, 4).stream().flatMap(each -> sales(each).stream()))
+        .filteredOn(ReplicaStatus::getOwner)
+        .isNotEmpty()
+        .noneMatch(shard -> shard.getVotersList().contains(lost.name));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+  void aNodeThatReturnsOnAnOldReleaseNeverOwnsTheDirectory(int seed) {
+    cluster = begin(seed, 3);
+    List<Machine> upgraded = cluster.machines.subList(0, 2);
+    Machine late = cluster.machines.getLast();
+    upgraded.forEach(this::upgrade);
+    late.stop(true);
+    world.run(70_000);
+    late.start();
+    world.run(10_000);
+
+    for (Machine machine : upgraded) {
+      machine.stop(true);
+      world.run(3000);
+      assertThat(Cluster.replicasOn(late)).noneMatch(ReplicaStatus::getOwner);
+      machine.start();
+      world.run(5000);
+    }
+  }
+
   private Cluster begin(int seed, int nodes) {
     world = new World(seed, null);
     var begun = new Cluster(world, Scenario.calm(3, nodes), new Evidence(world, true));
