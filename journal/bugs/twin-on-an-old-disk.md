@@ -10,10 +10,14 @@ member was dead at the time.
 **Fix.** Before a later life at another address takes part in a shard, `Namesakes` calls the address that the directory has for that name. The life counts only after 1 s of
 calls with no answer. A link's life is now also noted from a pulse that is otherwise ignored, since a link that was admitted late passed for an older release until its next pulse.
 
+Showing this on real processes brought up two more. The second process had displaced the real one's idle link at the former fellow, which was then never used again, so the
+real node heard of the later life only at some later move. That link now counts again when the other closes. And a second process under the name of the directory's owner was never
+told to stop, because it took the owner's name for its own and reported to itself. It now goes by the address.
+
 **Cost.** A node that has moved waits 1 s, even if its old links have closed, unless the directory records its new address sooner. If the real node is cut off or paused for
 that second, nobody can tell the two apart, and it is proven again as before.
 
-**Tests.** `TwinTest`. Its case of a second process that does take part now cuts the real node off, since nothing else lets one.
+**Tests.** `TwinTest`, `PeersTest` and `OperatingTest`. The first's case of a second process that does take part now cuts the real node off, since nothing else lets one.
 
 **Not chosen.** Ignoring the new address until the directory has recorded it would deadlock after a power cut, when the directory may need the moved node's answer.
 Having the second process call its old address misses a disk that is older than the real node's last move.

@@ -153,7 +153,8 @@ public final class Agent {
   }
 
   private void send(Node to, Control control) {
-    if (book.isSelf(to)) {
+    // The directory's owner may have this node's name, if this is a second process under it.
+    if (to.getAddress().equals(settings.address())) {
       loop.execute(
           () -> serve(control.getAsk(), answer -> calls.answered(control.getId(), answer)));
     } else {

@@ -148,7 +148,8 @@ final class Placement {
         slots.values().stream().filter(slot -> slot.holdsAny && !slot.member.draining).toList();
     long missing =
         holders.stream()
-            .filter(slot -> slot.member.health != Health.UP && slot.member.health != Health.OUTDATED)
+            .filter(
+                slot -> slot.member.health != Health.UP && slot.member.health != Health.OUTDATED)
             .count();
     return missing > Math.max(1, holders.size() / 5);
   }

@@ -241,6 +241,15 @@ class OperatingTest {
   }
 
   @Test
+  void soDoesOneUnderTheNameOfTheDirectorysOwner() {
+    ToyCluster cluster = serving(3, 3, 1);
+    String owner = cluster.group(Shards.DIRECTORY).leader;
+    twinOf(cluster, owner, "elsewhere:1").start();
+    assertThatThrownBy(() -> cluster.run(10_000))
+        .hasMessageStartingWith(owner + " is already running");
+  }
+
+  @Test
   void aNodeMayComeBackAtAnotherAddress() {
     ToyCluster cluster = serving(4, 3, 1);
     cluster.node(3).kill();

@@ -176,7 +176,16 @@ final class Peers {
     rivals.remove(link);
     answered.values().remove(link);
     Peer peer = peers.get(link.peer());
-    return peer != null && peer.links.remove(link) && peer.links.isEmpty();
+    boolean last = peer != null && peer.links.remove(link) && peer.links.isEmpty();
+    if (last) {
+      // A process that was displaced may have nothing to say, and must still be reached.
+      String address = directory.apply(link.peer());
+      rivals.stream()
+          .filter(rival -> rival.peer().equals(link.peer()) && rival.peerAddress().equals(address))
+          .toList()
+          .forEach(this::admits);
+    }
+    return last;
   }
 
   void closeIdle() {

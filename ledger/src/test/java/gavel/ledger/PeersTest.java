@@ -60,6 +60,20 @@ class PeersTest implements Link.Listener {
     assertThat(second.sent).hasSize(1);
   }
 
+  @Test
+  void theFirstIsReachedAgainOnceTheSecondHasGone() {
+    var first = new Wire("a", "host:2");
+    var second = new Wire("a", "host:3");
+    peers.opened(first);
+    loop.millis += 1000;
+    peers.opened(second);
+    peers.closed(second);
+
+    peers.send("a", MESSAGE);
+
+    assertThat(first.sent).hasSize(1);
+  }
+
   @Override
   public void opened(Link link) {}
 
