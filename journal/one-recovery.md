@@ -26,9 +26,8 @@ a disk that was put back from a copy looks the same. So the books are always rea
 can give an empty file with `--incomplete-bookings`, and then has what a vouch gave before.
 
 The ledgers cannot fetch the books themselves: a house's own receiver has only the webhook. The bundled one also
-[confirms that they are whole](bugs/late-booking-after-recovery.md), and raises its fence, before the hold ends. So its books show every epoch in which anything could be sold, and
-the next recovery starts above them. A file shows only epochs that booked something. Two recoveries from the same file and the same disks, within one step of the clock,
-have the same inputs, so only `--after-epoch` or the note beside the backup can tell them apart.
+[confirms that they are whole](bugs/late-booking-after-recovery.md), and raises its fence, before the hold ends. Any other is sent a mark, which the export must have. So whole books show every epoch in which anything could be sold, and
+the next recovery starts above them. A recovery that old books have led into a used epoch [stays held](bugs/old-books-confirmed-twice.md).
 
 ## What cannot come back
 
@@ -39,6 +38,5 @@ After a restore or a lost majority, some facts are on no disk that the cluster h
 | Receipts | Only the bidder has one. It is not signed, and it does not show a rival's maximum, so neither its truth nor the price could be rebuilt |
 | A close that was not yet booked | The history in which it happened and one in which it did not leave the same disks and the same books. The lot is open again. Nobody is charged twice, since the id is fixed and the first was never booked |
 | A settlement whose adjustment was booked first | Its figures are gone, and the adjustment replaces them. Invented ones could conflict for good |
-| The latest bookings, if the export of a house's own receiver lacks only those | The lot may close again. The receiver then refuses the second body, and the status names it |
 
 Telling winners only once the receiver has booked the close would shrink the second to nothing, but would stop a sale whenever the accounts system is down.

@@ -10,6 +10,6 @@ and a second restore within five minutes. Editions and history cursors had no ep
 **Fix.** Every vouch starts an epoch, and its token steps the shard to format 3. A new epoch is also above the bookings' sequences, the bundled receiver's
 tokens, and a note that a restore leaves beside its backup. Editions and events' sequences now carry it.
 
-**Cost.** A closed lot gets a new version at every vouch. Two restores in five minutes from different copies of a file, with nothing booked between them, still need `--after-epoch`: their inputs are the same.
+**Cost.** A closed lot gets a new version at every vouch. Two recoveries with the same inputs still choose one epoch, but [the second stays held](old-books-confirmed-twice.md).
 
 **Tests.** `LostHistoryTest.aVouchHoldsAShardThatIsStillInTheFirstFormat` and `editionsAndCursorsOutrankLostOnes`, `VouchTest.itOutlastsARebootInTheMiddle`, and `OperationsIT`, which restores twice.

@@ -1,6 +1,6 @@
 # A webhook was booked after a recovery had read the books
 
-**Found by** a separately run test of the recovery's fixes. **Fixed for the bundled receiver; open for a house's own.**
+**Found by** a separately run test of the recovery's fixes.
 
 **How it showed.** The receiver is stalled with a settlement in its socket when the ledgers are lost. It books that after a vouch or restore
 has read its folder. The lot was then sold again, and the second sale never settled.
@@ -18,12 +18,24 @@ shard, because the lost one may have had shards that the backup lacks.
 | Compare the total count | Shards that needed no vouch go on booking, so it would never hold |
 | Always demand a second reading after the start | A further step in every restore, for a rare case |
 
-**A house's own receiver** has only the webhook, and is sent nothing new. Repeating a known booking would raise its fence, but there may be none, and no answer says what else it
-has booked. Sending each open lot's id under a stale token would tell, by 412 or 422, but a receiver that skips the token rule would book the probes as sales. So the guide
-has the operator drain or restart it before the export. If a lot is sold twice all the same, the conflict is named, and giving the books again clears it.
+**A house's own receiver** has only the webhook, so this stayed open at first, with advice to drain it before the export. Two facts are needed: that it refuses the lost owners, and that the export
+is newer than that. One booking proves both. Each held shard sends a mark, a settlement that charges nothing and carries the recovery's random id, under its new token. The hold ends when the operator
+brings an export that has it.
 
-**Cost.** A recovery from the bundled receiver's books needs that receiver running, and of this version, before staff can resume. `--incomplete-bookings` goes on without it.
-Each booking writes one more row.
+A mark's id has only the epoch and the shard. A second recovery in that epoch therefore gets 422 from any receiver that follows the guide, and stays held. Its sequence shows its epoch to later recoveries, so ids no longer repeat.
 
-**Tests.** `ReceiverTest.aFenceRisesOnlyOnceAllThatTheShardBookedHasBeenRead` and its neighbour, `OperationsIT.aBookingThatARestoreDidNotReadHoldsTheSalesUntilItIsRead`,
-and for what is open `known-issues/late_booking_at_own_receiver.py`.
+| Option | Why not |
+|---|---|
+| Repeat a known booking under the new token | There may be none, and nothing shows that the export came afterwards |
+| Compare the file's time with the fence's | A copy has a new time, and the clocks differ |
+| Send each open lot's id under a stale token, and read 412 or 422 | A receiver that skips the token rule would book the probes as sales |
+| A new call, as for the bundled receiver | No existing receiver answers it |
+| Let the vouch wait and reread the file | A file that is being written may have a mark before it has all that was booked earlier |
+
+**What no sender can close.** A restored cluster does not know the numbers of shards that were made after the backup, and a receiver written to the guide of 0.3.0 keeps a token for each number. So a restore first sends a mark as shard 0, which the guide
+now has count for every shard. A receiver that has not taken that rule up can still book such a shard's webhook, if it holds it until after the second export. That lot's sale is not in the backup either, so it is sold twice only if staff enter it again.
+
+**Cost.** A recovery needs the receiver running before staff can resume, and the bundled one of this version. With a file it needs a second export and a second command, and leaves a row for each shard in the house's books.
+`--incomplete-bookings` goes on without all that. Each booking at the bundled receiver writes one more row.
+
+**Tests.** `ReceiverTest.aFenceRisesOnlyOnceAllThatTheShardBookedHasBeenRead` and its neighbour, `OperationsIT.aBookingThatARestoreDidNotReadHoldsTheSalesUntilItIsRead`, and `RecoveryIT`.

@@ -2,6 +2,7 @@ package gavel.accounts;
 
 import gavel.accounts.Books.Delivery;
 import gavel.accounts.Books.Verdict;
+import gavel.ports.SettlementSink.BooksRead;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,5 +1,6 @@
 package gavel.accounts;
 
+import gavel.ports.SettlementSink.BooksRead;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,6 +60,9 @@ final class Books {
    * they may be alive, and nothing changes. Bookings are numbered from 1 with no gaps.
    */
   Verdict fence(Fence fence, BooksRead read) throws SQLException {
+    if (isEpochTaken(fence.shard(), read)) {
+      return Verdict.FENCED;
+    }
     Long unread =
         database.first(
             "SELECT number FROM bookings LEFT JOIN senders ON booking = number WHERE number > ?"
@@ -71,7 +75,37 @@ final class Books {
     if (unread != null) {
       return Verdict.GROWN;
     }
-    return raise(fence) ? Verdict.RAISED : Verdict.FENCED;
+    if (!raise(fence)) {
+      return Verdict.FENCED;
+    }
+    database.update(
+        "INSERT OR IGNORE INTO recoveries VALUES (?, ?, ?)",
+        fence.shard(),
+        read.firstToken(),
+        read.recovery());
+    return Verdict.RAISED;
+  }
+
+  /** A recovery sends nothing until it is confirmed, so a token of its epoch is another's. */
+  private boolean isEpochTaken(int shard, BooksRead read) throws SQLException {
+    Long holder =
+        database.first(
+            "SELECT recovery FROM recoveries WHERE shard = ? AND first_token = ?",
+            row -> row.getLong(1),
+            shard,
+            read.firstToken());
+    if (holder != null) {
+      return holder != read.recovery();
+    }
+    return !database
+        .rows(
+            "SELECT 1 FROM fences WHERE token >= ? AND (shard IN (?, ?) OR ?) LIMIT 1",
+            row -> true,
+            read.firstToken(),
+            shard,
+            Fence.EVERY_SHARD,
+            shard == Fence.EVERY_SHARD)
+        .isEmpty();
   }
 
   /** Remembers the shard's highest token, and says whether this is it. */

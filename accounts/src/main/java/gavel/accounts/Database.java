@@ -30,6 +30,11 @@ final class Database implements AutoCloseable {
       "CREATE TABLE IF NOT EXISTS senders (booking INTEGER PRIMARY KEY REFERENCES bookings,"
           + " shard INTEGER NOT NULL, token INTEGER NOT NULL) STRICT";
 
+  /** Which recovery was confirmed in each epoch. Earlier releases ignore it too. */
+  private static final String RECOVERIES =
+      "CREATE TABLE IF NOT EXISTS recoveries (shard INTEGER, first_token INTEGER,"
+          + " recovery INTEGER NOT NULL, PRIMARY KEY (shard, first_token)) STRICT";
+
   private final Connection connection;
   private final Map<String, PreparedStatement> statements = new HashMap<>();
 
@@ -99,6 +104,7 @@ final class Database implements AutoCloseable {
       requireFormat(format);
     }
     script(SENDERS);
+    script(RECOVERIES);
     // A crash can leave a commit written but not synced, and a repeat would be told it is booked.
     rows("PRAGMA wal_checkpoint(FULL)", row -> row.getInt(1));
   }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import gavel.accounts.Books.Delivery;
 import gavel.accounts.Books.Verdict;
 import gavel.accounts.HttpPort.Request;
+import gavel.ports.SettlementSink.BooksRead;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -15,6 +16,9 @@ import org.slf4j.LoggerFactory;
 final class Deliveries {
   static final int FENCED = 412;
   static final int BODY_DIFFERS = 422;
+
+  /** The {@code webhook-id} with which a recovered shard raises its fence. */
+  static final String FENCE_ID = "fence";
 
   private static final Logger LOG = LoggerFactory.getLogger(Deliveries.class);
 
@@ -49,8 +53,8 @@ final class Deliveries {
 
   Map<String, Object> fence(Request received) {
     Signed request = read(received);
-    if (!request.id.equals(BooksRead.ID)) {
-      throw invalid("the " + Signatures.ID + " of a PUT must be " + BooksRead.ID);
+    if (!request.id.equals(FENCE_ID)) {
+      throw invalid("the " + Signatures.ID + " of a PUT must be " + FENCE_ID);
     }
     BooksRead read = Json.MAPPER.readValue(request.body, BooksRead.class);
     if (await(bookkeeper.fence(request.fence, read)) == Verdict.GROWN) {

@@ -69,11 +69,12 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
   }
 
   @Override
-  public void fence(int shard, long token, long time, long bookings, Consumer<Outcome> done) {
-    var read = new BooksRead(bookings);
+  public void fence(int shard, long token, long time, BooksRead read, Consumer<Outcome> done) {
     call(
         done,
-        () -> request(BooksRead.ID, read, new Fence(shard, token), time).setMethod(HttpMethod.PUT));
+        () ->
+            request(Deliveries.FENCE_ID, read, new Fence(shard, token), time)
+                .setMethod(HttpMethod.PUT));
   }
 
   private void call(Consumer<Outcome> done, Callable<FullHttpRequest> request) {

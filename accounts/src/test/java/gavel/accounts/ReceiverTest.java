@@ -13,6 +13,7 @@ import static gavel.ports.SettlementSink.Outcome.FENCED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import gavel.ports.SettlementSink.BooksRead;
 import gavel.ports.SettlementSink.Outcome;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.Settlement;
@@ -178,9 +179,32 @@ class ReceiverTest {
     assertThat(fence(Fence.EVERY_SHARD, 100, 1)).as("a later shard's call").isEqualTo(BOOKED);
   }
 
+  @Test
+  void aSecondRestoreInOneEpochIsNotConfirmed() throws Exception {
+    assertThat(fence(Fence.EVERY_SHARD, 100, new BooksRead(1, 100, 0))).isEqualTo(BOOKED);
+    assertThat(send(101, sold(1))).isEqualTo(BOOKED);
+
+    assertThat(fence(Fence.EVERY_SHARD, 100, new BooksRead(2, 100, 0))).isEqualTo(FENCED);
+    assertThat(fence(Fence.EVERY_SHARD, 100, new BooksRead(2, 100, 1))).isEqualTo(FENCED);
+    assertThat(fence(Fence.EVERY_SHARD, 200, new BooksRead(3, 200, 1))).isEqualTo(BOOKED);
+  }
+
+  @Test
+  void noRecoveryIsConfirmedInAnEpochThatHasSoldSomething() throws Exception {
+    assertThat(send(150, sold(1))).isEqualTo(BOOKED);
+
+    assertThat(fence(Fence.EVERY_SHARD, 100, new BooksRead(1, 100, 0))).isEqualTo(FENCED);
+    assertThat(fence(1, 160, new BooksRead(2, 100, 1))).isEqualTo(FENCED);
+    assertThat(fence(2, 160, new BooksRead(2, 100, 1))).as("another shard").isEqualTo(BOOKED);
+  }
+
   private Outcome fence(int shard, long token, long bookings) throws Exception {
+    return fence(shard, token, new BooksRead(1, token, bookings));
+  }
+
+  private Outcome fence(int shard, long token, BooksRead read) throws Exception {
     var outcome = new CompletableFuture<Outcome>();
-    sink.fence(shard, token, System.currentTimeMillis(), bookings, outcome::complete);
+    sink.fence(shard, token, System.currentTimeMillis(), read, outcome::complete);
     return outcome.get();
   }
 

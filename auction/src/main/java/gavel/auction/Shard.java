@@ -191,6 +191,11 @@ final class Shard {
     if (isNewVouch(token)) {
       upgrade(3);
       pauseAll(heard());
+      BooksGiven given = state.getBooksGiven();
+      if (given.getId() != 0 && (given.getRestored() || given.hasRestore())) {
+        BooksGiven restore = given.getRestored() ? given : given.getRestore();
+        state.setHeldRestore(restore.toBuilder().setByMark(given.getByMark()));
+      }
       state.setRecovered(epoch).setAwaitsBooks(true).clearBooksGiven();
     }
     boolean later = !hasFirstRules() && epoch > state.getEpoch();
@@ -207,7 +212,7 @@ final class Shard {
   /** Bookings that were gathered before the last vouch do not count. */
   void booksRead(long epoch) {
     if (epoch >= state.getRecovered()) {
-      state.clearAwaitsBooks().clearBooksGiven();
+      state.clearAwaitsBooks().clearBooksGiven().clearHeldRestore();
     }
   }
 
@@ -215,12 +220,23 @@ final class Shard {
   void booksGiven(BooksGiven given) {
     boolean ofThisRestore =
         given.getRestored() && given.getEpoch() != 0 && given.getEpoch() == state.getRecovered();
-    if (ofThisRestore || (state.getAwaitsBooks() && given.getEpoch() >= state.getRecovered())) {
-      boolean restored = given.getRestored() || state.getBooksGiven().getRestored();
-      state
-          .setAwaitsBooks(true)
-          .setBooksGiven(given.toBuilder().setEpoch(state.getRecovered()).setRestored(restored));
+    if (ofThisRestore) {
+      state.setAwaitsBooks(true).setBooksGiven(given).clearHeldRestore();
+    } else if (state.getAwaitsBooks() && given.getEpoch() >= state.getRecovered()) {
+      state.setBooksGiven(inPlaceOf(state.getBooksGiven(), given));
     }
+  }
+
+  /** The receiver may know the recovery already, by its id or by its marks, so those stay. */
+  private BooksGiven.Builder inPlaceOf(BooksGiven earlier, BooksGiven given) {
+    var next = (earlier.getId() == 0 ? given : earlier).toBuilder();
+    if (state.hasHeldRestore()) {
+      next.setRestore(state.getHeldRestore());
+    }
+    return next.setEpoch(state.getRecovered())
+        .setBookings(given.getBookings())
+        .setRestored(given.getRestored() || earlier.getRestored())
+        .setByMark(given.getByMark() || earlier.getByMark() || next.getRestore().getByMark());
   }
 
   boolean isHeldByAVouch() {

@@ -94,6 +94,20 @@ class LostHistoryTest {
   }
 
   @Test
+  void aRestoreIsStillToBeConfirmedAfterVouches() {
+    var restore = BooksGiven.newBuilder().setEpoch(EPOCH).setId(1).setRestored(true).build();
+    copy.entry(AuctionMachine.restored(EPOCH), AuctionMachine.booksGiven(restore));
+
+    for (long epoch = EPOCH + 1; epoch <= EPOCH + 2; epoch++) {
+      copy.machine.apply((epoch << 32) + (1L << 31), copy.now, List.of());
+      var vouch = BooksGiven.newBuilder().setEpoch(epoch).setId(epoch);
+      copy.entry(AuctionMachine.booksGiven(vouch.build()));
+
+      assertThat(copy.machine.unconfirmedBooks()).isEqualTo(vouch.setRestore(restore).build());
+    }
+  }
+
+  @Test
   void aKeptAdjustmentIsSentAgainThoughItsSaleIsGone() {
     var empty = new Saleroom();
     restore(empty);

@@ -1,19 +1,25 @@
 package gavel.ledger;
 
+import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
 import gavel.directory.Epochs;
 import gavel.directory.Shards;
+import gavel.ports.SettlementSink.BooksRead;
 import gavel.ports.SettlementSink.Outcome;
 import gavel.protocol.auction.BooksGiven;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Ends a recovered shard's hold, once the receiver has fenced the lost owners out and has booked
- * nothing of theirs since its books were read.
+ * nothing of theirs since its books were read. Only the bundled receiver can say so. Any other is
+ * sent {@link Marks}, and the hold ends when the operator brings books that have them.
  */
 final class BooksCheck {
   private static final long REST_MILLIS = 500;
+  private static final String EPOCH_TAKEN =
+      "another recovery has reached this one's epoch; take a backup, and restore it with fresh bookings";
 
   private final AuctionMachine auction;
   private final Services services;
@@ -34,35 +40,67 @@ final class BooksCheck {
     if (given == null || asking || services.loop().millis() < restsUntil) {
       return;
     }
+    if (given.getByMark() && given.equals(answered) && answer != Outcome.FAILED) {
+      return;
+    }
     asking = true;
-    services
-        .accounts()
-        .fence(
-            given.getRestored() ? Shards.DIRECTORY : owner.shard(),
-            given.getRestored() ? Epochs.start(given.getEpoch()) : owner.token(),
-            wallTime.getAsLong(),
-            given.getBookings(),
-            outcome -> services.loop().execute(() -> answered(owner, given, outcome)));
+    Consumer<Outcome> done = outcome -> answered(owner, given, outcome);
+    if (!given.getRestored() && !given.hasRestore()) {
+      shutOut(given, given, owner.shard(), owner.token(), done);
+      return;
+    }
+    // The lost cluster may have had shards that this one lacks.
+    BooksGiven restore = given.getRestored() ? given : given.getRestore();
+    shutOut(
+        given,
+        restore,
+        Shards.DIRECTORY,
+        Epochs.start(restore.getEpoch()),
+        outcome -> {
+          // Another receiver may not know that one number stands for every shard.
+          if (outcome == Outcome.BOOKED && (given.getByMark() || given.hasRestore())) {
+            shutOut(given, given, owner.shard(), owner.token(), done);
+          } else {
+            done.accept(outcome);
+          }
+        });
   }
 
-  /** Why the receiver has not confirmed the books that were given, or "". */
+  /** Why the books that were given are not known to be whole, or "". */
   String trouble() {
     if (answered == null || !answered.equals(auction.unconfirmedBooks())) {
       return "";
     }
     return switch (answer) {
-      case BOOKED -> "";
-      case CONFLICT -> "the receiver has booked more since the bookings were read";
-      case FENCED -> Troubles.FENCED;
+      case BOOKED -> answered.getByMark() ? Marks.AWAITS_EXPORT : "";
+      case CONFLICT ->
+          answered.getByMark()
+              ? EPOCH_TAKEN
+              : "the receiver has booked more since the bookings were read";
+      case FENCED -> EPOCH_TAKEN;
       case FAILED -> Troubles.failed(services.accounts().lastFailure());
     };
+  }
+
+  private void shutOut(
+      BooksGiven given, BooksGiven recovery, int shard, long token, Consumer<Outcome> then) {
+    Consumer<Outcome> done = outcome -> services.loop().execute(() -> then.accept(outcome));
+    long time = wallTime.getAsLong();
+    if (given.getByMark()) {
+      ByteString mark = Marks.of(recovery, shard).toByteString();
+      services.accounts().deliver(shard, token, time, mark, done);
+    } else {
+      long firstToken = Epochs.start(recovery.getEpoch());
+      var read = new BooksRead(recovery.getId(), firstToken, given.getBookings());
+      services.accounts().fence(shard, token, time, read, done);
+    }
   }
 
   private void answered(Owner owner, BooksGiven given, Outcome outcome) {
     answered = given;
     answer = outcome;
     restsUntil = services.loop().millis() + REST_MILLIS;
-    if (outcome == Outcome.BOOKED) {
+    if (outcome == Outcome.BOOKED && !given.getByMark()) {
       owner.enqueue(AuctionMachine.booksRead(given.getEpoch()), (_, _) -> asking = false);
     } else {
       asking = false;

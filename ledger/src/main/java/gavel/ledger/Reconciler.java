@@ -94,10 +94,10 @@ final class Reconciler {
     List<ByteString> commands = new ArrayList<>();
     bookings.forEach(booking -> commands.add(AuctionMachine.booked(booking)));
     commands.add(AuctionMachine.reconciled(request.getSale()));
-    var given = BooksGiven.newBuilder().setEpoch(request.getEpoch());
     commands.add(
-        request.hasBookingsRead()
-            ? AuctionMachine.booksGiven(given.setBookings(request.getBookingsRead()).build())
+        request.hasToConfirm() && !hasOwnMark()
+            ? AuctionMachine.booksGiven(
+                request.getToConfirm().toBuilder().setEpoch(request.getEpoch()).build())
             : AuctionMachine.booksRead(request.getEpoch()));
     unanswered = commands.size();
     for (int i = 0; i < commands.size(); i++) {
@@ -105,6 +105,11 @@ final class Reconciler {
           i < bookings.size() ? Optional.of(bookings.get(i)) : Optional.empty();
       owner.enqueue(commands.get(i), (status, result) -> applied(booking, status, result));
     }
+  }
+
+  private boolean hasOwnMark() {
+    BooksGiven given = auction.unconfirmedBooks();
+    return given != null && request.getMarksList().contains(Marks.of(given, request.getShard()));
   }
 
   private void applied(Optional<Settlement> booking, Status status, ByteString result) {

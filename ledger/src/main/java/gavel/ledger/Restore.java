@@ -29,7 +29,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.TreeMap;
 
 /**
@@ -132,15 +131,13 @@ public final class Restore {
         });
   }
 
-  /**
-   * With a count of bookings, every shard is held until the receiver confirms that it has no more.
-   */
-  public void booksRead(OptionalLong toConfirm) {
-    var given = BooksGiven.newBuilder().setEpoch(epoch).setRestored(true);
+  /** With books to confirm, every shard is held until they are known to be whole. */
+  public void booksRead(Optional<BooksGiven> toConfirm) {
     ByteString command =
-        toConfirm.isPresent()
-            ? AuctionMachine.booksGiven(given.setBookings(toConfirm.getAsLong()).build())
-            : AuctionMachine.booksRead(epoch);
+        toConfirm
+            .map(given -> given.toBuilder().setEpoch(epoch).setRestored(true).build())
+            .map(AuctionMachine::booksGiven)
+            .orElse(AuctionMachine.booksRead(epoch));
     homes.forEach(shard -> apply(state(shard), command));
   }
 

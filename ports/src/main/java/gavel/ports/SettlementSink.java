@@ -17,6 +17,15 @@ public interface SettlementSink {
   }
 
   /**
+   * What a recovered shard tells the bundled receiver.
+   *
+   * @param recovery tells apart recoveries that have one epoch
+   * @param firstToken where that epoch begins
+   * @param bookings how many the books had when they were read
+   */
+  record BooksRead(long recovery, long firstToken, long bookings) {}
+
+  /**
    * Makes one attempt without blocking.
    *
    * @param time the time in Unix milliseconds by the shard's voters, since this machine's clock may
@@ -28,13 +37,12 @@ public interface SettlementSink {
 
   /**
    * Asks the bundled receiver to take nothing more under a lower token, unless it has done so since
-   * its books were read. That is a {@link Outcome#CONFLICT}, and changes nothing. It does not
-   * block.
+   * its books were read. That is a {@link Outcome#CONFLICT}, and changes nothing. It is {@link
+   * Outcome#FENCED} if another history has reached the recovery's epoch. It does not block.
    *
    * @param shard or 0 for every shard
-   * @param bookings how many the books had when they were read
    */
-  default void fence(int shard, long token, long time, long bookings, Consumer<Outcome> done) {
+  default void fence(int shard, long token, long time, BooksRead read, Consumer<Outcome> done) {
     done.accept(Outcome.FAILED);
   }
 

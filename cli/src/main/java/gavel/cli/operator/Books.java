@@ -4,6 +4,7 @@ import gavel.accounts.Bookings;
 import gavel.cli.ClusterFile;
 import gavel.cli.ClusterFolder;
 import gavel.directory.Epochs;
+import gavel.ledger.Marks;
 import gavel.protocol.auction.Settlement;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,10 +15,11 @@ import java.util.List;
  * What the accounts system knows, for a restore or a vouch.
  *
  * @param bookings oldest first
+ * @param marks those of recoveries, which are not among the bookings
  * @param lastEpoch the latest from which it has heard
  * @param bundled whether they are the bundled receiver's, which can confirm that it has no more
  */
-record Books(List<Settlement> bookings, long lastEpoch, boolean bundled) {
+record Books(List<Settlement> bookings, List<Settlement> marks, long lastEpoch, boolean bundled) {
   static final String HELP =
       "What the accounts system has booked: the bundled receiver's data folder, or a file with one"
           + " webhook body a line.";
@@ -26,7 +28,15 @@ record Books(List<Settlement> bookings, long lastEpoch, boolean bundled) {
     List<Settlement> bookings = Bookings.read(source);
     long sequence = bookings.isEmpty() ? 0 : bookings.getLast().getSequence();
     long lastEpoch = Epochs.of(Math.max(sequence, Bookings.highestToken(source)));
-    return new Books(bookings, lastEpoch, Files.isDirectory(source));
+    return new Books(
+        bookings.stream().filter(booking -> !Marks.isMark(booking)).toList(),
+        bookings.stream().filter(Marks::isMark).toList(),
+        lastEpoch,
+        Files.isDirectory(source));
+  }
+
+  int size() {
+    return bookings.size() + marks.size();
   }
 
   /** Where a local cluster's receiver keeps them. */

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toList;
 
 import gavel.cli.Failure;
 import gavel.directory.Vouching;
+import gavel.ledger.Marks;
 import gavel.protocol.auction.Settlement;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
@@ -61,14 +62,23 @@ final class Reconciling {
       if (System.nanoTime() - deadline > 0) {
         throw new Failure(obstacle(survey, held.isEmpty() ? told : held));
       }
+      if (!books.bundled() && awaitsAnotherExport(survey, held)) {
+        throw new Failure(Marks.AWAITS_EXPORT + ". Export them once more");
+      }
       Thread.sleep(LOOK_MILLIS);
       boolean refused = held.stream().anyMatch(shard -> !survey.settlementTrouble(shard).isEmpty());
-      Books newer = refused ? Books.read(source) : books;
-      if (newer.bookings().size() != books.bookings().size() || !told.containsAll(held)) {
+      // A file that is being written may have a mark, and not yet all that came before it.
+      Books newer = refused && books.bundled() ? Books.read(source) : books;
+      if (newer.size() != books.size() || !told.containsAll(held)) {
         books = newer;
         told = give(books);
       }
     }
+  }
+
+  private static boolean awaitsAnotherExport(Survey survey, Set<Integer> held) {
+    return !held.isEmpty()
+        && held.stream().map(survey::settlementTrouble).allMatch(Marks.AWAITS_EXPORT::equals);
   }
 
   private static String obstacle(Survey survey, Set<Integer> held) {
@@ -103,10 +113,10 @@ final class Reconciling {
       }
     }
     shortfall.check(bookings, settled);
+    var last = Reconcile.newBuilder().setEpoch(epoch).addAllMarks(books.marks());
+    shortfall.toConfirm(books).ifPresent(last::setToConfirm);
     for (int shard : vouched) {
-      var last = Reconcile.newBuilder().setShard(shard).setEpoch(epoch);
-      shortfall.toConfirm(books).ifPresent(last::setBookingsRead);
-      tell(last);
+      tell(last.clone().setShard(shard));
     }
     if (!failures.isEmpty()) {
       throw new Failure(String.join("; ", failures.values()));

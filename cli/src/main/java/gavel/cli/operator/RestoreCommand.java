@@ -6,6 +6,7 @@ import gavel.cli.ClusterFolder;
 import gavel.cli.Failure;
 import gavel.directory.Epochs;
 import gavel.ledger.Restore;
+import gavel.protocol.auction.BooksGiven;
 import gavel.protocol.auction.Settlement;
 import gavel.protocol.directory.BackupPart;
 import gavel.protocol.directory.Fact;
@@ -121,7 +122,8 @@ public final class RestoreCommand implements Callable<Integer> {
       digest(() -> settled.putAll(disk.restore().settledLots()));
       shortfall.check(booked, settled);
       digest(() -> disk.restore().releaseFinishedSales(disk::breathe));
-      disk.restore().booksRead(shortfall.toConfirm(books));
+      Optional<BooksGiven> toConfirm = shortfall.toConfirm(books);
+      disk.restore().booksRead(toConfirm);
       note(epoch, out);
       disk.finish();
       out.println(BackupDigest.describe(backup.digest));
@@ -129,6 +131,11 @@ public final class RestoreCommand implements Callable<Integer> {
           "Restored the backup of %s into %s as epoch %d. Bookings reconciled: %d.%n"
               + "Start the nodes and the receiver, wait until 'gavel status' says healthy, then resume each paused sale.%n",
           backup.takenAt, node, epoch, booked.size() - unknown);
+      if (toConfirm.filter(BooksGiven::getByMark).isPresent()) {
+        out.println(
+            "Sales are held at first. Once the status says that the lost owners are shut out, export"
+                + " the bookings once more, and give them to 'gavel vouch --bookings'.");
+      }
     }
   }
 

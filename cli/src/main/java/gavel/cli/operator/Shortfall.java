@@ -5,10 +5,13 @@ import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toSet;
 
 import gavel.cli.Failure;
+import gavel.protocol.auction.BooksGiven;
 import gavel.protocol.auction.Settlement;
+import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.Set;
 import picocli.CommandLine.Option;
 
@@ -20,11 +23,15 @@ final class Shortfall {
           "Go on although the bookings lack settled lots, or the receiver cannot confirm them. Any lot that they lack can be sold again.")
   boolean accepted;
 
-  /** How many bookings the receiver must confirm to be all, if it is to be asked. */
-  OptionalLong toConfirm(Books books) {
-    return books.bundled() && !accepted
-        ? OptionalLong.of(books.bookings().size())
-        : OptionalLong.empty();
+  /** What the receiver must confirm to be all, if it is to be asked. */
+  Optional<BooksGiven> toConfirm(Books books) {
+    var given =
+        BooksGiven.newBuilder()
+            .setId(new SecureRandom().nextLong(1, Long.MAX_VALUE))
+            .setAt(Instant.now().toEpochMilli())
+            .setBookings(books.size())
+            .setByMark(!books.bundled());
+    return accepted ? Optional.empty() : Optional.of(given.build());
   }
 
   /** {@code settledLots} has, by sale, how many lots are known to have been booked. */

@@ -1,0 +1,250 @@
+package gavel.cli;
+
+import static gavel.cli.Run.gavel;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.cli.operator.Ledgers;
+import gavel.cli.operator.Survey;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.DriverManager;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+/**
+ * Recoveries of real processes from books that are out of date. Histories fork by copying stopped
+ * nodes' folders, so nothing depends on a race.
+ */
+@Tag("faults")
+class RecoveryIT {
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final List<String> LEDGERS = List.of("ledger-1", "ledger-2", "ledger-3");
+  private static final String SALE = "/v1/sales/spring";
+  private static final String LOT = SALE + "/lots/1";
+  private static final Map<String, String> WHY = Map.of("reason", "x");
+
+  @TempDir Path temp;
+  private Path dir;
+  private ClusterFolder folder;
+  private PatientApi staff;
+
+  @BeforeEach
+  void up() throws Exception {
+    dir = temp.resolve("cluster");
+    folder = CommandLine.populateCommand(new ClusterFolder(), "--dir", dir.toString());
+    int port = FreePorts.range();
+    gavel("up", "--dir", dir, "--port", port, "--gateways", 1, "--no-demo", "--detach").succeeded();
+    ClusterFile cluster = folder.read();
+    staff = new PatientApi(cluster.gateways().getFirst(), cluster.staffToken());
+    assertThat(staff.sendJson("PUT", SALE, Map.of("title", "Spring", "currency", "GBP")).ok())
+        .isTrue();
+    var spec = Map.of("title", "Vase", "opening", 1000, "ends_at", "2099-01-01T00:00:00.000Z");
+    assertThat(staff.sendJson("PUT", LOT, spec).ok()).isTrue();
+    assertThat(staff.sendJson("PUT", SALE + "/lots/2", spec).ok()).isTrue();
+    await(Survey::healthy);
+  }
+
+  @AfterEach
+  void down() throws Exception {
+    gavel("down", "--dir", dir).succeeded();
+  }
+
+  @Test
+  void aLateBookingHoldsAVouchAndThenOverrulesTheSurvivorsClose() throws Exception {
+    down();
+    Path early = copy(folder.dataDir("accounts"));
+    List<Path> disks = copyDisks();
+    startAll();
+    withdrawAndBook();
+    down();
+    putBack(disks);
+    for (ClusterFile.Node node : folder.read().nodes()) {
+      if (!node.name().equals("accounts")) {
+        gavel("start", node.name(), "--dir", dir).succeeded();
+      }
+    }
+    assertThat(staff.sendJson("POST", LOT + "/reoffer", WHY).ok()).isTrue();
+    await(Survey::healthy);
+    down();
+    loseAllButTheFirstOf(copyDisks());
+
+    gavel("vouch", "--lost", "ledger-2,ledger-3", "--bookings", early, "--dir", dir)
+        .failedWithOneLine("has booked more");
+    assertIsHeld();
+    assertThat(staff.api().get(LOT).status()).isEqualTo(503);
+    assertThat(gavel("vouch", "--dir", dir).succeeded()).contains("Overruled by the books");
+
+    assertIsWithdrawn(LOT);
+    assertIsWithdrawn(LOT + "-R");
+  }
+
+  @Test
+  void aVouchFromAFileNeedsOneThatWasExportedAfterItsFence() throws Exception {
+    down();
+    Path early = export();
+    List<Path> disks = copyDisks();
+    startAll();
+    withdrawAndBook();
+    down();
+    loseAllButTheFirstOf(disks);
+
+    gavel("vouch", "--lost", "ledger-2,ledger-3", "--bookings", early, "--dir", dir)
+        .failedWithOneLine("Export them once more");
+    gavel("vouch", "--bookings", early, "--dir", dir).failedWithOneLine("Export them once more");
+    assertIsHeld();
+    gavel("vouch", "--bookings", export(), "--dir", dir).succeeded();
+
+    assertIsWithdrawn(LOT);
+    assertThat(staff.sendJson("POST", SALE + "/resume", WHY).ok()).isTrue();
+  }
+
+  @Test
+  void aRestoreIsHeldIfAnotherHasSoldInItsEpoch() throws Exception {
+    Path backup = temp.resolve("backup");
+    gavel("backup", backup, "--dir", dir).succeeded();
+    down();
+    Path earlyFolder = copy(folder.dataDir("accounts"));
+    Path earlyFile = export();
+    restore(backup, earlyFile);
+    awaitTrouble("has shut the lost owners out");
+    assertIsHeld();
+    gavel("vouch", "--bookings", export(), "--dir", dir).succeeded();
+    withdrawAndBook();
+
+    for (Path early : List.of(earlyFolder, earlyFile)) {
+      restore(backup, early);
+      awaitTrouble("another recovery has reached this one's epoch");
+      assertIsHeld();
+    }
+
+    Path held = temp.resolve("backup while held");
+    gavel("backup", held, "--dir", dir).succeeded();
+    restore(held, folder.dataDir("accounts"));
+    assertThat(staff.sendJson("POST", SALE + "/resume", WHY).ok()).isTrue();
+    assertIsWithdrawn(LOT);
+  }
+
+  /** From a copy with no note beside it, and in an epoch that the clock has no say in. */
+  private void restore(Path backup, Path bookings) throws Exception {
+    down();
+    putBack(List.of());
+    Path data = folder.dataDir("ledger-1");
+    gavel(
+            "restore",
+            copy(backup),
+            "--name=ledger-1",
+            "--data=" + data,
+            "--bookings=" + bookings,
+            "--after-epoch=2000000")
+        .succeeded();
+    startAll();
+    await(Survey::serving);
+  }
+
+  private void loseAllButTheFirstOf(List<Path> disks) throws Exception {
+    putBack(disks.subList(0, 1));
+    startAll();
+    await(survey -> survey.cluster().getNodesList().stream().filter(n -> n.getUp()).count() == 3);
+  }
+
+  private void startAll() throws Exception {
+    for (ClusterFile.Node node : folder.read().nodes()) {
+      gavel("start", node.name(), "--dir", dir).succeeded();
+    }
+  }
+
+  private List<Path> copyDisks() throws Exception {
+    List<Path> disks = new ArrayList<>();
+    for (String ledger : LEDGERS) {
+      disks.add(copy(folder.dataDir(ledger)));
+    }
+    return disks;
+  }
+
+  /** Every machine reboots, and those beyond the list have lost their disks. */
+  private void putBack(List<Path> disks) throws Exception {
+    for (int i = 0; i < LEDGERS.size(); i++) {
+      delete(folder.witnessDir(LEDGERS.get(i)));
+      delete(folder.dataDir(LEDGERS.get(i)));
+      if (i < disks.size()) {
+        Files.move(disks.get(i), folder.dataDir(LEDGERS.get(i)));
+      }
+    }
+  }
+
+  private static void delete(Path root) throws Exception {
+    if (Files.exists(root)) {
+      try (var paths = Files.walk(root)) {
+        for (Path path : paths.toList().reversed()) {
+          Files.delete(path);
+        }
+      }
+    }
+  }
+
+  private Path copy(Path root) throws Exception {
+    Path copy = Files.createTempDirectory(temp, "copy").resolve(root.getFileName());
+    try (var paths = Files.walk(root)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, copy.resolve(root.relativize(path)));
+      }
+    }
+    return copy;
+  }
+
+  /** As a house's own receiver would, so that the ledgers use only the webhook. */
+  private Path export() throws Exception {
+    List<String> bodies = new ArrayList<>();
+    String url = "jdbc:sqlite:" + folder.dataDir("accounts").resolve("accounts.db");
+    try (var books = DriverManager.getConnection(url);
+        var query = books.prepareStatement("SELECT body FROM bookings");
+        var row = query.executeQuery()) {
+      while (row.next()) {
+        bodies.add(row.getString(1));
+      }
+    }
+    return Files.write(Files.createTempFile(temp, "bookings", ".jsonl"), bodies);
+  }
+
+  private void withdrawAndBook() throws Exception {
+    assertThat(staff.sendJson("POST", LOT + "/withdraw", WHY).ok()).isTrue();
+    Poll.Condition settled =
+        () -> staff.get(LOT + "/settlement").body().path("status").asString("").equals("settled");
+    assertThat(Poll.until(PATIENCE, settled)).isTrue();
+  }
+
+  private void assertIsHeld() throws Exception {
+    Api.Answer answer =
+        PatientApi.first(
+            () -> staff.api().sendJson("POST", SALE + "/resume", WHY),
+            it -> it.ok() || it.body().path("code").asString("").equals("recovering"));
+    assertThat(answer.status()).isEqualTo(503);
+  }
+
+  private void assertIsWithdrawn(String lot) throws Exception {
+    assertThat(staff.get(lot).body().get("status").asString()).isEqualTo("withdrawn");
+  }
+
+  private void awaitTrouble(String words) throws Exception {
+    await(
+        survey ->
+            survey.cluster().getShardsList().stream()
+                .filter(shard -> shard.getRecord().getShard() != 0)
+                .allMatch(shard -> shard.getSettlementTrouble().contains(words)));
+  }
+
+  private void await(Predicate<Survey> condition) throws Exception {
+    try (Ledgers ledgers = Ledgers.of(folder)) {
+      assertThat(Poll.until(PATIENCE, () -> condition.test(ledgers.survey()))).isTrue();
+    }
+  }
+}
