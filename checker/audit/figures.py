@@ -12,6 +12,8 @@ from .record import CLOSED, NO_ANSWER, SaleRecord, millis
 
 # A gap starts at the last message before its fault, so a little before that fault's phase.
 ONSET_S = 0.5
+# Counted apart, since a bid must never get that answer.
+STAFF_HELD = "recovering (staff)"
 
 
 @dataclass
@@ -69,7 +71,8 @@ def measure(record: SaleRecord, starts: list[float], frozen: list[Frozen]) -> li
         phase(min(began + ONSET_S, done)).took("gap", done - began)
     for attempt in record.attempts:
         if not attempt.settles and attempt.status != 422:
-            phase(attempt.done).counts[attempt.code] += 1
+            held = (attempt.sender, attempt.code) == (CLERK, "recovering")
+            phase(attempt.done).counts[STAFF_HELD if held else attempt.code] += 1
             if attempt.status != NO_ANSWER:
                 phase(attempt.done).took("error", attempt.done - attempt.sent)
     for written in late_refusals(record, frozen):

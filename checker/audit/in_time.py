@@ -13,6 +13,7 @@ from typing import NamedTuple
 
 from .clerk import CLERK
 from .lost_time import LONG_MS, SLACK_MS
+from .promises import CLOCK_TOLERANCE_MS
 from .record import Attempt, Json, SaleRecord, millis
 
 MARGIN_MS = 100
@@ -65,6 +66,12 @@ def _server_ahead_s(record: SaleRecord) -> float:
 def _server_least_ahead_s(record: SaleRecord) -> float:
     """At least, for most of the run. A few stamps that are too early cannot move this."""
     return median(_offsets(record)[1] or [0])
+
+
+def stamps_are_not_ahead(record: SaleRecord) -> Iterator[str]:
+    """The checks below allow for the server's clock, so a jump in it would blind them."""
+    if (ahead := max(_offsets(record)[1], default=0) * 1000) > CLOCK_TOLERANCE_MS:
+        yield f"a bid was stamped {ahead:.0f} ms after its answer came, by the client's clock"
 
 
 def _refused(record: SaleRecord, frozen: list[Frozen]) -> Iterator[Refused]:

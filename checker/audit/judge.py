@@ -1,24 +1,40 @@
 """Runs every check on every sale of a record, and prints the verdict."""
 
 import json
+from collections.abc import Sequence
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 
 from . import fencing, promises, replay, restore
 from .figures import Phase, measure
-from .in_time import Frozen, bids_in_time_are_heard, late_bids_lose, refusals_leave_time
+from .in_time import (
+    Frozen,
+    bids_in_time_are_heard,
+    late_bids_lose,
+    refusals_leave_time,
+    stamps_are_not_ahead,
+)
 from .limits import limits_hold
 from .lost_time import lost_time_is_given_back
 from .notices import notices_come
-from .owners import Takeover, failovers_leave_time, owners_and_ends, without_hand_overs
+from .owners import (
+    Takeover,
+    failovers_leave_time,
+    outages_are_given_back_whole,
+    owners_and_ends,
+    without_hand_overs,
+)
 from .record import Delivery, Json, SaleRecord, Window
 
 EXAMPLES = 3
 
 
 def violations(
-    record: SaleRecord, without_quorum: list[Window], frozen: list[Frozen]
+    record: SaleRecord,
+    without_quorum: list[Window],
+    frozen: list[Frozen],
+    vouches: Sequence[float] = (),
 ) -> dict[str, list[str]]:
     checks = {
         "1 answers are kept": promises.answers_are_kept(record),
@@ -26,6 +42,9 @@ def violations(
         "1 bids keep their order": promises.bids_keep_their_order(record),
         "2 streams move forward": promises.streams_move_forward(record),
         "2 reads are fresh": promises.reads_are_fresh(record),
+        "2 versions jump only in recoveries": replay.versions_jump_only_in_recoveries(
+            record, vouches
+        ),
         "3 lots close once": promises.lots_close_once(record),
         "3 outages sell nothing": promises.outages_sell_nothing(record),
         "3 lost time is given back": lost_time_is_given_back(record),
@@ -41,22 +60,34 @@ def violations(
         "7 bids in time are heard": bids_in_time_are_heard(record, frozen),
         "7 refusals leave time": refusals_leave_time(record, frozen),
         "7 late bids lose": late_bids_lose(record),
+        "7 stamps are not ahead": stamps_are_not_ahead(record),
     }
     return {name: list(found) for name, found in checks.items()}
 
 
 def violations_of_a_restore(record: SaleRecord, lost: Window) -> dict[str, list[str]]:
-    kept = restore.outside(record, lost)
+    kept, shown = restore.outside(record, lost), restore.shown_outside(record, lost)
     checks = {
         "1 answers are kept": promises.answers_are_kept(kept),
         "1 retries repeat": promises.retries_repeat(kept),
+        "1 bids keep their order": promises.bids_keep_their_order(kept),
         "2 streams move forward": promises.streams_move_forward(kept),
         "2 reads are fresh": promises.reads_are_fresh(record),
+        "2 versions jump only in recoveries": replay.versions_jump_only_in_recoveries(
+            record, [lost[1]]
+        ),
         "3 lots close once": promises.lots_close_once(kept),
         "4 closes settle once": promises.closes_settle_once(record),
         "4 books balance": promises.books_balance(record),
         "4 invoices match": promises.invoices_match(record),
+        "5 refusals are honest": promises.refusals_are_honest(kept, []),
         "6 histories follow the rules": replay.histories_follow_the_rules(record),
+        "6 screens match the history": replay.screens_match_the_history(shown),
+        "6 notices are true": replay.notices_are_true(shown),
+        "6 limits hold": limits_hold(record),
+        "7 bids in time are heard": bids_in_time_are_heard(kept, []),
+        "7 late bids lose": late_bids_lose(kept),
+        "7 stamps are not ahead": stamps_are_not_ahead(record),
     }
     return {name: list(found) for name, found in checks.items()}
 
@@ -69,7 +100,10 @@ def violations_on_the_wire(deliveries: list[Delivery]) -> dict[str, list[str]]:
 
 
 def violations_by_the_logs(sales: list[Json], changes: list[Takeover]) -> dict[str, list[str]]:
-    return {"3 failovers leave time": list(failovers_leave_time(sales, changes))}
+    return {
+        "3 failovers leave time": list(failovers_leave_time(sales, changes)),
+        "3 outages are given back whole": list(outages_are_given_back_whole(sales, changes)),
+    }
 
 
 def _windows(marks: list[tuple[float, str]], sign: str) -> list[Window]:
@@ -85,7 +119,8 @@ def _judge_sale(
     if lost := _windows(marks, "~"):
         found = violations_of_a_restore(record, lost[0])
     else:
-        found = violations(record, _windows(marks, "!"), frozen)
+        vouches = [at for at, name in marks if name[0] == "+"]
+        found = violations(record, _windows(marks, "!"), frozen, vouches)
     found = {name: [f"{folder.name}: {one}" for one in some] for name, some in found.items()}
     starts = [at for at, _ in marks]
     phases = measure(record, starts, frozen)
@@ -102,7 +137,8 @@ def judge(
 ) -> int:
     """Returns the number of violations.
 
-    A phase whose name starts with `!` has no quorum, and one with `~` is lost to a restore.
+    A phase whose name starts with `!` has no quorum, one with `~` is lost to a restore, and one
+    with `+` begins with a vouch.
     """
     marks = sorted([(0.0, "start"), *marks])
     folders = sorted(path for path in out.iterdir() if path.is_dir())

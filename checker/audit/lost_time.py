@@ -40,6 +40,17 @@ class Move(NamedTuple):
     versions: int  # Those that the second event did not make.
 
 
+class Outage(NamedTuple):
+    """A long silence as bidders met it, and the end of the first lot before and after."""
+
+    since: int  # When the first bid was sent into it.
+    shut_until: int  # Every gateway failed a bid that was sent this late.
+    ended: int
+    gateways_away: bool
+    old: int
+    new: int
+
+
 def silences(record: SaleRecord, *unheard: str) -> list[Silence]:
     """Events of the `unheard` types do not end one."""
     events = (event for events in record.histories.values() for event in events)
@@ -104,21 +115,56 @@ def _new_owners(record: SaleRecord, silence: Silence) -> int:
     return after[-1] - before[-1] if before else 0
 
 
-def _end_after(gap: Silence, end: int) -> int:
+def end_after(gap: Silence, end: int) -> int:
     """Where a long gap leaves the first open lot."""
     return max(end + gap.length, gap.ended + min(gap.length, MAX_GRACE_MS))
 
 
-def _long_gap(silence: Silence, moves: list[Move], single: bool, widest: Silence) -> Iterator[str]:
+def _across(silence: Silence, moves: list[Move]) -> list[Move]:
+    return [
+        move
+        for move in moves
+        if 0 <= silence.began - move.since < SLACK_MS and 0 <= move.until - silence.ended < SLACK_MS
+    ]
+
+
+def _due(silence: Silence, moves: list[Move]) -> list[Move]:
+    return [
+        move for move in moves if move.old > silence.began + SLACK_MS or move.new > move.unaided
+    ]
+
+
+def _slow_moves(moves: list[Move]) -> list[Move]:
+    return [move for move in moves if move.until - move.since >= NOTICEABLE_MS]
+
+
+def outages(record: SaleRecord) -> Iterator[Outage]:
+    moves = _slow_moves(_all_moves(record))
+    for silence in silences(record):
+        due = _due(silence, _across(silence, moves))
+        if silence.length < LONG_MS or not due:
+            continue
+        bids = [a for a in record.attempts if silence.began < a.sent * 1000 < silence.ended]
+        if not bids:
+            continue
+        first = min(due, key=lambda move: move.old)
+        failed = {bid.gateway: bid.sent for bid in bids if bid.status in (NO_ANSWER, 503)}
+        shut = min(failed.get(bid.gateway, 0) for bid in bids)
+        away = any(bid.status == NO_ANSWER for bid in bids)
+        since = round(bids[0].sent * 1000)
+        yield Outage(since, round(shut * 1000), silence.ended, away, first.old, first.new)
+
+
+def _long_gap(silence: Silence, moves: list[Move], single: bool, earliest: int) -> Iterator[str]:
     """Several gaps in one silence each have their own, shorter grace. Gaps next to the silence
-    add their lengths, and all lie within `widest`."""
-    due = [move for move in moves if move.old > silence.began + SLACK_MS or move.new > move.unaided]
+    add their lengths, from the `earliest` on."""
+    due = _due(silence, moves)
     shortest = Silence(silence.began + SLACK_MS, silence.ended - RECONNECT_MS)
     first = min(due, key=lambda move: move.old, default=None)
-    if first is None or first.old > _end_after(shortest, 0):
+    if first is None or first.old > end_after(shortest, 0):
         return
-    least = _end_after(shortest, first.old) if single else first.old + shortest.length
-    most = _end_after(widest, first.old)
+    least = end_after(shortest, first.old) if single else first.old + shortest.length
+    most = max(first.unaided, end_after(Silence(earliest, first.until + STAMP_MS), first.old))
     if not least <= first.new <= most:
         yield f"after {silence}, the end should be from {least} to {most}: {first}"
     if single and len({move.new - move.old for move in due}) > 1:
@@ -136,14 +182,9 @@ def lost_time_is_given_back(record: SaleRecord) -> Iterator[str]:
     moves, quiet, troubles = _all_moves(record), silences(record), _troubles(record)
     shard = next((note.lot for note in record.notes if note.what == "owner"), "")
     unanswered = [attempt.done * 1000 for attempt in record.attempts if attempt.status == NO_ANSWER]
-    across = [move for move in moves if move.until - move.since >= NOTICEABLE_MS]
+    slow = _slow_moves(moves)
     for silence in quiet:
-        near = [
-            move
-            for move in across
-            if 0 <= silence.began - move.since < SLACK_MS
-            and 0 <= move.until - silence.ended < SLACK_MS
-        ]
+        near = _across(silence, slow)
         owners = _new_owners(record, silence)
         # Owners may stall before or after a gap, and then which silence holds it is not known.
         followed = any(0 <= other.began - silence.ended < LONG_MS for other in quiet)
@@ -153,9 +194,8 @@ def lost_time_is_given_back(record: SaleRecord) -> Iterator[str]:
             single = owners == 1 and not any(
                 silence.began < at < silence.ended for at in unanswered
             )
-            ended = max([silence.ended, *(t.ended for t in troubles if t.began < silence.ended)])
-            widest = Silence(silence.began - NOTICEABLE_MS - sum(before), ended)
-            yield from _long_gap(silence, near, single, widest)
+            earliest = silence.began - NOTICEABLE_MS - sum(before)
+            yield from _long_gap(silence, near, single, earliest)
         elif owners and not before and not followed:
             yield from _short_gap(shard, silence, near)
     for move in moves:

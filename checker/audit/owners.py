@@ -6,7 +6,7 @@ from itertools import product
 from pathlib import Path
 from typing import NamedTuple
 
-from .lost_time import LONG_MS, SLACK_MS, STAMP_MS
+from .lost_time import LONG_MS, SLACK_MS, STAMP_MS, Outage, Silence, end_after, outages
 from .record import Json, SaleRecord, millis
 
 HAND_OVER_S = 2
@@ -43,11 +43,12 @@ def takeovers_under(folder: Path) -> list[Takeover]:
 
 
 def owners_and_ends(record: SaleRecord) -> Json:
-    """What `failovers_leave_time` needs of a sale. The logs may be on another machine."""
+    """What the checks below need of a sale. The logs may be on another machine."""
     ends = [(record.close_of(lot) or {}).get("ends_at") for lot in record.lots]
     return {
         "owners": [(n.at, int(n.lot), n.who) for n in record.notes if n.what == "owner"],
         "ends": [millis(end) for end in ends if end],
+        "outages": list(outages(record)),
     }
 
 
@@ -61,6 +62,31 @@ def failovers_leave_time(sales: list[Json], changes: list[Takeover]) -> Iterator
             for end in sale["ends"]:
                 if 0 <= (left := end - change.at * 1000) < LONG_MS - STAMP_MS:
                     yield f"a lot ended {left:.0f} ms after {change}"
+
+
+def _single_gap(outage: Outage, sale: Json, changes: list[Takeover]) -> Silence | None:
+    """What one gap must have covered, unless the outage may have been several."""
+    shards = {shard for _, shard, _ in sale["owners"]}
+    during = [
+        change
+        for change in changes
+        if change.shard in shards and outage.since < change.at * 1000 < outage.ended + SLACK_MS
+    ]
+    if not during:
+        return Silence(outage.since + STAMP_MS, outage.shut_until - STAMP_MS)
+    if len(during) > 1 or during[0].planned or outage.gateways_away:
+        return None
+    owned = min(outage.ended, round(during[0].at * 1000))
+    return Silence(outage.since + STAMP_MS, owned - STAMP_MS)
+
+
+def outages_are_given_back_whole(sales: list[Json], changes: list[Takeover]) -> Iterator[str]:
+    for sale in sales:
+        for outage in map(Outage._make, sale["outages"]):
+            gap = _single_gap(outage, sale, changes)
+            if gap and gap.length >= LONG_MS and outage.old <= end_after(gap, 0):
+                if (short := end_after(gap, outage.old) - outage.new) > 0:
+                    yield f"after {gap}, the first lot ends {short} ms too soon: {outage}"
 
 
 def without_hand_overs(found: list[str], changes: list[Takeover]) -> list[str]:

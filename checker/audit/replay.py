@@ -2,8 +2,9 @@
 
 from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from copy import copy
+from math import inf
 
 from .record import ABSENTEE, CLOSED, EPOCH, Json, SaleRecord, Sighting, millis
 from .rules import Lot
@@ -65,11 +66,33 @@ def _recover(lot: Lot, event: Json) -> bool:
     return event.get("code") == "paused"
 
 
+def _first_epoch(record: SaleRecord) -> int:
+    """In a restored cluster even new lots start in its epoch, as its fencing tokens do."""
+    return next((int(note.value) for note in record.notes if note.what == "owner"), 0) // EPOCH
+
+
+def versions_jump_only_in_recoveries(
+    record: SaleRecord, recoveries: Sequence[float]
+) -> Iterator[str]:
+    """The other checks follow any jump. Each recovery allows one, once it has begun."""
+    events = (event for events in record.histories.values() for event in events)
+    # A close that is recovered from the books keeps its old stamp.
+    versions = [
+        (inf if e["type"] == "closed" else millis(e["at"]) / 1000, e["version"]) for e in events
+    ]
+    versions += [(sighting.seen, sighting.version) for sighting in record.sightings]
+    versions += [(inf, state["version"]) for state in record.states.values() if "version" in state]
+    epochs = {_first_epoch(record)}
+    for at, version in sorted(versions):
+        if version // EPOCH not in epochs:
+            epochs.add(version // EPOCH)
+            if len(epochs) > 1 + sum(began <= at for began in recoveries):
+                yield f"at {at:.3f} a version jumped to {version}, with no recovery to cause it"
+
+
 def replayed(record: SaleRecord, name: str) -> Iterator[tuple[Json, Lot, str | None]]:
     lot = Lot.new(record.terms, record.lots[name])
-    # In a restored cluster even new lots start in its epoch, as its fencing tokens do.
-    token = next((int(note.value) for note in record.notes if note.what == "owner"), 0)
-    lot.version += token - token % EPOCH
+    lot.version += _first_epoch(record) * EPOCH
     for event in record.histories[name]:
         end = _end(event.get("ends_at"))
         lot = copy(lot)

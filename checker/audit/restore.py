@@ -20,3 +20,12 @@ def outside(record: SaleRecord, lost: Window) -> SaleRecord:
             for lot, events in record.histories.items()
         },
     )
+
+
+def shown_outside(record: SaleRecord, lost: Window) -> SaleRecord:
+    """Leaves out the states and notices that came in that time."""
+    return replace(
+        record,
+        sightings=[each for each in record.sightings if not lost[0] < each.seen < lost[1]],
+        notes=[note for note in record.notes if not lost[0] < note.at < lost[1]],
+    )

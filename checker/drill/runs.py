@@ -2,6 +2,8 @@
 
 from collections.abc import Callable
 
+from audit.figures import STAFF_HELD
+
 from .closes import CLOSES
 from .timetable import (
     ACCOUNTS,
@@ -260,7 +262,7 @@ def _never_back(t: Timetable) -> None:
     t.do((CLIENT,), "resume_at_once", after=8)
     t.do(lost, "empty_disk", after=10)
     t.do(lost, "start", after=10)
-    t.hold(38, "vouched", RECOVERY._replace(errors=(*NO_QUORUM, "recovering")))
+    t.hold(38, "+vouched", RECOVERY._replace(errors=(*NO_QUORUM, STAFF_HELD)))
 
 
 def vouch() -> Timetable:

@@ -3,19 +3,19 @@
 import unittest
 
 from audit.lost_time import lost_time_is_given_back
-from audit.owners import Takeover, failovers_leave_time, owners_and_ends, without_hand_overs
-from audit.record import NO_ANSWER, Note, rfc3339
+from audit.owners import (
+    Takeover,
+    failovers_leave_time,
+    outages_are_given_back_whole,
+    owners_and_ends,
+    without_hand_overs,
+)
+from audit.record import NO_ANSWER, Note, SaleRecord, rfc3339
 
 from .sample import T, event, faultless
 
 
-def found(
-    resumed: float,
-    *ends: float,
-    due: float = 12,
-    tokens: int = 1,
-    failed: tuple[float, float, int] | None = None
-) -> str:
+def outage(resumed: float, *ends: float, due: float = 12, tokens: int = 1) -> SaleRecord:
     record = faultless()
     record.histories = {
         str(lot): [
@@ -28,6 +28,17 @@ def found(
         Note("owner", T, "7", value=1),
         Note("owner", T + resumed, "7", value=1 + tokens),
     ]
+    return record
+
+
+def found(
+    resumed: float,
+    *ends: float,
+    due: float = 12,
+    tokens: int = 1,
+    failed: tuple[float, float, int] | None = None
+) -> str:
+    record = outage(resumed, *ends, due=due, tokens=tokens)
     if failed:
         sent, done, status = failed
         record.attempts.append(
@@ -36,10 +47,37 @@ def found(
     return "\n".join(lost_time_is_given_back(record))
 
 
+def cut_short(end: float, owned: list[float], *failed: tuple[float, int, int]) -> bool:
+    """Bids are answered again at 20 s. Each that failed has its time, gateway and status."""
+    record = outage(20, end)
+    record.lots = {"0": {}}
+    record.attempts += [
+        record.attempts[0]._replace(sent=T + sent, gateway=gateway, status=status)
+        for sent, gateway, status in failed
+    ]
+    changes = [Takeover(T + at, 7, "ledger-2", False) for at in owned]
+    return bool(list(outages_are_given_back_whole([owners_and_ends(record)], changes)))
+
+
 class LostTime(unittest.TestCase):
     def test_a_long_gap_leaves_the_first_lot_its_grace(self) -> None:
         self.assertEqual("", found(20, 30, 32))
         self.assertIn("the end should be", found(20, 22, 24))
+
+    def test_a_long_gap_gives_no_more_than_its_grace(self) -> None:
+        self.assertIn("the end should be", found(20, 30.6, 32.6, failed=(15, 25, 503)))
+
+    def test_a_long_gap_lasts_until_the_new_owner_took_over(self) -> None:
+        waiting = (10.01, 0, 503)
+        self.assertFalse(cut_short(29.7, [20], waiting))
+        self.assertTrue(cut_short(29.6, [20], waiting))
+        self.assertFalse(cut_short(29.6, [19.9], waiting))
+        self.assertFalse(cut_short(22, [15, 20], waiting), "two gaps have shorter graces")
+
+    def test_a_long_gap_lasts_while_every_gateway_is_away(self) -> None:
+        away = [(10.01, 0, NO_ANSWER), (19, 0, NO_ANSWER), (19.9, 1, NO_ANSWER)]
+        self.assertFalse(cut_short(27.7, [], *away))
+        self.assertTrue(cut_short(27.6, [], *away))
 
     def test_the_grace_is_at_most_two_minutes(self) -> None:
         self.assertEqual("", found(310, 430, 432))

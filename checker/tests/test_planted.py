@@ -2,7 +2,8 @@
 
 import unittest
 
-from audit.figures import measure
+from audit.clerk import CLERK
+from audit.figures import STAFF_HELD, measure
 from audit.judge import violations, violations_of_a_restore
 from audit.limits import limits_hold
 from audit.record import ABSENTEE, EPOCH, Note, rfc3339
@@ -197,6 +198,26 @@ class Planted(unittest.TestCase):
         self.assertTrue(over_the_limit(0.998, freed=1.01))
         self.assertTrue(over_the_limit(0.999, freed=1.06))
 
+    def test_a_delayed_maximum_counts_though_it_is_beaten_at_once(self) -> None:
+        def over_the_limit(elsewhere: int, freed: float) -> bool:
+            later = {"ends_at": rfc3339(T + 9)}
+            self.history[1:] = [
+                bid(0.999, 2, 100, "A1", 100, standing="leading"),
+                bid(0.999, 3, 110, "B1", 200, standing="leading"),
+                event("closed", 1.05, 4, 110, status="sold", bidder="B"),
+            ]
+            self.record.lots["2"] = {"opening": 100} | later
+            self.record.histories["2"] = [
+                event("lot_created", 0, 1, None) | later,
+                bid(0.1, 2, 100, "A2", elsewhere, standing="leading") | later,
+                bid(freed, 3, elsewhere + 10, "C1", 200, standing="leading") | later,
+            ]
+            return bool(list(limits_hold(self.record)))
+
+        self.assertTrue(over_the_limit(101, freed=1.06))
+        self.assertFalse(over_the_limit(100, freed=1.06))
+        self.assertFalse(over_the_limit(101, freed=1.04))
+
     def test_limit_refusal_without_cause(self) -> None:
         self.history.insert(3, bid(0.3, 3, 160, "C1", 200, code="over_limit"))
         self.assert_found("6 limits hold", "within the limit")
@@ -264,10 +285,46 @@ class Planted(unittest.TestCase):
         for logged in self.history[2:]:
             logged["version"] += EPOCH
         self.attempts[2] = attempt(self.history[3], 1.2)
+        self.record.sightings[2] = self.record.sightings[2]._replace(version=EPOCH + 4)
+        self.record.sightings[0] = self.record.sightings[0]._replace(seen=T + 0.14)
+        self.record.states["1"]["version"] += EPOCH
         after = violations_of_a_restore(self.record, (T + 0.15, T + 0.5))
         before = violations_of_a_restore(self.record, (T + 0.3, T + 0.5))
         self.assertEqual([], sum(after.values(), []))
         self.assertIn("missing from the history", before["1 answers are kept"][0])
+
+    def test_a_restore_excuses_only_the_states_that_it_lost(self) -> None:
+        self.record.sightings[1] = sighting(0.25, 3)._replace(price=150)
+        for lost, count in ((T + 0.2, T + 0.3), 0), ((T + 0.3, T + 0.5), 1):
+            found = violations_of_a_restore(self.record, lost)["6 screens match the history"]
+            self.assertEqual(count, len(found))
+
+    def test_a_version_jumps_once_for_each_recovery_that_has_begun(self) -> None:
+        def jumps(*vouches: float) -> int:
+            return len(
+                violations(self.record, [], [], vouches)["2 versions jump only in recoveries"]
+            )
+
+        self.history[4]["version"] += EPOCH
+        self.assertEqual([1, 1, 0], [jumps(), jumps(T + 1.3), jumps(T + 1.1)])
+        self.record.states["1"]["version"] += 2 * EPOCH
+        self.assertEqual([1, 0], [jumps(T + 1.1), jumps(T + 1.1, T + 2)])
+
+    def test_a_screen_alone_shows_a_jump(self) -> None:
+        self.record.sightings.append(sighting(2, 4)._replace(version=EPOCH + 4))
+        self.assert_found("2 versions jump only in recoveries", "no recovery")
+
+    def test_a_stamp_that_is_ahead_of_its_answer(self) -> None:
+        self.attempts[2] = attempt(self.history[4], 0.95)
+        self.assertEqual([], violations(self.record, [], [])["7 stamps are not ahead"])
+        self.attempts[2] = attempt(self.history[4], 0.9)
+        self.assert_found("7 stamps are not ahead", "291 ms after")
+
+    def test_recovering_is_counted_apart_only_for_staff(self) -> None:
+        held = self.attempts[0]._replace(status=503, body='{"code": "recovering"}')
+        self.attempts += [held, held._replace(sender=CLERK), held._replace(sender=CLERK)]
+        counts = measure(self.record, [0], [])[0].counts
+        self.assertEqual((1, 2), (counts["recovering"], counts[STAFF_HELD]))
 
     def test_a_restore_may_not_book_twice(self) -> None:
         self.record.bookings *= 2
