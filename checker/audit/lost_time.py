@@ -115,6 +115,12 @@ def _new_owners(record: SaleRecord, silence: Silence) -> int:
     return after[-1] - before[-1] if before else 0
 
 
+def _first_shed(record: SaleRecord, silence: Silence) -> int:
+    """When the oldest bid was sent that waited into the silence and then got a 503."""
+    shed = (a for a in record.attempts if a.status == 503 and a.done * 1000 > silence.began)
+    return next((round(a.sent * 1000) for a in shed), silence.began)
+
+
 def end_after(gap: Silence, end: int) -> int:
     """Where a long gap leaves the first open lot."""
     return max(end + gap.length, gap.ended + min(gap.length, MAX_GRACE_MS))
@@ -194,7 +200,9 @@ def lost_time_is_given_back(record: SaleRecord) -> Iterator[str]:
             single = owners == 1 and not any(
                 silence.began < at < silence.ended for at in unanswered
             )
-            earliest = silence.began - NOTICEABLE_MS - sum(before)
+            earliest = (
+                min(silence.began - sum(before), _first_shed(record, silence)) - NOTICEABLE_MS
+            )
             yield from _long_gap(silence, near, single, earliest)
         elif owners and not before and not followed:
             yield from _short_gap(shard, silence, near)

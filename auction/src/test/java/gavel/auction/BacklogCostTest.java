@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.LotStatus;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -161,6 +162,22 @@ class BacklogCostTest {
 
     assertThat(room.end("last")).isEqualTo(at("20:10:10"));
     assertThat(held[0]).isBetween(1L, 20_000L);
+  }
+
+  /** Version 0.3.0 gave this answer, so its logs must replay to it. */
+  @Test
+  void anOutageBehindABacklogUnderTheSecondRulesMovesTheSaleEvenAfterAnUpgrade() {
+    open();
+    room.tickUntil(at("20:00:01"));
+    room.failOver(3 * SECOND);
+    room.machine.apply(1, room.machine.lastStamp(), List.of(AuctionMachine.upgrade(2)));
+    pauseFor(0);
+    room.failOver(3 * SECOND);
+    room.upgrade();
+    store.reset();
+
+    assertThat(room.end("last")).isEqualTo(at("20:10:05.999"));
+    assertThat(store.reads).isLessThan(2 * Ends.MAX_LOTS_READ + 50);
   }
 
   @Test

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** All that any client has been shown of each lot. Each new sighting must agree with the rest. */
@@ -39,6 +40,9 @@ final class Evidence {
   /** A time in which no ledger node ran. */
   private record Outage(long from, long until) {}
 
+  /** Whether versions may have jumped to a new epoch. */
+  BooleanSupplier afterAVouch = () -> true;
+
   private final World world;
   private final boolean clocksAgree;
   private final Map<Lot, Sightings> lots = new HashMap<>();
@@ -46,7 +50,7 @@ final class Evidence {
   private int ledgersUp;
   private long allDownSince = Long.MAX_VALUE;
 
-  /** Unless {@code clocksAgree}, shard time may lag, and outages cannot be placed on it. */
+  /** Unless {@code clocksAgree}, shard time may lag. */
   Evidence(World world, boolean clocksAgree) {
     this.clocksAgree = clocksAgree;
     this.world = world;
@@ -57,10 +61,7 @@ final class Evidence {
     ledgersUp += runs ? 1 : -1;
     if (ledgersUp == 0) {
       allDownSince = world.time();
-    } else if (runs
-        && ledgersUp == 1
-        && clocksAgree
-        && world.time() - allDownSince > LONG_OUTAGE_MILLIS) {
+    } else if (runs && ledgersUp == 1 && world.time() - allDownSince > LONG_OUTAGE_MILLIS) {
       outages.add(new Outage(allDownSince + SKEW_MILLIS, world.time() - SKEW_MILLIS));
     }
   }
@@ -120,8 +121,7 @@ final class Evidence {
   void answeredInTurn(Result answer, long readAt) {
     Refusal refusal = answer.getRefusal();
     Check.IN_TIME.require(
-        !clocksAgree
-            || !refusal.getCode().equals("closed")
+        !refusal.getCode().equals("closed")
             || readAt + SKEW_MILLIS > refusal.getEndsAt() - PROMISED_MILLIS,
         () -> "a gateway read the bid at " + readAt + ", but " + refusal);
   }
@@ -148,6 +148,9 @@ final class Evidence {
 
   private void sighted(Lot lot, long version, long endsAt) {
     Sightings seen = of(lot);
+    Check.FORWARD_ONLY.require(
+        Epochs.of(version) == 0 || afterAVouch.getAsBoolean(),
+        () -> lot + " jumped to version " + version + " without a vouch");
     seen.newestVersion = Math.max(seen.newestVersion, version);
     seen.latestEnd = Math.max(seen.latestEnd, endsAt);
     Check.ONE_CLOSE.require(

@@ -2,6 +2,7 @@ package gavel.simulator;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
@@ -28,10 +29,18 @@ record Scenario(
     int faultGapMillis,
     List<Faults.Kind> faults) {
 
+  /** If any are named, every seed has these kinds of fault and no others. */
+  private static final List<Faults.Kind> ONLY =
+      Pattern.compile(",")
+          .splitAsStream(System.getProperty("gavel.simulator.faults", ""))
+          .filter(name -> !name.isEmpty())
+          .map(Faults.Kind::valueOf)
+          .toList();
+
   static Scenario draw(World world) {
     int replicas = world.chance(0.7) ? 3 : 5;
     int nodes = replicas + (world.chance(0.7) ? 0 : world.between(1, 2));
-    boolean oneBadMachine = world.chance(0.15);
+    boolean oneBadMachine = world.chance(0.15) && ONLY.isEmpty();
     double variety = world.pick(List.of(0.2, 0.5, 1.0));
     return new Scenario(
         replicas,
@@ -47,7 +56,7 @@ record Scenario(
         (int) world.spread(300, 6000),
         Arrays.stream(Faults.Kind.values())
             .filter(kind -> !oneBadMachine || Faults.LOCAL.contains(kind))
-            .filter(_ -> world.chance(variety))
+            .filter(kind -> ONLY.isEmpty() ? world.chance(variety) : ONLY.contains(kind))
             .toList());
   }
 

@@ -51,6 +51,7 @@ final class Simulation {
     bidders = new Bidders(world, clients, evidence, !scenario.oneBadMachine());
     restrictions = new Restrictions(world, clients);
     faults = new Faults(world, scenario, cluster, bidders);
+    evidence.afterAVouch = faults.operator::hasVouched;
     Recovery.watch(cluster, faults.operator, staff);
   }
 

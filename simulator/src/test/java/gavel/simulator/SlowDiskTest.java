@@ -38,6 +38,7 @@ class SlowDiskTest {
     slow.disk.unthrottle();
     assertThat(sale.world.poll(() -> owns(slow), 50_000)).isFalse();
     assertThat(sale.world.poll(() -> !isSuspect(slow), 15_000)).isTrue();
+    assertThat(sale.world.poll(() -> owns(slow), 60_000)).isTrue();
   }
 
   @ParameterizedTest
