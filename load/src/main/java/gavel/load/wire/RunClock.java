@@ -3,12 +3,13 @@ package gavel.load.wire;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.function.LongSupplier;
 
 /**
  * Microseconds since 1970 by the run's reference clock. It does not follow steps of the local one.
  */
 public final class RunClock {
-  private final long origin;
+  private final LongSupplier source;
 
   /** {@code offset} is what to add to this machine's clock to get the reference. */
   public RunClock(Duration offset) {
@@ -17,7 +18,13 @@ public final class RunClock {
     for (int i = 0; i < 100; i++) {
       best = Math.max(best, micros(Instant.now().plus(offset)) - System.nanoTime() / 1000);
     }
-    origin = best;
+    long origin = best;
+    source = () -> origin + System.nanoTime() / 1000;
+  }
+
+  /** A clock that its caller advances. */
+  public RunClock(LongSupplier source) {
+    this.source = source;
   }
 
   public static long micros(Instant instant) {
@@ -29,7 +36,7 @@ public final class RunClock {
   }
 
   public long now() {
-    return origin + System.nanoTime() / 1000;
+    return source.getAsLong();
   }
 
   public void sleepUntil(long time) throws InterruptedException {

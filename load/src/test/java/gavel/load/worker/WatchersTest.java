@@ -13,23 +13,27 @@ import gavel.load.trace.Violation;
 import gavel.load.wire.Reactor;
 import gavel.load.wire.RunClock;
 import java.io.IOException;
-import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.net.Socket;
+import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
 import java.net.URI;
+import java.nio.ByteBuffer;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** One watcher against a scripted gateway, which sends each message a byte at a time. */
+/**
+ * One watcher against a scripted gateway, which sends each message a byte at a time. They take
+ * turns on one thread, and time passes only with those turns.
+ */
 @Timeout(60)
 class WatchersTest {
   private static final int CLOSED_AT = 9;
@@ -46,23 +50,33 @@ class WatchersTest {
   /** First in a script: the handshake is answered only once the watcher has dialled again. */
   private static final int LAG = -4;
 
-  /** In a script: the gateway hangs up, and only then does the run begin. */
-  private static final int HANG_UP = -5;
-
   private static final int SLOW_WATCHER = 7;
+  private static final long TURN_MICROS = 100;
+  private static final long PONG_MICROS = 100_000;
 
-  private final CountDownLatch hungUp = new CountDownLatch(1);
-  private final CountDownLatch pauseDue = new CountDownLatch(1);
-  private final CountDownLatch oneRead = new CountDownLatch(1);
-
-  /** Kept from the garbage collector, which would close them at a time of its own. */
-  private final Queue<Socket> accepted = new ConcurrentLinkedQueue<>();
+  /** It is tried at each turn until it returns true. */
+  private interface Step {
+    boolean done() throws IOException;
+  }
 
   private record Seen(List<Violation> violations, Trace.Links links, List<Trace.Sighting> states) {}
 
+  private final ServerSocketChannel gateway = ServerSocketChannel.open();
+  private final List<SocketChannel> accepted = new ArrayList<>();
+  private final Queue<Step> script = new ArrayDeque<>();
+  private int dials;
+  private long now;
+  private long pauseDue;
+
+  WatchersTest() throws IOException {
+    gateway.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+    gateway.configureBlocking(false);
+  }
+
   @AfterEach
   void closeSockets() throws IOException {
-    for (Socket socket : accepted) {
+    gateway.close();
+    for (SocketChannel socket : accepted) {
       socket.close();
     }
   }
@@ -100,8 +114,7 @@ class WatchersTest {
   /** In a run of 1 s, its pause of 0.5 s falls due as the gateway dawdles. */
   @Test
   void aSlowWatcherPutsOffAPauseThatFallsInARecoveryAndThenTakesAllOfIt() throws Exception {
-    Seen seen =
-        watch(SLOW_WATCHER, List.of(List.of(HANG_UP), List.of(DAWDLE, 2, AWAIT_ONE, CLOSED_AT)));
+    Seen seen = watch(SLOW_WATCHER, List.of(List.of(), List.of(DAWDLE, 2, AWAIT_ONE, CLOSED_AT)));
     assertThat(seen.links().recoveries())
         .extracting(Trace.Recovery::cohort)
         .containsExactly(Cohort.SLOW);
@@ -128,106 +141,98 @@ class WatchersTest {
   }
 
   private Seen watch(int watcher, List<List<Integer>> connections) throws Exception {
-    try (ServerSocket gateway = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      FutureTask<Void> serving =
-          new FutureTask<>(
-              () -> {
-                for (List<Integer> versions : connections) {
-                  serve(gateway, versions);
-                }
-                return null;
-              });
-      Thread.ofVirtual().start(serving);
-      URI uri = URI.create("http://localhost:" + gateway.getLocalPort());
-      Plan plan =
-          new Plan(Scenario.HOT_LOT, 1, "t", watcher + 1, 2, 2, 1, 0, 0, 1, 0, 0, false, false);
-      Assignment assignment =
-          new Assignment(
-              plan,
-              new Target(List.of(uri), "", uri, ""),
-              new Trace.Share(false, watcher, watcher + 1),
-              Duration.ZERO,
-              Duration.ZERO,
-              Duration.ZERO,
-              "");
-      Reactor reactor = new Reactor(new RunClock(Duration.ZERO), 100, assignment.target());
-      Workload workload = new Workload(plan);
-      Messages messages = new Messages(workload, reactor);
-      Watchers watchers = new Watchers(assignment, workload, reactor, messages);
-      if (connections.getFirst().contains(HANG_UP)) {
-        reactor.runUntil(() -> watchers.connected() || Thread.currentThread().isInterrupted());
-        hungUp.await();
+    URI uri = URI.create("http://localhost:" + gateway.socket().getLocalPort());
+    Plan plan =
+        new Plan(Scenario.HOT_LOT, 1, "t", watcher + 1, 2, 2, 1, 0, 0, 1, 0, 0, false, false);
+    Assignment assignment =
+        new Assignment(
+            plan,
+            new Target(List.of(uri), "", uri, ""),
+            new Trace.Share(false, watcher, watcher + 1),
+            Duration.ZERO,
+            Duration.ZERO,
+            Duration.ZERO,
+            "");
+    Reactor reactor = new Reactor(new RunClock(() -> now), TURN_MICROS, assignment.target());
+    Workload workload = new Workload(plan);
+    Messages messages = new Messages(workload, reactor);
+    Watchers watchers = new Watchers(assignment, workload, reactor, messages);
+    connections.forEach(versions -> serve(versions, messages));
+    pauseDue = now + plan.micros() / 2;
+    watchers.begin(now);
+    reactor.runUntil(
+        () -> {
+          takeTurn();
+          return watchers.finished() || Thread.currentThread().isInterrupted();
+        });
+    assertThat(watchers.finished()).isTrue();
+    return new Seen(messages.violations(), watchers.links(), messages.sightings());
+  }
+
+  private void takeTurn() {
+    now += TURN_MICROS;
+    try {
+      if (!script.isEmpty() && script.element().done()) {
+        script.remove();
       }
-      // Begun from a timer, the watcher reads its socket once before any of its own can fire.
-      reactor.at(
-          0,
-          () -> {
-            long start = reactor.now() + 1;
-            watchers.begin(start);
-            reactor.at(start + plan.micros() / 2, pauseDue::countDown);
-          });
-      reactor.runUntil(
-          () -> {
-            if (!messages.sightings().isEmpty()) {
-              oneRead.countDown();
-            }
-            return watchers.finished() || Thread.currentThread().isInterrupted();
-          });
-      serving.get();
-      return new Seen(messages.violations(), watchers.links(), messages.sightings());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
-  private void serve(ServerSocket gateway, List<Integer> versions)
-      throws IOException, InterruptedException {
-    Socket socket = gateway.accept();
-    accepted.add(socket);
-    if (versions.getFirst() == LAG) {
-      accepted.add(gateway.accept());
-      versions = versions.subList(1, versions.size());
+  private void serve(List<Integer> versions, Messages messages) {
+    int connection = dials++;
+    script.add(this::accept);
+    if (versions.contains(LAG)) {
+      dials++;
+      script.add(this::accept);
     }
-    socket.setTcpNoDelay(true);
-    OutputStream out = socket.getOutputStream();
-    out.write("HTTP/1.1 101 Switching Protocols\r\n\r\n".getBytes(UTF_8));
+    script.add(() -> write(connection, "HTTP/1.1 101 Switching Protocols\r\n\r\n".getBytes(UTF_8)));
     for (int version : versions) {
-      if (version == FREEZE) {
-        return;
-      }
-      if (version == HANG_UP) {
-        socket.shutdownOutput();
-        hungUp.countDown();
-        return;
-      }
-      if (version == DAWDLE) {
-        dawdle(out);
-        continue;
-      }
-      if (version == AWAIT_ONE) {
-        oneRead.await();
-        continue;
-      }
-      byte[] state =
-          """
-          {"type":"lot","sale":"load-t-hot","lot":"1","title":"A clock","version":%d,"status":"%s",\
-          "price":null,"ask":10000,"bids":0,"reserve_met":true,"ends_at":"2030-01-01T00:00:00.000Z"}\
-          """
-              .formatted(version, version == CLOSED_AT ? "passed" : "open")
-              .getBytes(UTF_8);
-      out.write(new byte[] {(byte) 0x81, 126, 0});
-      out.write(state.length);
-      for (byte each : state) {
-        out.write(each);
+      switch (version) {
+        case FREEZE -> {
+          return;
+        }
+        case LAG -> {}
+        case DAWDLE -> script.add(() -> dawdle(connection));
+        case AWAIT_ONE -> script.add(() -> !messages.sightings().isEmpty());
+        default -> sendState(connection, version);
       }
     }
     // Closing outright could reset the connection before the watcher has read everything.
-    socket.shutdownOutput();
+    script.add(() -> accepted.get(connection).shutdownOutput().isOpen());
   }
 
-  private void dawdle(OutputStream out) throws IOException, InterruptedException {
-    byte[] pong = "{\"type\":\"pong\"}".getBytes(UTF_8);
-    while (!pauseDue.await(100, TimeUnit.MILLISECONDS)) {
-      out.write(new byte[] {(byte) 0x81, (byte) pong.length});
-      out.write(pong);
+  private boolean accept() throws IOException {
+    SocketChannel socket = gateway.accept();
+    return socket != null
+        && accepted.add(socket.setOption(StandardSocketOptions.TCP_NODELAY, true));
+  }
+
+  private void sendState(int connection, int version) {
+    byte[] state =
+        """
+        {"type":"lot","sale":"load-t-hot","lot":"1","title":"A clock","version":%d,"status":"%s",\
+        "price":null,"ask":10000,"bids":0,"reserve_met":true,"ends_at":"2030-01-01T00:00:00.000Z"}\
+        """
+            .formatted(version, version == CLOSED_AT ? "passed" : "open")
+            .getBytes(UTF_8);
+    script.add(() -> write(connection, (byte) 0x81, (byte) 126, (byte) 0, (byte) state.length));
+    for (byte each : state) {
+      script.add(() -> write(connection, each));
     }
+  }
+
+  private boolean dawdle(int connection) throws IOException {
+    if (now % PONG_MICROS == 0) {
+      byte[] pong = "{\"type\":\"pong\"}".getBytes(UTF_8);
+      write(connection, (byte) 0x81, (byte) pong.length);
+      write(connection, pong);
+    }
+    return now >= pauseDue;
+  }
+
+  private boolean write(int connection, byte... bytes) throws IOException {
+    return accepted.get(connection).write(ByteBuffer.wrap(bytes)) == bytes.length;
   }
 }
