@@ -5,13 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
 
 import gavel.cli.ClusterFile.Node;
-import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -295,7 +293,6 @@ class LocalClusterIT {
     return json(send("GET", url, first.staffToken(), ""));
   }
 
-  /** Retries a 503 under the same key, as the interface tells every client to. */
   private static HttpResponse<String> send(String method, String url, String token, String body)
       throws InterruptedException {
     var request =
@@ -306,16 +303,7 @@ class LocalClusterIT {
             .header("Idempotency-Key", url.substring(url.indexOf("/v1/")))
             .timeout(PATIENCE)
             .build();
-    try {
-      HttpResponse<String> response = HTTP.send(request, BodyHandlers.ofString());
-      for (int tries = 0; response.statusCode() == 503 && tries < 30; tries++) {
-        Thread.sleep(1000);
-        response = HTTP.send(request, BodyHandlers.ofString());
-      }
-      return response;
-    } catch (IOException e) {
-      throw new AssertionError(url, e);
-    }
+    return PatientApi.send(HTTP, request);
   }
 
   private String gateway(int index) {

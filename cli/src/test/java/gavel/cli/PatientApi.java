@@ -3,6 +3,10 @@ package gavel.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.cli.Api.Answer;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.UUID;
@@ -36,10 +40,17 @@ record PatientApi(Api api) {
     return first(request, answer -> !answer.temporary());
   }
 
-  /** Repeats a request until its answer is the one wanted, and returns that same answer. */
-  static Answer first(Supplier<Answer> request, Predicate<Answer> wanted)
+  /** Repeats a request while it gets a 503, as the interface tells every client to. */
+  static HttpResponse<String> send(HttpClient http, HttpRequest request)
       throws InterruptedException {
-    var last = new AtomicReference<Answer>();
+    return first(
+        () -> http.sendAsync(request, BodyHandlers.ofString()).join(),
+        response -> response.statusCode() != 503);
+  }
+
+  /** Repeats a request until its answer is the one wanted, and returns that same answer. */
+  static <T> T first(Supplier<T> request, Predicate<T> wanted) throws InterruptedException {
+    var last = new AtomicReference<T>();
     boolean came = Poll.until(PATIENCE, () -> wanted.test(last.updateAndGet(_ -> request.get())));
     assertThat(came).as("the last answer was %s", last).isTrue();
     return Objects.requireNonNull(last.get());

@@ -50,7 +50,6 @@ public final class Gateway implements AutoCloseable {
   private static final int TURNS_A_ROUND = 4;
   private static final long KEY_REVIEW_MILLIS = 10_000;
   private static final long IDS_PATIENCE_MILLIS = 5_000;
-  private static final Duration LONGEST_LINKING = Duration.ofSeconds(3);
   private static final Duration SHED_GAP = Duration.ofMillis(5);
   private static final Duration LONGEST_SHED = Duration.ofSeconds(15);
 
@@ -105,7 +104,7 @@ public final class Gateway implements AutoCloseable {
       }
       lanes.put(executor, lane.getNow());
     }
-    awaitLinks();
+    awaitLinks(timing.longestLinking());
     watchProviders(config.providers(), tokens);
     var admissions = new Admissions(tls != null, System::nanoTime);
     ChannelFuture bound = bootstrap(admissions).bind(config.listen()).awaitUninterruptibly();
@@ -166,8 +165,8 @@ public final class Gateway implements AutoCloseable {
   }
 
   /** An owner waits only for lanes that it knows of, so no bid is read before they have met. */
-  private void awaitLinks() {
-    long deadline = System.nanoTime() + LONGEST_LINKING.toNanos();
+  private void awaitLinks(Duration longest) {
+    long deadline = System.nanoTime() + longest.toNanos();
     lanes.forEach(
         (executor, lane) -> {
           var linked = new CompletableFuture<Void>();

@@ -34,6 +34,13 @@ interface Timing {
     return InstantSource.system();
   }
 
+  /**
+   * A gateway listens after this long, even if some ledger node has neither answered nor refused.
+   */
+  default Duration longestLinking() {
+    return Duration.ofSeconds(3);
+  }
+
   /** Long enough for a client's last bid to come and be answered, and its connection to close. */
   default Duration shedGrace() {
     return Duration.ofMillis(HttpConnection.QUIET_MILLIS).plusSeconds(4);

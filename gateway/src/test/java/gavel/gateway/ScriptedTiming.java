@@ -126,6 +126,11 @@ final class ScriptedTiming implements Timing {
   }
 
   @Override
+  public Duration longestLinking() {
+    return Duration.ofMinutes(1);
+  }
+
+  @Override
   public Duration shedGrace() {
     return Duration.ofMinutes(1);
   }
