@@ -52,6 +52,13 @@ def _outage(t: Timetable, seconds: float, name: str) -> None:
     t.hold(STRAY_S, "quorum returning", OUTAGE)
 
 
+def kills_and_pauses(t: Timetable) -> None:
+    for nodes in t.minorities:
+        _kill(t, nodes)
+    for nodes in t.minorities:
+        _pause(t, nodes, 8)
+
+
 def frozen_disks(t: Timetable) -> None:
     for nodes in t.minorities:
         t.do(nodes, "freeze_disk")
@@ -190,10 +197,7 @@ def clock_jumps(t: Timetable) -> None:
 def faults(replicas: int) -> Timetable:
     t = Timetable(replicas, rate=1500)
     with t.storm():
-        for nodes in t.minorities:
-            _kill(t, nodes)
-        for nodes in t.minorities:
-            _pause(t, nodes, 8)
+        kills_and_pauses(t)
     with t.storm():
         frozen_disks(t)
         receiver_faults(t)
@@ -219,10 +223,7 @@ def process_faults(replicas: int) -> Timetable:
     """The part of `faults` that needs no machines of its own."""
     t = Timetable(replicas, rate=1500)
     with t.storm():
-        for nodes in t.minorities:
-            _kill(t, nodes)
-        for nodes in t.minorities:
-            _pause(t, nodes, 8)
+        kills_and_pauses(t)
         receiver_faults(t)
     with t.storm():
         cuts(t)
@@ -233,9 +234,9 @@ def process_faults(replicas: int) -> Timetable:
     return t
 
 
-def restore() -> Timetable:
+def restore(replicas: int) -> Timetable:
     """The receiver's books must be on ledger-1's machine."""
-    t = Timetable(3, rate=600, sales=5)
+    t = Timetable(replicas, rate=600, sales=5)
     first, rest = t.ledgers[:1], t.ledgers[1:]
     t.hold(20, "no fault", NO_ERRORS)
     t.do(first, "back_up")
@@ -252,13 +253,14 @@ def restore() -> Timetable:
 
 
 def _never_back(t: Timetable) -> None:
-    """Every ledger has just stopped. Two return without their witnesses, and are vouched for."""
-    left, lost = t.ledgers[:2], t.ledgers[2:]
+    """Every ledger has just stopped. A majority return without their witnesses, and are vouched for."""
+    majority = t.replicas // 2 + 1
+    left, lost = t.ledgers[:majority], t.ledgers[majority:]
     t.do(t.ledgers, "lose_witness", after=2)
     t.do((*left, ACCOUNTS), "start", after=2)
     t.do(left[:1], "vouch", left[1], "refused", after=10)
-    _outage(t, 22, "power off, and ledger-3 never back")
-    t.do(left[:1], "vouch", lost[0], "accepted")
+    _outage(t, 22, f"power off, and {_named(lost, 'never back')}")
+    t.do(left[:1], "vouch", ",".join(lost), "accepted")
     t.do((CLIENT,), "resume_at_once", after=8)
     t.do(lost, "empty_disk", after=10)
     t.do(lost, "start", after=10)
@@ -281,9 +283,9 @@ def vouch() -> Timetable:
     return t
 
 
-def vouch_after_kills() -> Timetable:
+def vouch_after_kills(replicas: int) -> Timetable:
     """As `vouch` begins, but with processes killed in place of the power cut."""
-    t = Timetable(3, rate=600)
+    t = Timetable(replicas, rate=600)
     t.hold(20, "no fault", NO_ERRORS)
     t.do(t.ledgers, "kill")
     _never_back(t)
@@ -322,9 +324,11 @@ RUNS: dict[str, Callable[[], Timetable]] = {
     "faults-5": lambda: faults(5),
     "process-faults-3": lambda: process_faults(3),
     "process-faults-5": lambda: process_faults(5),
-    "restore": restore,
+    "restore": lambda: restore(3),
+    "restore-5": lambda: restore(5),
     "vouch": vouch,
-    "vouch-after-kills": vouch_after_kills,
+    "vouch-after-kills": lambda: vouch_after_kills(3),
+    "vouch-after-kills-5": lambda: vouch_after_kills(5),
     "saturation": saturation,
     "restarts": restarts,
     **CLOSES,

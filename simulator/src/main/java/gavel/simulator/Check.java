@@ -26,7 +26,7 @@ enum Check {
   HONEST_REFUSAL,
   /** Faults on one machine delay bids, but no bidder sees an error. */
   NO_ERROR,
-  /** No bidder wins more than their limit, and no maximum acts beyond what its bidder may bid. */
+  /** Nobody wins more than the sale's limit, and no maximum acts beyond what its bidder may bid. */
   SPENDING_LIMIT,
   /** An import shows whole or not at all, and as its sender was told. */
   ALL_OR_NONE,
