@@ -41,8 +41,7 @@ public final class Logging extends ContextAwareBase implements Configurator {
     Logger root = context.getLogger(Logger.ROOT_LOGGER_NAME);
     root.setLevel(Level.toLevel(System.getenv("GAVEL_LOG"), Level.INFO));
     root.addAppender(appender);
-    // Netty warns on a machine that has only loopback, though nothing here needs a hardware
-    // address.
+    // Netty warns on a machine with only loopback, which needs no hardware address.
     context.getLogger("io.netty.util.internal.MacAddressUtil").setLevel(Level.ERROR);
     return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
   }

@@ -287,10 +287,7 @@ class OperationsIT {
             .header("Content-Type", "application/json")
             .header("Idempotency-Key", key)
             .build();
-    HttpResponse<String> response = HTTP.send(request, BodyHandlers.ofString());
-    for (int tries = 0; response.statusCode() == 503 && tries < 30; tries++) {
-      response = HTTP.send(request, BodyHandlers.ofString());
-    }
+    HttpResponse<String> response = PatientApi.send(HTTP, request);
     assertThat(response.statusCode()).as(response.body()).isEqualTo(status);
     return response.body();
   }
