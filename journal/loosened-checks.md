@@ -10,10 +10,18 @@ A review of 0.3.0 listed checks that had been loosened after they failed, or tha
 | `World.run` | Negative times | No test still used one |
 | Abandoned bids, cut maximums | Neither was ever sent | No wrong answer. A new cluster with a node down can answer an `abandon` with 503 `upgrading` (five of 12,000 seeds), which the simulator now takes as not recorded |
 | `ReturningOwnerTest`, `SyncRaceTest` | Drew seeds until enough fitted; passed with other thresholds | Nothing |
-| The checker's time given back | Errors of up to 3.5 s, and short gaps close to others | Nothing. The old check stays, beside two that allow 0.1 s after a failover and 0.6 s after a 503. The length of a long gap is still judged loosely |
+| The checker's time given back | Errors of up to 3.5 s, and short gaps close to others | Nothing. The old check stays, beside two that allow 0.1 s after a failover and 0.6 s after a 503. |
 | Late receipts, notices, invoices, restored histories | Not checked | Nothing |
 | The checker's spending limits | Ordered lots by stamp | A false alarm: a delayed bid is stamped 1 ms before the end, but used a limit that was freed 7 ms after its stamp. Such a stamp now stands for a span, which that case passes. Moving the limit by 10 either way still raises dozens of violations |
 | The vouch drill | Had not run since a vouch began to lift versions and pause sales | Thousands of false alarms, until the replay learned both |
+| The length of a long gap | Errors of up to 4 s in the first lot's end, and any error if no owner changed | Nothing, at 0.2 s of the gap. In 100 outages on a busy machine, the end lay within 36 ms of what the silence in the history gives |
+| Versions that jump by an epoch | Any jump, in any run of the checker or the simulator | Nothing. A close that is recovered from the books keeps its old stamp, so a stamp cannot date its jump |
+| Promise 7 after a clock jump | The checker allowed for the server's clock however far ahead it was | Nothing, with stamps held to 250 ms |
+| A restore's record | Order, honest refusals, screens, notices, limits and promise 7 | Nothing |
+| `recovering` in the vouch drills | A bid could get it | Only the clerk does |
+| `IN_TIME` and `TIME_GIVEN_BACK` | Every seed that might step a clock, which is about half | Seed 2918, in which no clock steps. It is [the open bug](bugs/gateway-that-looks-dead.md) again |
+| A planted bug's test and seed | Either might have failed without the patch too | All pass without it |
+| `SlowDiskTest` | A recovered node need never own a shard again | It does within a minute |
 | `bench/outages` | Asserted nothing | It fails: see below |
 
 ## The runs
@@ -36,14 +44,38 @@ All were on one machine of 32 cores that other work kept busy, so their times pr
 | `vouch-after-kills` | `37caffe` | About 30 | 39 ends seemed not to have moved. The one that was traced was an `abandoned` refusal during the vouch's pause, and ends move only at the resume. With those refusals skipped, as `paused` ones were, that check passes the same record |
 | `restore` | `37caffe` | 35 to 52 | No miss |
 | `process-faults-3`, 1.71 million requests | `37caffe` | 9 to 25 | No violation, and no bid refused that was written in time. One cut struck no owner |
+| `vouch-after-kills`, `restore` | `815d35b` | 22 to 95 | No miss |
+| `close-gateways-killed`, `vouch-after-kills`, with the checks above | `943e8a0` | 84 to 104 | No miss |
+| `vouch-after-kills-5`, its first run | `943e8a0` | 67 to 89 | No miss |
 
 Nothing was run on an idle machine. `restarts`, `saturation` and every fault of power, file systems or clocks were not run.
 
-## What a second reader found weaker
+The first strict bound on a long gap raised one false alarm in those records, of 167 ms too much time. A bid had waited from 663 ms before
+the history fell silent, and then got a 503. The rules count the gap from that bid, and now the check does.
 
-The spending-limit check had stopped counting a delayed maximum that was beaten at once; it counts it again. These are not yet put right:
+## Seeds with few kinds of fault
 
-- The checker forgives a version that jumps by an epoch in every run, not only after a recovery.
-- The vouch drills allow `recovering` to bids too, which should never get it.
-- No test pins a format-2 gap behind a backlog, and no planted bug undoes the fix for seed 33630.
-- A vouch's overruled close and late booking have unit tests, but no longer a run on real processes.
+An ordinary seed draws many kinds of fault, and most of them excuse or mask a lost bid. So three planted bugs had no seed. With `FAULTS=SILENT_DROP`, a quarter of
+400 seeds catch `ignore-unanswered-bids`, and none fails without it.
+
+Five mixes each were tried for `close-before-lanes-gather` and `excuse-lane-by-earlier-gap`, on 400 or 500 seeds. The wrong guess was that partitions catch them:
+seeds did fail, but nearly the same ones fail without the patch. That is why each catch is now run unpatched too. The first needs a planned
+hand-over to a node that started under a second ago. The second needs a silent gateway that works, which is the open bug itself.
+
+| Faults, unpatched at `943e8a0` | Seeds | Fail `IN_TIME` |
+|---|---|---|
+| `PAUSE,PARTITION` | 400 | 128, 256, 270, 339 |
+| `HAND_OVER,PARTITION` | 400 | Eight, from 57 on |
+| `SILENT_DROP,CRASH,PARTITION` | 400 | Six, from 81 on |
+| `SILENT_DROP,UNREACHABLE,GATEWAY_PAUSE` | 320 | 86, 284, 311 |
+| `BAD_WEATHER,OLD_OWNER_WAKES` | 320 | 196 |
+| Eight mixes of vouches, lost disks, crashes, drains, slow disks and clock steps | 320 each | None |
+
+Each of those mixes can silence a working gateway, as the open bug needs, but the failures were not traced to it one by one. No other check failed.
+
+## Still weaker than it should be
+
+- Those two planted bugs have a script and no seed.
+- A vouch's overruled close and late booking have unit tests, but no longer a drill.
+- The checker takes a `closed` refusal's `received_at` on trust. Only the drills' `late refusals` are judged by the client's clock alone.
+- [What no test covers](../docs/testing.md#what-no-test-covers) has the rest.

@@ -80,3 +80,14 @@ Stalls also found faults in the product, which retrying the tests would have hid
 | `gavel backup` and `gavel drain` failed at once during an election | Reading the tests, then by hand |
 | A node that was stopped between its fork and `nohup` died of SIGHUP with no log | A set-up under 1.5/0.5 |
 | `gavel import` printed a stack trace after a slow, untrusted handshake | Reading the tests, then by hand |
+
+## Three more limits, taken out for 0.4.0
+
+| Test | Depended on | Now |
+|---|---|---|
+| `WatchersTest` | Its gateway's thread never being held up for 3 s | Both ends take turns on one thread, and each turn is 0.1 ms. It still fails if the order check or the put-off pause is removed |
+| `BidDatesTest.aGatewayIsNoWayInUntilItListens` | The first link opening within the 3 s after which a gateway listens anyway. It was never seen to fail | That wait is in `Timing`, and a minute in tests |
+| `OperationsIT`, `LocalClusterIT` | A 503 ending within 30 tries, which the first sent with no pause | They repeat for two minutes |
+
+At a load average of 70 to 100 on 32 cores, four `*IT` tests failed, and starvation was the wrong guess. They ran in a network namespace with only
+loopback, where [Netty printed a warning](bugs/warning-without-a-network.md).
