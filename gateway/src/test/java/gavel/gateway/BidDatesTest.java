@@ -2,6 +2,7 @@ package gavel.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.gateway.auth.Role;
 import java.net.Socket;
@@ -35,6 +36,26 @@ class BidDatesTest extends GatewayFixture {
     socket.getInputStream().readAllBytes();
 
     assertThat(owner.readTimes).hasSize(4).containsOnly(owner.readTimes.getFirst());
+  }
+
+  /** Expected to fail: waits this short may be the client's own doing, so they are not excused. */
+  @Test
+  void aPipelinedBidBehindManySlightlySlowRequestsIsStillDatedLate() throws Exception {
+    watching(stream(), "1");
+    owner.hold();
+    Socket socket = socket();
+    String last = "GET /healthz HTTP/1.1\r\nConnection: close\r\n\r\n";
+    socket.getOutputStream().write((bidBy("a").repeat(13) + last).getBytes(UTF_8));
+    for (int bid = 0; bid < 13; bid++) {
+      owner.heldRequests.acquire();
+      time.passForRequests(Duration.ofMillis(240));
+      owner.beatAt(time.now());
+      owner.answerHeld();
+    }
+    socket.getInputStream().readAllBytes();
+
+    assertThatThrownBy(() -> assertThat(owner.readTimes).containsOnly(owner.readTimes.getFirst()))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

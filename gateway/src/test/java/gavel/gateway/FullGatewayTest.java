@@ -4,10 +4,24 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.crypto.ECDSASigner;
+import com.nimbusds.jose.jwk.Curve;
+import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
+import gavel.gateway.auth.IdentityProvider;
 import gavel.gateway.auth.Role;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -20,6 +34,42 @@ class FullGatewayTest extends GatewayFixture {
     String request = "GET /healthz HTTP/1.1\r\n" + "a:b\r\n".repeat(lines) + "\r\n";
     socket.getOutputStream().write(request.getBytes(UTF_8));
     assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8)).endsWith(status);
+  }
+
+  @Test
+  void onlySoManyBytesOfBidsWaitForAProvidersKeys() throws Exception {
+    var silent = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"));
+    opened.add(silent);
+    var provider = IdentityProvider.parse("h,i,a,http://127.0.0.1:" + silent.getLocalPort());
+    restart(
+        config(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null, false, provider));
+    var claims = new JWTClaimsSet.Builder().issuer("i").audience("a").subject("a");
+    var token = new SignedJWT(new JWSHeader(JWSAlgorithm.ES256), claims.build());
+    token.sign(new ECDSASigner(new ECKeyGenerator(Curve.P_256).generate()));
+    BlockingStream stream = stream();
+    stream.send(auth(token.serialize()));
+    expect(stream, "keys_unavailable");
+    // The test's clock stands still, so no wait ends.
+    sendInBackground(stream, Collections.nCopies(300, bid("1", 20) + " ".repeat(15_000)));
+    assertThat(read(stream).path("detail").asString()).contains("too many bids are waiting");
+  }
+
+  @Test
+  void aCrowdOfStrangersIsAnsweredInFullThoughItQueues() throws IOException {
+    List<String> pings = Collections.nCopies(3_000, json("{'type':'ping'}"));
+    var crowd = new ArrayList<BlockingStream>();
+    while (crowd.size() < 20) {
+      crowd.add(stream());
+    }
+    crowd.forEach(stream -> sendInBackground(stream, pings));
+    BlockingStream bidder = bidder("ann");
+    bidder.send(bid("1", 20));
+    expect(bidder, "receipt 1 v2");
+    for (BlockingStream stream : crowd) {
+      for (int i = 0; i < pings.size(); i++) {
+        assertThat(read(stream).path("type").asString()).isEqualTo("pong");
+      }
+    }
   }
 
   @Test

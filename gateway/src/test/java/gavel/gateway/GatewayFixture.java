@@ -2,13 +2,18 @@ package gavel.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.gateway.auth.IdentityProvider;
 import gavel.gateway.auth.Role;
 import gavel.gateway.auth.Tokens;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
@@ -51,6 +56,28 @@ abstract class GatewayFixture {
   void restart(GatewayConfig config) throws IOException {
     gateway.close();
     launch(config);
+  }
+
+  GatewayConfig config(
+      InetSocketAddress listen,
+      @Nullable Supplier<SslContext> tls,
+      boolean warmUp,
+      IdentityProvider... providers) {
+    List<String> secrets = List.of(SECRET);
+    return new GatewayConfig(
+        "g",
+        listen,
+        List.of(ownerAddress),
+        secrets,
+        secrets,
+        List.of(providers),
+        1,
+        tls,
+        true,
+        false,
+        List.of(),
+        Limits.DEFAULT,
+        warmUp);
   }
 
   private void launch(GatewayConfig config) throws IOException {

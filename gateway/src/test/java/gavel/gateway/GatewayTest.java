@@ -33,12 +33,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -527,28 +525,6 @@ class GatewayTest extends GatewayFixture {
     SSLContext client = SSLContext.getInstance("TLS");
     client.init(null, new TrustManager[] {trusted.toTrustManager()}, null);
     return (SSLSocket) client.getSocketFactory().createSocket(socket(), "localhost", 0, true);
-  }
-
-  private GatewayConfig config(
-      InetSocketAddress listen,
-      @Nullable Supplier<SslContext> tls,
-      boolean warmUp,
-      IdentityProvider... providers) {
-    List<String> secrets = List.of(SECRET);
-    return new GatewayConfig(
-        "g",
-        listen,
-        List.of(ownerAddress),
-        secrets,
-        secrets,
-        List.of(providers),
-        1,
-        tls,
-        true,
-        false,
-        List.of(),
-        Limits.DEFAULT,
-        warmUp);
   }
 
   /** Everything that the gateway says before it closes the connection. */

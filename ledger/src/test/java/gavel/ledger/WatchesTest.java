@@ -2,6 +2,7 @@ package gavel.ledger;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.auction.AuctionMachine;
@@ -19,6 +20,7 @@ import gavel.protocol.wire.Topic;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -55,6 +57,19 @@ class WatchesTest {
     }
   }
 
+  /** Expected to fail: a lane asks once for all who watch a lot, so a watch names nobody. */
+  @Test
+  void strangersCanStillTakeAllOfOneSalesRoom() {
+    Publisher.Gateway strangers = gateway();
+    var topic = Topic.newBuilder().setSale("s");
+    int lot = 0;
+    while (watches.add(topic.setLot("x".repeat(100) + lot).build(), strangers, false)) {
+      lot++;
+    }
+    boolean room = watches.add(topic.setLot("1").build(), gateway(), false);
+    assertThatThrownBy(() -> assertThat(room).isTrue()).isInstanceOf(AssertionError.class);
+  }
+
   private void name(int lot, String title) {
     var spec = LotSpec.newBuilder().setLot("" + lot).setTitle(title).setOpening(100);
     apply(staff().setPutLots(PutLots.newBuilder().addLots(spec)));
@@ -75,11 +90,11 @@ class WatchesTest {
             Proxy.newProxyInstance(
                 Link.class.getClassLoader(),
                 new Class<?>[] {Link.class},
-                (_, method, arguments) ->
+                (proxy, method, arguments) ->
                     switch (method.getName()) {
                       case "send" -> sent.add((Message) arguments[0]);
                       case "isWritable" -> true;
-                      case "hashCode" -> 0;
+                      case "hashCode" -> System.identityHashCode(proxy);
                       default -> throw new UnsupportedOperationException(method.getName());
                     });
     publisher.opened(link);

@@ -9,12 +9,17 @@ import gavel.routing.Intake;
  * could give no time back, since then a forged token would extend lots.
  */
 public final class KeyWait {
+  private static final String CODE = "keys_unavailable";
   private static final long PAUSE_NANOS = 100_000_000;
 
   private KeyWait() {}
 
+  public static Problem problem(String detail) {
+    return new Problem(503, CODE, detail);
+  }
+
   public static boolean helps(Problem problem) {
-    return problem.code().equals("keys_unavailable");
+    return problem.code().equals(CODE);
   }
 
   /**

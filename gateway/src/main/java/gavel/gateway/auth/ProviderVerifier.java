@@ -130,7 +130,7 @@ final class ProviderVerifier {
               || (ASYMMETRIC.contains(header.getAlgorithm())
                   && processor.getJWSKeySelector().selectJWSKeys(header, held).isEmpty());
       if (noKeyFits && mayNeedNewerKeys(jwt, held)) {
-        throw new Problem(503, "keys_unavailable", "the identity provider's keys are not here yet");
+        throw KeyWait.problem("the identity provider's keys are not here yet");
       }
       throw Problem.unauthorized("the token was refused: " + e.getMessage());
     }
@@ -144,6 +144,20 @@ final class ProviderVerifier {
       case null, default ->
           throw Problem.unauthorized("the token's subject must be text, or a 64-bit whole number");
     };
+  }
+
+  /** The number of the fetch that brought the keys. */
+  long lastFetch() {
+    return keys.fetch();
+  }
+
+  /** Asks for newer keys than this fetch brought, or returns false if it has them. */
+  boolean seeksKeysNewerThan(long fetch) {
+    if (lastFetch() != fetch) {
+      return false;
+    }
+    fetchUnlessWithin(LEAST_GAP);
+    return true;
   }
 
   /** How often the provider has withdrawn keys. */

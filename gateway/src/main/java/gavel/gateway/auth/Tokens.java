@@ -62,6 +62,17 @@ public final class Tokens {
           .executor(Runnable::run)
           .build();
 
+  /** A token that none of its provider's keys fitted, as they were after this fetch. */
+  private record Unfitted(ProviderVerifier provider, long fetch, Problem problem) {}
+
+  // Each bid that waits for keys asks about its token again and again.
+  private final Cache<String, Unfitted> unfitted =
+      Caffeine.newBuilder()
+          .maximumWeight(REMEMBERED_BYTES / 4)
+          .weigher((String token, Unfitted _) -> token.length() + BYTES_AN_ENTRY)
+          .executor(Runnable::run)
+          .build();
+
   /** The first secret signs and any of them verifies. Each has at least 32 bytes. */
   public Tokens(List<String> secrets) {
     this(secrets, List.of(), InstantSource.system());
@@ -159,6 +170,10 @@ public final class Tokens {
     if (token.length() > MAX_TOKEN_CHARS) {
       throw Problem.unauthorized("the token is longer than " + MAX_TOKEN_CHARS + " characters");
     }
+    Unfitted tried = unfitted.getIfPresent(token);
+    if (tried != null && tried.provider().seeksKeysNewerThan(tried.fetch())) {
+      throw tried.problem();
+    }
     try {
       SignedJWT jwt = parse(token);
       JWTClaimsSet claims = jwt.getJWTClaimsSet();
@@ -166,10 +181,10 @@ public final class Tokens {
       if (provider != null) {
         String doubt = doubts.get(provider.house());
         if (doubt != null) {
-          throw new Problem(503, "keys_unavailable", doubt);
+          throw KeyWait.problem(doubt);
         }
         long withdrawals = provider.withdrawals();
-        String id = provider.verify(jwt);
+        String id = verifyWith(provider, token, jwt);
         // A provider's plain "role" claim was not written with auctions in mind.
         String role = Objects.requireNonNullElse(claims.getStringClaim("gavel_role"), "bidder");
         String sale = claims.getStringClaim("gavel_sale");
@@ -189,6 +204,19 @@ public final class Tokens {
       return new Verified(caller, null, 0);
     } catch (ParseException | JOSEException e) {
       throw Problem.unauthorized("the token is not a signed JWT that this cluster can read");
+    }
+  }
+
+  private String verifyWith(ProviderVerifier provider, String token, SignedJWT jwt)
+      throws JOSEException, ParseException {
+    long fetch = provider.lastFetch();
+    try {
+      return provider.verify(jwt);
+    } catch (Problem problem) {
+      if (KeyWait.helps(problem)) {
+        unfitted.put(token, new Unfitted(provider, fetch, problem));
+      }
+      throw problem;
     }
   }
 

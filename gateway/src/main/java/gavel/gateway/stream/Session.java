@@ -21,6 +21,9 @@ final class Session {
   private static final int WATCH_UNITS = 4;
   private static final int MISTAKE_UNITS = 20;
 
+  /** The heap that a bid takes while it waits for keys, beside its text and its token. */
+  private static final int WAITING_BID_BYTES = 300;
+
   /** A read is acted on whole, and one could hold thousands of tiny bad messages. */
   private static final int MAX_UNREADABLE_A_READ = 32;
 
@@ -49,6 +52,10 @@ final class Session {
     return bidder == null ? anonymous : bidder.allowance();
   }
 
+  boolean isSignedIn() {
+    return pass != null && unchecked == null;
+  }
+
   boolean isBidder() {
     return bidder != null;
   }
@@ -61,7 +68,7 @@ final class Session {
     Fields message = null;
     try {
       message = Fields.parse(json);
-      act(message);
+      act(message, json);
     } catch (Problem problem) {
       socket.charge(MISTAKE_UNITS);
       if (message != null) {
@@ -84,7 +91,7 @@ final class Session {
     signIn(null);
   }
 
-  private void act(Fields message) {
+  private void act(Fields message, byte[] json) {
     switch (message.text("type", 32)) {
       case "bid" ->
           bid(
@@ -97,7 +104,8 @@ final class Session {
                   "kind",
                   "abandon",
                   "max_total",
-                  "made_at"));
+                  "made_at"),
+              json);
       case "watch" -> {
         socket.charge(WATCH_UNITS);
         message.only("type", "sale", "lot", "since");
@@ -170,9 +178,9 @@ final class Session {
     }
   }
 
-  private void bid(Fields message) {
+  private void bid(Fields message, byte[] json) {
     if (unchecked != null) {
-      awaitKeys(unchecked, message);
+      awaitKeys(unchecked, json);
     } else if (pass == null) {
       throw Problem.unauthorized("send auth with a bidder's token before bidding");
     } else {
@@ -180,9 +188,16 @@ final class Session {
     }
   }
 
-  /** The bid goes under the token that it followed, whatever the client sends meanwhile. */
-  private void awaitKeys(String token, Fields message) {
+  /**
+   * The bid goes under the token that it followed, whatever the client sends meanwhile. It waits as
+   * it came, since a parsed message can be many times its size.
+   */
+  private void awaitKeys(String token, byte[] json) {
     socket.charge(AUTH_UNITS);
+    int bytes = json.length + token.length() + WAITING_BID_BYTES;
+    if (!lane.keyWaitRoom.tryAcquire(bytes)) {
+      throw KeyWait.problem("too many bids are waiting for the identity provider's keys");
+    }
     bidsInFlight++;
     KeyWait.outlast(
         lane.loop,
@@ -190,6 +205,8 @@ final class Session {
         () -> lane.tokens.verify(token),
         () -> {
           bidsInFlight--;
+          lane.keyWaitRoom.release(bytes);
+          Fields message = Fields.parse(json);
           try {
             var checked = new Pass(lane, token);
             if (token.equals(unchecked)) {

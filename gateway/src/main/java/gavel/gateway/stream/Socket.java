@@ -24,14 +24,14 @@ import org.jspecify.annotations.Nullable;
  * One client's WebSocket: control frames, fragments, closing, and when it may be read. A client
  * that is ahead of its allowance, its answers or its own reading is not refused, only not read.
  */
-final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> {
+final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implements Inlet.Reader {
   private static final int MAX_BACKLOG_BYTES = 64 << 10;
 
   /**
    * Far more than one read holds. Netty reads a socket to its end, paused or not, once the client
    * has half closed it.
    */
-  private static final int MAX_BYTES_A_TURN = 128 << 10;
+  static final int MAX_BYTES_A_TURN = 128 << 10;
 
   private static final int HEADER_BYTES = 6;
   private static final int BYTES_A_UNIT = 256;
@@ -39,6 +39,9 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> {
 
   /** Time for a bidder to open another stream before this one is closed. */
   private static final long NOTICE_NANOS = 5_000_000_000L;
+
+  /** For so long, a stream's first message need not queue, since it may be a bidder's token. */
+  private static final long NEW_MILLIS = 2_000;
 
   private enum State {
     OPEN,
@@ -49,6 +52,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> {
   }
 
   final Places.Place place;
+  final Inlet inlet;
 
   private final Streams lane;
   private final Channel channel;
@@ -58,6 +62,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> {
 
   private State state = State.OPEN;
   private @Nullable ByteArrayOutputStream fragments;
+  private long newUntil;
   private boolean throttled;
   private long throttledUntil;
   private boolean reading = true;
@@ -70,6 +75,8 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> {
     this.place = place;
     this.lane = lane;
     this.channel = channel;
+    newUntil = lane.loop.millis() + NEW_MILLIS;
+    inlet = new Inlet(lane.turnstile, this);
     outbox = new Outbox(channel, this::unblocked);
     screen = new Screen(lane, outbox);
     session = new Session(lane, this, screen);
@@ -91,6 +98,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> {
       return;
     }
     silentChecks = 0;
+    newUntil = Long.MIN_VALUE;
     charge(1 + frame.content().readableBytes() / BYTES_A_UNIT);
     if (state == State.CLOSING) {
       return;
@@ -142,7 +150,19 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> {
   }
 
   void charge(int units) {
-    throttle(session.allowance().spend(units, lane.loop.nanos()));
+    long wait = session.allowance().spend(units, lane.loop.nanos());
+    if (wait > 0 || !session.isSignedIn()) {
+      lane.turnstile.spend(units);
+    }
+    throttle(wait);
+  }
+
+  /** Strangers must, and anyone who is ahead of their rate. */
+  @Override
+  public boolean mustQueue() {
+    return session.isSignedIn()
+        ? session.allowance().isOverdrawnBy(0, lane.loop.nanos())
+        : lane.loop.millis() >= newUntil;
   }
 
   /** Stops reading for at least this long, from the end of the present read. */
@@ -162,12 +182,14 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> {
   }
 
   /** Starts or stops reading, and closes a draining stream that has had all its answers. */
-  void pace() {
+  @Override
+  public void pace() {
     if (state == State.DRAINING && session.bidsInFlight() == 0) {
       close(WebSocketCloseStatus.SERVICE_RESTART);
     }
     boolean read =
         !throttled
+            && !inlet.isHolding()
             && session.bidsInFlight() < lane.limits.bidsInFlight()
             && !(outbox.isBlocked() && outbox.queuedBytes() > MAX_BACKLOG_BYTES);
     if (read != reading) {

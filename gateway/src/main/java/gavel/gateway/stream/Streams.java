@@ -14,12 +14,14 @@ import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.websocketx.Utf8FrameValidator;
 import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameDecoder;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameEncoder;
 import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.concurrent.Semaphore;
 
 /** One lane's WebSockets, and all that they share. Used only on the lane's loop. */
 public final class Streams {
@@ -43,9 +45,13 @@ public final class Streams {
   final StreamMetrics metrics;
   final Sweeper sweeper;
   final Suspends suspends;
+  final Turnstile turnstile;
   final Feeds feeds = new Feeds(this);
   final Batch batch = new Batch();
   final Bidders bidders = new Bidders();
+
+  /** For the bytes of bids that wait for an identity provider's keys. Anyone can send those. */
+  final Semaphore keyWaitRoom = new Semaphore(4 << 20);
 
   private final WebSocketDecoderConfig decoding;
 
@@ -70,6 +76,7 @@ public final class Streams {
     this.limits = limits;
     this.metrics = metrics;
     sweeper = new Sweeper(loop, lanes, metrics);
+    turnstile = new Turnstile(loop);
     suspends = new Suspends(loop, router::serverTimeHeardAt);
     decoding =
         WebSocketDecoderConfig.newBuilder()
@@ -109,6 +116,8 @@ public final class Streams {
     metrics.streams.inc();
     channel.pipeline().remove(WebSocketFrameEncoder.class);
     channel.pipeline().removeLast();
+    String decoder = channel.pipeline().context(WebSocketFrameDecoder.class).name();
+    channel.pipeline().addBefore(decoder, "inlet", socket.inlet);
     channel.pipeline().addLast("text", new Utf8FrameValidator(false));
     channel.pipeline().addLast("stream", socket);
   }
