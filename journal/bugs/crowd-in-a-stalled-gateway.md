@@ -14,8 +14,10 @@ the queue is in order, so the wait also ends after one whole backlog of 16,384. 
 **Cost.** After a stall, closes wait for the crowd to be accepted: the bids were answered 0.1 to 0.3 s after the gateway woke, behind
 2,000. A late bid in that time gets the short gap of any bid whose date is in doubt.
 
-**Limits.** With TLS no bid can be sent before its connection is accepted, so nothing waits. If only the listener's thread stalls,
-the other lanes do not know.
+**Limits.** With TLS no bid can be sent before its connection is accepted, so nothing waits.
 
-**Test.** `AdmissionsTest.aTaskWaitsForAllWhoWereWaiting`; `WatermarksTest.aStallIsNotOverUntilItsCrowdHasBeenAccepted` and
+**It came back** in a separately run test that stopped only the listener's thread, for 1.2 s. A bid lay 0.9 s in the accept queue, was dealt to a lane that had not
+stalled, and was dated late. That lane now tells the others of a stall before it deals them a connection.
+
+**Test.** `AdmissionsTest.aTaskWaitsForAllWhoWereWaiting`; `WatermarksTest.aStallIsNotOverUntilItsCrowdHasBeenAccepted`, `aLaneThatIsToldOfAnothersStallHoldsItsWatermarkToo` and
 `aSecondStallDoesNotHideTheFirstButStallsDoNotAddUpForEver`.

@@ -9,6 +9,7 @@ import gavel.gateway.stream.BidRates;
 import gavel.gateway.stream.Streams;
 import gavel.ports.Link;
 import gavel.ports.Loop;
+import gavel.routing.Intake;
 import gavel.routing.Router;
 import gavel.transport.HttpHeads;
 import gavel.transport.Identity;
@@ -131,7 +132,21 @@ public final class Gateway implements AutoCloseable {
               task ->
                   door.execute(
                       () -> admissions.whenAccepted(door, () -> lane.loop().execute(task))));
+      if (listener.eventLoop().inEventLoop()) {
+        shareStalls(lane, admissions);
+      }
     }
+  }
+
+  /** While the listener's lane stalls, bids for every lane lie in connections not yet accepted. */
+  private void shareStalls(Api.Lane door, Admissions admissions) {
+    Intake intake = door.router().intake();
+    List<Api.Lane> others =
+        lanes.values().stream().map(Lane::api).filter(it -> !it.equals(door)).toList();
+    admissions.beforeEach(intake::noticeAnyStall);
+    intake.onStall(
+        from ->
+            others.forEach(it -> it.loop().execute(() -> it.router().intake().stalledSince(from))));
   }
 
   /** A gateway starts even if no ledger answers. It then takes providers' tokens once one has. */

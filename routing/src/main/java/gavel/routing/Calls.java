@@ -181,7 +181,7 @@ final class Calls implements Locator.Listener {
 
   private long patience(Call call, long now, long turn) {
     Shard shard = call.shard;
-    if (call.isBid && isCutOff(shard) && !watermarks.intake.isCatchingUp(now)) {
+    if (call.isBid && isCutOff(shard) && !watermarks.intake.isCatchingUp()) {
       return OUTAGE_PATIENCE_MILLIS;
     }
     if (call.kind != Call.Kind.COMMAND || shard == null || shard.owner != null) {

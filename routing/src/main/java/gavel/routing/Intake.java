@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,6 +81,7 @@ public final class Intake {
   private @Nullable Reading resumed;
   private long awakeAt;
   private Consumer<Runnable> whenAccepted = Runnable::run;
+  private LongConsumer onStall = _ -> {};
 
   Intake(Loop loop) {
     this.loop = loop;
@@ -103,18 +105,44 @@ public final class Intake {
     this.whenAccepted = whenAccepted;
   }
 
+  /** Sets what is told when each stall of this lane began, as soon as it is noticed. */
+  public void onStall(LongConsumer onStall) {
+    this.onStall = onStall;
+  }
+
+  public void noticeAnyStall() {
+    long now = loop.millis();
+    if (now - awakeAt >= STALL_MILLIS) {
+      long from = awakeAt;
+      awakeAt = now;
+      stalledSince(from);
+      onStall.accept(from);
+    }
+  }
+
+  /** Notes that bids may have lain unread since then, as when connections were not accepted. */
+  public void stalledSince(long from) {
+    Stall stall = new Stall(from);
+    stalls.add(stall);
+    whenAccepted.accept(() -> stall.accepted = true);
+  }
+
+  private long stalledFrom() {
+    return stalls.stream().mapToLong(stall -> stall.from).min().orElseThrow();
+  }
+
   /** The date of a bid that is being handled now. */
   Reading reading() {
     if (resumed != null) {
       return resumed;
     }
     long now = loop.millis();
-    return new Reading(isCatchingUp(now) ? stalls.element().from : now, now);
+    return new Reading(isCatchingUp() ? stalledFrom() : now, now);
   }
 
   /** When the oldest bid that has yet to be routed may have come, or {@code Long.MAX_VALUE}. */
   long oldest() {
-    long oldest = isCatchingUp(loop.millis()) ? stalls.element().from : Long.MAX_VALUE;
+    long oldest = isCatchingUp() ? stalledFrom() : Long.MAX_VALUE;
     for (Hold hold : holds) {
       oldest = Math.min(oldest, hold.reading.from());
     }
@@ -123,7 +151,7 @@ public final class Intake {
 
   void tick() {
     long now = loop.millis();
-    if (isCatchingUp(now)) {
+    if (isCatchingUp()) {
       stalls.forEach(stall -> stall.ticks += stall.accepted ? 1 : 0);
       stalls.removeIf(stall -> stall.ticks >= CATCH_UP_TICKS);
     }
@@ -132,13 +160,8 @@ public final class Intake {
   }
 
   /** Whether the lane has just stalled, so that its sockets may hold much that it has not read. */
-  boolean isCatchingUp(long now) {
-    if (now - awakeAt >= STALL_MILLIS) {
-      Stall stall = new Stall(awakeAt);
-      stalls.add(stall);
-      awakeAt = now;
-      whenAccepted.accept(() -> stall.accepted = true);
-    }
+  boolean isCatchingUp() {
+    noticeAnyStall();
     return !stalls.isEmpty();
   }
 }

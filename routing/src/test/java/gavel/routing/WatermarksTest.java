@@ -125,6 +125,24 @@ class WatermarksTest extends RouterFixture {
   }
 
   @Test
+  void aLaneThatIsToldOfAnothersStallHoldsItsWatermarkToo() {
+    List<Runnable> accepted = new ArrayList<>();
+    List<Long> ownStalls = new ArrayList<>();
+    router.intake().acceptsWith(accepted::add);
+    router.intake().onStall(ownStalls::add);
+    cluster.lag(1200);
+    accepted.forEach(Runnable::run);
+    cluster.pass(400);
+    assertThat(watermark().hasLocating()).isFalse();
+
+    router.intake().stalledSince(ownStalls.getFirst());
+    cluster.pass(400);
+    assertThat(watermark().getLocating()).isEqualTo(6000);
+    assertThat(bid().getPerhapsFrom()).isEqualTo(6000);
+    assertThat(ownStalls).as("it does not pass the word on").hasSize(1);
+  }
+
+  @Test
   void aSecondStallDoesNotHideTheFirstButStallsDoNotAddUpForEver() {
     cluster.lag(600);
     cluster.lag(600);
