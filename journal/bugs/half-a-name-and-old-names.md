@@ -14,6 +14,8 @@ known to have given is refused, as a limit already was.
 **Cost.** In such a sale that refusal also meets bidders who typed their own names.
 
 **Wrong turn.** At first a firm listed under Last Name alone could not be corrected there, as a second test found. The record of what files
-said now keeps the mark, and one part may replace a name that came as one part. It does not say which part, so a lone last name replaces a lone first name.
+said now keeps the mark, and one part may replace a name that came as one part. That mark did not say which part, so a lone last name replaced a lone first name.
+A third test found that a whole name, repeated under Last Name, became one part, and was then shortened. The mark now names its column, and a name that
+was given whole never gets it. A name that an earlier build marked has no column, so its correction is refused.
 
-**Tests.** `ReimportApiTest.halfANameNeverReplacesAWholeOne` and `EditsDuringImportTest`.
+**Tests.** `ReimportApiTest.halfANameNeverReplacesAWholeOne`, `aLoneNameReplacesOnlyOneFromItsOwnColumn` and `EditsDuringImportTest`.

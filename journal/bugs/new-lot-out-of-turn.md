@@ -14,5 +14,4 @@ without extensions. A lot that stays where it is keeps its given end, so a repea
 
 **Tests.** `TimetableTest`. `ReimportApiTest` had expected 55 s between two lots under a gap of a minute, and now expects the minute.
 
-**Left.** Without `--gap`, a lot slipped between two others can share its end with the next. Only moving lots that the file does not ask to
-move would prevent that.
+[A lot slipped between two others](slipped-lot-shared-its-end.md) was a separate bug.

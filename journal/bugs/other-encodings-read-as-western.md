@@ -7,7 +7,8 @@ Amounts with a `£` are then mostly refused, but titles and names are saved.
 
 **Cause.** Nearly any bytes are valid Windows-1252, and a file does not say its encoding.
 
-**Why it stays.** Requiring `--encoding` would refuse the file that Excel saves by default. The detectors that were
+**Why it stays.** No reader can tell: the bytes of the Czech `ča` in Windows-1250 are those of `èa` in Windows-1252, so any rule must
+refuse both files or misread one. Requiring `--encoding` would refuse the file that Excel saves by default. The detectors that were
 [measured](../reading-spreadsheets.md#encodings) misread more ordinary files than this rule does. Decoding is kept to one library
 call, with no home-made detection around it.
 

@@ -11,7 +11,11 @@ the same file with the same options was refused.
 the next file would take half the gap for the sale's. A closed lot's turn moves with the sale.
 
 A second test found that a new first lot, under the same `--first-close`, still shared its end. It has no lot before it to go halfway from, so the file is refused.
-Looking at the sale's next lot, as a slipped lot does, also refused separate files that are meant to begin together; only the file's own rows count.
+At first only the file's own rows counted, since looking at the sale's next lot also refuses separate files that are meant to begin together. But that
+is a second reading, so it is now refused too, and a gap says that it is meant. A third test found that a later first close put the new lot after the
+next one in the file, which is refused as well. A mark in the command turns both checks on, so older log entries apply as they did.
+
+A file that has a gap, or whose lots follow all of the sale's, gets the times that its options state, even if other lots have them. That has one reading.
 
 **Cost.** Five lots or more in one gap of 30 s need `--gap`, or times of their own. A closed lot whose end was given before format 3 keeps the old cap.
 

@@ -35,25 +35,32 @@ async function importPage({ cluster }, page, sale) {
   return page;
 }
 
-/** @param {World} world */
-export async function importInDoubt(world) {
-  await createSale(world, "doubtful", "live");
+/**
+ * @param {World} world
+ * @param {boolean} byProxy whether the doubt comes from a proxy's timeout
+ */
+export async function importInDoubt(world, byProxy = false) {
+  const sale = byProxy ? "proxied" : "doubtful";
+  await createSale(world, sale, "live");
   const page = await world.browser.device();
-  const lost = [{ code: "outcome_unknown", detail: "it may yet be recorded" }];
+  const lost = [
+    byProxy
+      ? { status: 504, json: { message: "timed out" } }
+      : { status: 503, json: { code: "outcome_unknown", detail: "it may yet be recorded" } },
+  ];
   await page.route(/catalogue\?.*dry_run=false/, (route) =>
-    route.fulfill({
-      status: 503,
-      json: lost.pop() ?? { code: "no_quorum", detail: "not recorded" },
-    }),
+    route.fulfill(
+      lost.pop() ?? { status: 503, json: { code: "no_quorum", detail: "not recorded" } },
+    ),
   );
-  await importPage(world, page, "doubtful");
+  await importPage(world, page, sale);
   const buffer = Buffer.from("Lot,Title,Opening\n1,A vase,100\n2,A rug,50\n");
   await page
     .getByLabel("Catalogue file")
     .setInputFiles({ name: "a.csv", mimeType: "text/csv", buffer });
   await press(page, "Check catalogue");
   await press(page, "Import 2 lots");
-  await sees(page, ".note", "It may yet be recorded");
+  await sees(page, ".note", byProxy ? "Check the file again" : "It may yet be recorded");
 }
 
 /** @param {World} world */

@@ -134,6 +134,8 @@ test("imports and edits change only what was asked", () =>
 test("later failures do not hide that an import may have been saved", () =>
   importInDoubt({ cluster, browser }));
 
+test("nor does a proxy's timeout", () => importInDoubt({ cluster, browser }, true));
+
 test("a long import is all or none when its gateway or owner dies, and shows its progress", () =>
   importThroughFaults({ cluster, browser }));
 

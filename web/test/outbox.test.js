@@ -163,6 +163,21 @@ test("'not recorded' is said of no read, and of no write that an earlier attempt
   assert.equal((await failure(http.get("/"))).message, "The saleroom is not answering");
 });
 
+test("a proxy's 5xx leaves a write in doubt, whatever passing answer follows", async (t) => {
+  const timeout = () => Response.json({ message: "timed out" }, { status: 504 });
+  const lasts = [problem(503, "no_quorum"), problem(429, "rate_limited"), timeout()];
+  device(
+    t,
+    lasts.flatMap((last) => [timeout(), last]),
+  );
+  const http = new Http(["http://one"]);
+  for (let left = lasts.length; left > 0; left--) {
+    const write = http.write("POST", "/", {}, { attempts: 2 }).catch((error) => error);
+    const [failure] = await Promise.all([write, letRetriesRun(t)]);
+    assert.equal(failure.code, "outcome_unknown");
+  }
+});
+
 test("a bid that cannot be saved is not sent", (t) => {
   const { sent, storage, visit } = device(t, []);
   storage.setItem = () => assert.fail("storage is full");

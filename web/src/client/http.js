@@ -4,6 +4,15 @@ import { backoff } from "./backoff.js";
 const ATTEMPTS = 4;
 /** Keeps a bid's wait under the 2 s for which a 503 holds its lot open. */
 const URGENT_DOUBLINGS = 4;
+/** Any other 5xx, such as a proxy's 504, may follow a request that was carried out. */
+const NOT_RECORDED = [
+  "no_quorum",
+  "overloaded",
+  "keys_unavailable",
+  "importing",
+  "upgrading",
+  "recovering",
+];
 const SUMS = ["hammer", "premium", "tax", "total"];
 
 /**
@@ -39,6 +48,14 @@ export function isPassing(error) {
 }
 
 /**
+ * Whether a request may have been carried out, for all that this answer tells.
+ * @param {{status: number, code?: string}} answer
+ */
+export function leavesDoubt({ status, code = "" }) {
+  return status === 0 || (status >= 500 && !NOT_RECORDED.includes(code));
+}
+
+/**
  * A 503 speaks only of its own attempt, and says "not recorded" even of a read.
  * @param {Problem} last
  * @param {string} method
@@ -53,10 +70,13 @@ function afterAllAttempts(last, method, inDoubt) {
     const detail = `${last.message}, and this may or may not have been done`;
     return new Problem({ ...last.body, detail });
   }
-  if (!["no_quorum", "overloaded"].includes(last.code)) return last;
   const detail = "The saleroom is not answering";
-  if (method === "GET") return new Problem({ ...last.body, detail });
-  if (!inDoubt) return last;
+  if (method === "GET")
+    return ["no_quorum", "overloaded"].includes(last.code)
+      ? new Problem({ ...last.body, detail })
+      : last;
+  if (!last.passing || last.code === "outcome_unknown" || !(inDoubt || leavesDoubt(last)))
+    return last;
   return new Problem({
     status: 503,
     code: "outcome_unknown",
@@ -190,7 +210,7 @@ export class Http {
         if (!(answer instanceof Problem)) return answer;
         inDoubt ||= made.anyOpen;
         if (!passing || failures >= attempts) throw afterAllAttempts(answer, method, inDoubt);
-        inDoubt ||= answer.status === 0 || answer.code === "outcome_unknown";
+        inDoubt ||= leavesDoubt(answer);
         const wait = backoff(copies ? Math.min(failures, URGENT_DOUBLINGS) : failures);
         await made.pause(new Promise((resolve) => setTimeout(resolve, wait)));
         if (beforeRetry) await made.pause(Promise.resolve(beforeRetry()));

@@ -1,5 +1,5 @@
 import { backoff } from "../client/backoff.js";
-import { newKey } from "../client/http.js";
+import { leavesDoubt, newKey } from "../client/http.js";
 
 /** @import { Http } from "../client/http.js" */
 
@@ -26,10 +26,11 @@ export async function upload(http, target, file, onSent) {
   for (let failures = 1; ; failures++) {
     const gateway = http.gateways[(first + failures - 1) % http.gateways.length];
     const { status, answer } = await attempt(gateway, target, headers, file, onSent);
-    if (status === 401 && doubt) return { ok: false, answer: doubt };
-    if (status !== 503) return { ok: status < 300, answer };
+    if ([401, 429].includes(status) && doubt) return { ok: false, answer: doubt };
+    if (status < 500) return { ok: status < 300, answer };
     // That a later attempt was not recorded says nothing of an earlier one.
-    if (answer.code === "outcome_unknown") doubt = answer;
+    if (leavesDoubt({ status, code: answer.code }))
+      doubt = answer.code === "outcome_unknown" ? answer : UNANSWERED;
     if (failures === ATTEMPTS) return { ok: false, answer: doubt ?? answer };
     await new Promise((resolve) => setTimeout(resolve, backoff(failures)));
   }

@@ -36,12 +36,16 @@ final class Answers {
       return command.getImportStep().getDigest();
     }
     var request = command.toBuilder().clearActor().clearBasedOn().clearReadAt().clearAsSent();
-    // The same file lacks these marks before an upgrade to format 3.
+    // The same request lacks these marks before an upgrade to format 3.
+    request.clearGuardsLimits();
+    if (command.getPutLots().getFile().getGuardsTurn()) {
+      request.getPutLotsBuilder().getFileBuilder().clearGuardsTurn();
+    }
     if (command.getPutBidders().getBiddersList().stream().anyMatch(BidderSpec::getHalfName)) {
       request
           .getPutBiddersBuilder()
           .getBiddersBuilderList()
-          .forEach(BidderSpec.Builder::clearHalfName);
+          .forEach(bidder -> bidder.clearHalfName().clearHalf());
     }
     return ByteString.copyFrom(Records.sha256(request.build().toByteArray()));
   }

@@ -33,7 +33,13 @@ final class BidderFiles {
     }
     BidderSpec listed = update(last, written);
     if (!written.getName().isEmpty()) {
-      listed = listed.toBuilder().setHalfName(given.getHalfName()).build();
+      // A name that was given whole stays whole, though a later file has all of it in one half.
+      boolean repeatsWhole =
+          given.getHalf() != BidderSpec.Half.UNSAID
+              && written.getName().equals(present.getName())
+              && !(last.getHalfName() && last.getName().equals(present.getName()));
+      BidderSpec marks = repeatsWhole ? BidderSpec.getDefaultInstance() : given;
+      listed = listed.toBuilder().setHalfName(marks.getHalfName()).setHalf(marks.getHalf()).build();
     }
     if (!listed.equals(last)) {
       row.setListed(listed);
@@ -78,13 +84,14 @@ final class BidderFiles {
 
   /**
    * A sale keeps a name in one piece, so half of one can only agree with it, unless a file gave
-   * that name as a half too.
+   * that name as the same half.
    */
   private BidderSpec keepWholeName(
       Sale sale, BidderSpec.Builder row, BidderSpec last, Problems problems) {
     String whole = books.bidder(sale, row.getBidder()).state.getName();
     String half = row.getName();
-    boolean onePart = last.getHalfName() && whole.equals(last.getName());
+    boolean onePart =
+        last.getHalfName() && row.getHalf() == last.getHalf() && whole.equals(last.getName());
     if (row.getHalfName() && !whole.isEmpty() && !half.equals(whole) && !onePart) {
       problems.require(
           half.equals(last.getName()) || whole.startsWith(half + " ") || whole.endsWith(" " + half),
@@ -93,7 +100,7 @@ final class BidderFiles {
               + " give both, or the whole in a column headed Name");
       row.clearName();
     }
-    return row.clearHalfName().build();
+    return row.clearHalfName().clearHalf().build();
   }
 
   /**

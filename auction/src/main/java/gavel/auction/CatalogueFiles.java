@@ -96,10 +96,7 @@ final class CatalogueFiles {
     } else if (before != null) {
       boolean afterNewLotsOnly = table.getBegun() && table.getLastEnd() == 0;
       if (afterNewLotsOnly && file.hasFirstClose() && !file.hasGapMs()) {
-        problems.require(
-            planned(sale, before) != file.getFirstClose(),
-            "ends_at",
-            "would be shared with the new first lot; give an earlier first close, or a gap");
+        checkAfterNewFirstLot(sale, file, before, problems);
       }
       spec.setEndsAt(reschedule(sale, file, before, table));
     } else if (table.hasNext()) {
@@ -111,6 +108,9 @@ final class CatalogueFiles {
       if (thirdRules && !file.hasGapMs() && (table.getBegun() || !file.hasFirstClose())) {
         row.setSlippedIn(slipIn(sale, spec.getLot(), gap(file, table), table, problems));
       }
+      if (file.getGuardsTurn() && row.getIndex() == 0) {
+        checkNewFirstLot(sale, file, spec.getLot(), problems);
+      }
       spec.setEndsAt(table.getNext());
       table.setBegun(thirdRules);
     }
@@ -119,19 +119,50 @@ final class CatalogueFiles {
     }
   }
 
-  /** Brings a new lot's turn forward to halfway, if the sale's next lot would not end after it. */
-  private boolean slipIn(
-      Sale sale, String id, long gap, Timetable.Builder table, Problems problems) {
+  private void checkAfterNewFirstLot(
+      Sale sale, CatalogueFile file, LotSpec lot, Problems problems) {
+    String remedy = " the new first lot; give an earlier first close, or a gap";
+    long lead = planned(sale, lot) - file.getFirstClose();
+    problems.require(lead != 0, "ends_at", "would be shared with" + remedy);
+    if (file.getGuardsTurn() && !books.peekLot(sale, lot.getLot()).isClosed()) {
+      problems.require(lead >= 0, "ends_at", "would come before that of" + remedy);
+    }
+  }
+
+  /** The sale's next lot need not be in the file. */
+  private void checkNewFirstLot(Sale sale, CatalogueFile file, String id, Problems problems) {
+    LotSpec next = next(sale, id);
+    if (next != null && !books.peekLot(sale, next.getLot()).isClosed()) {
+      problems.require(
+          planned(sale, next) != file.getFirstClose(),
+          "ends_at",
+          "would be shared with lot "
+              + Limits.quote(next.getLot())
+              + "; give an earlier first close, or a gap if they are to begin together");
+    }
+  }
+
+  /** The sale's first lot after a new one. */
+  private @Nullable LotSpec next(Sale sale, String id) {
     var found =
         books.records.first(
             Keys.lots(sale.id), ByteString.copyFrom(Keys.lots(sale.id).lot(id).bytes()));
     if (found == null) {
-      return false;
+      return null;
     }
     String next = Records.parse(found.getValue(), LotRecord.parser()).getLot();
+    return books.records.get(Keys.spec(sale.id, next), LotSpec.parser());
+  }
+
+  /** Brings a new lot's turn forward to halfway, if the sale's next lot would not end after it. */
+  private boolean slipIn(
+      Sale sale, String id, long gap, Timetable.Builder table, Problems problems) {
+    LotSpec next = next(sale, id);
+    if (next == null) {
+      return false;
+    }
     long previous = table.getNext() - gap;
-    LotSpec given = books.records.get(Keys.spec(sale.id, next), LotSpec.parser());
-    long room = planned(sale, given) + table.getShift() - previous;
+    long room = planned(sale, next) + table.getShift() - previous;
     if (room <= 0 || room > gap) {
       return false;
     }
@@ -140,7 +171,7 @@ final class CatalogueFiles {
         half > 0,
         "ends_at",
         "has no room before lot "
-            + Limits.quote(next)
+            + Limits.quote(next.getLot())
             + "; give a time, or a gap to space the lots afresh");
     table.setNext(previous + half);
     return true;

@@ -16,6 +16,7 @@ final class Sales {
   private static final long DEFAULT_FAIR_WARNING_MS = 5_000;
   private static final int DEFAULT_MAX_KEYS = 20_000;
   private static final long DAY_MS = 86_400_000;
+  private static final int MAX_BIDDERS_SEARCHED = 2_000;
   private static final int MAX_BANDS = 100;
   private static final Pattern CURRENCY = Pattern.compile("[A-Z]{3}");
 
@@ -51,6 +52,9 @@ final class Sales {
     SaleTerms terms = withDefaults(command.getPutSale());
     Problems problems = check(terms);
     checkFixed(sale, terms, problems);
+    if (command.getGuardsLimits()) {
+      checkLimitsKeepTheirWorth(sale, terms, problems);
+    }
     if (problems.any()) {
       return problems.refusal();
     }
@@ -155,6 +159,35 @@ final class Sales {
     if (sale.state.getHasBids() && !terms.getIncrementsList().equals(present.getIncrementsList())) {
       problems.conflict(Code.TERMS_FIXED, "increments", "cannot change once the sale has a bid");
     }
+  }
+
+  /** Limits are kept in minor units, so 50,000 pounds would become 5,000,000 yen. */
+  private void checkLimitsKeepTheirWorth(Sale sale, SaleTerms terms, Problems problems) {
+    int digits = Money.minorDigits(sale.terms().getCurrency());
+    if (digits == Money.minorDigits(terms.getCurrency()) || sale.state.getLots() > 0) {
+      return;
+    }
+    String rule = "cannot change to one with other decimal places ";
+    if (sale.state.getBidders() > MAX_BIDDERS_SEARCHED) {
+      problems.conflict(
+          Code.TERMS_FIXED, "currency", rule + "with over " + MAX_BIDDERS_SEARCHED + " bidders");
+      return;
+    }
+    books.records.scanAfter(
+        Keys.paddles(sale.id),
+        Keys.paddles(sale.id).number(0),
+        (_, id) -> {
+          Bidder bidder = books.bidder(sale, Records.id(id));
+          if (bidder.state.hasLimit()) {
+            problems.conflict(
+                Code.TERMS_FIXED,
+                "currency",
+                rule
+                    + "while bidders have limits; remove them first, such as that of "
+                    + Limits.quote(bidder.id));
+          }
+          return !bidder.state.hasLimit();
+        });
   }
 
   static boolean hasCode(SaleTerms terms, String taxCode) {

@@ -9,6 +9,7 @@ import static gavel.auction.Saleroom.parse;
 import static gavel.auction.Saleroom.query;
 import static gavel.auction.Saleroom.terms;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import gavel.protocol.auction.BidderSpec;
@@ -79,6 +80,17 @@ class EditsDuringImportTest {
     room.runUntil(at("19:05:00"));
     accepted(room.resume());
     assertThat(room.end("3")).isEqualTo(room.end("4")).isEqualTo(at("20:05:00"));
+  }
+
+  /** Expected to fail, for this bug is open: both should be answered as the rows move. */
+  @Test
+  void listsAndStaffsOtherCommandsStillWaitForTheRowsToMove() {
+    accepted(importAround(room.staff().setPutLots(list(lot("3"), lot("4"))), () -> {}));
+    accepted(room.pause());
+    for (Result answer : List.of(room.ask(query(Query.Kind.LOTS)), room.resume())) {
+      assertThatThrownBy(() -> assertThat(code(answer)).isNotEqualTo("importing"))
+          .isInstanceOf(AssertionError.class);
+    }
   }
 
   @Test

@@ -28,7 +28,8 @@ final class Amounts {
   private static final Pattern WITH_COMMA = figures("[.'’\\h]", ",");
   private static final Pattern RANGE = Pattern.compile("(?<![.,-])[-–—](?=.*\\d)|\\bto\\b");
   private static final Pattern UNDER_A_THOUSAND = Pattern.compile("[1-9]\\d{0,2}(\\.\\d+)?");
-  private static final Pattern GROUPED_OR_COMMA = Pattern.compile("\\d,\\d|\\.\\d{3}\\.\\d");
+  private static final Pattern MARKED = Pattern.compile("\\d[.,]\\d");
+  private static final Pattern GROUPED = Pattern.compile("\\d[.,]\\d{3}");
   private static final Pattern NOTHING =
       Pattern.compile("(?i)\\p{Sc}?\\h*[-–—]|n/?[ar]|none|nil|null|no reserve");
 
@@ -72,6 +73,25 @@ final class Amounts {
           .ifPresent(unit -> table.refuse(table.header(), field, otherUnit(unit)));
     }
     table.refuseSplitAmounts(fields);
+  }
+
+  /**
+   * A range is always left as text, so only its size can show that a spreadsheet made 25 of the
+   * 25.000 beside it.
+   */
+  void requireThousands(Row row, Field field, long amount, Cell range, long high) {
+    Cell cell = table.cell(row, field);
+    if (mayHaveLostThousands(cell)
+        && cell.unit().isEmpty()
+        && amount > 0
+        && amount * 1000 <= high
+        && GROUPED.matcher(range.text()).find()) {
+      table.refuse(
+          row,
+          field,
+          "is a thousandth of the estimate or less, so the spreadsheet may have misread its"
+              + " thousands; correct it, or format the column as currency");
+    }
   }
 
   /** Refuses a row with amounts whose own column names another currency. */
@@ -161,6 +181,9 @@ final class Amounts {
       value = settle(figures.contains(","), point, comma);
     } else {
       value = point != null ? point : comma;
+      if (point == null && comma != null) {
+        requireNoPoints();
+      }
       if (value != null && hasSpareDecimals(value) && (point == null || !withComma.isEmpty())) {
         throw new Unreadable(tooManyDecimals() + "; correct it, or give the decimal mark");
       }
@@ -169,6 +192,16 @@ final class Amounts {
       throw notAnAmount();
     }
     return value;
+  }
+
+  /** A spreadsheet that saves 1.200 as 1.2 and 25.000 as 25 leaves 250,50 as it was. */
+  private void requireNoPoints() throws Unreadable {
+    if (!withPoint.isEmpty()) {
+      throw new Unreadable(
+          ("has another decimal mark than %s, so a spreadsheet may have misread the others'"
+                  + " thousands; check them, and use one mark throughout")
+              .formatted(withPoint.getFirst().text()));
+    }
   }
 
   /**
@@ -211,7 +244,7 @@ final class Amounts {
 
   private boolean isLeftAsText(Cell cell) {
     return (shows(cell, WITH_COMMA, WITH_POINT) || shows(cell, WITH_POINT, WITH_COMMA))
-        && GROUPED_OR_COMMA.matcher(cell.text()).find();
+        && MARKED.matcher(cell.text()).find();
   }
 
   /** As in 25,0000, which is more likely a slip for 25,000 than a way to write 25. */

@@ -62,7 +62,12 @@ public final class BidderList {
   private static final Pattern LIKE_STATUS =
       Pattern.compile("(?i)approv|registration|declin|block|banned|suspend");
 
+  /** Headings under which a yes keeps a bidder out. */
+  private static final Pattern LIKE_BAR =
+      Pattern.compile("(?i)\\b(declined|blocked|banned|suspended)\\b");
+
   private final Table table;
+  private final List<Integer> bars;
   private final Amounts amounts;
   private final Ids ids;
   private final Map<Integer, Integer> paddleRows = new HashMap<>();
@@ -80,6 +85,10 @@ public final class BidderList {
           .filter(this::mayBeStatus)
           .forEach(column -> table.refuseNearMiss(column, STATUS));
     }
+    bars =
+        table.ignored().stream()
+            .filter(column -> table.has(STATUS) && LIKE_BAR.matcher(table.name(column)).find())
+            .toList();
     if (table.has(NAME)) {
       table.ignore(FIRST_NAME, LAST_NAME);
     }
@@ -110,8 +119,11 @@ public final class BidderList {
         BidderSpec.newBuilder()
             .setBidder(ids.of(row))
             .setName(name)
-            .setHalfName(marksHalfNames && !name.isEmpty() && isHalfName(row))
             .setEmail(table.text(row, EMAIL));
+    if (marksHalfNames && !name.isEmpty() && isHalfName(row)) {
+      boolean first = table.cell(row, LAST_NAME).isEmpty();
+      bidder.setHalfName(true).setHalf(first ? BidderSpec.Half.FIRST : BidderSpec.Half.LAST);
+    }
     table.value(row, PADDLE, cell -> bidder.setPaddle(paddle(cell, row)));
     table.value(row, CONSIGNOR, cell -> bidder.setConsignor(Ids.code(cell)));
     table.value(row, STATUS, cell -> bidder.setStatus(status(cell)));
@@ -123,6 +135,14 @@ public final class BidderList {
                 ? bidder.setClearLimit(true)
                 : bidder.setLimit(amounts.read(cell)));
     amounts.requireOurCurrency(row);
+    for (int column : bars) {
+      if (status(row.cell(column).word()) == RegistrationStatus.APPROVED
+          && (bidder.getStatus() == RegistrationStatus.UNREGISTERED
+              || bidder.getStatus() == RegistrationStatus.APPROVED)) {
+        table.refuse(
+            row, column, "disagrees with the row's status; make that declined, or clear this");
+      }
+    }
     return bidder.build();
   }
 

@@ -175,6 +175,9 @@ public final class Catalogue {
       lot.setHighEstimate(amount(row, HIGH, amounts::optional));
     } else {
       table.value(row, ESTIMATE, cell -> withRange(lot, cell));
+      Cell range = table.cell(row, ESTIMATE);
+      amounts.requireThousands(row, OPENING, lot.getOpening(), range, lot.getHighEstimate());
+      amounts.requireThousands(row, RESERVE, lot.getReserve(), range, lot.getHighEstimate());
     }
     if (lot.getHighEstimate() != 0 && lot.getLowEstimate() > lot.getHighEstimate()) {
       table.refuse(row, table.has(LOW) ? LOW : ESTIMATE, "is above the high estimate");
@@ -215,7 +218,8 @@ public final class Catalogue {
     Long first = firstClose(hints);
     Duration gap = hints.gap();
     if (first != null) {
-      about.setFirstClose(first);
+      // A sale has no revision until its shard can read the mark.
+      about.setFirstClose(first).setGuardsTurn(gap == null && sale.getRevision() != 0);
     } else if (sale.getLots() == 0 && !table.has(ENDS) && !table.has(END_DATE)) {
       table.add(Fault.ofRow(0, "a timed sale needs a first close, or a column headed Ends At"));
     }

@@ -4,6 +4,7 @@ import java.text.Normalizer;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One cell, whatever kind of file it came from.
@@ -11,8 +12,9 @@ import java.util.regex.Pattern;
  * @param unit the signs of currencies and other units that a workbook's format shows beside it; for
  *     a date, any text, which may name a zone
  * @param dressed whether that format shows any text with it, as in V0012
+ * @param dayFirst how that format orders a date's figures, if it surely says
  */
-record Cell(Kind kind, String text, String unit, boolean dressed) {
+record Cell(Kind kind, String text, String unit, boolean dressed, @Nullable Boolean dayFirst) {
   static final Cell EMPTY = new Cell(Kind.TEXT, "");
 
   /** How Excel is told to keep the zeros of 007 in a text file. */
@@ -43,7 +45,7 @@ record Cell(Kind kind, String text, String unit, boolean dressed) {
   }
 
   Cell(Kind kind, String text) {
-    this(kind, text, "", false);
+    this(kind, text, "", false, null);
   }
 
   static Cell of(String written) {

@@ -74,17 +74,20 @@ final class ClosingTimes {
 
   /**
    * A spreadsheet that expects the month first turns 11/07 into a date in November, and leaves
-   * 13/07 as text.
+   * 13/07 as text. If it leaves none, it may yet show them in another order than the user's.
    */
   void requireUnswapped(Cell cell) throws Unreadable {
-    if (!hasUnconverted || cell.kind() != Cell.Kind.DATE) {
+    boolean otherOrder = told && cell.dayFirst() != null && !cell.dayFirst().equals(dayFirst);
+    if (!(hasUnconverted || otherOrder) || cell.kind() != Cell.Kind.DATE) {
       return;
     }
     Matcher date = YEAR_FIRST.matcher(cell.text());
     if (date.lookingAt() && number(date, 3) <= 12 && number(date, 3) != number(date, 2)) {
       throw new Unreadable(
-          "may have had its day and month swapped by the spreadsheet, which left other dates as"
-              + " text; check the column, and make all of it dates or all of it text");
+          "may have had its day and month swapped by the spreadsheet, which "
+              + (hasUnconverted
+                  ? "left other dates as text; check the column, and make all of it dates or all of it text"
+                  : "shows them in the other order; check the column, and show its months by name"));
     }
   }
 

@@ -1,11 +1,13 @@
 package gavel.catalogue;
 
 import java.math.BigDecimal;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a workbook's format says about a number.
@@ -16,9 +18,16 @@ import java.util.stream.Collectors;
  * @param dressed whether it shows any text beside the number or within it
  * @param digits the least that it shows before the point
  * @param decimals likewise, after the point
+ * @param dayFirst whether a date in figures has its day before its month, or null if not known
  */
 record NumberFormat(
-    boolean date, boolean hours, String unit, boolean dressed, int digits, int decimals) {
+    boolean date,
+    boolean hours,
+    String unit,
+    boolean dressed,
+    int digits,
+    int decimals,
+    @Nullable Boolean dayFirst) {
   private static final Pattern LITERALS = Pattern.compile("\"[^\"]*\"|\\[[^]]*]|[\\\\_*].|General");
   private static final Pattern DATE_PARTS = Pattern.compile("(?i)[ymdhs]");
   private static final Pattern ZEROS = Pattern.compile("[#,]*(0{1,30})(?:\\.(0{1,30}))?");
@@ -34,6 +43,13 @@ record NumberFormat(
   private static final Pattern MULTIPLE = Pattern.compile("(?i)k|m|mn|thousands?|millions?");
   private static final Pattern LABEL = Pattern.compile("(?i)\\s*(lot|no\\.?|#)?\\s*");
 
+  private static final Pattern DAY_AND_MONTH =
+      Pattern.compile("(?i)(?:(dd?\\W{1,2}mm?)|mm?\\W{1,2}dd?)\\W{1,2}y");
+
+  /** The built-in formats that each reader's spreadsheet shows in its own country's order. */
+  private static final Set<String> BY_LOCALE =
+      Set.of("mm-dd-yy", "m/d/yy", "m/d/yyyy", "m/d/yy h:mm", "m/d/yyyy h:mm");
+
   static NumberFormat of(String code) {
     String bare = LITERALS.matcher(code).replaceAll("");
     Matcher zeros = ZEROS.matcher(bare.split(";", -1)[0]);
@@ -48,7 +64,13 @@ record NumberFormat(
         date ? text(code, NumberFormat::shownInDate) : units,
         !LABEL.matcher(text).matches(),
         plain ? zeros.group(1).length() : 0,
-        plain && zeros.group(2) != null ? zeros.group(2).length() : 0);
+        plain && zeros.group(2) != null ? zeros.group(2).length() : 0,
+        BY_LOCALE.contains(code) ? null : dayFirst(code));
+  }
+
+  private static @Nullable Boolean dayFirst(String code) {
+    Matcher order = DAY_AND_MONTH.matcher(code);
+    return order.lookingAt() ? Boolean.valueOf(order.group(1) != null) : null;
   }
 
   /** A code for a format that the library has none for. These are East Asian and Thai dates. */

@@ -207,7 +207,7 @@ final class Workbook {
       return date(cell.asDate(), number, format);
     }
     BigDecimal shown = number.round(SHOWN_DIGITS).stripTrailingZeros();
-    return new Cell(Cell.Kind.NUMBER, format.pad(shown), format.unit(), format.dressed());
+    return new Cell(Cell.Kind.NUMBER, format.pad(shown), format.unit(), format.dressed(), null);
   }
 
   private static Cell date(LocalDateTime stored, BigDecimal days, NumberFormat format) {
@@ -218,6 +218,6 @@ final class Workbook {
     } else if (days.stripTrailingZeros().scale() <= 0 && !format.hours()) {
       parts = DateTimeFormatter.ISO_LOCAL_DATE;
     }
-    return new Cell(Cell.Kind.DATE, parts.format(time), format.unit(), false);
+    return new Cell(Cell.Kind.DATE, parts.format(time), format.unit(), false, format.dayFirst());
   }
 }

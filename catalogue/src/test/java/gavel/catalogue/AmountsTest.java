@@ -84,8 +84,16 @@ class AmountsTest {
   @Test
   void cellsThatDisagreeSettleNothing() {
     assertThat(faults(() -> openings("EUR", "", "1,200", "2,50", "2.50")))
+        .satisfiesExactly(
+            first -> assertThat(first).startsWith("C2: \"1,200\" could be"),
+            second -> assertThat(second).startsWith("C3: \"2,50\" has another decimal mark"));
+  }
+
+  @Test
+  void twoDecimalMarksShowThatASpreadsheetConvertedHalfTheFile() {
+    assertThat(faults(() -> openings("EUR", "", "1.2", "250,50", "25")))
         .singleElement()
         .asString()
-        .startsWith("C2: \"1,200\" could be");
+        .startsWith("C3: \"250,50\" has another decimal mark than 1.2");
   }
 }

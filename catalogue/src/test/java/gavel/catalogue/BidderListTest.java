@@ -41,6 +41,14 @@ class BidderListTest {
   }
 
   @Test
+  void aBidderWhomAnotherColumnBarsIsNotApproved() {
+    String file = "Bidder,Status,Blocked\na,approved,no\nb,approved,yes\nc,declined,yes\nd,,yes\n";
+    assertThat(Samples.faults(() -> read(file)))
+        .map(fault -> fault.substring(0, 2))
+        .containsExactly("C3", "C5");
+  }
+
+  @Test
   void aMissingOptionalColumnSetsNothing() throws BadFile {
     assertThat(read("Bidder\nann\n"))
         .containsExactly(BidderSpec.newBuilder().setBidder("ann").build());

@@ -5,6 +5,7 @@ import static gavel.catalogue.Samples.LONDON;
 import static gavel.catalogue.Samples.faults;
 import static gavel.catalogue.Samples.hints;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.protocol.auction.LotSpec;
 import java.io.ByteArrayOutputStream;
@@ -152,10 +153,63 @@ class WorkbookTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"1.000.000", "1.200,50 £", "£1,000,000"})
+  @ValueSource(strings = {"1.000.000", "1.200,50 £", "£1,000,000", "250.50"})
   void anyAmountLeftAsTextCastsDoubtOnSmallNumbers(String text) throws IOException {
     byte[] file = threeLots(sheet -> sheet.value(4, 4, text));
     assertThat(faults(() -> lots(file))).singleElement().asString().contains("among numbers");
+  }
+
+  private static byte[] estimated(int opening, String range) {
+    return new SheetXml()
+        .header("Lot", "Title", "Opening", "Estimate")
+        .row(
+            SheetXml.text("1")
+                + SheetXml.text("Clock")
+                + "<c><v>"
+                + opening
+                + "</v></c>"
+                + SheetXml.text(range))
+        .bytes();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"30.000,00 - 40.000,00", "30.000 - 40.000"})
+  void aNumberThatIsAThousandthOfItsEstimateMayHaveLostItsThousands(String range) throws BadFile {
+    assertThat(faults(() -> lots(estimated(25, range), "decimal=comma")))
+        .singleElement()
+        .asString()
+        .contains("C2", "thousand");
+    assertThat(lots(estimated(50, range), "decimal=comma")).hasSize(1);
+  }
+
+  @Test
+  void aDateThatTheSheetShowsInTheOtherOrderThanWasSaidIsRefused() throws Exception {
+    byte[] file = endingIn("mm/dd/yy\\ hh:mm");
+    assertThat(faults(() -> Catalogue.read(file, LONDON, hints("dates=dmy"))))
+        .singleElement()
+        .asString()
+        .contains("F4", "swapped");
+    assertThat(Catalogue.read(file, LONDON, hints("dates=mdy")).items()).hasSize(1);
+    assertThat(Catalogue.read(sample(), LONDON, hints("dates=dmy")).items()).hasSize(1);
+  }
+
+  /** Expected to fail, for this bug is open: the bytes are also those of a sound workbook. */
+  @Test
+  void aWorkbookWhoseEveryDateWasSwappedIsStillImported() throws Exception {
+    // What Excel in America saves of a British 07/01/2030: 1 July, in its built-in format.
+    byte[] file =
+        new SheetXml()
+            .format(22, "")
+            .header("Lot", "Title", "Opening", "Ends At")
+            .row(
+                SheetXml.text("1")
+                    + SheetXml.text("Vase")
+                    + "<c><v>5</v></c><c s='1'><v>47665.75</v></c>")
+            .bytes();
+    long end = Catalogue.read(file, LONDON, hints("dates=dmy")).items().getFirst().getEndsAt();
+    assertThatThrownBy(
+            () -> assertThat(Instant.ofEpochMilli(end)).isEqualTo("2030-01-07T18:00:00Z"))
+        .isInstanceOf(AssertionError.class);
   }
 
   private static byte[] endingIn(String format) throws IOException {

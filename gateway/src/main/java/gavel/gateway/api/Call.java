@@ -138,7 +138,16 @@ final class Call {
 
   /** Likewise for a command that may be the sale's first. */
   void create(Command command, Function<Result, FullHttpResponse> render) {
-    SaleClaim.check(this, () -> placeAndSend(command, render), () -> command(command, render));
+    SaleClaim.check(
+        this,
+        () -> placeAndSend(command, render),
+        () -> withSale(sale -> placeAndSend(guarded(command, sale), render)),
+        () -> command(command, render));
+  }
+
+  /** A sale has no revision until its shard can read the mark. */
+  private static Command guarded(Command putSale, SaleView sale) {
+    return putSale.toBuilder().setGuardsLimits(sale.getRevision() != 0).build();
   }
 
   private void placeAndSend(Command command, Function<Result, FullHttpResponse> render) {

@@ -15,23 +15,30 @@ import java.util.function.Consumer;
 final class SaleClaim {
   private SaleClaim() {}
 
-  static void check(Call call, Runnable ifFreeOrOwn, Runnable ifTaken) {
+  static void check(Call call, Runnable ifFree, Runnable ifOwn, Runnable ifTaken) {
     Consumer<Outcome<ByteString>> placed =
-        call.then(bytes -> (isTaken(call, Bids.result(bytes)) ? ifTaken : ifFreeOrOwn).run());
+        call.then(
+            bytes -> {
+              Result sale = Bids.result(bytes);
+              if (sale.getRefusal().getStatus() == 404) {
+                ifFree.run();
+              } else {
+                (isOwn(call, sale) ? ifOwn : ifTaken).run();
+              }
+            });
     call.fetch(
         call.request().query(Query.Kind.SALE).build(),
         outcome -> {
           if (outcome instanceof Outcome.Failed<ByteString>(Failure why)
               && why == Failure.NO_SUCH_SALE) {
-            call.step(ifFreeOrOwn);
+            call.step(ifFree);
           } else {
             placed.accept(outcome);
           }
         });
   }
 
-  private static boolean isTaken(Call call, Result sale) {
-    return sale.getRefusal().getStatus() != 404
-        && !Call.unrefused(sale).getSale().getHouse().equals(call.request().caller().house());
+  private static boolean isOwn(Call call, Result sale) {
+    return Call.unrefused(sale).getSale().getHouse().equals(call.request().caller().house());
   }
 }

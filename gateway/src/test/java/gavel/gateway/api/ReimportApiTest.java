@@ -212,8 +212,31 @@ class ReimportApiTest extends ApiFixture {
   void aNewFirstLotMayNotShareItsEndWithTheNext() {
     lots(AT_SEVEN, HEADER + "2,Rug,50\n3,Jug,50").is(200);
     String all = HEADER + "1,Vase,50\n2,Rug,50\n3,Jug,50";
-    lots(AT_SEVEN, all).is(422, "errors/0/row=3");
+    lots(AT_SEVEN, all).is(422, "errors/0/row=2", "errors/1/row=3");
+    lots(AT_SEVEN, HEADER + "1,Vase,50").is(422, "errors/0/row=2");
+    lots("?first_close=2030-07-01T19:00:30Z", all).is(422, "errors/0/row=3");
     lots(AT_SEVEN + "&gap=30s", all).is(200, "created=1", "updated=2");
+  }
+
+  @Test
+  void aCurrencyOfOtherMinorUnitsWouldRescaleLimits() {
+    bidders("", "Bidder,Limit\nbob,\nann,50000").is(200);
+    String terms = "{'title':'T','currency':'%s'}";
+    put(SALE, admin, terms.formatted("JPY")).is(409, "code=terms_fixed");
+    put(SALE, admin, terms.formatted("EUR")).is(200);
+    bidders("", "Bidder,Limit\nann,unlimited").is(200);
+    put(SALE, admin, terms.formatted("JPY")).is(200);
+  }
+
+  @Test
+  void aLoneNameReplacesOnlyOneFromItsOwnColumn() {
+    String header = "Bidder,First Name,Last Name\n";
+    bidders("", header + "ann,Ann,\ncy,Cy,Jones").is(200);
+    bidders("", header + "ann,,Lee").is(422, "errors/0/row=2");
+    bidders("", header + "ann,Anne,\ncy,,Cy Jones").is(200, "updated=1");
+    bidders("", header + "cy,,Jones").is(200, "unchanged=1");
+    get(ANN, admin).is(200, "name=Anne");
+    get(SALE + "/bidders/cy", admin).is(200, "name=Cy Jones");
   }
 
   @Test
