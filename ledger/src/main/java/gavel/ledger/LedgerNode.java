@@ -343,10 +343,16 @@ public final class LedgerNode implements Link.Listener {
   private Message pulseMessage(String to) {
     Set<String> others = fellows();
     others.add(to);
-    return pulseMessage(others);
+    Pulse.Builder pulse = pulseAbout(others);
+    vetting.remind(pulse, to);
+    return Message.newBuilder().setPulse(pulse).build();
   }
 
   private Message pulseMessage(Set<String> others) {
+    return Message.newBuilder().setPulse(pulseAbout(others)).build();
+  }
+
+  private Pulse.Builder pulseAbout(Set<String> others) {
     Pulse.Builder pulse =
         Pulse.newBuilder()
             .setWallTime(loop.wallMillis())
@@ -357,7 +363,7 @@ public final class LedgerNode implements Link.Listener {
             .setGraceMillis(crowding.graceMillis());
     replicas.diskHealth().describe(pulse);
     vetting.describe(pulse, others);
-    return Message.newBuilder().setPulse(pulse).build();
+    return pulse;
   }
 
   private Beat.Builder beat() {

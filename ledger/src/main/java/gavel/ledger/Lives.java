@@ -49,6 +49,17 @@ public final class Lives {
     return synced.getOrDefault(node, 0L) == of(node);
   }
 
+  /** Notes how far a node's log has got in one of its lives. */
+  void heardProgress(String node, long life, long progress) {
+    if (life == of(node) && progress > journal.progressOf(node)) {
+      journal.setProgressOf(node, progress);
+    }
+  }
+
+  long progressOf(String node) {
+    return node.equals(self) ? journal.progress() : journal.progressOf(node);
+  }
+
   /** Every replica must be unproven by the journal's next sync. */
   void beginAfter(long life) {
     long first = Math.max(life + 1, firstAt(loop.wallMillis()));

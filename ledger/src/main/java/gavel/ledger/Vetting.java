@@ -48,8 +48,13 @@ final class Vetting {
   /** Says who this node is, and what it knows of these others. */
   void describe(Pulse.Builder pulse, Iterable<String> others) {
     agent.foundedAt().ifPresent(pulse::setFoundedAt);
-    pulse.putLives(self, lives.of(self));
+    pulse.putLives(self, lives.of(self)).setProgress(lives.progressOf(self));
     others.forEach(other -> pulse.putLives(other, lives.of(other)));
+  }
+
+  /** Tells one node how far it had got, which shows it if its witness went back with its disk. */
+  void remind(Pulse.Builder pulse, String to) {
+    pulse.setYourProgress(lives.progressOf(to));
   }
 
   /** Whether the message comes from another cluster that has the same secret. */
@@ -95,12 +100,14 @@ final class Vetting {
     if (isLater(link)) {
       untold.remove(link.peer());
     }
+    lives.heardProgress(link.peer(), pulse.getLivesOrDefault(link.peer(), 0), pulse.getProgress());
     long own = pulse.getLivesOrDefault(self, 0);
-    if (own > lives.of(self)) {
+    boolean wentBack = own == lives.of(self) && pulse.getYourProgress() > lives.progressOf(self);
+    if (own > lives.of(self) || wentBack) {
       lives.beginAfter(own);
       LOG.atWarn()
           .addKeyValue("says", link.peer())
-          .log("this name has since run on another disk, so this one must be proven again");
+          .log("this name has since run on another disk or a later state of this one, so this disk must be proven again");
       return News.OUTLIVED;
     }
     return news == News.NONE && isOutlived(link) ? News.SENDER_OUTLIVED : news;

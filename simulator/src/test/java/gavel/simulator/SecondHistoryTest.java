@@ -107,6 +107,28 @@ class SecondHistoryTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aNodeWhoseWitnessWentBackTooIsFoundOutByAnyPeerThatHeardItSince(int seed) {
+    var house = new House(seed, 3).founded().bid();
+    house.a.stop(true);
+    SimDisk.Image snapshot = house.a.disk.backUp();
+    long witness = house.a.disk.read();
+    house.a.start();
+    house.await(house.cluster::isWhole);
+    house.bid();
+    house.c.stop(true);
+    house.bid();
+
+    List.of(house.a, house.b).forEach(machine -> machine.stop(true));
+    house.a.disk.restore(snapshot);
+    house.a.disk.write(witness);
+    List.of(house.a, house.c).forEach(Machine::start);
+
+    house.assertNothingIsProvenOn(house.a);
+    house.assertNothingIsLost();
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void oldDisksOfShardsThatHaveMovedAwayFormNoSecondGroup(int seed) {
     var house = new House(seed, 6).founded();

@@ -37,6 +37,8 @@ public final class Journal {
   private final RandomGenerator random;
   private final long segmentBytes;
   private final Map<String, Long> lives;
+  private final Map<String, Long> othersProgress;
+  private long progress;
   private WalBatch.Builder next = WalBatch.newBuilder();
   private List<Runnable> waiting = new ArrayList<>();
   private long bytesSinceCheckpoint;
@@ -59,6 +61,8 @@ public final class Journal {
     this.random = random;
     this.segmentBytes = segmentBytes;
     lives = new TreeMap<>(recovered.lives());
+    othersProgress = new TreeMap<>(recovered.othersProgress());
+    progress = recovered.progress();
     checkpointDue = segmentBytes;
     bytesSinceCheckpoint =
         recovered.checkpointed() ? recovered.bytesSinceCheckpoint() : segmentBytes;
@@ -74,7 +78,24 @@ public final class Journal {
   public void addLife(String name, long life, Runnable synced) {
     lives.put(name, life);
     next.putLives(name, life);
+    setProgressOf(name, 0);
     waiting.add(synced);
+  }
+
+  /** How many batches with saves are on disk and witnessed. A trusted disk never has fewer. */
+  public long progress() {
+    return progress;
+  }
+
+  /** The most progress that another node has told of in its newest life. */
+  public long progressOf(String name) {
+    return othersProgress.getOrDefault(name, 0L);
+  }
+
+  /** It goes to disk with the next batch, and causes none. */
+  public void setProgressOf(String name, long theirs) {
+    othersProgress.put(name, theirs);
+    next.putOthersProgress(name, theirs);
   }
 
   /** Gives an idle journal an empty batch to sync, so that the disk can be timed. */
@@ -92,6 +113,7 @@ public final class Journal {
     if (isSyncing() || waiting.isEmpty()) {
       return;
     }
+    next.setProgress(next.getSavesCount() > 0 ? progress + 1 : progress);
     if (bytesSinceCheckpoint >= checkpointDue && !trimming) {
       considerCheckpoint(checkpoints.get());
     }
@@ -116,7 +138,7 @@ public final class Journal {
       checkpointDue = bytesSinceCheckpoint + RETRY_BYTES;
     } else {
       checkpointDue = segmentBytes;
-      next.setCheckpoint(checkpoint).putAllLives(lives);
+      next.setCheckpoint(checkpoint).putAllLives(lives).putAllOthersProgress(othersProgress);
     }
   }
 
@@ -134,6 +156,7 @@ public final class Journal {
     disk.witness().write(batch.getMark());
     syncing = false;
     syncs++;
+    progress = batch.getProgress();
     if (trimming) {
       setBytesWhileTrimming(bytesWhileTrimming + batch.getSerializedSize());
     }

@@ -26,6 +26,8 @@ public final class Recovered {
   private final long witnessed;
   private final SortedMap<Integer, Shard> shards = new TreeMap<>();
   private final Map<String, Long> lives = new TreeMap<>();
+  private final Map<String, Long> othersProgress = new TreeMap<>();
+  private long progress;
   private long lastMark;
   private boolean trusted;
   private boolean checkpointed;
@@ -64,6 +66,14 @@ public final class Recovered {
     return Collections.unmodifiableMap(lives);
   }
 
+  long progress() {
+    return progress;
+  }
+
+  Map<String, Long> othersProgress() {
+    return Collections.unmodifiableMap(othersProgress);
+  }
+
   /** Whether the witness shows that this disk has forgotten no sync. */
   public boolean trusted() {
     return trusted;
@@ -79,6 +89,8 @@ public final class Recovered {
   }
 
   private void read(WalBatch batch) {
+    progress = batch.getProgress();
+    othersProgress.putAll(batch.getOthersProgressMap());
     lastMark = batch.getMark();
     lives.putAll(batch.getLivesMap());
     trusted |= batch.getMark() == witnessed;
