@@ -30,7 +30,7 @@ The rule now is that nothing reaches a node that cannot read it, and the old nod
 | Question | Choice | Why not the other |
 |---|---|---|
 | Who must know the format? | Every node that is not lost, as the directory's owner hears in reports | With only the shard's members, a replica could not be rebuilt on an old node, which may be the only spare |
-| How do owners learn it? | In the answer to their reports. It is not logged; any shard in the new format proves it | A logged fact would itself be a command that old replicas skip. Pulses to every node would need all-to-all links for each new shard |
+| How do owners learn it? | In the answer to their reports. The directory [logs it too](bugs/old-node-and-the-directory.md), in an entry that is kept from old replicas | Pulses to every node would need all-to-all links for each new shard |
 | What of a node that returns old? | It is sent nothing of a newer shard | Removing it costs a snapshot, and stopping it costs its other shards |
 | How is a new field recognised? | By its number: 50 and up for format 2, which happened to hold, and 300 and up for format 3 | A list of fields would be forgotten at the next change |
 

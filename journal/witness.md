@@ -34,4 +34,4 @@ its old disk. It is now filed under the node's name and address too, and both co
 name alone would be safe, but two clusters on one machine would keep spoiling each other's.
 
 **What it does not cover.** A node that changes both folder and address, or machine, and then returns to
-the old ones with no reboot between: its peers catch that, by its [life](lives.md). And a virtual machine restored together with its memory.
+the old ones with no reboot between: its peers catch that, by its [life](lives.md). And a virtual machine restored together with its memory, which [peers catch if they have heard it since](bugs/restored-with-its-memory.md).

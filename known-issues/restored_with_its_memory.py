@@ -1,6 +1,7 @@
 """A node that returns on an old disk should not vote, though its memory went back with it.
 
 Putting the witness back with the data folder stands for restoring a virtual machine's snapshot.
+The only other node that returns was down before the copy was made, so it knows no better.
 """
 
 import shutil
@@ -15,12 +16,12 @@ def check(site: Site) -> str | None:
     site.sale()
     site.lot(1, ends_at=rfc3339(time.time() + 3600))
     token = site.token("bob")
+    site.kill("l3")
+    time.sleep(1)
     site.kill("l1")
     for folder in KEPT:
         shutil.copytree(site.dir / folder, site.dir / f"{folder}.copy")
     site.start("l1")
-    site.wait_healthy()
-    site.kill("l3")
     site.bid(1, "ann", 1000)
     site.kill("l2", "g1")
     site.lose("l1")

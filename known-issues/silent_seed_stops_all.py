@@ -1,6 +1,6 @@
 """After a power cut, a cluster whose nodes are all back must resume."""
 
-from kit import Site, main, within
+from kit import Site, main, need, within
 
 
 def check(site: Site) -> str | None:
@@ -10,7 +10,11 @@ def check(site: Site) -> str | None:
     site.start(*site.ledgers)
     if within(15, lambda: site.call("GET", "/v1/sales/s").status == 200):
         return None
-    return "with a seed that was never set up, no shard has an owner after 15 s"
+    status = site.operate("status")
+    need(f"the seed at {site.address('g2')}" in status, status)
+    site.operate("vouch", "--no-old-disks")
+    need(not site.do("GET", "/v1/sales/s")["paused"], "the operator's word paused the sale")
+    return "with a seed that was never set up, every shard waits for an operator's word"
 
 
 main(check)

@@ -22,7 +22,12 @@ def check(site: Site) -> str | None:
     site.start(*members)
     if within(15, lambda: shards(site)[0].get("owner")):
         return None
-    return "the directory has all its members back, and no owner after 15 s"
+    silent = set(site.ledgers) - set(members)
+    status = site.operate("status")
+    need(all(f"{name} at {site.address(name)}" in status for name in silent), status)
+    site.operate("vouch", "--no-old-disks")
+    need(within(15, lambda: shards(site)[0].get("owner")), "the operator's word did not help")
+    return "the directory has all its members back, and waits for an operator's word"
 
 
 main(check)

@@ -15,7 +15,4 @@ disturbs nothing before the directory stops it.
 
 **Tests.** `SecondHistoryTest.aNodeThatRanElsewhereIsNotProvenByTheWitnessThatItLeftBehind`, `PeersTest` and `RecoveryTest`.
 
-**What remains, and why no fix exists.** A virtual machine that is restored with its memory has the same life. Take two runs in which C lags and B then
-falls silent. In one, A was paused. In the other, A and B committed a bid and A was put back to just before it. A and C hold the same bytes in both, and
-their clocks show the same gap. They must go on in the first, so they lose the receipt in the second. Distrusting every pause and restart would make one
-dead node and one hiccup need a vouch, and still miss a restore that is quicker than the limit. `known-issues/restored_with_its_memory.py` shows it.
+**What remains.** A virtual machine that is restored with its memory has the same life. [Its peers usually find it out](restored-with-its-memory.md).

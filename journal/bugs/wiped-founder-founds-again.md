@@ -24,3 +24,15 @@ policy is already copied to every node and kept in backups, and its missing fiel
 cluster and serve. Only something outside the command line could differ. A mark beside the secrets is lost with the machine. Serving nothing until three
 nodes have joined would end clusters of one, and founding by a separate command would break every documented first start.
 `known-issues/wiped_founder_serves_nothing.py` shows it.
+
+A second reader agreed, and found that the claim needs its condition: there is no fix *that keeps a first start serving by itself*. Any option is repeated with the command
+line. What could differ is this.
+
+| Outside the command line | Why it is not used |
+|---|---|
+| An operator's word after the start, as a lone node needs after a reboot | It would end the bug, but a cluster of one that 0.3.0's `--found` starts would then hang. The bug needs `--found` against its help text, a lost disk, and every other node down |
+| The witness, if the disk was lost with no reboot | It cannot tell that from an operator who empties the folder to begin again, and it is gone in the usual case |
+| A gateway that kept running | It is gone after a power cut, which is what takes the other nodes down |
+| The accounts system | A house's own has no way to be asked, and any is empty until a lot has closed |
+
+Bids for the real cluster's sales get 404 there, and no receipt. Receipts are lost only for a sale that staff enter again before a member returns.

@@ -177,6 +177,8 @@ class OperationsIT {
     assertThat(monitor("/readyz").statusCode()).isEqualTo(503);
     assertThat(monitor("/metrics").body()).contains("gavel_shard_proven{shard=\"0\"} 0.0");
 
+    assertThat(gavel("status", "--dir", dir).out()).contains("wait for their replicas on ledger-3");
+    gavel("vouch", "--no-old-disks", "--dir", dir).failedWithOneLine("waiting for that word");
     gavel("vouch", "--lost", "ledger-9", "--dir", dir).failedWithOneLine("no answer from ledger-3");
     Path none = Files.createFile(temp.resolve("no bookings"));
     gavel("vouch", "--lost", "ledger-3", "--bookings", none, "--dir", dir)

@@ -49,6 +49,7 @@ public final class Agent {
   private final Copier copier;
   private final Mover mover;
   private final Reporter reporter;
+  private final Inquiry inquiry;
   private final Beginning beginning;
   private final NodeRecord self;
   private @Nullable Director director;
@@ -77,7 +78,7 @@ public final class Agent {
     copier = new Copier(copy, host, calls, book, random);
     mover = new Mover(settings.name(), host);
     reporter = new Reporter(loop, copy, client, this::obey);
-    var inquiry = new Inquiry(loop, settings, copy, calls, client, book);
+    inquiry = new Inquiry(loop, settings, copy, calls, client, book);
     beginning = new Beginning(loop, settings, copy, host, inquiry);
     self =
         NodeRecord.newBuilder()
@@ -114,7 +115,7 @@ public final class Agent {
       director = null;
     } else {
       if (director == null || director.token() != directory.getToken()) {
-        director = new Director(loop, settings, host, copy, copier, directory.getToken());
+        director = new Director(loop, settings, host, copy, copier, directory.getToken(), format);
       }
       director.tick(directory);
     }
@@ -147,6 +148,11 @@ public final class Agent {
         && !ask.hasClaimIds()
         && !ask.hasClusterStatus()) {
       reply.accept(Answers.refused("a gateway may not ask that"));
+    } else if (link.peerRole() == Link.Role.LEDGER
+        && ask.hasPull()
+        && !ask.getPull().getReadsIds()
+        && copy.hasIds()) {
+      reply.accept(Answers.refused("the directory holds facts that need a newer release"));
     } else {
       serve(ask, reply);
     }
@@ -169,6 +175,10 @@ public final class Agent {
       reply.accept(inspect(ask.getInspect()));
     } else if (ask.hasVouch()) {
       reply.accept(vouch(ask.getVouch()));
+    } else if (ask.hasNoOldDisks()) {
+      LOG.warn("an operator vouches that no disk is an old copy");
+      inquiry.vouch();
+      reply.accept(Answers.OK);
     } else if (ask.hasFindSale() && fromCopy(ask.getFindSale()) != null) {
       reply.accept(Answers.of(copy.route(ask.getFindSale().getSale())));
     } else if (ask.hasClaimIds() && new IdClaim(copy, ask.getClaimIds()).isRecorded()) {
@@ -301,6 +311,7 @@ public final class Agent {
         .setSuspectDisk(suspectDisk)
         .setFormat(format)
         .setAgreedFormat(agreedFormat)
+        .setWaiting(beginning.waiting())
         .build();
   }
 

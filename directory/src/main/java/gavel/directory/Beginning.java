@@ -19,6 +19,8 @@ final class Beginning {
   /** Fellow members call several times a second, so a sole founder listens for them first. */
   private static final long LISTEN_MILLIS = 1000;
 
+  private static final int MOST_NAMED = 10;
+
   private final Loop loop;
   private final Settings settings;
   private final Records copy;
@@ -28,6 +30,7 @@ final class Beginning {
   private final long startedAt;
   private boolean toFound;
   private boolean warned;
+  private String waiting = "";
 
   Beginning(Loop loop, Settings settings, Records copy, Host host, Inquiry inquiry) {
     this.loop = loop;
@@ -45,7 +48,13 @@ final class Beginning {
     startedAt = loop.millis();
   }
 
+  /** Whom it is waiting for and what an operator can do, or "". */
+  String waiting() {
+    return waiting;
+  }
+
   void tick(NodeStatus status) {
+    waiting = "";
     if (toFound) {
       foundIfNew(status);
     }
@@ -95,16 +104,23 @@ final class Beginning {
       warn(
           "this disk may be older than the cluster's other ledger nodes, so it waits for them; if"
               + " there have never been any, run gavel vouch");
-    } else if (!bearings.getAsked()) {
+    } else if (!bearings.getAsked() && waiting.isEmpty()) {
+      List<String> awaited = inquiry.awaited();
       warn(
-          "this disk may be old, and its shards may have moved to nodes that are silent; start"
-              + " them, take any that are retired out of --seed, or run gavel vouch: "
-              + String.join(", ", inquiry.awaited()));
+          "this disk may be an old copy whose shards have since moved, so it waits to hear from "
+              + String.join(", ", awaited.stream().limit(MOST_NAMED).toList())
+              + (awaited.size() > MOST_NAMED ? " and others" : "")
+              + "; start them, or if no ledger node was put back on an old disk, run"
+              + " gavel vouch --no-old-disks");
     }
   }
 
   private void warn(String advice) {
-    if (!warned && inquiry.isOutOfPatience()) {
+    if (!inquiry.isOutOfPatience()) {
+      return;
+    }
+    waiting = advice;
+    if (!warned) {
       warned = true;
       LOG.warn(advice);
     }

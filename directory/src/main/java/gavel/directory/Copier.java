@@ -5,7 +5,6 @@ import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Facts;
 import gavel.protocol.directory.NodeRecord;
-import gavel.protocol.directory.Pull;
 import gavel.protocol.directory.ShardRecord;
 import gavel.protocol.wire.Node;
 import java.util.ArrayList;
@@ -42,10 +41,6 @@ final class Copier {
     this.random = random;
   }
 
-  Pull request() {
-    return Pull.newBuilder().setSince(copy.revision()).build();
-  }
-
   /** Merges a page that the directory's state machine gave, and returns whether there is more. */
   boolean merge(ByteString page) {
     Facts facts = Records.parse(Facts.parser(), page);
@@ -55,7 +50,7 @@ final class Copier {
 
   /** Copies one page from this node's own replica, if it has one. */
   void readLocal() {
-    ByteString page = host.readLocal(request().toByteString());
+    ByteString page = host.readLocal(copy.request().toByteString());
     if (page != null) {
       merge(page);
     }
@@ -63,7 +58,7 @@ final class Copier {
 
   /** One page of what the copy has and this node's own replica lacks. */
   Facts surplus() {
-    ByteString page = host.readLocal(request().toByteString());
+    ByteString page = host.readLocal(copy.request().toByteString());
     return page == null
         ? Facts.getDefaultInstance()
         : copy.since(Records.parse(Facts.parser(), page).getThrough());
@@ -84,7 +79,7 @@ final class Copier {
       return;
     }
     pulling = true;
-    calls.ask(source, Ask.newBuilder().setPull(request()).build(), this::pulled);
+    calls.ask(source, Ask.newBuilder().setPull(copy.request()).build(), this::pulled);
   }
 
   private void pulled(Answer answer) {

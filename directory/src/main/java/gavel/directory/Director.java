@@ -40,6 +40,7 @@ final class Director {
   private final Roster roster;
   private final Planner planner;
   private final long token;
+  private final int format;
   private final List<Consumer<Boolean>> unconfirmed = new ArrayList<>();
   private boolean confirming;
 
@@ -52,13 +53,14 @@ final class Director {
   private boolean planning;
   private long nextPlan = Long.MIN_VALUE;
 
-  Director(Loop loop, Settings settings, Host host, Records records, Copier copier, long token) {
+  Director(Loop loop, Settings settings, Host host, Records records, Copier copier, long token, int format) {
     this.loop = loop;
     this.settings = settings;
     this.host = host;
     this.records = records;
     this.copier = copier;
     this.token = token;
+    this.format = format;
     roster = new Roster(records, loop::millis, settings.replaceAfterMillis());
     planner = new Planner(records, roster, loop::millis);
   }
@@ -80,6 +82,9 @@ final class Director {
     List<Change> changes;
     if (policy == null || records.shards().isEmpty()) {
       changes = beginning(directory);
+    } else if (roster.agreedFormat() > policy.getFormat()) {
+      // From this entry on, a node of an older release is sent nothing and so cannot be elected.
+      changes = List.of(Change.newBuilder().setAgree(roster.agreedFormat()).build());
     } else {
       changes = planner.placeReplicas(policy);
       planner.placeOwners();
@@ -114,6 +119,7 @@ final class Director {
                 Policy.newBuilder()
                     .setReplicas(settings.replicas())
                     .setShardsPerNode(settings.shardsPerNode())
+                    .setFormat(format)
                     .setFoundedAt(loop.wallMillis()))
             .build(),
         Change.newBuilder()
@@ -377,7 +383,7 @@ final class Director {
 
   private void catchUp(Consumer<Boolean> done) {
     host.read(
-        copier.request().toByteString(),
+        records.request().toByteString(),
         page -> {
           if (page != null && copier.merge(page)) {
             catchUp(done);

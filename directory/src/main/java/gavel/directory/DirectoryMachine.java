@@ -44,6 +44,7 @@ public final class DirectoryMachine implements StateMachine {
         case RECALL -> records.merge(change.getRecall());
         case RENEW -> records.renew(change.getRenew());
         case CLAIM_IDS -> claim(new IdClaim(records, change.getClaimIds()));
+        case AGREE -> agree(change.getAgree());
         case BODY_NOT_SET -> {}
       }
     }
@@ -55,22 +56,37 @@ public final class DirectoryMachine implements StateMachine {
     return records.since(Records.parse(Pull.parser(), query).getSince()).toByteString();
   }
 
-  /** The oldest format whose nodes can read these records. */
+  /** The oldest format whose nodes can read these records, and may own them. */
   public int format() {
-    return records.hasIds() ? IdClaim.FORMAT : 1;
+    return Math.max(records.agreedFormat(), records.hasIds() ? IdClaim.FORMAT : 1);
   }
 
   /** Likewise for a command. */
   public static int formatOf(ByteString command) {
     Change change = Records.parse(Change.parser(), command);
-    boolean hasIds =
-        change.hasClaimIds() || change.getRecall().getFactsList().stream().anyMatch(Fact::hasIds);
-    return hasIds ? IdClaim.FORMAT : 1;
+    return switch (change.getBodyCase()) {
+      case POLICY -> change.getPolicy().getFormat();
+      case AGREE -> change.getAgree();
+      case CLAIM_IDS -> IdClaim.FORMAT;
+      case RECALL ->
+          change.getRecall().getFactsList().stream()
+              .mapToInt(fact -> fact.hasIds() ? IdClaim.FORMAT : fact.getPolicy().getFormat())
+              .max()
+              .orElse(1);
+      default -> 1;
+    };
   }
 
   private void adopt(Policy policy) {
     if (records.policy() == null) {
       records.write(Fact.newBuilder().setPolicy(policy));
+    }
+  }
+
+  private void agree(int format) {
+    Policy policy = records.policy();
+    if (policy != null && format > policy.getFormat()) {
+      records.write(Fact.newBuilder().setPolicy(policy.toBuilder().setFormat(format)));
     }
   }
 

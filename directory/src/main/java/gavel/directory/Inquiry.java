@@ -8,7 +8,6 @@ import gavel.protocol.directory.Inspect;
 import gavel.protocol.directory.NodeRecord;
 import gavel.protocol.directory.NodeStatus;
 import gavel.protocol.directory.Policy;
-import gavel.protocol.directory.Pull;
 import gavel.protocol.directory.ReplicaStatus;
 import gavel.protocol.directory.ShardRecord;
 import gavel.protocol.raft.Bearings;
@@ -51,6 +50,8 @@ final class Inquiry {
   /** Whether the copy has been level with the directory's owner since this node started. */
   private boolean current;
 
+  private boolean vouched;
+
   Inquiry(
       Loop loop,
       Settings settings,
@@ -77,6 +78,11 @@ final class Inquiry {
     if (asking.add(node)) {
       calls.ask(node, INSPECT, answer -> inspected(node, answer));
     }
+  }
+
+  /** An operator says that no disk is old, so silent nodes hide nothing. Members still count. */
+  void vouch() {
+    vouched = true;
   }
 
   Set<Node> silent() {
@@ -114,11 +120,11 @@ final class Inquiry {
   }
 
   /**
-   * The addresses whose silence could hide a shard's present members. A seed that the copy does not
+   * The nodes whose silence could hide a shard's present members. A seed that the copy does not
    * know may be one of many that joined since. Known nodes could only if they make up a quorum.
    */
   List<String> awaited() {
-    if (current || replicas() == 1) {
+    if (current || vouched || replicas() == 1) {
       return List.of();
     }
     List<Node> holders =
@@ -126,7 +132,7 @@ final class Inquiry {
     return Stream.concat(
             silent.stream().filter(this::isUnknown),
             holders.size() > replicas() / 2 ? holders.stream() : Stream.empty())
-        .map(Node::getAddress)
+        .map(node -> (node.getName().isEmpty() ? "the seed" : node.getName()) + " at " + node.getAddress())
         .toList();
   }
 
@@ -209,7 +215,7 @@ final class Inquiry {
   private void pull(Node from, Consumer<Boolean> done) {
     calls.ask(
         from,
-        Ask.newBuilder().setPull(Pull.newBuilder().setSince(copy.revision())).build(),
+        Ask.newBuilder().setPull(copy.request()).build(),
         answer -> {
           copy.merge(answer.getFacts());
           if (answer.getFacts().getMore()) {

@@ -11,6 +11,7 @@ import gavel.protocol.directory.HouseIds;
 import gavel.protocol.directory.ListSales;
 import gavel.protocol.directory.NodeRecord;
 import gavel.protocol.directory.Policy;
+import gavel.protocol.directory.Pull;
 import gavel.protocol.directory.SaleRecord;
 import gavel.protocol.directory.ShardRecord;
 import java.nio.ByteBuffer;
@@ -71,6 +72,11 @@ final class Records {
 
   @Nullable Policy policy() {
     return policy;
+  }
+
+  /** Zero if none is recorded. */
+  int agreedFormat() {
+    return policy == null ? 0 : policy.getFormat();
   }
 
   Collection<NodeRecord> nodes() {
@@ -162,6 +168,11 @@ final class Records {
         new byte[] {BY_REVISION}, new byte[] {BY_HOUSE}, (_, value) -> facts.add(fact(value)));
     enterEpoch(epoch);
     facts.forEach(fact -> write(fact.toBuilder()));
+  }
+
+  /** Asks for what this copy lacks. */
+  Pull request() {
+    return Pull.newBuilder().setSince(revision).setReadsIds(true).build();
   }
 
   /** One page of the facts that changed after a revision. */

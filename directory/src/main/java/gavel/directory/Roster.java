@@ -67,7 +67,7 @@ final class Roster {
       lastArrival = now;
     }
     reports.put(name, new Report(status, now));
-    agreedFormat = Math.max(agreedFormat, status.getAgreedFormat());
+    agreedFormat = Math.max(agreedFormat(), status.getAgreedFormat());
     if (status.getFormat() > agreedFormat && allKnow(status.getFormat())) {
       agreedFormat = status.getFormat();
     }
@@ -86,7 +86,7 @@ final class Roster {
    * not just for a shard's members, lets replicas be rebuilt on any node during an upgrade.
    */
   int agreedFormat() {
-    return agreedFormat;
+    return Math.max(agreedFormat, records.agreedFormat());
   }
 
   private boolean allKnow(int format) {
@@ -148,7 +148,7 @@ final class Roster {
   Placement.Health health(String node) {
     Report report = reports.get(node);
     if (report != null && fresh(report.at)) {
-      if (report.status.getFormat() < agreedFormat) {
+      if (report.status.getFormat() < agreedFormat()) {
         return Placement.Health.OUTDATED;
       }
       return report.status.getLeaving() ? Placement.Health.SILENT : Placement.Health.UP;

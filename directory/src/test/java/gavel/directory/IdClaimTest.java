@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import gavel.ports.Link;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
+import gavel.protocol.directory.Fact;
 import gavel.protocol.directory.HouseIds;
 import gavel.protocol.directory.HouseIds.Provider;
+import gavel.protocol.directory.Pull;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -42,6 +44,17 @@ class IdClaimTest {
     assertThat(
             answer("north", listed("old", ""), listed("club", "club|")).getIds().getProvidersList())
         .contains(dropped);
+  }
+
+  @Test
+  void aLedgerThatCannotReadThemIsNotSentTheRecords() {
+    cluster.run(1000);
+    var pull = Pull.newBuilder();
+    assertThat(cluster.ask(0, Link.Role.LEDGER, Ask.newBuilder().setPull(pull)).getStatus())
+        .isEqualTo(Answer.Status.REFUSED);
+    pull.setReadsIds(true);
+    assertThat(cluster.ask(0, Link.Role.LEDGER, Ask.newBuilder().setPull(pull)).getFacts().getFactsList())
+        .anyMatch(Fact::hasIds);
   }
 
   private static Provider.Builder listed(String issuer, String prefix) {

@@ -1,7 +1,6 @@
 package gavel.simulator;
 
 import com.google.protobuf.ByteString;
-import gavel.auction.Formats;
 import gavel.protocol.auction.Actor;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.Command;
@@ -168,10 +167,6 @@ final class Bidders {
             copy,
             outcome -> {
               switch (outcome) {
-                // A new cluster's shard holds no `abandon` until every node has been heard from.
-                case Outcome.Done<ByteString>(ByteString bytes)
-                    when copy.getBid().getAbandon() && bytes.equals(Formats.TOO_NEW) ->
-                    failed(bid, copy, Failure.NO_QUORUM);
                 case Outcome.Done<ByteString>(ByteString bytes) ->
                     answered(bid, Messages.parse(Result.parser(), bytes));
                 case Outcome.Failed<ByteString>(Failure why) -> failed(bid, copy, why);

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.ledger.disk.DamagedDiskException;
+import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.ReplicaStatus;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -206,6 +209,42 @@ class SecondHistoryTest {
         .allMatch(ReplicaStatus::getProven);
   }
 
+  /** The next test's three nodes see just the same, which is why they must wait. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void twoSilentNodesOfFiveMayHoldEveryShardByNow(int seed) {
+    var house = new House(seed, 5).founded();
+    List<SimDisk.Image> copies = house.first().stream().map(each -> each.disk.backUp()).toList();
+    house.drain(List.of(house.a, house.b)).bid();
+
+    house.assertOldDisksWaitWhileTheRestAreDown(copies);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void nodesSayWhomTheyAwaitAndGoOnOnceToldThatNoDiskIsOld(int seed) {
+    var house = new House(seed, 5).founded().bid();
+    house.cluster.machines.forEach(machine -> machine.stop(false));
+    house.first().forEach(Machine::start);
+    house.assertNothingIsProvenOn(house.a);
+    List<String> silent = house.rest().stream().map(machine -> machine.name).toList();
+    assertThat(waitingOf(house.a)).contains(silent).contains("--no-old-disks");
+
+    Ask.Builder word = Ask.newBuilder().setNoOldDisks(Ask.Empty.getDefaultInstance());
+    house.first().forEach(machine -> house.operator.ask(machine.name, word, _ -> {}));
+    house.world.run(A_WHILE_MILLIS);
+
+    assertThat(waitingOf(house.a)).isEmpty();
+    assertThat(Cluster.replicasOn(house.a))
+        .anyMatch(ReplicaStatus::getProven)
+        .allMatch(it -> it.getProven() == Collections.disjoint(it.getVotersList(), silent));
+    house.assertNothingIsLost();
+  }
+
+  private static String waitingOf(Machine machine) {
+    return Objects.requireNonNull(machine.running()).node().agent().status().getWaiting();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void aDiskWhoseCommitsAVouchGaveUpIsSetAside(int seed) {
@@ -239,6 +278,7 @@ class SecondHistoryTest {
     private final Bidders bidders;
     private final Staff staff;
     private List<SimNetwork.Cut> cuts = List.of();
+    private List<Machine> drained = List.of();
 
     House(int seed, int nodes) {
       world = new World(seed, null);
@@ -284,7 +324,12 @@ class SecondHistoryTest {
     }
 
     House drainTheFirst() {
-      for (Machine machine : first()) {
+      return drain(first());
+    }
+
+    House drain(List<Machine> machines) {
+      drained = machines;
+      for (Machine machine : machines) {
         operator.drain(machine.name, true);
         await(() -> Cluster.replicasOn(machine).isEmpty());
       }
@@ -301,7 +346,7 @@ class SecondHistoryTest {
 
       first().forEach(this::assertNothingIsProvenOn);
       assertNothingIsLost();
-      assertThat(first()).allMatch(machine -> Cluster.replicasOn(machine).isEmpty());
+      assertThat(drained).isNotEmpty().allMatch(machine -> Cluster.replicasOn(machine).isEmpty());
     }
 
     House bid() {

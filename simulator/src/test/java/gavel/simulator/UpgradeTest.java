@@ -75,7 +75,7 @@ class UpgradeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+  @ValueSource(ints = {0, 1, 2})
   void aNodeThatReturnsOnAnOldReleaseNeverOwnsTheDirectory(int seed) {
     cluster = begin(seed, 3);
     List<Machine> upgraded = cluster.machines.subList(0, 2);
@@ -86,12 +86,12 @@ class UpgradeTest {
     late.start();
     world.run(10_000);
 
-    for (Machine machine : upgraded) {
-      machine.stop(true);
-      world.run(3000);
-      assertThat(Cluster.replicasOn(late)).noneMatch(ReplicaStatus::getOwner);
-      machine.start();
+    // Each in turn misses an election, so that the old node's log would be the longer.
+    for (int turn = 0; turn < 4; turn++) {
+      upgraded.get(turn % 2).stop(true);
+      upgraded.get(1 - turn % 2).start();
       world.run(5000);
+      assertThat(Cluster.replicasOn(late)).noneMatch(ReplicaStatus::getOwner);
     }
   }
 

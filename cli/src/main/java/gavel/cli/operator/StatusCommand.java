@@ -15,6 +15,8 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -51,7 +53,8 @@ public final class StatusCommand implements Callable<Integer> {
       boolean caughtUp,
       boolean draining,
       int replicas,
-      int owned) {}
+      int owned,
+      @Nullable String waiting) {}
 
   record Shard(
       int shard,
@@ -61,6 +64,7 @@ public final class StatusCommand implements Callable<Integer> {
       List<String> replicas,
       List<String> movingTo,
       List<String> behind,
+      List<String> waitsFor,
       int sales,
       long openLots,
       long unsettledLots,
@@ -95,7 +99,7 @@ public final class StatusCommand implements Callable<Integer> {
         throw new Failure("no ledger node answered; check the addresses and the secrets");
       }
       List<Node> nodes = new ArrayList<>();
-      survey.cluster().getNodesList().forEach(view -> nodes.add(ledger(view)));
+      survey.cluster().getNodesList().forEach(view -> nodes.add(ledger(view, survey)));
       for (ClusterFile.Node node : local) {
         if (node.role() == ClusterFile.Role.LEDGER && survey.node(node.name()).isEmpty()) {
           nodes.add(plain(node, false, false));
@@ -106,7 +110,7 @@ public final class StatusCommand implements Callable<Integer> {
           survey.serving(),
           survey.healthy(),
           nodes,
-          survey.cluster().getShardsList().stream().map(StatusCommand::shard).toList());
+          survey.cluster().getShardsList().stream().map(view -> shard(view, survey)).toList());
     }
   }
 
@@ -138,10 +142,10 @@ public final class StatusCommand implements Callable<Integer> {
   }
 
   private static Node plain(ClusterFile.Node node, boolean up, boolean ready) {
-    return new Node(node.name(), node.role(), node.address(), "", up, ready, false, 0, 0);
+    return new Node(node.name(), node.role(), node.address(), "", up, ready, false, 0, 0, null);
   }
 
-  private static Node ledger(ClusterStatus.NodeView view) {
+  private static Node ledger(ClusterStatus.NodeView view, Survey survey) {
     NodeRecord node = view.getNode();
     return new Node(
         node.getName(),
@@ -152,10 +156,11 @@ public final class StatusCommand implements Callable<Integer> {
         view.getCaughtUp(),
         node.getDraining(),
         view.getReplicas(),
-        view.getOwned());
+        view.getOwned(),
+        survey.waiting(node.getName()).orElse(null));
   }
 
-  private static Shard shard(ClusterStatus.ShardView view) {
+  private static Shard shard(ClusterStatus.ShardView view, Survey survey) {
     ShardRecord record = view.getRecord();
     return new Shard(
         record.getShard(),
@@ -165,6 +170,7 @@ public final class StatusCommand implements Callable<Integer> {
         record.getVotersCount() == 0 ? record.getWantedList() : record.getVotersList(),
         Shards.moving(record) ? record.getWantedList() : List.of(),
         view.getBehindList(),
+        survey.awaitedMembers(record.getShard()),
         record.getSales(),
         view.getOpenLots(),
         view.getUnsettledLots(),
@@ -201,7 +207,26 @@ public final class StatusCommand implements Callable<Integer> {
         out.printf("Shard %d is not settling: %s.%n", shard.shard, shard.settlementTrouble);
       }
     }
+    printWaits(status, out);
     out.println(verdict(status));
+  }
+
+  private static void printWaits(Status status, PrintWriter out) {
+    Map<String, List<String>> nodesByReason = new TreeMap<>();
+    for (Node node : status.nodes) {
+      if (node.waiting != null) {
+        nodesByReason.computeIfAbsent(node.waiting, _ -> new ArrayList<>()).add(node.name);
+      }
+    }
+    nodesByReason.forEach((why, nodes) -> out.printf("On %s: %s.%n", String.join(", ", nodes), why));
+    List<String> members =
+        status.shards.stream().flatMap(s -> s.waitsFor.stream()).distinct().sorted().toList();
+    if (!members.isEmpty()) {
+      out.printf(
+          "Shards wait for their replicas on %s. Start those nodes, and name any whose disk is gone"
+              + " for good in 'gavel vouch --lost'.%n",
+          String.join(", ", members));
+    }
   }
 
   private static String verdict(Status status) {

@@ -65,6 +65,28 @@ public final class Survey {
     return view(shard).map(ClusterStatus.ShardView::getSettlementTrouble).orElse("");
   }
 
+  /** Why a node does not go on, in its own words. */
+  Optional<String> waiting(String node) {
+    return Optional.ofNullable(statuses.get(node))
+        .map(NodeStatus::getWaiting)
+        .filter(why -> !why.isEmpty());
+  }
+
+  /** The silent members without which a shard's replicas cannot be proven. */
+  List<String> awaitedMembers(int shard) {
+    if (hasOwner(shard)) {
+      return List.of();
+    }
+    return statuses.values().stream()
+        .flatMap(status -> status.getReplicasList().stream())
+        .filter(replica -> replica.getShard() == shard)
+        .flatMap(replica -> replica.getAwaitedList().stream())
+        .filter(member -> !statuses.containsKey(member))
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
   private Optional<ClusterStatus.ShardView> view(int shard) {
     return cluster.getShardsList().stream()
         .filter(view -> view.getRecord().getShard() == shard)

@@ -1,5 +1,6 @@
 package gavel.cli.operator;
 
+import gavel.auction.AuctionMachine;
 import gavel.cli.Failure;
 import gavel.cli.Poll;
 import gavel.directory.Vouching;
@@ -49,8 +50,18 @@ public final class VouchCommand implements Callable<Integer> {
       description = Books.HELP + " Required with --ledger.")
   @Nullable Path bookings;
 
+  @Option(
+      names = "--no-old-disks",
+      description =
+          "Instead of all that: your word that no ledger node is running on an old copy of its disk, or on one that was named as lost."
+              + " Shards whose own replicas are all back then stop waiting for other nodes and seeds. Nothing is paused or given up.")
+  boolean noOldDisks;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (noOldDisks) {
+      return vouchForDisks();
+    }
     if (bookings == null && !target.ledgers.isEmpty()) {
       throw new Failure(
           "give --bookings, so that no lot that the accounts system has booked is sold again");
@@ -78,6 +89,28 @@ public final class VouchCommand implements Callable<Integer> {
       reconcile(source, ledgers, out);
       return 0;
     }
+  }
+
+  private int vouchForDisks() throws IOException {
+    if (!lost.isEmpty() || bookings != null) {
+      throw new Failure("--no-old-disks is no recovery, and takes neither --lost nor --bookings");
+    }
+    Ask word = Ask.newBuilder().setNoOldDisks(Ask.Empty.getDefaultInstance()).build();
+    try (Ledgers ledgers = target.connect()) {
+      Survey survey = ledgers.survey();
+      if (survey.statuses().keySet().stream().allMatch(node -> survey.waiting(node).isEmpty())) {
+        throw new Failure("no node that answers is waiting for that word; see 'gavel status'");
+      }
+      survey.statuses().values().stream()
+          .filter(status -> status.getFormat() >= AuctionMachine.FORMAT)
+          .map(status -> ledgers.ask(status.getNode().getAddress(), word))
+          .toList()
+          .forEach(answer -> Ledgers.accepted(answer.join()));
+    }
+    spec.commandLine()
+        .getOut()
+        .println("Shards whose replicas are all back go on. 'gavel status' shows any that still wait.");
+    return 0;
   }
 
   private void vouch(Vouching vouching, Ledgers ledgers, PrintWriter out)

@@ -1,0 +1,23 @@
+# A node whose witness went back with its disk was believed
+
+**Found by** the design of [the witness](../witness.md), which left it out. **Mostly fixed.**
+
+**How it showed.** A was put back to a snapshot, memory and all. C had missed the last bid and B was down. A and C elected an owner, and a bid of 20 got a receipt on a lot that stood at 1000.
+
+**Cause.** The witness went back too, and the life was the same, so nothing said that A had forgotten anything.
+
+**A wrong argument.** This was said to have no fix, since A and C would hold the same bytes if A had only been paused. A second reader saw that this is true only if C last heard from A
+before the snapshot. In the script, as with any snapshot that is hours old, C had heard from it since.
+
+**Fix.** Each batch of the log counts the batches with saves so far, and pulses give the synced count. A peer keeps the highest for each life, and states it in the first message of
+every link. A trusted disk never has fewer, so a node that does begins a new life, unproven, before it reads anything else from that peer.
+
+**Cost.** A few bytes in each batch and pulse, and an entry for each fellow member in at most ten batches a second. There is no extra sync.
+
+**Test.** `SecondHistoryTest.aNodeWhoseWitnessWentBackTooIsFoundOutByAnyPeerThatHeardItSince`.
+
+**What remains.** No fix exists if C was already away at the snapshot. Take two runs in which B then falls silent. In one, A was paused. In the other, A and B committed a bid and A was
+put back to just before it. A and C hold the same bytes in both. They must go on in the first, so they lose the receipt in the second. `known-issues/restored_with_its_memory.py` shows it.
+
+Three narrower gaps could be closed, at a price. A peer that restarts knows the count only as of its own last sync. A restored node that makes up the difference before it meets a peer passes.
+And a restored owner can send entries in the one round trip before it is told.
