@@ -13,7 +13,7 @@
 sooner](minority-side-gateway.md), so that more of its bidders move in time.
 
 **Test.** `FinalEndTest.aGatewayThatReachesOnlyACutOffLedgerIsKnownToLoseItsBidders` and `aGatewayThatWakesAndIsSlowToLinkIsKnownToLoseItsBidders`
-pin what happens. Seed 2277, the only one of the gate's 3,000 that shows it, is listed in `Seeds` as expected to fail.
+pin what happens. Seed 619, the only one of the gate's 3,000 that shows it, is listed in `Seeds` as expected to fail.
 
 **Wrong turn.** At first `IN_TIME` was widened to excuse both kinds, so that the gate would pass. That weakened a check after it had failed, and could have hidden
 other losses, so it was undone. The price is that a change which shifts the random draws can move the failure to another seed.

@@ -53,7 +53,14 @@ final class Director {
   private boolean planning;
   private long nextPlan = Long.MIN_VALUE;
 
-  Director(Loop loop, Settings settings, Host host, Records records, Copier copier, long token, int format) {
+  Director(
+      Loop loop,
+      Settings settings,
+      Host host,
+      Records records,
+      Copier copier,
+      long token,
+      int format) {
     this.loop = loop;
     this.settings = settings;
     this.host = host;

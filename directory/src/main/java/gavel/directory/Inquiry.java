@@ -132,7 +132,11 @@ final class Inquiry {
     return Stream.concat(
             silent.stream().filter(this::isUnknown),
             holders.size() > replicas() / 2 ? holders.stream() : Stream.empty())
-        .map(node -> (node.getName().isEmpty() ? "the seed" : node.getName()) + " at " + node.getAddress())
+        .map(
+            node ->
+                (node.getName().isEmpty() ? "the seed" : node.getName())
+                    + " at "
+                    + node.getAddress())
         .toList();
   }
 

@@ -53,7 +53,11 @@ class IdClaimTest {
     assertThat(cluster.ask(0, Link.Role.LEDGER, Ask.newBuilder().setPull(pull)).getStatus())
         .isEqualTo(Answer.Status.REFUSED);
     pull.setReadsIds(true);
-    assertThat(cluster.ask(0, Link.Role.LEDGER, Ask.newBuilder().setPull(pull)).getFacts().getFactsList())
+    assertThat(
+            cluster
+                .ask(0, Link.Role.LEDGER, Ask.newBuilder().setPull(pull))
+                .getFacts()
+                .getFactsList())
         .anyMatch(Fact::hasIds);
   }
 

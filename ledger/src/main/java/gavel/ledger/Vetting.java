@@ -107,7 +107,8 @@ final class Vetting {
       lives.beginAfter(own);
       LOG.atWarn()
           .addKeyValue("says", link.peer())
-          .log("this name has since run on another disk or a later state of this one, so this disk must be proven again");
+          .log(
+              "this name has since run on another disk or a later state of this one, so this disk must be proven again");
       return News.OUTLIVED;
     }
     return news == News.NONE && isOutlived(link) ? News.SENDER_OUTLIVED : news;

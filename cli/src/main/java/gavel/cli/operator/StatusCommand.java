@@ -218,7 +218,8 @@ public final class StatusCommand implements Callable<Integer> {
         nodesByReason.computeIfAbsent(node.waiting, _ -> new ArrayList<>()).add(node.name);
       }
     }
-    nodesByReason.forEach((why, nodes) -> out.printf("On %s: %s.%n", String.join(", ", nodes), why));
+    nodesByReason.forEach(
+        (why, nodes) -> out.printf("On %s: %s.%n", String.join(", ", nodes), why));
     List<String> members =
         status.shards.stream().flatMap(s -> s.waitsFor.stream()).distinct().sorted().toList();
     if (!members.isEmpty()) {

@@ -109,7 +109,8 @@ public final class VouchCommand implements Callable<Integer> {
     }
     spec.commandLine()
         .getOut()
-        .println("Shards whose replicas are all back go on. 'gavel status' shows any that still wait.");
+        .println(
+            "Shards whose replicas are all back go on. 'gavel status' shows any that still wait.");
     return 0;
   }
 
