@@ -12,7 +12,7 @@ class AgreedFormatTest {
   void aNewClusterDoesNotWaitForANodeThatItsPresentOwnerHasNeverHeard() {
     var cluster = new ToyCluster(3, 3, 1);
     cluster.nodes.values().forEach(node -> node.agent.setFormat(FORMAT));
-    cluster.runUntil(10_000, () -> cluster.node(0).agent.node(ToyCluster.name(2)) != null);
+    cluster.runUntil(10_000, () -> cluster.node(0).agent.nodes().size() == 3);
     cluster.nodes.values().forEach(ToyNode::kill);
 
     for (ToyNode node : List.of(cluster.node(0), cluster.node(1))) {
