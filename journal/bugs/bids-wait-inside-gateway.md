@@ -7,7 +7,7 @@ A bid written 0.6 s early to a gateway that was stalled for 1.15 s got `closed`.
 
 **Cause.** A bid existed only from when it reached the router.
 
-**Fix.** `Intake` dates a pipelined bid when it is read, and holds the watermark for it, if its token is a bidder's. A
+**Fix.** A pipelined bid [is placed when it is read](pipelined-bid-outlasted-its-hold.md). A
 draining stream takes bids until it closes. After a stall of 0.5 s a lane holds its watermark while it catches up, and dates
 what it reads with a span from the stall's start. A lot whose end lies in that span gets a short gap. Backdating those bids
 instead would let one that was sent after the end win unanswered.

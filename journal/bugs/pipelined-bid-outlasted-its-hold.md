@@ -1,21 +1,24 @@
-# A pipelined bid that waited over 2.3 s was dated late
+# A pipelined bid was dated late, and then could be kept back by its sender
 
-**Found by.** A third separately run test of the record.
+**Found by** three separately run tests of the record, each of the fix before.
 
-**How it showed.** With 0.65 s each way to the ledgers, two reads and a bid came in one segment, 0.5 s before the end. The bid was `closed`.
+**How it showed.** First, a bid that was read in time behind other requests on its connection was `closed`. Once such a bid kept its date, a bidder could use the wait,
+by leaving answers unread or putting slow searches ahead:
 
-**Cause.** A hold lapses after 2.3 s, so that no client can delay a close for longer. It made no difference whose fault the wait was.
+- He parked three bids before a hard close, read the final price 1 s after it, let one go and closed the other sockets. He won, and nobody could answer.
+- A parked bid that was 1.5 s old counted as slow news, so he moved a whole shard's ends by 87 s, until he chose to stop.
+- Hammers in other sales took 11 s.
 
-**Fix.** A hold's time stands still while the request ahead of it has taken over 0.25 s, which only a fault brings about. The bid's
-token must be good. Waits that a client can cause still count: for its own socket, and for the key of a forged token.
+A stopping gateway also dropped a bid that it read after it had been told to stop.
 
-**Also.** A gateway that was stopping or standing down made its next answer the last, and dropped a bid that it had read behind it.
-It now answers up to the last bid that it had read by then. Later ones cannot keep the connection.
+**Cause.** A bid had a date from when it was read, but became irrevocable only when its turn came, and its sender controlled that turn.
 
-**Cost.** On a slow link a close can wait for each of up to nine slow requests. A bid behind more than that is still dated late.
+**Fix.** A pipelined bid is placed as soon as it is read, and only its answer waits (`EarlyRequests`). Nothing is held or excused, so that code is gone.
 
-**Rejected.** Reporting a lapsed hold as turned away would let one bidder extend a lot for ever, by leaving answers unread. Renewing
-the hold at each answer would let them delay a close for minutes, by reading slowly.
+**Cost.** A read that was sent ahead of the bid may already show it. A bid behind any other write, such as a registration, may depend on that, so it waits and is dated
+at its turn. So does one with a chunked body.
 
-**Test.** `BidDatesTest.aPipelinedBidKeepsItsDateBehindRequestsThatAFaultSlows` and
-`aLaneThatSendsItsClientsAwayFirstPlacesThePipelinedBidsThatItHasRead`; `WatermarksTest.aHoldDoesNotRunOutWhileAFaultExcusesIt`.
+**Wrong turns.** The first fix held the watermark for 2.3 s. Slow links outlasted that, so the second stopped the hold's time during "a fault", meaning a request that took
+over 0.25 s. Anyone can make a search take that long. Both times I asked how long a sender could delay a close, and not what else they could do with the wait.
+
+**Tests.** `BidDatesTest`, and `GatewayTest.aPipelinedBidIsDatedWhenItWasRead`.

@@ -3,7 +3,6 @@ package gavel.gateway;
 import gavel.gateway.api.Api;
 import gavel.gateway.json.Problem;
 import gavel.gateway.stream.Faults;
-import gavel.routing.Intake;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -25,11 +24,12 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.net.InetAddress;
-import java.util.ArrayDeque;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -50,28 +50,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** Netty reads even a paused socket to its end once the client has half closed it. */
   static final int MAX_EARLY_PARTS = 1_024;
 
-  /** A request that takes this long has met a fault, and is answered by the second of these. */
-  private static final long SLOW_MILLIS = 250;
-
-  private static final long SLOWEST_MILLIS = 3_000;
-
   private static final Set<String> CHECKS = Set.of("/healthz", "/readyz", "/metrics");
-
-  /** A part that waits its turn. The last part of a bid keeps the bid's date. */
-  private record Early(HttpObject part, Intake.@Nullable Hold bid) {
-    void review() {
-      if (bid != null) {
-        bid.review();
-      }
-    }
-
-    void drop() {
-      ReferenceCountUtil.release(part);
-      if (bid != null) {
-        bid.release();
-      }
-    }
-  }
 
   /** What a target in absolute form has before its path (RFC 9112, section 3.2.2). */
   private static final Pattern ORIGIN = Pattern.compile("(?i)^https?://[^/?]*/?");
@@ -80,7 +59,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final SocketChannel channel;
   private final Backlog backlog;
   private final Places.Place place;
-  private final ArrayDeque<Early> early = new ArrayDeque<>(1);
+  private final EarlyRequests early = new EarlyRequests();
 
   private @Nullable HttpRequest head;
   private ByteBuf body = Unpooled.EMPTY_BUFFER;
@@ -91,8 +70,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private @Nullable Semaphore heldIn;
   private int heldBytes;
   private boolean answering;
-  private @Nullable HttpRequest earlyBid;
-  private long handledAt;
   private boolean closing;
   private boolean lastRequest;
 
@@ -122,7 +99,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     closing = true;
     giveBack();
     cancelDeadline();
-    early.forEach(Early::drop);
     early.clear();
   }
 
@@ -130,35 +106,44 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext context, Object message) {
     if (closing || !(message instanceof HttpObject part)) {
       ReferenceCountUtil.release(message);
-    } else if (answering) {
-      if (part instanceof HttpRequest request) {
-        earlyBid = lane.api().isBiddersBid(request) ? request : null;
-      }
-      HttpRequest bid = part instanceof LastHttpContent ? earlyBid : null;
-      early.add(new Early(part, bid == null ? null : keepDate(bid)));
-      channel.config().setAutoRead(false);
-      if (early.size() > MAX_EARLY_PARTS) {
-        closing = true;
-        channel.close();
-      }
+      return;
+    }
+    if (part instanceof HttpRequest request && !request.uri().startsWith("/")) {
+      request.setUri(ORIGIN.matcher(request.uri()).replaceFirst("/"));
+    }
+    if (answering) {
+      keep(part);
     } else {
       take(part);
     }
   }
 
-  private Intake.Hold keepDate(HttpRequest bid) {
-    boolean known = lane.api().hasGoodToken(bid);
-    return lane.api().router().intake().hold(() -> known && isHeldUpByAFault());
+  private void keep(HttpObject part) {
+    early.add(part);
+    channel.config().setAutoRead(false);
+    if (early.size() > MAX_EARLY_PARTS) {
+      closing = true;
+      channel.close();
+    } else if (part instanceof LastHttpContent && place.isHeld() && mayOvertakeCurrent()) {
+      early.placeLast(this::placeEarly);
+    }
   }
 
-  /** Waits that a client can bring about are not faults: for its socket, or for a token's key. */
-  private boolean isHeldUpByAFault() {
-    long taken = lane.api().loop().millis() - handledAt;
-    return answering
-        && current != null
-        && taken >= SLOW_MILLIS
-        && taken < SLOWEST_MILLIS
-        && (!Api.isBid(current) || lane.api().hasGoodToken(current));
+  /** Bids reach the owner in the order in which they are placed. */
+  private boolean mayOvertakeCurrent() {
+    return current == null
+        || EarlyRequests.mayBeOvertaken(current)
+        || (Api.isBid(current) && keepsAlive(current));
+  }
+
+  private CompletableFuture<FullHttpResponse> placeEarly(HttpRequest bid, ByteBuf content) {
+    var answer = new CompletableFuture<FullHttpResponse>();
+    try {
+      handle(bid, content, answer::complete);
+    } catch (Problem problem) {
+      answer.complete(Api.response(problem));
+    }
+    return answer;
   }
 
   @Override
@@ -173,7 +158,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
    */
   void finish() {
     if (!lastRequest) {
-      owedBids = early.stream().filter(each -> each.bid() != null).count();
+      owedBids = early.countBids();
     }
     lastRequest = true;
     if (!answering && head == null && !closing) {
@@ -209,9 +194,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void begin(HttpRequest request) {
-    if (!request.uri().startsWith("/")) {
-      request.setUri(ORIGIN.matcher(request.uri()).replaceFirst("/"));
-    }
     current = request;
     requirePlace(request);
     lane.api().requireFit(request, HttpUtil.getContentLength(request, 0L));
@@ -246,7 +228,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   /** It takes one of these too, since no owner would hear of the refusal and give time back. */
-  private static boolean isSmallBid(HttpRequest request) {
+  static boolean isSmallBid(HttpRequest request) {
     return Api.isBid(request) && HttpUtil.getContentLength(request, 0L) <= SMALL_BYTES;
   }
 
@@ -260,28 +242,35 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       expectProgress();
       return;
     }
+    ByteBuf whole = body;
+    head = null;
+    body = Unpooled.EMPTY_BUFFER;
+    awaitAnswer(!request.method().equals(HttpMethod.GET) && whole.readableBytes() <= SMALL_BYTES);
+    handle(request, whole, response -> respond(response, keepsAlive(request)));
+  }
+
+  /** A half close looks like a client's leaving, which must still cancel a read or an upload. */
+  private void awaitAnswer(boolean outlivesHalfClose) {
+    channel.config().setAllowHalfClosure(outlivesHalfClose);
+    answering = true;
+    cancelDeadline();
+  }
+
+  static boolean keepsAlive(HttpRequest request) {
+    return request.protocolVersion().isKeepAliveDefault() && HttpUtil.isKeepAlive(request);
+  }
+
+  private void handle(HttpRequest request, ByteBuf content, Consumer<FullHttpResponse> reply) {
     var whole =
         new DefaultFullHttpRequest(
             request.protocolVersion(),
             request.method(),
             request.uri(),
-            body,
+            content,
             request.headers(),
             EmptyHttpHeaders.INSTANCE);
-    // A half close looks like a client's leaving, which must still cancel a read or an upload.
-    channel
-        .config()
-        .setAllowHalfClosure(
-            !request.method().equals(HttpMethod.GET) && body.readableBytes() <= SMALL_BYTES);
-    head = null;
-    body = Unpooled.EMPTY_BUFFER;
-    answering = true;
-    handledAt = lane.api().loop().millis();
-    cancelDeadline();
-    boolean keepAlive =
-        request.protocolVersion().isKeepAliveDefault() && HttpUtil.isKeepAlive(request);
     try {
-      lane.handle(channel, place, whole, response -> respond(response, keepAlive));
+      lane.handle(channel, place, whole, reply);
     } finally {
       whole.release();
     }
@@ -328,9 +317,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void respond(FullHttpResponse response, boolean keepAlive) {
-    if (!early.isEmpty() && isHeldUpByAFault()) {
-      early.forEach(Early::review);
-    }
     giveBack();
     // A command has been carried out by now, so its answer is sent whatever the room.
     boolean isRead = current != null && current.method().equals(HttpMethod.GET);
@@ -373,12 +359,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private void resume() {
     answering = false;
     while (!answering && !early.isEmpty()) {
-      Early next = early.remove();
-      if (next.bid() == null) {
-        take(next.part());
-      } else {
-        owedBids--;
-        next.bid().resume(() -> take(next.part()));
+      EarlyRequests.Entry next = early.remove();
+      owedBids -= EarlyRequests.isBid(next) ? 1 : 0;
+      switch (next) {
+        case EarlyRequests.Part(HttpObject part) -> take(part);
+        case EarlyRequests.Placed bid -> {
+          current = bid.head();
+          awaitAnswer(true);
+          var _ = bid.answer().thenAccept(response -> respond(response, keepsAlive(bid.head())));
+        }
       }
     }
     if (early.isEmpty()) {

@@ -1,16 +1,21 @@
 package gavel.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.gateway.auth.Role;
+import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 /** What a gateway tells an owner that is about to close a lot. */
 class BidDatesTest extends GatewayFixture {
+  private static final Pattern STATUS = Pattern.compile("HTTP/1.1 (\\d+)");
+  private static final String LAST = "GET /healthz HTTP/1.1\r\nConnection: close\r\n\r\n";
+
   @Test
   void aGatewayIsNoWayInUntilItListens() throws InterruptedException {
     assertThat(owner.serving.take()).isFalse();
@@ -20,42 +25,55 @@ class BidDatesTest extends GatewayFixture {
   }
 
   @Test
-  void aPipelinedBidKeepsItsDateBehindRequestsThatAFaultSlows() throws Exception {
+  void pipelinedBidsArePlacedAsTheyAreReadAndAnsweredInOrder() throws Exception {
     watching(stream(), "1");
     owner.hold();
     Socket socket = socket();
-    String bids = bidBy("a") + bidBy("b") + bidBy("c") + bidBy("d");
-    String last = "GET /healthz HTTP/1.1\r\nConnection: close\r\n\r\n";
-    socket.getOutputStream().write((bids + last).getBytes(UTF_8));
-    for (int bid = 0; bid < 4; bid++) {
-      owner.heldRequests.acquire();
-      time.passForRequests(Duration.ofMillis(800));
-      owner.beatAt(time.now());
-      owner.answerHeld();
-    }
-    socket.getInputStream().readAllBytes();
+    String read = "GET /healthz HTTP/1.1\r\n\r\n";
+    socket.getOutputStream().write(((bidBy("a") + read).repeat(4) + LAST).getBytes(UTF_8));
+    owner.heldRequests.acquire(4);
+    time.passForRequests(Duration.ofMillis(800));
+    owner.resume();
 
+    assertThat(statusesOn(socket)).isEqualTo("201 200 " + "409 200 ".repeat(3) + "200");
     assertThat(owner.readTimes).hasSize(4).containsOnly(owner.readTimes.getFirst());
   }
 
-  /** Expected to fail: waits this short may be the client's own doing, so they are not excused. */
   @Test
-  void aPipelinedBidBehindManySlightlySlowRequestsIsStillDatedLate() throws Exception {
+  void aBidBehindUnreadAnswersCannotBeKeptBack() throws Exception {
     watching(stream(), "1");
     owner.hold();
-    Socket socket = socket();
-    String last = "GET /healthz HTTP/1.1\r\nConnection: close\r\n\r\n";
-    socket.getOutputStream().write((bidBy("a").repeat(13) + last).getBytes(UTF_8));
-    for (int bid = 0; bid < 13; bid++) {
-      owner.heldRequests.acquire();
-      time.passForRequests(Duration.ofMillis(240));
-      owner.beatAt(time.now());
-      owner.answerHeld();
-    }
-    socket.getInputStream().readAllBytes();
+    String reads = "GET /v1/openapi.json HTTP/1.1\r\n\r\n".repeat(30);
+    socket().getOutputStream().write((reads + bidBy("a")).getBytes(UTF_8));
+    owner.heldRequests.acquire();
+    owner.resume();
+    assertThat(owner.readTimes).hasSize(1);
+  }
 
-    assertThatThrownBy(() -> assertThat(owner.readTimes).containsOnly(owner.readTimes.getFirst()))
-        .isInstanceOf(AssertionError.class);
+  @Test
+  void aBidWaitsForAWriteThatItMayDependOnAndIsNotPlacedAfterTheLastRequest() throws Exception {
+    watching(stream(), "1");
+    Socket socket = socket();
+    String lastWrite = "POST /v1/tokens HTTP/1.1\r\nConnection: close\r\n\r\n";
+    socket.getOutputStream().write((bidBy("a") + lastWrite + bidBy("b")).getBytes(UTF_8));
+    assertThat(statusesOn(socket)).isEqualTo("201 401");
+    assertThat(owner.readTimes).hasSize(1);
+  }
+
+  @Test
+  void aLaneThatIsSendingItsClientsAwayStillPlacesABidThatItReads() throws Exception {
+    BlockingStream watcher = watching(stream(), "1");
+    owner.hold();
+    Socket socket = socket();
+    socket.getOutputStream().write(bidBy("a").getBytes(UTF_8));
+    owner.heldRequests.acquire();
+    owner.standDown();
+    expect(watcher, "close 1012");
+    socket.getOutputStream().write(bidBy("b").getBytes(UTF_8));
+    owner.heldRequests.acquire();
+    owner.resume();
+    assertThat(statusesOn(socket)).startsWith("201");
+    assertThat(owner.readTimes).hasSize(2);
   }
 
   @Test
@@ -71,6 +89,11 @@ class BidDatesTest extends GatewayFixture {
     socket.getInputStream().readAllBytes();
 
     assertThat(owner.readTimes).hasSize(2);
+  }
+
+  private static String statusesOn(Socket socket) throws IOException {
+    String answers = new String(socket.getInputStream().readAllBytes(), UTF_8);
+    return STATUS.matcher(answers).results().map(it -> it.group(1)).collect(joining(" "));
   }
 
   private static String bidBy(String bidder) {

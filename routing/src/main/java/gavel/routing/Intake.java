@@ -5,7 +5,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -32,19 +31,12 @@ public final class Intake {
   }
 
   /**
-   * A bid that has been read, and must wait before it can be routed. It delays closes, but unless
-   * it is excused for no longer than a routed bid can, and it moves no end. So its sender need not
-   * be known yet.
+   * A bid that has been read, and must wait before it can be routed. It delays closes, but for no
+   * longer than a routed bid can, and it moves no end. So its sender need not be known yet. Use it
+   * for no wait whose end the sender can choose.
    */
   public final class Hold {
     private final Reading reading = reading();
-    private final BooleanSupplier excused;
-    private long excusedMillis;
-    private long reviewedAt = reading.at();
-
-    private Hold(BooleanSupplier excused) {
-      this.excused = excused;
-    }
 
     /** Runs a step, and dates any bid that it routes from when this hold began. */
     public void resume(Runnable step) {
@@ -61,17 +53,9 @@ public final class Intake {
       holds.remove(this);
     }
 
-    /** Brings its excused time up to date. Call just before an excuse ends. */
-    public void review() {
-      long now = loop.millis();
-      excusedMillis += excused.getAsBoolean() ? now - reviewedAt : 0;
-      reviewedAt = now;
-    }
-
     /** Whether the bid has waited too long to be waited for. */
     public boolean isOver() {
-      review();
-      return loop.millis() - reading.at() - excusedMillis >= Calls.PATIENCE_MILLIS;
+      return loop.millis() - reading.at() >= Calls.PATIENCE_MILLIS;
     }
   }
 
@@ -90,12 +74,7 @@ public final class Intake {
 
   /** Call on reading a bid that cannot be routed at once. */
   public Hold hold() {
-    return hold(() -> false);
-  }
-
-  /** A hold whose time does not run while {@code excused} says that a fault keeps it waiting. */
-  public Hold hold(BooleanSupplier excused) {
-    Hold hold = new Hold(excused);
+    Hold hold = new Hold();
     holds.add(hold);
     return hold;
   }

@@ -98,19 +98,6 @@ class WatermarksTest extends RouterFixture {
   }
 
   @Test
-  void aHoldDoesNotRunOutWhileAFaultExcusesIt() {
-    Intake.Hold hold = router.intake().hold(() -> cluster.millis() < 4000);
-    router.intake().hold(() -> cluster.millis() < 4000);
-    cluster.pass(4000);
-    hold.resume(() -> router.bid("sale", BID, this::hear));
-    assertThat(theRequestAt(a).getReadAt()).isEqualTo(6000);
-    assertThat(watermark().getLocating()).isEqualTo(6000);
-
-    cluster.pass(Calls.PATIENCE_MILLIS);
-    assertThat(watermark().hasLocating()).isFalse();
-  }
-
-  @Test
   void aStallIsNotOverUntilItsCrowdHasBeenAccepted() {
     List<Runnable> accepted = new ArrayList<>();
     router.intake().acceptsWith(accepted::add);

@@ -1,7 +1,6 @@
 package gavel.gateway.api;
 
 import gavel.gateway.GatewayConfig;
-import gavel.gateway.auth.KeyWait;
 import gavel.gateway.auth.Role;
 import gavel.gateway.auth.Tokens;
 import gavel.gateway.json.Answer;
@@ -20,7 +19,6 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 
 /** A gateway's HTTP interface. One instance serves every lane. */
 public final class Api implements AutoCloseable {
@@ -105,32 +103,11 @@ public final class Api implements AutoCloseable {
       }
     }
 
-    /** Whether a request is a bid, from someone who may place it or whose keys are on their way. */
-    public boolean isBiddersBid(HttpRequest head) {
-      if (!isBid(head)) {
-        return false;
-      }
-      try {
-        var _ = new Request(head, new byte[0], tokens);
-        return true;
-      } catch (Problem problem) {
-        return KeyWait.helps(problem);
-      }
-    }
-
     /** Whether a request bears a good token of a member of staff. */
     public boolean isStaff(HttpRequest head) {
-      return hasToken(head, role -> role != Role.BIDDER);
-    }
-
-    public boolean hasGoodToken(HttpRequest head) {
-      return hasToken(head, _ -> true);
-    }
-
-    private boolean hasToken(HttpRequest head, Predicate<Role> ofRole) {
       String token = Tokens.bearer(head.headers().get(HttpHeaderNames.AUTHORIZATION));
       try {
-        return token != null && ofRole.test(tokens.verify(token).role());
+        return token != null && tokens.verify(token).role() != Role.BIDDER;
       } catch (Problem _) {
         return false;
       }

@@ -1,0 +1,121 @@
+package gavel.gateway;
+
+import gavel.gateway.api.Api;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.util.ReferenceCountUtil;
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a connection has pipelined behind the request that is being answered. A bid does not wait
+ * here if it can help it. Dated later it could miss the end, and dated from now its sender could
+ * hold lots open, or choose after the end whether to let it go.
+ */
+final class EarlyRequests {
+  sealed interface Entry {}
+
+  record Part(HttpObject part) implements Entry {}
+
+  /** A bid that has gone ahead. Only its answer waits its turn. */
+  record Placed(HttpRequest head, CompletableFuture<FullHttpResponse> answer) implements Entry {}
+
+  interface Bids {
+    CompletableFuture<FullHttpResponse> place(HttpRequest head, ByteBuf body);
+  }
+
+  private final ArrayDeque<Entry> entries = new ArrayDeque<>(1);
+
+  /** Whether a bid cannot depend on this request, and the connection outlives it. */
+  static boolean mayBeOvertaken(HttpRequest request) {
+    return HttpConnection.keepsAlive(request)
+        && (request.method().equals(HttpMethod.GET) || request.method().equals(HttpMethod.HEAD));
+  }
+
+  void add(HttpObject part) {
+    entries.add(new Part(part));
+  }
+
+  /** Call when a request is whole. Places it, if it is a bid with only reads and bids ahead. */
+  void placeLast(Bids bids) {
+    HttpRequest bid = lastIfItMayGoAhead();
+    if (bid == null) {
+      return;
+    }
+    var contents = new ArrayDeque<HttpContent>();
+    while (entries.removeLast() instanceof Part(HttpContent content)) {
+      contents.addFirst(content);
+    }
+    ByteBuf body = Unpooled.buffer(0);
+    for (HttpContent content : contents) {
+      body.writeBytes(content.content());
+      content.release();
+    }
+    entries.add(new Placed(bid, bids.place(bid, body)));
+  }
+
+  private @Nullable HttpRequest lastIfItMayGoAhead() {
+    HttpRequest last = null;
+    for (Entry entry : entries) {
+      if (entry instanceof Placed placed) {
+        if (!HttpConnection.keepsAlive(placed.head())) {
+          return null;
+        }
+      } else if (entry instanceof Part(HttpObject part)) {
+        if (part.decoderResult().isFailure()) {
+          return null;
+        }
+        if (part instanceof HttpRequest request) {
+          if (last != null && !mayBeOvertaken(last)) {
+            return null;
+          }
+          last = request;
+        }
+      }
+    }
+    return last != null
+            && HttpConnection.isSmallBid(last)
+            && !HttpUtil.isTransferEncodingChunked(last)
+        ? last
+        : null;
+  }
+
+  static boolean isBid(Entry entry) {
+    return entry instanceof Placed || (entry instanceof Part(HttpRequest head) && Api.isBid(head));
+  }
+
+  long countBids() {
+    return entries.stream().filter(EarlyRequests::isBid).count();
+  }
+
+  int size() {
+    return entries.size();
+  }
+
+  boolean isEmpty() {
+    return entries.isEmpty();
+  }
+
+  Entry remove() {
+    return entries.remove();
+  }
+
+  void clear() {
+    for (Entry entry : entries) {
+      switch (entry) {
+        case Part(HttpObject part) -> ReferenceCountUtil.release(part);
+        case Placed placed -> {
+          var _ = placed.answer().thenAccept(FullHttpResponse::release);
+        }
+      }
+    }
+    entries.clear();
+  }
+}
