@@ -14,7 +14,7 @@ A review of 0.3.0 listed checks that had been loosened after they failed, or tha
 | Late receipts, notices, invoices, restored histories | Not checked | Nothing |
 | The checker's spending limits | Ordered lots by stamp | A false alarm: a delayed bid is stamped 1 ms before the end, but used a limit that was freed 7 ms after its stamp. Such a stamp now stands for a span, which that case passes. Moving the limit by 10 either way still raises dozens of violations |
 | The vouch drill | Had not run since a vouch began to lift versions and pause sales | Thousands of false alarms, until the replay learned both |
-| The length of a long gap | Errors of up to 4 s in the first lot's end, and any error if no owner changed | Nothing, at 0.2 s of the gap. In 100 outages on a busy machine, the end lay within 36 ms of what the silence in the history gives |
+| The length of a long gap | Errors of up to 4 s in the first lot's end, and any error if no owner changed | Nothing, at 0.2 s of the gap. In 80 failovers after an outage, on a busy machine, the end lay within 36 ms of what the silence in the history gives |
 | Versions that jump by an epoch | Any jump, in any run of the checker or the simulator | Nothing. A close that is recovered from the books keeps its old stamp, so a stamp cannot date its jump |
 | Promise 7 after a clock jump | The checker allowed for the server's clock however far ahead it was | Nothing, with stamps held to 250 ms |
 | A restore's record | Order, honest refusals, screens, notices, limits and promise 7 | Nothing |
@@ -59,7 +59,7 @@ An ordinary seed draws many kinds of fault, and most of them excuse or mask a lo
 400 seeds catch `ignore-unanswered-bids`, and none fails without it.
 
 Five mixes each were tried for `close-before-lanes-gather` and `excuse-lane-by-earlier-gap`, on 400 or 500 seeds. The wrong guess was that partitions catch them:
-seeds did fail, but nearly the same ones fail without the patch. That is why each catch is now run unpatched too. The first needs a planned
+seeds did fail, but about as many fail without the patch, mostly the same ones. That is why each catch is now run unpatched too. The first needs a planned
 hand-over to a node that started under a second ago. The second needs a silent gateway that works, which is the open bug itself.
 
 | Faults, unpatched at `943e8a0` | Seeds | Fail `IN_TIME` |
