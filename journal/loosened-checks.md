@@ -47,6 +47,7 @@ All were on one machine of 32 cores that other work kept busy, so their times pr
 | `vouch-after-kills`, `restore` | `815d35b` | 22 to 95 | No miss |
 | `close-gateways-killed`, `vouch-after-kills`, with the checks above | `943e8a0` | 84 to 104 | No miss |
 | `vouch-after-kills-5`, its first run | `943e8a0` | 67 to 89 | No miss |
+| `restore-5`, its first run | `943e8a0` | 89 to 97 | No violation. One miss: no receipt in the 40 s after the restore. Staff resume only when the cluster is healthy, and its 84 replicas took 45 s to rebuild, against 22 s for the 26 of `restore`. The 40 s had been copied from that run, and is now scaled to 95 s |
 
 Nothing was run on an idle machine. `restarts`, `saturation` and every fault of power, file systems or clocks were not run.
 
