@@ -48,6 +48,8 @@ All were on one machine of 32 cores that other work kept busy, so their times pr
 | `close-gateways-killed`, `vouch-after-kills`, with the checks above | `943e8a0` | 84 to 104 | No miss |
 | `vouch-after-kills-5`, its first run | `943e8a0` | 67 to 89 | No miss |
 | `restore-5`, its first run | `943e8a0` | 89 to 97 | No violation. One miss: no receipt in the 40 s after the restore. Staff resume only when the cluster is healthy, and its 84 replicas took 45 s to rebuild, against 22 s for the 26 of `restore`. The 40 s had been copied from that run, and is now scaled to 95 s |
+| `restore-5`, with 95 s | `943e8a0` | 35 to 113 | No miss |
+| `process-faults-3`, 1.69 million requests | `a6bb314` | 35 to 100 | No violation, and six misses. One cut struck no owner. Six bids written 109 to 144 ms before the end were refused as `closed`. By their `received_at` they lay up to 191 ms unread, with the CPUs at 98%. That is outside promise 7, but the aim stands |
 
 Nothing was run on an idle machine. `restarts`, `saturation` and every fault of power, file systems or clocks were not run.
 

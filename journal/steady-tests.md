@@ -90,4 +90,5 @@ Stalls also found faults in the product, which retrying the tests would have hid
 | `OperationsIT`, `LocalClusterIT` | A 503 ending within 30 tries, which the first sent with no pause | They repeat for two minutes |
 
 At a load average of 70 to 100 on 32 cores, four `*IT` tests failed, and starvation was the wrong guess. They ran in a network namespace with only
-loopback, where [Netty printed a warning](bugs/warning-without-a-network.md).
+loopback, where [Netty printed a warning](bugs/warning-without-a-network.md). Without it, all 43 passed at that load, as did the browser's 75. That is one run, and
+`LoadIT` and three browser tests still have their real limits.
