@@ -18,6 +18,7 @@ final class Laggards {
 
   private final LongSupplier clock;
   private final Map<Integer, Map<String, Goal>> goals = new HashMap<>();
+  private final Map<Integer, Long> observedAt = new HashMap<>();
 
   Laggards(LongSupplier clock) {
     this.clock = clock;
@@ -30,7 +31,13 @@ final class Laggards {
    */
   List<String> observe(ShardRecord shard, ReplicaStatus owner, Predicate<String> isUp) {
     long now = clock.getAsLong();
-    Map<String, Goal> earlier = goals.getOrDefault(shard.getShard(), Map.of());
+    long elapsed = now - observedAt.getOrDefault(shard.getShard(), now);
+    observedAt.put(shard.getShard(), now);
+    Map<String, Goal> earlier = goals.getOrDefault(shard.getShard(), new HashMap<>());
+    if (!owner.getOwner()) {
+      earlier.replaceAll((_, goal) -> new Goal(goal.commit, goal.since + elapsed));
+      return List.of();
+    }
     Map<String, Goal> unmet = new HashMap<>();
     List<String> laggards = new ArrayList<>();
     for (ReplicaStatus.Peer peer : owner.getPeersList()) {
