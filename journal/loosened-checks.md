@@ -8,7 +8,7 @@ A review of 0.3.0 listed checks that had been loosened after they failed, or tha
 | Planted bugs | One was deleted because few seeds caught it, and others hung on a rare seed | Of the 32, nine had no scripted test in the modules that were tried. Each now names one. Eight were let off needing a seed; a second reader objected, and the five older ones need one again |
 | Seed 33630 | New messages had changed what it does | `DefeatedDialsTest` scripts its chain. Four of seven timings fail on 0.3.0, and none now |
 | `World.run` | Negative times | No test still used one |
-| Abandoned bids, cut maximums | Neither was ever sent | No wrong answer. A new cluster with a node down can answer an `abandon` with 503 `upgrading` (five of 12,000 seeds), which the simulator now takes as not recorded |
+| Abandoned bids, cut maximums | Neither was ever sent | No wrong answer. A new cluster with a node down answered an `abandon` with 503 `upgrading` (five of 12,000 seeds). The simulator accepted that until it was [fixed](bugs/new-cluster-was-upgrading.md) |
 | `ReturningOwnerTest`, `SyncRaceTest` | Drew seeds until enough fitted; passed with other thresholds | Nothing |
 | The checker's time given back | Errors of up to 3.5 s, and short gaps close to others | Nothing. The old check stays, beside two that allow 0.1 s after a failover and 0.6 s after a 503. |
 | Late receipts, notices, invoices, restored histories | Not checked | Nothing |
