@@ -53,7 +53,7 @@ class ArchitectureTest {
     "routing,   protocol ports",
     "transport, protocol ports",
     "files,     files",
-    "accounts,  protocol ports files",
+    "accounts,  protocol ports files transport",
     "catalogue, protocol auction",
     "ledger,    protocol ports consensus auction directory",
     "storage,   protocol ports directory routing ledger transport files",
