@@ -36,4 +36,4 @@ last sale's id would have made a simpler cursor, but a claim can still move an i
 after it would then skip sales.
 
 Sales that 0.1.0 placed for the wrong house stay so until their own house repeats the `PUT`, because only the shard knows whose
-they are.
+they are. `AccessApiTest.aSaleThatTheDirectoryHasUnderAnotherHouseIsStillNotListed` shows it.

@@ -13,3 +13,5 @@ could still mislead it, a sale in use is also located again every 5 s, with no r
 **Cost.** One question every 5 s for each lane and busy sale.
 
 **Test.** `CommandRoutingTest.aNewEpochHasEverySaleLocatedAgain` and `aSaleThatIsInUseIsLocatedAgainNowAndThen`.
+
+**Still open** for gateways of 0.3.0, whose code has no way to forget a route, so the runbook has them restarted. `known-issues/old_gateway_keeps_lost_routes.py` shows it, given a build of that release.

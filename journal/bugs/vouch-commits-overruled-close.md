@@ -25,12 +25,12 @@ The same rule gives a conflict a way out, on a running cluster: `gavel vouch --b
 No receiver written to the guide can, and an adjustment does that job afterwards.
 
 At first the close was still shown until the books were read, so Ann's screen would say that she had won. Showing the lot as open instead would be wrong for a close that
-stands. So a shard that a vouch holds with anything undelivered refuses reads of lots, and watches. A backup has only committed closes, so a restore need not.
+stands. So a shard that a vouch holds with anything undelivered refuses reads of lots, and watches.
 
 **What is left.** Bids that only the tail holds stay in the history.
-A retry of the overruled command's key gets the tail's answer.
 
 **Cost.** Such a shard's screens are stale until the recovery is finished.
 
 **Tests.** `OverruledTailTest` crosses seven histories of one lot with each other. It replaced half of `aBookingThatDoesNotFitIsRefused`, which now has the close delivered
 first: only then is a differing booking refused.
+`RecoveryIT` plays it on real processes. It forks the history by copying stopped nodes' folders, since catching an uncommitted tail is a race.

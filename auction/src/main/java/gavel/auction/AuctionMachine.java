@@ -156,6 +156,11 @@ public final class AuctionMachine implements StateMachine {
     return command(OwnerCommand.newBuilder().setBooked(settlement));
   }
 
+  /** Before any booking, and before any bid that may meet a close which one will overrule. */
+  public static ByteString overruleFully() {
+    return command(OwnerCommand.newBuilder().setOverruleFully(true));
+  }
+
   /** After the last of a sale's bookings: ends the restore's pause if no lot is left to sell. */
   public static ByteString reconciled(String sale) {
     return command(OwnerCommand.newBuilder().setReconciled(sale));
@@ -323,9 +328,9 @@ public final class AuctionMachine implements StateMachine {
     return shard.state.getAwaitsBooks();
   }
 
-  /** Whether the books may yet overrule an uncommitted close, so that no lot may be shown. */
+  /** Whether the books may yet overrule a close, so that no lot may be shown. */
   public boolean hasDoubtfulCloses() {
-    return shard.isHeldByAVouch() && unsettledLots() > 0;
+    return awaitsBooks() && unsettledLots() > 0;
   }
 
   /** The books that the receiver has yet to confirm, if any. */
@@ -417,6 +422,7 @@ public final class AuctionMachine implements StateMachine {
       }
       case BOOKS_READ -> shard.booksRead(command.getBooksRead());
       case BOOKS_GIVEN -> shard.booksGiven(command.getBooksGiven());
+      case OVERRULE_FULLY -> shard.state.setOverrulesFully(shard.hasThirdRules());
       case UPGRADE -> shard.upgrade(command.getUpgrade());
       case BODY_NOT_SET -> {}
     }

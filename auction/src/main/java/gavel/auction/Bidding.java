@@ -87,6 +87,9 @@ final class Bidding {
   }
 
   private Refusal.@Nullable Builder checkLot(Sale sale, Lot lot, BidKind kind) {
+    if (mayBeOverruled(lot)) {
+      return Code.PAUSED.refusal("the sale is paused");
+    }
     var over = checkNotOver(sale, lot);
     if (over != null) {
       return over;
@@ -98,6 +101,14 @@ final class Bidding {
       return Code.NOT_ON_BLOCK.refusal("a lot takes only maximums until it is on the block");
     }
     return sale.isPaused() ? Code.PAUSED.refusal("the sale is paused") : null;
+  }
+
+  /** Nobody is told of a close while the books may yet undo it. */
+  private boolean mayBeOverruled(Lot lot) {
+    return books.shard.state.getAwaitsBooks()
+        && books.shard.overrulesFully()
+        && lot.isClosed()
+        && !new Outbox(books).isDelivered(lot.state.getSettlement().getSequence());
   }
 
   private static Refusal.@Nullable Builder checkAmount(Sale sale, Lot lot, long amount) {

@@ -15,6 +15,11 @@ final class Commands {
   static final ByteString KEY_REUSED =
       Code.KEY_REUSED.result("the key was used for another request").toByteString();
 
+  private static final ByteString OVERRULED =
+      Code.BOOKING_DIFFERS
+          .result("a recovery undid this, because the accounts system had booked the lot otherwise")
+          .toByteString();
+
   private final Books books;
   private final Timers timers;
   private final Registry registry;
@@ -136,7 +141,11 @@ final class Commands {
     boolean dryRun = dryList || Staging.isDryRun(command.getImportStep());
     CommandRecord known = dryRun ? null : books.records.find(key(command), CommandRecord.parser());
     if (known != null) {
-      return Answers.isCopy(command, known) ? answers.of(sale.id, known) : KEY_REUSED;
+      if (!Answers.isCopy(command, known)) {
+        return KEY_REUSED;
+      }
+      ByteString first = answers.of(sale.id, known);
+      return settlements.wasOverruled(sale, command, first) ? OVERRULED : first;
     }
     if (command.hasRegister() && onlineBids.isBidKey(sale, command)) {
       return KEY_REUSED;

@@ -93,6 +93,24 @@ final class Outbox {
     return pending;
   }
 
+  /** It reads the whole outbox, unless the sale has nothing in it. */
+  List<Settlement> pendingOf(Sale sale, Lot lot) {
+    List<Settlement> found = new ArrayList<>();
+    if (sale.state.getUnsettled() > 0) {
+      records.scanAfter(
+          Keys.pendingSettlements(),
+          key(shard.state.getSettledThrough()),
+          (_, value) -> {
+            Settlement it = Records.parse(value, Settlement.parser());
+            if (it.getSale().equals(sale.id) && it.getLot().equals(lot.id())) {
+              found.add(it);
+            }
+            return true;
+          });
+    }
+    return found;
+  }
+
   /** Sequences that are unknown, or already delivered, change nothing. */
   void delivered(List<Long> sequences) {
     for (long sequence : sequences) {

@@ -12,6 +12,7 @@ import gavel.protocol.auction.Settlement;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -117,6 +118,9 @@ final class Reconciliation {
   }
 
   private Result apply(Sale sale, Lot lot, Settlement booking) {
+    if (shard.overrulesFully() && hasAnotherBody(lot, booking)) {
+      takeUpResentCopies(sale, lot, booking.getId());
+    }
     if (!booking.getAdjusts().isEmpty()) {
       return adjusted(sale, lot, booking);
     }
@@ -142,6 +146,34 @@ final class Reconciliation {
     return DONE;
   }
 
+  private boolean hasAnotherBody(Lot lot, Settlement booking) {
+    return Stream.concat(
+            Stream.of(lot.state.getSettlement()),
+            lot.state.getAdjustmentsList().stream().map(it -> asSent(lot, it)))
+        .filter(known -> known.getId().equals(booking.getId()) && !mayOverrule(known))
+        .filter(known -> Outbox.told(known) != 0)
+        .anyMatch(known -> !chargesAlike(known, booking) || differsInForm(known, booking));
+  }
+
+  /** One that is being sent again, and that these books would refuse, counts as undelivered. */
+  private void takeUpResentCopies(Sale sale, Lot lot, String id) {
+    for (Settlement copy : outbox.pendingOf(sale, lot)) {
+      if (copy.getSequenceLost()) {
+        continue;
+      }
+      long told = Outbox.told(copy);
+      if (copy.getId().equals(id) && copy.getAdjusts().isEmpty()) {
+        lot.state.getSettlementBuilder().setSequence(copy.getSequence()).setPublicSequence(told);
+      }
+      for (Adjustment.Builder adjustment : lot.state.getAdjustmentsBuilderList()) {
+        if (adjustment.getId().equals(copy.getId())) {
+          adjustment.setSequence(copy.getSequence()).setPublicSequence(told);
+        }
+      }
+      sale.changed(lot);
+    }
+  }
+
   /**
    * What was never delivered gives way to the books. It was in a tail of the log that a later owner
    * had replaced, or was decided anew in ignorance of a booking.
@@ -152,14 +184,16 @@ final class Reconciliation {
 
   /** Whether the books have the same charge in other bytes, or have a sequence that was lost. */
   private boolean takesBookedForm(Settlement known, Settlement booking) {
-    boolean sameTime = known.getClosedAt() == booking.getClosedAt();
     if (Outbox.told(known) == 0) {
-      return shard.hasThirdRules() && sameTime;
+      return shard.hasThirdRules() && known.getClosedAt() == booking.getClosedAt();
     }
-    return mayOverrule(known)
-        && !(sameTime
-            && Outbox.told(known) == Outbox.told(booking)
-            && known.getPaddle() == booking.getPaddle());
+    return mayOverrule(known) && differsInForm(known, booking);
+  }
+
+  private static boolean differsInForm(Settlement known, Settlement booking) {
+    return known.getClosedAt() != booking.getClosedAt()
+        || Outbox.told(known) != Outbox.told(booking)
+        || known.getPaddle() != booking.getPaddle();
   }
 
   private Result overrule(Sale sale, Lot lot, Settlement booking) {
@@ -184,9 +218,9 @@ final class Reconciliation {
     while (!lot.state.getReofferedAs().isEmpty()) {
       lot = books.lot(sale, lot.state.getReofferedAs());
     }
-    // Only while the shard is held is no delivery under way.
+    // It waits for its void, so no delivery is under way.
     if (lot.is(LotStatus.SOLD)
-        && shard.state.getAwaitsBooks()
+        && (shard.overrulesFully() || shard.state.getAwaitsBooks())
         && mayOverrule(lot.state.getSettlement())) {
       settlements.takeBack(sale, lot);
     }
@@ -269,11 +303,20 @@ final class Reconciliation {
       }
     }
     // One that a later adjustment has replaced no longer says who owes what.
-    if (Settlements.adjustmentRank(booking.getId()) > Settlements.lastAdjustment(lot)) {
+    if (replacesTheLast(lot, booking)) {
       record(
           booking, () -> settlements.recordAdjustment(sale, lot, recover(sale, booking), event()));
     }
     return result;
+  }
+
+  /** The books go by sequences. Ids decide only where those were lost. */
+  private boolean replacesTheLast(Lot lot, Settlement booking) {
+    var known = lot.state.getAdjustmentsList();
+    long told = known.isEmpty() ? 0 : Outbox.told(asSent(lot, known.getLast()));
+    return (shard.overrulesFully() && told != 0)
+        ? Outbox.told(booking) > told
+        : Settlements.adjustmentRank(booking.getId()) > Settlements.lastAdjustment(lot);
   }
 
   /** Whether this adjustment has a booked one's id, or is earlier and would yet replace it. */

@@ -1,5 +1,6 @@
 package gavel.auction;
 
+import com.google.protobuf.ByteString;
 import gavel.protocol.auction.Adjust;
 import gavel.protocol.auction.Adjustment;
 import gavel.protocol.auction.Amounts;
@@ -98,7 +99,35 @@ final class Settlements {
       books.bidder(sale, state.getLeader()).commit(sale, state.getMaximum());
     }
     count(sale, settlement.getOutcome(), -1);
-    state.clearSettlement().clearCharges();
+    state.clearSettlement().clearCharges().setOverruled(books.shard.overrulesFully());
+  }
+
+  /** Whether a command's first answer told of a close or adjustment that has since been undone. */
+  boolean wasOverruled(Sale sale, Command command, ByteString answer) {
+    String id =
+        switch (command.getBodyCase()) {
+          case ROSTRUM -> command.getRostrum().getLot();
+          case WITHDRAW -> command.getWithdraw().getLot();
+          case REOFFER -> command.getReoffer().getLot();
+          case ADJUST -> command.getAdjust().getLot();
+          default -> "";
+        };
+    Lot lot = books.shard.overrulesFully() && !id.isEmpty() ? books.findLot(sale, id) : null;
+    if (lot == null) {
+      return false;
+    }
+    Result first = Records.parse(answer.toByteArray(), Result.parser());
+    if (first.hasSettlement()) {
+      Adjustment made = first.getSettlement().getAdjustmentsList().getLast();
+      return lot.state.getAdjustmentsList().stream()
+          .noneMatch(
+              it ->
+                  it.getId().equals(made.getId())
+                      && it.getBuyer().equals(made.getBuyer())
+                      && it.getAmounts().equals(made.getAmounts()));
+    }
+    boolean closedIt = first.getLot().hasSettlement() || (command.hasReoffer() && first.hasLot());
+    return closedIt && lot.state.getOverruled();
   }
 
   /** Undoes these adjustments, and sends them no more. */
@@ -167,7 +196,8 @@ final class Settlements {
     if (!lot.is(LotStatus.SOLD)) {
       return Code.NOT_SOLD.result("only a sold lot can be adjusted");
     }
-    int number = (int) lastAdjustment(lot) + 1;
+    long last = books.shard.overrulesFully() ? highestAdjustment(lot) : lastAdjustment(lot);
+    int number = (int) last + 1;
     if (number > MAX_ADJUSTMENTS) {
       return Code.TOO_LARGE.result("a lot may have " + MAX_ADJUSTMENTS + " adjustments");
     }
@@ -195,6 +225,10 @@ final class Settlements {
     }
     // An adjustment that was lost with an earlier epoch may have had this number.
     long epoch = books.shard.hasThirdRules() ? books.shard.state.getEpoch() : 0;
+    if (books.shard.overrulesFully()) {
+      // The books may have brought one from a later epoch, which this must outrank.
+      epoch = Math.max(epoch, last >>> Shard.REVISION_BITS);
+    }
     String id = original.getId() + (epoch == 0 ? "_" : "_" + epoch + "_") + number;
     var correction = original.toBuilder().setId(id).setAdjusts(original.getId());
     charge(correction, buyer, amounts);
@@ -249,6 +283,13 @@ final class Settlements {
   static long lastAdjustment(Lot lot) {
     var adjustments = lot.state.getAdjustmentsList();
     return adjustments.isEmpty() ? 0 : adjustmentRank(adjustments.getLast().getId());
+  }
+
+  private static long highestAdjustment(Lot lot) {
+    return lot.state.getAdjustmentsList().stream()
+        .mapToLong(it -> adjustmentRank(it.getId()))
+        .max()
+        .orElse(0);
   }
 
   /** The number that ends an adjustment's id, with the id's epoch, if any, in the high half. */

@@ -59,6 +59,11 @@ final class Shard {
     return state.getFormat() >= 3;
   }
 
+  /** Whether what follows from an overruled close goes with it. At first format 3 kept some. */
+  boolean overrulesFully() {
+    return state.getOverrulesFully();
+  }
+
   void upgrade(int format) {
     if (format <= state.getFormat() || format > FORMAT) {
       return;

@@ -78,6 +78,8 @@ class GarbageTest {
       checkVersions(room, seen);
     }
 
+    // The garbage may have begun a recovery, in whose hold nothing can be read.
+    replicas.apply(List.of(AuctionMachine.booksRead(Shard.MAX_EPOCH)));
     replicas.assertSameBytes();
     checkBooks(room);
   }

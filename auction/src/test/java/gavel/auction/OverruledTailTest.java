@@ -8,10 +8,11 @@ import static gavel.auction.Saleroom.pounds;
 import static gavel.auction.Saleroom.query;
 import static gavel.auction.Saleroom.terms;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.ports.MemoryStore;
 import gavel.protocol.auction.Adjust;
+import gavel.protocol.auction.BidKind;
+import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Invoice;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.Query;
@@ -19,12 +20,15 @@ import gavel.protocol.auction.Reoffer;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.Settlement;
 import gavel.protocol.auction.Withdraw;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** The log forks before lot 1 closes. One branch is booked and lost; a survivor holds the other. */
@@ -62,6 +66,7 @@ class OverruledTailTest {
     var store = new MemoryStore();
     real = new Saleroom(store, AuctionMachine.Listener.NONE).open(terms(), lot("1"));
     survivor = new Saleroom(store.copy(), AuctionMachine.Listener.NONE);
+    survivor.entry(AuctionMachine.overruleFully());
   }
 
   /** All but those in which the tail only goes further than the books, and so stands. */
@@ -166,20 +171,99 @@ class OverruledTailTest {
     assertThat(Outbox.told(settle(survivor).getFirst())).isGreaterThan(booked);
   }
 
-  /** Expected to fail: the key keeps the answer that the tail gave it. */
   @Test
-  void aRetryOfAnOverruledWithdrawalIsStillToldThatItWasDone() {
+  void anAdjustmentOutranksOneThatALaterEpochBooked() {
+    List<Settlement> books = new ArrayList<>(settle(adjust(sell(real, "bob"), 70)));
+    Settlement.Builder later = books.removeLast().toBuilder().clearPublicSequence();
+    books.add(later.setId(later.getAdjusts() + "_7_1").setSequence(EPOCH << 32).build());
+    books.forEach(this::book);
+
+    adjust(survivor, 80);
+    books.forEach(this::book);
+
+    assertThat(settle(survivor))
+        .extracting(Settlement::getId)
+        .containsExactly(later.getAdjusts() + "_7_2");
+  }
+
+  @Test
+  void ofBookedAdjustmentsTheHighestSequenceStandsWhateverItsId() {
+    List<Settlement> books = settle(adjust(adjust(sell(real, "bob"), 70), 60));
+    Settlement first = books.get(1);
+
+    book(books.getFirst());
+    book(first.toBuilder().setId(first.getAdjusts() + "_7_1").build());
+    book(books.getLast());
+
+    assertThat(lines(survivor)).isEqualTo(lines(real));
+  }
+
+  @Test
+  void aSoldReofferGoesWithItsVoidThoughNothingIsHeld() {
     Branch.TO_BOB.play.accept(real);
-    Branch.WITHDRAWN.play.accept(survivor);
+    Branch.VOIDED.play.accept(survivor);
+    accepted(survivor.max("ann", "1-R", 200));
+    survivor.runUntil(at("20:00:00"));
+
+    settle(real).forEach(this::book);
+
+    assertThat(survivor.view("1-R").getStatus()).isEqualTo(LotStatus.WITHDRAWN);
+    assertThat(lines(survivor)).isEqualTo(lines(real));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"TO_BOB, TO_ANN", "TO_BOB, ADJUSTED", "ADJUSTED_TWICE, ADJUSTED"})
+  void aConflictThatAResendMeetsIsCleared(Branch booked, Branch resent) {
+    booked.play.accept(real);
+    resent.play.accept(survivor);
+    settle(survivor);
+    survivor.entry(AuctionMachine.resend(Saleroom.SALE, ""));
+
+    settle(real).forEach(booking -> accepted(book(booking)));
+
+    assertThat(lines(survivor)).isEqualTo(lines(real));
+    // Only a close that the books have too may still be sent.
+    assertThat(settle(survivor)).hasSize(booked == Branch.TO_BOB ? 0 : 1);
+  }
+
+  @Test
+  void aNewBidIsNotToldOfACloseThatTheBooksMayOverrule() {
+    var early = survivor.bid("ann", "1", pounds(200), BidKind.MAX).setKey("early");
+    Result receipt = accepted(survivor.send(early));
+    survivor.runUntil(at("20:00:00"));
+    var late = survivor.bid("bob", "1", pounds(300), BidKind.MAX).setKey("late");
+
+    vouch();
+
+    assertThat(Saleroom.code(survivor.send(late))).isEqualTo("paused");
+    assertThat(survivor.send(early)).isEqualTo(receipt);
+    survivor.entry(AuctionMachine.booksRead(EPOCH));
+    assertThat(Saleroom.code(survivor.send(late.setKey("later")))).isEqualTo("closed");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"WITHDRAWN", "VOIDED", "ADJUSTED"})
+  void aRetryOfAnOverruledCommandIsToldSo(Branch tail) {
+    Branch.TO_BOB.play.accept(real);
+    tail.play.accept(survivor);
+    Command.Builder again =
+        switch (tail) {
+          case WITHDRAWN ->
+              survivor.staff().setKey("w").setWithdraw(Withdraw.newBuilder().setLot("1"));
+          case VOIDED -> survivor.staff().setKey("v").setReoffer(Reoffer.newBuilder().setLot("1"));
+          default ->
+              survivor
+                  .staff()
+                  .setKey("to 80")
+                  .setAdjust(Adjust.newBuilder().setLot("1").setHammer(pounds(80)));
+        };
+    accepted(survivor.send(again));
+
     vouch();
     settle(real).forEach(this::book);
     survivor.entry(AuctionMachine.booksRead(EPOCH));
-    assertThat(survivor.view("1").getStatus()).isEqualTo(LotStatus.SOLD);
 
-    var again = survivor.staff().setKey("w").setWithdraw(Withdraw.newBuilder().setLot("1"));
-    LotStatus told = survivor.send(again).getLot().getView().getStatus();
-    assertThatThrownBy(() -> assertThat(told).isNotEqualTo(LotStatus.WITHDRAWN))
-        .isInstanceOf(AssertionError.class);
+    assertThat(Saleroom.code(survivor.send(again))).isEqualTo("booking_differs");
   }
 
   private void vouch() {

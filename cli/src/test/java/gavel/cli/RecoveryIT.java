@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Recoveries of real processes from books that are out of date. Histories fork by copying stopped
@@ -72,7 +73,7 @@ class RecoveryIT {
         gavel("start", node.name(), "--dir", dir).succeeded();
       }
     }
-    assertThat(staff.sendJson("POST", LOT + "/reoffer", WHY).ok()).isTrue();
+    assertThat(reoffer().ok()).isTrue();
     await(Survey::healthy);
     down();
     loseAllButTheFirstOf(copyDisks());
@@ -81,10 +82,36 @@ class RecoveryIT {
         .failedWithOneLine("has booked more");
     assertIsHeld();
     assertThat(staff.api().get(LOT).status()).isEqualTo(503);
+    JsonNode token = staff.sendJson("POST", "/v1/tokens", Map.of("bidder", "ann")).body();
+    var ann = new PatientApi(folder.read().gateways().getFirst(), token.get("token").asString());
+    JsonNode refusal = ann.sendJson("POST", LOT + "/bids", Map.of("amount", 1000)).body();
+    assertThat(refusal.get("code").asString()).isEqualTo("paused");
     assertThat(gavel("vouch", "--dir", dir).succeeded()).contains("Overruled by the books");
 
     assertIsWithdrawn(LOT);
     assertIsWithdrawn(LOT + "-R");
+    assertThat(reoffer().body().get("code").asString()).isEqualTo("booking_differs");
+  }
+
+  @Test
+  void whatWaitedBehindAConflictIsSentOnceTheBooksHaveClearedIt() throws Exception {
+    Path backup = temp.resolve("backup");
+    gavel("backup", backup, "--dir", dir).succeeded();
+    Path early = export();
+    withdrawAndBook();
+    restore(backup, early, "--incomplete-bookings");
+    assertThat(staff.sendJson("POST", SALE + "/resume", WHY).ok()).isTrue();
+    assertThat(reoffer().ok()).isTrue();
+    assertThat(staff.sendJson("POST", LOT + "-R/withdraw", WHY).ok()).isTrue();
+    await(Survey::healthy);
+    await(
+        survey ->
+            survey.cluster().getShardsList().stream()
+                .anyMatch(shard -> shard.getSettlementTrouble().contains("another body")));
+
+    gavel("vouch", "--dir", dir).succeeded();
+
+    awaitSettled(LOT + "-R");
   }
 
   @Test
@@ -134,18 +161,14 @@ class RecoveryIT {
   }
 
   /** From a copy with no note beside it, and in an epoch that the clock has no say in. */
-  private void restore(Path backup, Path bookings) throws Exception {
+  private void restore(Path backup, Path bookings, String... options) throws Exception {
     down();
     putBack(List.of());
-    Path data = folder.dataDir("ledger-1");
-    gavel(
-            "restore",
-            copy(backup),
-            "--name=ledger-1",
-            "--data=" + data,
-            "--bookings=" + bookings,
-            "--after-epoch=2000000")
-        .succeeded();
+    List<Object> words = new ArrayList<>(List.of("restore", copy(backup), "--name=ledger-1"));
+    words.addAll(List.of("--data", folder.dataDir("ledger-1"), "--bookings", bookings));
+    words.add("--after-epoch=2000000");
+    words.addAll(List.of(options));
+    gavel(words.toArray()).succeeded();
     startAll();
     await(Survey::serving);
   }
@@ -217,8 +240,18 @@ class RecoveryIT {
 
   private void withdrawAndBook() throws Exception {
     assertThat(staff.sendJson("POST", LOT + "/withdraw", WHY).ok()).isTrue();
+    awaitSettled(LOT);
+  }
+
+  private Api.Answer reoffer() throws Exception {
+    Api keyed = staff.api().keyed("void");
+    return PatientApi.first(
+        () -> keyed.sendJson("POST", LOT + "/reoffer", WHY), answer -> !answer.temporary());
+  }
+
+  private void awaitSettled(String lot) throws Exception {
     Poll.Condition settled =
-        () -> staff.get(LOT + "/settlement").body().path("status").asString("").equals("settled");
+        () -> staff.get(lot + "/settlement").body().path("status").asString("").equals("settled");
     assertThat(Poll.until(PATIENCE, settled)).isTrue();
   }
 
@@ -226,7 +259,7 @@ class RecoveryIT {
     Api.Answer answer =
         PatientApi.first(
             () -> staff.api().sendJson("POST", SALE + "/resume", WHY),
-            it -> it.ok() || it.body().path("code").asString("").equals("recovering"));
+            it -> !it.temporary() || it.body().path("code").asString("").equals("recovering"));
     assertThat(answer.status()).isEqualTo(503);
   }
 

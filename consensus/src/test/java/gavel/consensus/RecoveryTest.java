@@ -253,6 +253,25 @@ class RecoveryTest {
     group.await(() -> group.raft("A").removed() && group.raft("B").removed());
   }
 
+  /** Expected to fail: after a vouch, the directory's index has an epoch that the log's lack. */
+  @Test
+  void aRemovedMemberIsStillAwaitedIfAnOutdatedListHasALiftedIndex() {
+    long index = group.propose("A", "bid");
+    var listed = Position.newBuilder().setMembership(group.raft("A").membership());
+    group.replace("C", "D");
+    group.machine("C").crash();
+    group.reboot("ABD");
+
+    var lifted = Machine.ASKED.toBuilder().setListed(listed.setIndex(index + (1L << 32))).build();
+    Group.names("ABD").forEach(name -> group.raft(name).orient(lifted));
+    group.run(5 * ELECTION_TICKS);
+    assertThat(group.leaders()).as("the bug: this should have one").isEmpty();
+
+    var plain = Machine.ASKED.toBuilder().setListed(listed.setIndex(index)).build();
+    Group.names("ABD").forEach(name -> group.raft(name).orient(plain));
+    group.await(() -> !group.leaders().isEmpty());
+  }
+
   @Test
   void aDistrustedLeaderStepsDownAndIsReadmitted() {
     group.propose("A", "bid");

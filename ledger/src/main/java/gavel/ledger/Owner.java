@@ -74,6 +74,9 @@ final class Owner {
       enqueue(
           AuctionMachine.takeOver(replica.wasHandedOver()),
           (status, _) -> established = status == Status.OK);
+      if (auction.isNewVouch(token) || auction.awaitsBooks()) {
+        enqueue(AuctionMachine.overruleFully(), (_, _) -> {});
+      }
       format = auction.format();
       upgrade();
     } else {
@@ -93,6 +96,13 @@ final class Owner {
 
   int shard() {
     return replica.shard();
+  }
+
+  /** Bookings have been applied, so a settlement may no longer have another to wait for. */
+  void reconciled() {
+    if (settler != null) {
+      settler.reconciled();
+    }
   }
 
   /** Why settlements are not being booked, or "". */

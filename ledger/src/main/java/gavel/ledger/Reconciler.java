@@ -91,6 +91,7 @@ final class Reconciler {
 
   private void log(Owner owner) {
     List<Settlement> bookings = request.getBookingsList();
+    owner.enqueue(AuctionMachine.overruleFully(), (_, _) -> {});
     List<ByteString> commands = new ArrayList<>();
     bookings.forEach(booking -> commands.add(AuctionMachine.booked(booking)));
     commands.add(AuctionMachine.reconciled(request.getSale()));
@@ -103,7 +104,7 @@ final class Reconciler {
     for (int i = 0; i < commands.size(); i++) {
       Optional<Settlement> booking =
           i < bookings.size() ? Optional.of(bookings.get(i)) : Optional.empty();
-      owner.enqueue(commands.get(i), (status, result) -> applied(booking, status, result));
+      owner.enqueue(commands.get(i), (status, result) -> applied(owner, booking, status, result));
     }
   }
 
@@ -112,13 +113,14 @@ final class Reconciler {
     return given != null && request.getMarksList().contains(Marks.of(given, request.getShard()));
   }
 
-  private void applied(Optional<Settlement> booking, Status status, ByteString result) {
+  private void applied(Owner owner, Optional<Settlement> booking, Status status, ByteString result) {
     if (status == Status.OK) {
       booking.flatMap(it -> remark(it, result)).ifPresent(answer::addRemarks);
     } else {
       answer.mergeFrom(unavailable(request, "changed its owner"));
     }
     if (--unanswered == 0) {
+      owner.reconciled();
       reply.accept(answer.setSettledLots(auction.settledLots(request.getSale())).build());
     }
   }

@@ -36,6 +36,11 @@ final class Settler {
     window.created();
   }
 
+  void reconciled() {
+    window.logged(List.of());
+    replica.wake();
+  }
+
   void drive(Owner owner) {
     booksCheck.drive(owner);
     if (!booked.isEmpty() && !logging) {
