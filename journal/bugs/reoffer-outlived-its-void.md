@@ -9,3 +9,5 @@
 **Fix.** It is always taken back. There is no cost.
 
 **Test.** `OverruledTailTest.aSoldReofferGoesWithItsVoidThoughNothingIsHeld`.
+
+**Not run.** By reading, `gavel resend` does not keep a resent re-offer behind its resent void. That would matter only if the ledgers were lost too, between those two deliveries.

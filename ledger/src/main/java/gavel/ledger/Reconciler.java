@@ -113,7 +113,8 @@ final class Reconciler {
     return given != null && request.getMarksList().contains(Marks.of(given, request.getShard()));
   }
 
-  private void applied(Owner owner, Optional<Settlement> booking, Status status, ByteString result) {
+  private void applied(
+      Owner owner, Optional<Settlement> booking, Status status, ByteString result) {
     if (status == Status.OK) {
       booking.flatMap(it -> remark(it, result)).ifPresent(answer::addRemarks);
     } else {

@@ -85,7 +85,11 @@ public final class Restore {
       if (shard.getShard() != Shards.DIRECTORY && shard.getState() != ShardRecord.State.ABANDONED) {
         ShardState state = open(shard.getShard());
         // In one entry, since the first makes every end before the backup's stamp final.
-        apply(state, AuctionMachine.upgrade(), AuctionMachine.restored(epoch), AuctionMachine.overruleFully());
+        apply(
+            state,
+            AuctionMachine.upgrade(),
+            AuctionMachine.restored(epoch),
+            AuctionMachine.overruleFully());
         homes.add(shard.getShard());
       }
     }

@@ -1,0 +1,37 @@
+"""A restore that is run on every ledger machine must not make clusters that answer differently."""
+
+import json
+import shutil
+import time
+
+from kit import Site, main, need, within
+
+
+def check(site: Site) -> str | None:
+    site.sale(kind="live")
+    site.lot(1)
+    site.operate("backup", site.dir / "backup")
+    site.lose(*site.ledgers)
+    site.kill("g1")
+    for node in site.ledgers:
+        file = shutil.copy(site.dir / "backup", site.dir / f"backup-at-{node}")
+        into = ("--name", node, "--data", str(site.dir / node))
+        site.run("restore", file, *into, "--bookings", site.dir / "books")
+    # The first to start is the one that the receiver confirms.
+    site.start("l1", "g1")
+    site.do("POST", "/v1/sales/s/resume")
+    site.hammer(1, "ann", 500)
+    site.rostrum(1, "confirm")
+    need(site.settles(1), "the sale to ann did not settle")
+    site.kill("l1")
+    site.start("l2", "l3")
+    time.sleep(5)
+
+    def shown_unsold() -> bool:
+        answer = site.call("GET", "/v1/sales/s/lots/1")
+        return answer.status == 200 and json.loads(answer.body)["status"] != "sold"
+
+    return "a sold lot is shown unsold by another restore" if within(15, shown_unsold) else None
+
+
+main(check)
