@@ -25,7 +25,13 @@ final class Rounds {
 
   private static final class Sale {
     final SequencedSet<Subscription> queue = new LinkedHashSet<>();
+
+    /** These take every other turn, since one stream can queue thousands of watches. */
+    final SequencedSet<Subscription> reads = new LinkedHashSet<>();
+
+    boolean readsTurn;
     int inFlight;
+    long servedAt = Long.MIN_VALUE;
     long restsUntil = Long.MIN_VALUE;
     boolean due;
   }
@@ -47,7 +53,9 @@ final class Rounds {
   void add(Subscription subscription) {
     String id = subscription.topic.getSale();
     Sale sale = sales.computeIfAbsent(id, _ -> new Sale());
-    if (subscription.updatedAt > loop.millis() - LIVELY_MILLIS) {
+    if (subscription.reads > 0) {
+      sale.reads.add(subscription);
+    } else if (subscription.updatedAt > loop.millis() - LIVELY_MILLIS) {
       sale.queue.addFirst(subscription);
     } else {
       sale.queue.addLast(subscription);
@@ -56,18 +64,36 @@ final class Rounds {
     startSoon(id, sale);
   }
 
+  /** Moves a round that has yet to start among the reads. */
+  void hurry(Subscription subscription) {
+    Sale sale = sales.get(subscription.topic.getSale());
+    if (sale != null && sale.queue.remove(subscription)) {
+      sale.reads.add(subscription);
+    }
+  }
+
+  /** Whether its round has yet to start only because of others, which the owner is answering. */
+  boolean isCrowdedOut(Subscription subscription) {
+    Sale sale = sales.get(subscription.topic.getSale());
+    return sale != null
+        && sale.servedAt > loop.millis() - Shards.STALE_MILLIS
+        && (sale.queue.contains(subscription) || sale.reads.contains(subscription));
+  }
+
   /** Returns whether its round had yet to start. */
   boolean cancel(Subscription subscription) {
     Sale sale = sales.get(subscription.topic.getSale());
     queuedAt.remove(subscription);
-    return sale != null && sale.queue.remove(subscription);
+    return sale != null && (sale.queue.remove(subscription) || sale.reads.remove(subscription));
   }
 
-  void ended(Subscription subscription, boolean overloaded) {
+  void ended(Subscription subscription, Outcome<?> outcome) {
     String id = subscription.topic.getSale();
     Sale sale = sales.computeIfAbsent(id, _ -> new Sale());
     sale.inFlight--;
-    if (overloaded) {
+    if (outcome instanceof Outcome.Done) {
+      sale.servedAt = loop.millis();
+    } else if (outcome.equals(new Outcome.Failed<>(Failure.OVERLOADED))) {
       sale.restsUntil = loop.millis() + REST_MILLIS;
       resting.add(id);
     }
@@ -97,8 +123,9 @@ final class Rounds {
       resting.add(id);
       return;
     }
-    while (sale.inFlight < IN_FLIGHT && !sale.queue.isEmpty()) {
-      Subscription next = sale.queue.removeFirst();
+    while (sale.inFlight < IN_FLIGHT && !(sale.queue.isEmpty() && sale.reads.isEmpty())) {
+      sale.readsTurn = sale.queue.isEmpty() || (!sale.readsTurn && !sale.reads.isEmpty());
+      Subscription next = (sale.readsTurn ? sale.reads : sale.queue).removeFirst();
       queuedAt.remove(next);
       sale.inFlight++;
       start.accept(next);

@@ -149,7 +149,12 @@ public final class Router {
    * such lot. The topic need not be watched; if it is, its watcher gets the view first.
    */
   public void confirm(Topic topic, Consumer<Outcome<ByteString>> done) {
-    subscriptions.confirm(topic, done);
+    subscriptions.confirm(topic, true, done);
+  }
+
+  /** Like {@link #confirm}, for a watch. However many of these wait, reads have their turns. */
+  public void confirmWatch(Topic topic, Consumer<Outcome<ByteString>> done) {
+    subscriptions.confirm(topic, false, done);
   }
 
   /** Asks the directory something that changes nothing. The answer's status is OK or REFUSED. */

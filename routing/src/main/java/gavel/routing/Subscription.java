@@ -16,10 +16,18 @@ final class Subscription {
     final Consumer<Outcome<ByteString>> done;
     final long deadline;
 
+    /** It is a client's read, not the start of a watch. */
+    final boolean isRead;
+
     /** The first round to start after it came. An earlier one could show it an older view. */
     final long round;
 
-    Waiter(Subscription subscription, Consumer<Outcome<ByteString>> done, long deadline) {
+    Waiter(
+        Subscription subscription,
+        Consumer<Outcome<ByteString>> done,
+        long deadline,
+        boolean isRead) {
+      this.isRead = isRead;
       this.subscription = subscription;
       this.done = done;
       this.deadline = deadline;
@@ -31,6 +39,9 @@ final class Subscription {
   final Deque<Waiter> waiters = new ArrayDeque<>(2);
   @Nullable Watcher watcher;
   boolean stale;
+
+  /** How many of the waiters are reads. */
+  int reads;
 
   /** How many times an owner has been asked to confirm the topic. */
   long rounds;

@@ -21,6 +21,7 @@ import java.util.function.Consumer;
  * has one such round in flight at a time, however many clients wait.
  */
 final class Subscriptions {
+  /** Of reads, and as many again of watches. */
   static final int MAX_WAITERS = 131_072;
 
   private final Loop loop;
@@ -31,6 +32,8 @@ final class Subscriptions {
 
   /** In the order of their deadlines. */
   private final SequencedSet<Waiter> waiters = new LinkedHashSet<>();
+
+  private int reads;
 
   /** Watched topics whose last round failed. */
   private final Set<Subscription> toRetry = new LinkedHashSet<>();
@@ -57,15 +60,20 @@ final class Subscriptions {
     }
   }
 
-  void confirm(Topic topic, Consumer<Outcome<ByteString>> done) {
-    if (waiters.size() >= MAX_WAITERS) {
+  void confirm(Topic topic, boolean isRead, Consumer<Outcome<ByteString>> done) {
+    if ((isRead ? reads : waiters.size() - reads) >= MAX_WAITERS) {
       loop.execute(() -> done.accept(new Outcome.Failed<>(Failure.OVERLOADED)));
       return;
     }
     Subscription subscription = byTopic.computeIfAbsent(topic, Subscription::new);
-    Waiter waiter = new Waiter(subscription, done, loop.millis() + Calls.PATIENCE_MILLIS);
+    Waiter waiter = new Waiter(subscription, done, loop.millis() + Calls.PATIENCE_MILLIS, isRead);
     subscription.waiters.add(waiter);
     waiters.add(waiter);
+    if (isRead) {
+      reads++;
+      subscription.reads++;
+      rounds.hurry(subscription);
+    }
     ask(subscription);
   }
 
@@ -98,7 +106,8 @@ final class Subscriptions {
     rounds.tick();
     while (!waiters.isEmpty() && waiters.getFirst().deadline <= loop.millis()) {
       Subscription subscription = waiters.getFirst().subscription;
-      answerFirst(subscription, new Outcome.Failed<>(Failure.NO_QUORUM));
+      Failure why = rounds.isCrowdedOut(subscription) ? Failure.OVERLOADED : Failure.NO_QUORUM;
+      answerFirst(subscription, new Outcome.Failed<>(why));
       endIfUnwanted(subscription);
     }
   }
@@ -122,7 +131,7 @@ final class Subscriptions {
   }
 
   private void answered(Subscription subscription, Call call, Outcome<ByteString> outcome) {
-    rounds.ended(subscription, outcome.equals(new Outcome.Failed<>(Failure.OVERLOADED)));
+    rounds.ended(subscription, outcome);
     subscription.subscribed = outcome instanceof Outcome.Done;
     Shard shard = call.shard;
     if (shard != null) {
@@ -171,6 +180,10 @@ final class Subscriptions {
   private void answerFirst(Subscription subscription, Outcome<ByteString> outcome) {
     Waiter waiter = subscription.waiters.removeFirst();
     waiters.remove(waiter);
+    if (waiter.isRead) {
+      reads--;
+      subscription.reads--;
+    }
     waiter.done.accept(outcome);
   }
 

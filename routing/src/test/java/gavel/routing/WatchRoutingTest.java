@@ -99,6 +99,32 @@ class WatchRoutingTest extends RouterFixture implements Watcher {
   }
 
   @Test
+  void aReadDoesNotWaitBehindACrowdOfWatches() {
+    for (int lot = 2; lot <= Subscriptions.MAX_WAITERS; lot++) {
+      router.confirmWatch(LOT.toBuilder().setLot("" + lot).build(), _ -> {});
+    }
+    router.confirmWatch(LOT, _ -> {});
+    List<Request> first = a.requests();
+    router.confirm(LOT, this::hear);
+    first.subList(0, 2).forEach(request -> a.answer(request, ""));
+    a.requests().forEach(request -> a.answer(request, request.getWatch().getLot()));
+    assertThat(heard).containsExactly("1");
+  }
+
+  @Test
+  void aReadThatIsCrowdedOutIsNotToldThatThereIsNoQuorum() {
+    for (int lot = 2; lot <= 1000; lot++) {
+      router.confirm(LOT.toBuilder().setLot("" + lot).build(), _ -> {});
+    }
+    router.confirm(LOT, this::hear);
+    for (int turn = 0; turn < 5; turn++) {
+      a.requests().forEach(request -> a.answer(request, ""));
+      cluster.pass(500);
+    }
+    assertThat(heard).containsExactly("OVERLOADED");
+  }
+
+  @Test
   void triesARefusedWatchAgain() {
     router.watch(LOT, this);
     a.reply(theRequestAt(a), Reply.newBuilder().setStatus(Reply.Status.OVERLOADED));

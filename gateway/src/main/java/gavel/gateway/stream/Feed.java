@@ -224,7 +224,7 @@ final class Feed implements Watcher {
     asking = wanted > confirmed && watches > 0;
     if (asking) {
       asked++;
-      lane.router.confirm(topic, this::answered);
+      lane.router.confirmWatch(topic, this::answered);
     }
   }
 
