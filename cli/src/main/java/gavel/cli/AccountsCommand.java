@@ -14,6 +14,9 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -44,21 +47,29 @@ final class AccountsCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    return NodeOptions.serve("accounts", start(InstantSource.system()));
+  }
+
+  AutoCloseable start(InstantSource clock) throws IOException, InterruptedException {
     Secrets secrets = node.secrets();
     var tokens =
         new Tokens(
-            secrets.token(),
-            providers.stream().map(IdentityProvider::parse).toList(),
-            InstantSource.system());
+            secrets.token(), providers.stream().map(IdentityProvider::parse).toList(), clock);
     Ports.requireFree(listen);
-    return NodeOptions.serve(
-        "accounts",
+    Receiver receiver =
         Receiver.start(
             listen,
             http.tls(listen, secrets),
             data,
             secrets.webhook(),
-            (token, sale) -> house(tokens, token, sale)));
+            (token, sale) -> house(tokens, token, sale));
+    Future<?> review =
+        ForkJoinPool.commonPool()
+            .scheduleWithFixedDelay(tokens::refreshKeys, 1, 1, TimeUnit.SECONDS);
+    return () -> {
+      review.cancel(false);
+      receiver.close();
+    };
   }
 
   private static String house(Tokens tokens, String token, String sale) {
