@@ -236,13 +236,24 @@ test("a page with no lot to watch still leaves a gateway that has lost the sale"
   assert.equal(stream.gateway, "https://two");
 });
 
+test("a sale that is watched after its lots are given up can go stale too", (t) => {
+  const { stream, sockets } = connected(t);
+  stream.watch([]);
+  stream.watchSale(() => {});
+  assert.deepEqual(sockets[0].sent.at(-1), { type: "watch", sale: "s" });
+  sockets[0].say({ type: "stale", lot: null });
+  assert.equal(stream.stale, true);
+});
+
 test("the current lot is forgotten once it is no longer watched", (t) => {
-  const { stream } = connected(t);
+  const { stream, sockets } = connected(t);
   stream.watchSale(() => {});
   stream.watch([]);
   stream.board.current = "2";
   stream.watch(["3"]);
   assert.equal(stream.board.current, null);
+  sockets[0].say({ type: "lot", lot: "2", version: 1, turn: 1 });
+  assert.equal(stream.board.current, null, "though a state was on its way");
 });
 
 test("a refused watch is stale, and takes the room of one that matters less", (t) => {

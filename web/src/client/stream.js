@@ -130,6 +130,7 @@ export class Stream {
     this.#onedition = onedition;
     this.#editionsRefused = false;
     this.#send({ type: "watch_sale", sale: this.#sale });
+    if (this.#watched.size === 0) this.watch([]);
   }
 
   close() {
@@ -347,7 +348,8 @@ export class Stream {
       const word = this.#standings.get(watch);
       if (word && word.lot === message.lot)
         this.board.takeWord({ ...word, version: message.version });
-      this.board.takeState(message);
+      // It may have been on its way when the current lot was given up.
+      this.board.takeState(this.#watched.has(CURRENT) ? message : { ...message, turn: 0 });
     } else if (message.type === "standing") {
       this.#standings.set(watch, message);
       this.board.takeWord(message);
