@@ -3,9 +3,12 @@ package gavel.accounts;
 import gavel.transport.HttpHeads;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -15,11 +18,13 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
@@ -38,6 +43,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HttpPort implements AutoCloseable {
   private static final int MAX_BODY_BYTES = 16 << 10;
+
+  /** Of an unfinished body, before they are joined. Each takes several objects. */
+  private static final int MAX_PIECES = 32;
+
   private static final int THREADS = 2;
 
   /** No ledger or browser pipelines, and each request that waits takes memory. */
@@ -108,14 +117,36 @@ public final class HttpPort implements AutoCloseable {
     if (tls != null) {
       channel.pipeline().addLast(tls.newHandler(channel.alloc()));
     }
-    var limits = HttpHeads.limits().setMaxInitialLineLength(HttpHeads.MAX_BYTES);
     channel
         .pipeline()
-        .addLast(
-            new HttpServerCodec(limits),
-            new HttpServerKeepAliveHandler(),
-            new HttpObjectAggregator(MAX_BODY_BYTES, true),
-            new Turns(() -> connections.trusted(channel, from)));
+        .addLast(codec())
+        .addLast(new Turns(() -> connections.trusted(channel, from)));
+  }
+
+  /** Turns a connection's bytes into whole requests. */
+  static ChannelHandler[] codec() {
+    var aggregator = new HttpObjectAggregator(MAX_BODY_BYTES, true);
+    aggregator.setMaxCumulationBufferComponents(MAX_PIECES);
+    return new ChannelHandler[] {
+      new HttpServerCodec(HttpHeads.limits().setMaxInitialLineLength(HttpHeads.MAX_BYTES)),
+      new HttpServerKeepAliveHandler(),
+      new ChunkCopier(),
+      aggregator
+    };
+  }
+
+  /** A chunk is a slice that keeps a whole read in memory, and a body may have thousands. */
+  private static final class ChunkCopier extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object part) {
+      if (part instanceof HttpContent chunk && !(part instanceof LastHttpContent)) {
+        HttpContent copy = chunk.replace(Unpooled.copiedBuffer(chunk.content()));
+        chunk.release();
+        context.fireChannelRead(copy);
+      } else {
+        context.fireChannelRead(part);
+      }
+    }
   }
 
   /** Answers one request at a time. */

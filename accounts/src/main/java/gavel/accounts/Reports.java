@@ -1,5 +1,6 @@
 package gavel.accounts;
 
+import java.math.BigInteger;
 import java.sql.SQLException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,7 +34,7 @@ final class Reports implements AutoCloseable {
     }
   }
 
-  record Balance(String account, String currency, long balance) {}
+  record Balance(String account, String currency, BigInteger balance) {}
 
   private final Database database;
 
@@ -51,13 +52,21 @@ final class Reports implements AutoCloseable {
     return page;
   }
 
+  /** The amounts' halves are added apart, since SQLite's sum fails beyond 64 bits. */
   synchronized Map<String, List<Balance>> balances(String house, String sale) throws SQLException {
     return Map.of(
         "balances",
         database.rows(
-            "SELECT account, currency, sum(amount) FROM bookings JOIN postings ON booking = number"
+            "SELECT account, currency, sum(amount >> 32), sum(amount & 0xffffffff)"
+                + " FROM bookings JOIN postings ON booking = number"
                 + " WHERE house = ? AND sale = ? GROUP BY 1, 2 ORDER BY 1, 2",
-            row -> new Balance(row.getString(1), row.getString(2), row.getLong(3)),
+            row ->
+                new Balance(
+                    row.getString(1),
+                    row.getString(2),
+                    BigInteger.valueOf(row.getLong(3))
+                        .shiftLeft(32)
+                        .add(BigInteger.valueOf(row.getLong(4)))),
             house,
             sale));
   }

@@ -86,6 +86,17 @@ class ReceiverTest {
   }
 
   @Test
+  void aBalanceMayPassSixtyFourBits() throws Exception {
+    long hammer = Long.MAX_VALUE - 1;
+    for (int lot = 1; lot <= 3; lot++) {
+      var charge = sold(lot).setHammer(hammer).setPremium(0).setTax(0).setTotal(hammer);
+      assertThat(send(1, charge)).isEqualTo(BOOKED);
+    }
+    assertThat(report("balances").findValuesAsString("balance"))
+        .contains("27670116110564327418", "-27670116110564327418");
+  }
+
+  @Test
   void booksAnUnsoldLotWithNoBuyerAndNoMoney() throws Exception {
     var passed = sold(1).setOutcome(LotStatus.PASSED).clearBuyer().clearPaddle();
     assertThat(send(1, passed.setHammer(0).setPremium(0).setTax(0).setTotal(0))).isEqualTo(BOOKED);
