@@ -109,6 +109,10 @@ final class ProviderVerifier {
     return provider.house();
   }
 
+  ProviderIds ids() {
+    return ids;
+  }
+
   /** Whether a token, not yet verified, says that it is this provider's. */
   boolean isNamedBy(JWTClaimsSet claims) {
     return provider.issuer().equals(claims.getIssuer())

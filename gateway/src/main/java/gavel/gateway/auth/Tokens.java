@@ -151,6 +151,19 @@ public final class Tokens {
     return known.caller();
   }
 
+  /** Whether a provider's token, which may be forged, says that it is this caller's. */
+  public boolean claimsToBe(String token, Caller caller) {
+    try {
+      JWTClaimsSet claims = parse(token).getJWTClaimsSet();
+      ProviderVerifier provider = providerNamedBy(claims);
+      return provider != null
+          && provider.house().equals(caller.house())
+          && provider.ids().of(String.valueOf(claims.getSubject())).equals(caller.name());
+    } catch (ParseException | Problem _) {
+      return false;
+    }
+  }
+
   /** Starts to fetch any provider's keys that are due. Call it now and then while idle, too. */
   public void refreshKeys() {
     providers.forEach(ProviderVerifier::refresh);

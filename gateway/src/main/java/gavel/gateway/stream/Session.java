@@ -145,10 +145,11 @@ final class Session {
     try {
       signIn(new Pass(lane, token(message)));
     } catch (Problem problem) {
-      // Either way, bids must not go on under the token before.
+      // Bids never go on under the token before. Notices do, while a renewal awaits its keys.
       if (problem.status() == 503) {
         unchecked = token(message);
-      } else {
+      }
+      if (unchecked == null || pass == null || !lane.tokens.claimsToBe(unchecked, pass.caller)) {
         signIn(null);
       }
       throw problem;
@@ -257,6 +258,9 @@ final class Session {
     if (!key.equals(key.trim()) || Bids.isQuoted(key)) {
       throw Problem.invalid(
           "key must not be in quotes, or begin or end with a space: over HTTP it would be another");
+    }
+    if (key.chars().anyMatch(c -> (c < ' ' && c != '\t') || c == 0x7f)) {
+      throw Problem.invalid("key must not hold a control character, which HTTP cannot carry");
     }
     return key;
   }

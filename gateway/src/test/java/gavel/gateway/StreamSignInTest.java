@@ -1,0 +1,42 @@
+package gavel.gateway;
+
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.crypto.ECDSASigner;
+import com.nimbusds.jose.jwk.Curve;
+import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
+import gavel.gateway.auth.IdentityProvider;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class StreamSignInTest extends GatewayFixture {
+  @Test
+  void anotherBiddersUncheckedTokenEndsTheLastOnesNotices() throws Exception {
+    var silent = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"));
+    opened.add(silent);
+    var provider = IdentityProvider.parse("h,i,a,http://127.0.0.1:" + silent.getLocalPort());
+    restart(
+        config(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null, false, provider));
+    var claims = new JWTClaimsSet.Builder().issuer("i").audience("a").subject("b");
+    var token = new SignedJWT(new JWSHeader(JWSAlgorithm.ES256), claims.build());
+    token.sign(new ECDSASigner(new ECKeyGenerator(Curve.P_256).generate()));
+
+    BlockingStream stream = bidder("a");
+    watching(stream, "1");
+    stream.send(bid("1", 20));
+    expect(stream, "receipt 1 v2");
+    time.passForRequests(Duration.ofMillis(500));
+    expect(stream, "lot 1 v2");
+    stream.send(auth(token.serialize()));
+    expect(stream, "keys_unavailable");
+    owner.change(ScriptedOwner.lot("1", 3).setLeader("b"));
+    time.passForRequests(Duration.ofMillis(500));
+    expect(stream, "lot 1 v3");
+    expectNothing(stream);
+  }
+}
