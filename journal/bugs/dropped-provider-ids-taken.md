@@ -10,6 +10,6 @@ answered a gateway's claim with a bare yes.
 **Fix.** The answer carries every prefix that the house has had, and the gateway refuses a subject that begins with a longer one than its
 provider's own. No provider's token is taken before that answer, so no earlier verdict is cached.
 
-**Cost.** None on a bid's path. A running gateway learns of a prefix that another gateway has just added only when it is restarted with the new list.
+**Cost.** None on a bid's path. Asking only once left [two gaps](prefixes-taken-late-and-early.md).
 
 **Tests.** `TokensTest.aDroppedProvidersIdsFallToNobody` and `IdClaimTest.aGatewayIsToldThePrefixesOfDroppedProviders`.

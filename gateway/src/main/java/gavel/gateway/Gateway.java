@@ -1,7 +1,6 @@
 package gavel.gateway;
 
 import gavel.gateway.api.Api;
-import gavel.gateway.auth.IdentityProvider;
 import gavel.gateway.auth.IdsCheck;
 import gavel.gateway.auth.MetricsToken;
 import gavel.gateway.auth.Tokens;
@@ -106,7 +105,7 @@ public final class Gateway implements AutoCloseable {
       lanes.put(executor, lane.getNow());
     }
     awaitLinks(timing.longestLinking());
-    watchProviders(config.providers(), tokens);
+    watchProviders(tokens);
     var admissions = new Admissions(tls != null, System::nanoTime);
     ChannelFuture bound = bootstrap(admissions).bind(config.listen()).awaitUninterruptibly();
     if (!bound.isSuccess()) {
@@ -150,11 +149,11 @@ public final class Gateway implements AutoCloseable {
   }
 
   /** A gateway starts even if no ledger answers. It then takes providers' tokens once one has. */
-  private void watchProviders(List<IdentityProvider> providers, Tokens tokens) throws IOException {
+  private void watchProviders(Tokens tokens) throws IOException {
     Api.Lane any = lanes.values().iterator().next().api();
     any.loop().execute(() -> any.loop().every(KEY_REVIEW_MILLIS, tokens::refreshKeys));
     String conflict =
-        IdsCheck.start(providers, tokens, any.router(), any.loop())
+        IdsCheck.start(tokens, any.router()::ask, any.loop())
             .completeOnTimeout("", IDS_PATIENCE_MILLIS, TimeUnit.MILLISECONDS)
             .join();
     if (!conflict.isEmpty()) {

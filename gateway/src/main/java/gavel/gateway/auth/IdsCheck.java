@@ -1,72 +1,105 @@
 package gavel.gateway.auth;
 
+import static java.util.stream.Collectors.groupingBy;
+
 import gavel.ports.Loop;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.HouseIds;
 import gavel.routing.Outcome;
-import gavel.routing.Router;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Asks the directory whether each provider gives the ids that it always has. Until it says so, that
- * house's providers' tokens are not taken.
+ * house's providers' tokens are not taken. It goes on asking, to tell and to learn which prefixes
+ * have come into use.
  */
 public final class IdsCheck {
   private static final Logger log = LoggerFactory.getLogger(IdsCheck.class);
   private static final long RETRY_NANOS = 250_000_000;
+  private static final long REVIEW_NANOS = 500_000_000;
+
+  /** For a prefix's first use to reach the directory's copies, the gateways and their streams. */
+  private static final long SPREAD_NANOS = 3_000_000_000L;
 
   private final Tokens tokens;
-  private final Router router;
+  private final BiConsumer<Ask, Consumer<Outcome<Answer>>> directory;
   private final Loop loop;
   private final CompletableFuture<String> conflict = new CompletableFuture<>();
-  private int unanswered;
+  private final Map<String, List<ProviderIds>> byHouse;
+  private final Set<String> unanswered;
 
-  private IdsCheck(Tokens tokens, Router router, Loop loop) {
+  private IdsCheck(Tokens tokens, BiConsumer<Ask, Consumer<Outcome<Answer>>> directory, Loop loop) {
     this.tokens = tokens;
-    this.router = router;
+    this.directory = directory;
     this.loop = loop;
+    byHouse = tokens.ids().stream().collect(groupingBy(ProviderIds::house));
+    unanswered = new HashSet<>(byHouse.keySet());
   }
 
   /** Yields what is wrong with the list, or an empty text once all of it is confirmed. */
   public static CompletableFuture<String> start(
-      List<IdentityProvider> providers, Tokens tokens, Router router, Loop loop) {
-    var check = new IdsCheck(tokens, router, loop);
-    List<HouseIds> claims = ProviderIds.claims(providers);
-    check.unanswered = claims.size();
-    for (HouseIds claim : claims) {
-      tokens.doubt(claim.getHouse(), "the ledgers have yet to confirm this provider's ids");
-      loop.execute(() -> check.ask(claim));
-    }
-    return claims.isEmpty() ? CompletableFuture.completedFuture("") : check.conflict;
+      Tokens tokens, BiConsumer<Ask, Consumer<Outcome<Answer>>> directory, Loop loop) {
+    var check = new IdsCheck(tokens, directory, loop);
+    check.byHouse.forEach(
+        (house, providers) -> {
+          tokens.doubt(house, "the ledgers have yet to confirm this provider's ids");
+          loop.execute(() -> check.ask(house, providers));
+        });
+    return check.byHouse.isEmpty() ? CompletableFuture.completedFuture("") : check.conflict;
   }
 
-  private void ask(HouseIds claim) {
-    router.ask(
+  private void ask(String house, List<ProviderIds> providers) {
+    var claim = HouseIds.newBuilder().setHouse(house);
+    providers.forEach(provider -> claim.addProviders(provider.claim()));
+    directory.accept(
         Ask.newBuilder().setClaimIds(claim).build(),
         outcome -> {
-          if (outcome instanceof Outcome.Done<Answer>(Answer answer)
-              && answer.getStatus() == Answer.Status.OK) {
-            answered(claim.getHouse(), answer);
+          if (!(outcome instanceof Outcome.Done<Answer>(Answer answer))
+              || answer.getStatus() != Answer.Status.OK) {
+            loop.schedule(RETRY_NANOS, () -> ask(house, providers));
+          } else if (answer.hasIdsConflict()) {
+            refuse(house, answer.getIdsConflict());
           } else {
-            loop.schedule(RETRY_NANOS, () -> ask(claim));
+            confirm(house, providers, answer.getIds());
+            loop.schedule(REVIEW_NANOS, () -> ask(house, providers));
           }
         });
   }
 
-  private void answered(String house, Answer answer) {
-    if (answer.hasIdsConflict()) {
-      tokens.doubt(house, "this gateway's identity providers are set up wrongly; its log says how");
-      log.error("Refusing identity providers' tokens: {}", answer.getIdsConflict());
-      conflict.complete(answer.getIdsConflict());
-    } else {
-      tokens.trust(house, answer.getIds());
-      if (--unanswered == 0) {
-        conflict.complete("");
+  private void refuse(String house, String why) {
+    tokens.doubt(house, "this gateway's identity providers are set up wrongly; its log says how");
+    log.error("Refusing identity providers' tokens: {}", why);
+    conflict.complete(why);
+  }
+
+  private void confirm(String house, List<ProviderIds> providers, HouseIds recorded) {
+    boolean first = unanswered.remove(house);
+    for (ProviderIds provider : providers) {
+      boolean unused = provider.isUnusedIn(recorded);
+      if (first && unused) {
+        provider.hold(true);
+        log.warn(
+            "Once someone signs in through {}, the ids that begin with '{}' in the house {} are"
+                + " that provider's for good, and no other's",
+            provider.claim().getIssuer(),
+            provider.claim().getPrefix(),
+            house);
+      } else if (!unused && provider.isHeld()) {
+        loop.schedule(SPREAD_NANOS, () -> provider.hold(false));
       }
+    }
+    tokens.trust(house, recorded);
+    if (unanswered.isEmpty()) {
+      conflict.complete("");
     }
   }
 }

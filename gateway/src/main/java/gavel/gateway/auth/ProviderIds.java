@@ -3,9 +3,7 @@ package gavel.gateway.auth;
 import gavel.gateway.json.Fields;
 import gavel.gateway.json.Problem;
 import gavel.protocol.directory.HouseIds;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArraySet;
 
@@ -14,24 +12,36 @@ import java.util.concurrent.CopyOnWriteArraySet;
  * so every issuer but the house's first has a prefix, unless the house has chosen otherwise.
  */
 final class ProviderIds {
-  private final String house;
+  private final IdentityProvider provider;
   private final String prefix;
 
   /** Longer prefixes that the house has or once had, with which a subject could be made up. */
   private final Set<String> taken = new CopyOnWriteArraySet<>();
 
+  /** Someone has come with a good token. */
+  private volatile boolean used;
+
+  /** Other gateways may not yet keep clear of this prefix. */
+  private volatile boolean held;
+
   ProviderIds(IdentityProvider provider, List<IdentityProvider> all) {
+    this.provider = provider;
     List<IdentityProvider> ofHouse =
         all.stream().filter(other -> other.house().equals(provider.house())).toList();
-    house = provider.house();
     prefix = prefix(provider, ofHouse.getFirst());
     ofHouse.forEach(other -> avoid(prefix(other, ofHouse.getFirst())));
   }
 
-  /** Keeps clear of a house's recorded prefixes too, since dropped providers' bidders remain. */
+  String house() {
+    return provider.house();
+  }
+
+  /** Keeps clear of every prefix that was ever used, since dropped providers' bidders remain. */
   void avoid(HouseIds recorded) {
-    if (recorded.getHouse().equals(house)) {
-      recorded.getProvidersList().forEach(other -> avoid(other.getPrefix()));
+    if (recorded.getHouse().equals(house())) {
+      recorded.getProvidersList().stream()
+          .filter(other -> !other.getUnused())
+          .forEach(other -> avoid(other.getPrefix()));
     }
   }
 
@@ -41,18 +51,49 @@ final class ProviderIds {
     }
   }
 
-  /** Each house's prefixes, as the directory is asked to remember them. */
-  static List<HouseIds> claims(List<IdentityProvider> all) {
-    Map<String, HouseIds.Builder> byHouse = new LinkedHashMap<>();
-    for (IdentityProvider provider : all) {
-      byHouse
-          .computeIfAbsent(provider.house(), house -> HouseIds.newBuilder().setHouse(house))
-          .addProvidersBuilder()
-          .setIssuer(provider.issuer())
-          .setPrefix(new ProviderIds(provider, all).prefix)
-          .setChosen(provider.ids() != null);
+  /** How many prefixes it keeps clear of. This only grows. */
+  int avoided() {
+    return taken.size();
+  }
+
+  /** What the directory is asked to remember. An empty prefix takes nothing from anyone. */
+  HouseIds.Provider claim() {
+    return HouseIds.Provider.newBuilder()
+        .setIssuer(provider.issuer())
+        .setPrefix(prefix)
+        .setChosen(provider.ids() != null)
+        .setUnused(!used && !prefix.isEmpty())
+        .build();
+  }
+
+  boolean isUnusedIn(HouseIds recorded) {
+    return recorded.getProvidersList().stream()
+        .anyMatch(
+            it ->
+                it.getUnused()
+                    && it.getIssuer().equals(provider.issuer())
+                    && it.getPrefix().equals(prefix));
+  }
+
+  boolean isHeld() {
+    return held;
+  }
+
+  void hold(boolean held) {
+    this.held = held;
+  }
+
+  /** Notes a good token, and refuses it as {@link #requireAnnounced} does. */
+  void use() {
+    used = true;
+    requireAnnounced();
+  }
+
+  /** Refuses with 503 while the other gateways are being told that the prefix is in use. */
+  void requireAnnounced() {
+    if (held && used) {
+      throw KeyWait.problem("the other gateways are being told of this provider's ids");
     }
-    return byHouse.values().stream().map(HouseIds.Builder::build).toList();
   }
 
   private static String prefix(IdentityProvider provider, IdentityProvider first) {

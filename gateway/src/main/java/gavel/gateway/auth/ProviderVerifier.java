@@ -164,9 +164,9 @@ final class ProviderVerifier {
     return true;
   }
 
-  /** How often the provider has withdrawn keys. */
+  /** How often good tokens may have become bad: by withdrawn keys, or by ids given to others. */
   long withdrawals() {
-    return keys.withdrawals();
+    return keys.withdrawals() + ids.avoided();
   }
 
   /** Fetches the keys if those held are old, and again soon if that fails. */

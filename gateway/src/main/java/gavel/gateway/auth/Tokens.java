@@ -46,7 +46,7 @@ public final class Tokens {
   /** By house, why none of its providers' tokens is taken just now. */
   private final Map<String, String> doubts = new ConcurrentHashMap<>();
 
-  /** A token's verdict, which lapses once its provider, if it has one, withdraws any key. */
+  /** A token's verdict, which lapses once its provider, if it has one, withdraws any key or ids. */
   private record Verified(Caller caller, @Nullable ProviderVerifier provider, long withdrawals) {
     boolean holds() {
       return provider == null || provider.withdrawals() == withdrawals;
@@ -174,6 +174,10 @@ public final class Tokens {
     doubts.put(house, why);
   }
 
+  List<ProviderIds> ids() {
+    return ids;
+  }
+
   void trust(String house, HouseIds recorded) {
     ids.forEach(each -> each.avoid(recorded));
     doubts.remove(house);
@@ -196,8 +200,10 @@ public final class Tokens {
         if (doubt != null) {
           throw KeyWait.problem(doubt);
         }
+        provider.ids().requireAnnounced();
         long withdrawals = provider.withdrawals();
         String id = verifyWith(provider, token, jwt);
+        provider.ids().use();
         // A provider's plain "role" claim was not written with auctions in mind.
         String role = Objects.requireNonNullElse(claims.getStringClaim("gavel_role"), "bidder");
         String sale = claims.getStringClaim("gavel_sale");

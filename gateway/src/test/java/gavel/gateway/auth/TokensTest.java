@@ -210,6 +210,49 @@ class TokensTest {
     assertThat(name("c", "gavel", "club-1001")).as("in another house").isEqualTo("club-1001");
   }
 
+  @Test
+  void aRunningGatewayKeepsClearOfAPrefixFromItsFirstUse() throws Exception {
+    trust("h,a,gavel,URL");
+    var directory = new ScriptedDirectory();
+    mayAnswer.release(10);
+    directory.add("a", "", false);
+    var _ = IdsCheck.start(tokens, directory::ask, directory);
+    directory.add("club", "club-", true);
+    directory.pass(1_000);
+    String token = signed(key, claims().issuer("a").subject("club-1001"));
+    assertThat(statusAfterFetch(token)).isEqualTo(200);
+
+    directory.recorded.getProvidersBuilder(1).clearUnused();
+    directory.pass(500);
+    assertThat(status(token)).isEqualTo(401);
+  }
+
+  @Test
+  void aPrefixGivesNoIdUntilOtherGatewaysHaveHadTimeToLearnOfIt() throws Exception {
+    trust("h,club,gavel,URL,ids=club-");
+    var directory = new ScriptedDirectory();
+    directory.add("club", "club-", true);
+    var _ = IdsCheck.start(tokens, directory::ask, directory);
+    mayAnswer.release(10);
+    assertThat(status(signed(newKey("one"), claims().issuer("club")))).isNotEqualTo(200);
+    directory.pass(10_000);
+    assertThat(directory.claimed.getProviders(0).getUnused()).isTrue();
+
+    String token = signed(key, claims().issuer("club").subject("1001"));
+    while (directory.claimed.getProviders(0).getUnused()) {
+      assertThat(status(token)).isEqualTo(503);
+      Thread.sleep(5);
+      directory.pass(500);
+    }
+    directory.pass(10_000);
+    assertThat(status(token)).as("until it is recorded").isEqualTo(503);
+    directory.recorded.getProvidersBuilder(0).clearUnused();
+    directory.pass(2_500);
+    assertThat(status(token)).isEqualTo(503);
+    directory.pass(1_000);
+    assertThat(tokens.verify(token).name()).isEqualTo("club-1001");
+  }
+
   private String name(String issuer, String audience, String subject) throws Exception {
     mayAnswer.release(10);
     String token = signed(key, claims().issuer(issuer).audience(audience).subject(subject));

@@ -1,0 +1,60 @@
+package gavel.gateway.auth;
+
+import gavel.ports.Loop;
+import gavel.protocol.directory.Answer;
+import gavel.protocol.directory.Ask;
+import gavel.protocol.directory.HouseIds;
+import gavel.routing.Outcome;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.function.Consumer;
+
+/** Answers claims with what a test has recorded for the house h, on a clock that it advances. */
+final class ScriptedDirectory implements Loop {
+  private record Task(long at, Runnable body) {}
+
+  final HouseIds.Builder recorded = HouseIds.newBuilder().setHouse("h");
+  HouseIds claimed = HouseIds.getDefaultInstance();
+
+  private final PriorityQueue<Task> tasks = new PriorityQueue<>(Comparator.comparingLong(Task::at));
+  private long now;
+
+  void add(String issuer, String prefix, boolean unused) {
+    recorded.addProvidersBuilder().setIssuer(issuer).setPrefix(prefix).setUnused(unused);
+  }
+
+  void ask(Ask ask, Consumer<Outcome<Answer>> done) {
+    claimed = ask.getClaimIds();
+    done.accept(new Outcome.Done<>(Answer.newBuilder().setIds(recorded).build()));
+  }
+
+  void pass(long millis) {
+    long until = now + millis * 1_000_000;
+    while (!tasks.isEmpty() && tasks.element().at() <= until) {
+      Task task = tasks.remove();
+      now = task.at();
+      task.body().run();
+    }
+    now = until;
+  }
+
+  @Override
+  public long nanos() {
+    return now;
+  }
+
+  @Override
+  public long wallMillis() {
+    return millis();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    schedule(0, task);
+  }
+
+  @Override
+  public void schedule(long delayNanos, Runnable task) {
+    tasks.add(new Task(now + delayNanos, task));
+  }
+}
