@@ -56,6 +56,9 @@ public final class LedgerNode implements Link.Listener {
   private final Vetting vetting;
   private final Namesakes namesakes;
 
+  /** They hold a log that a blank replica lacks, and send none until a pulse names its format. */
+  private final Set<String> donors = new TreeSet<>();
+
   /**
    * Reads the disk and starts running.
    *
@@ -262,6 +265,9 @@ public final class LedgerNode implements Link.Listener {
       case REPLICATION -> {
         Replica replica = replicas.getOrCreate(message.getReplication().getShard());
         RaftMessage raft = message.getReplication().getRaft();
+        if (raft.getSurveyReply().getLast().getIndex() > 0 && isBlank(replica)) {
+          donors.add(peer);
+        }
         if (!raft.hasSurvey() || vetting.mayAnswerSurvey(peer)) {
           replica.receive(peer, raft);
         }
@@ -319,12 +325,20 @@ public final class LedgerNode implements Link.Listener {
       replica.setAbandoned(agent.isAbandoned(replica.shard()));
     }
     agent.setSuspectDisk(replicas.diskHealth().isSuspect());
+    if (replicas.all().stream().noneMatch(LedgerNode::isBlank)) {
+      donors.clear();
+    }
     sendPulses();
+  }
+
+  private static boolean isBlank(Replica replica) {
+    return replica.raft().membership().getVotersCount() == 0;
   }
 
   private void sendPulses() {
     Set<String> nodes = fellows();
     nodes.addAll(vetting.untold());
+    nodes.addAll(donors);
     Message pulse = pulseMessage(nodes);
     nodes.forEach(node -> peers.send(node, pulse));
   }

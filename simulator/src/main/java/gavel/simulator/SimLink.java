@@ -69,7 +69,7 @@ final class SimLink implements Link {
 
   @Override
   public void send(Message message) {
-    if (!open || severed) {
+    if (!open || severed || (message.hasPulse() && process.name.equals(network.pulsesLostFrom))) {
       return;
     }
     SimNetwork.Weather weather = network.weather;

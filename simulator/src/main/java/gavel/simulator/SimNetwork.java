@@ -26,6 +26,9 @@ final class SimNetwork {
   final World world;
   Weather weather;
 
+  /** The node, if any, whose pulses are all lost. */
+  String pulsesLostFrom = "";
+
   private final Map<String, SimProcess> processes = new LinkedHashMap<>();
   private final List<Cut> cuts = new ArrayList<>();
   private final Map<List<String>, Long> slowed = new HashMap<>();

@@ -55,6 +55,28 @@ class UpgradeTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aBlankNodeWhoseFirstPulsesWereLostIsNotTakenForAnOldOne(int seed) {
+    world = new World(seed, null);
+    cluster = new Cluster(world, Scenario.calm(3), new Evidence(world, true));
+    cluster.machines.forEach(Machine::start);
+    assertThat(world.poll(cluster::isWhole, 30_000)).isTrue();
+    world.run(10_000);
+    cluster.machines.forEach(machine -> machine.stop(true));
+    cluster.machines.getLast().disk.wipe();
+    cluster.machines.getLast().stopFounding();
+
+    cluster.network.pulsesLostFrom = cluster.machines.getLast().name;
+    cluster.machines.forEach(Machine::start);
+    world.run(5_000);
+    cluster.network.pulsesLostFrom = "";
+
+    assertThat(world.poll(cluster::isWhole, 30_000)).isTrue();
+    assertThat(sales(cluster.machines.getLast())).isNotEmpty().allMatch(ReplicaStatus::getProven);
+    cluster.requireEqualReplicas();
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void anOldNodeThatIsUpDoesNotMakeAnOutageOfOneThatIsLost(int seed) {
     cluster = begin(seed, 6);
