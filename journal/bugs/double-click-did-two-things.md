@@ -8,6 +8,6 @@
 
 **Fix.** The staff's pages and the console drop any click on a button that the browser counts as the second of a run. One listener covers every button, later ones included.
 
-**Cost.** Two clicks that are both meant must be as far apart as the system's double-click time. Keys are not affected.
+**Cost.** Two clicks that are both meant must be as far apart as the system's double-click time. Keys are not affected. The console logs each click that it drops: at first it did not, and a quick second floor bid vanished.
 
 **Test.** "a double click neither ends its own pause nor approves the next bidder", in `web/e2e/crossings.js`.

@@ -7,6 +7,6 @@
 **Cause.** The console counted its pause when the answer came, and read the new revision afterwards. A U pressed between the two saw no pause still
 to come, and so went by the revision from before it. The first guess was that the read had been refused under load. Three reruns passed, which proved nothing.
 
-**Fix.** The pause is counted after that read.
+**Fix.** The pause was counted after that read. [A later fix](resume-ended-a-later-pause.md) does without the read.
 
 **Test.** "U ends the clerk's own pause although the screen has yet to show it", in `web/e2e/keys.js`, which holds the read.

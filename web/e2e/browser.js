@@ -3,7 +3,7 @@ import { execFileSync } from "node:child_process";
 import { join } from "node:path";
 import axe from "axe-core";
 import { chromium } from "playwright-core";
-import { advance, HANG_MS } from "./timing.js";
+import { advance, HANG_MS, linger } from "./timing.js";
 
 /** @import { Page } from "playwright-core" */
 
@@ -107,6 +107,16 @@ async function barriers(page) {
 export async function bidUpTo(page, amount) {
   await page.getByLabel("Your maximum").fill(amount);
   await press(page, "Set maximum");
+  await confirm(page);
+}
+
+/**
+ * Confirms a bid as a person would: after long enough to have read it.
+ * @param {Page} page
+ */
+export async function confirm(page) {
+  await sees(page, "dialog", "Confirm");
+  await linger(page, REACTION_MS);
   await press(page, "Confirm");
 }
 

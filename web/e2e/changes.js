@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { bidUpTo, fits, press, sees } from "./browser.js";
+import { bidUpTo, confirm, fits, press, sees } from "./browser.js";
 import { liveSale } from "./live-sale.js";
 import { advance, drawn, holdUp, stopStopwatch } from "./timing.js";
 
@@ -15,11 +15,11 @@ export async function followThePremium(world) {
   await sees(page, ".sum", "The most you would pay£124.00");
   await sale.setPremium(3600);
   await sees(page, ".total", "£136.00 with premium and tax");
-  await press(page, "Confirm");
+  await confirm(page);
   await sees(page, "dialog", /The most you would pay£136.00.*The charges have just changed/);
   assert.equal((await sale.state(1)).bids, 0);
   await fits(page, "bidder-new-charges");
-  await press(page, "Confirm");
+  await confirm(page);
   await sees(page, ".standing", "You are leading");
   await sees(page, ".toasts", "The buyer's premium or tax has changed");
 }

@@ -327,4 +327,26 @@ export const CROSSINGS = {
     assert.match(text, /£111\.60/);
     assert.doesNotMatch(text, /£124\.00/);
   },
+
+  async "one buyer's invoice is printed as it stands, or not at all"(world) {
+    const sale = await soldLot(world, "printed-one");
+    /** @param {object} changes */
+    const adjust = (changes) =>
+      world.cluster.staff.write("POST", `${sale.api}/lots/1/adjustments`, changes);
+    const page = await desk(world, "sales/printed-one/invoices/a");
+    await sees(page, ".due", "£124.00");
+    const papers = await page.evaluateHandle(() => {
+      /** @type {string[]} */
+      const papers = [];
+      window.print = () => void papers.push(document.body.innerText);
+      return papers;
+    });
+    await adjust({ hammer: 9000 });
+    await press(page, "Print invoice");
+    assert.match(await until(() => papers.evaluate((papers) => papers[0])), /£111\.60/);
+    await adjust({ paddle: 12 });
+    await press(page, "Print invoice");
+    await page.locator(".invoice").waitFor({ state: "detached" });
+    assert.equal(await papers.evaluate((papers) => papers.length), 1);
+  },
 };

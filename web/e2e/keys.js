@@ -39,6 +39,12 @@ async function atTheRostrum(world, id, reserve = 0) {
   };
 }
 
+const EXPIRED = {
+  status: 401,
+  headers: { "access-control-allow-origin": "*" },
+  json: { code: "token_expired", detail: "the token has expired" },
+};
+
 /** @param {Page} clerk */
 async function dialogGone(clerk) {
   await clerk.getByRole("dialog").waitFor({ state: "detached" });
@@ -302,6 +308,77 @@ export const KEYS = {
     await reads.release();
     await answered();
     assert.equal(await clerk.innerText(".log li:first-child"), "Sale resumed");
+  },
+
+  async "U does not end a colleague's pause, just before or after the clerk's S"(world) {
+    const { staff } = world.cluster;
+    for (const held of /** @type {const} */ (["request", "answer"])) {
+      const { clerk, api, type, answered } = await atTheRostrum(world, `crossed-${held}`);
+      const own = await holdUp(clerk, "pause", held);
+      await type("su");
+      await own.reached();
+      await staff.write("POST", `${api}/pause`);
+      await own.release();
+      await answered();
+      assert.equal((await staff.get(api)).paused, true);
+      await sees(clerk, "[role=alert]", "Refused. Someone else changed the sale");
+      await clerk.keyboard.press("Escape");
+      await type("u");
+      await sees(clerk, ".log li:first-child", /^Sale resumed$/);
+    }
+  },
+
+  async "L does not undo a reserve that the screen had yet to show"(world) {
+    for (const slow of ["summary", "entry"]) {
+      const { clerk, type, entry, revise } = await atTheRostrum(world, `unseen-${slow}`, 500);
+      await sees(clerk, ".block .badge", "Reserve £500");
+      const holds = [await holdUp(clerk, "entry", "request")];
+      if (slow === "summary") holds.push(await holdUp(clerk, "summary", "request"));
+      await revise(1, { reserve: 500_000 });
+      for (const hold of holds) await hold.reached();
+      await type("400l\twhy\n");
+      for (const hold of holds) await hold.release();
+      await sees(clerk, ".log li", "Lower reserve");
+      assert.equal((await entry(1)).reserve, 500_000);
+      await sees(clerk, ".block .badge", "Reserve £5,000");
+    }
+  },
+
+  async "a console whose token has expired says so, and shows no old reserve or pause"(world) {
+    const { clerk, api, type } = await atTheRostrum(world, "expired-console", 900);
+    await world.cluster.staff.write("POST", `${api}/pause`);
+    await sees(clerk, ".note", "The sale is paused");
+    await clerk.route(/v1\/sales\/expired-console\/(?!stream)/, (route) => route.fulfill(EXPIRED));
+    await sees(clerk, ".banner", "The token has expired");
+    assert.doesNotMatch(await clerk.innerText(".block"), /Reserve £|is paused/);
+    await type("h");
+    await sees(clerk, ".rostrum [role=alert]", "Not done. The token has expired");
+  },
+
+  async "a console whose reads go unanswered says that it may be out of date"(world) {
+    const { clerk } = await atTheRostrum(world, "unread-console");
+    const reads = await holdUp(clerk, "summary", "request");
+    await reads.reached();
+    await advance(clerk, 4000);
+    await sees(clerk, ".banner", "The reserve, the leader and any pause may be out of date");
+    await reads.release();
+    await clerk.locator(".banner:empty").waitFor({ state: "attached" });
+  },
+
+  async "a bid whose answer was lost is not called refused when the token expires"(world) {
+    const { clerk, type, entry } = await atTheRostrum(world, "lost-then-expired");
+    await clerk.route(/rostrum/, (route) => route.fulfill(EXPIRED));
+    await clerk.route(/rostrum/, (route) => route.fetch().then(() => route.abort()), { times: 1 });
+    await type("200b");
+    await sees(clerk, ".log li", "Floor bid");
+    assert.match(await clerk.innerText(".log li"), /No answer, so check the lot$/);
+    assert.equal((await entry(1)).price, 20_000);
+  },
+
+  async "the console logs a second click that it does not use"(world) {
+    const { clerk } = await atTheRostrum(world, "second-click");
+    await clerk.getByRole("button", { name: "Floor bid" }).dispatchEvent("click", { detail: 2 });
+    assert.equal(await clerk.innerText(".log"), "A quick second click. Not done");
   },
 
   async "an Enter that is held down does not give the second confirmation"(world) {

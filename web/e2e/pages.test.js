@@ -23,6 +23,7 @@ import {
 } from "./imports.js";
 import { KEYS } from "./keys.js";
 import { listLotsClosedOutOfSight, searchLargeSale } from "./searches.js";
+import { SLIPS } from "./slips.js";
 import {
   advance,
   countsDown,
@@ -181,6 +182,8 @@ test("a sign-in link works once, and a sign-out reaches every tab", () =>
 
 for (const [name, check] of Object.entries(KEYS)) test(name, () => check({ cluster, browser }));
 
+for (const [name, check] of Object.entries(SLIPS)) test(name, () => check({ cluster, browser }));
+
 for (const [name, check] of Object.entries(TRUTHS)) test(name, () => check({ cluster, browser }));
 
 for (const [name, check] of Object.entries(CROSSINGS))
@@ -201,6 +204,7 @@ test("a bid needs only the keyboard, and what comes of it is announced", async (
   await tabTo(page.getByLabel("Your maximum"));
   await page.keyboard.type("200\n");
   await tabTo(page.getByRole("button", { name: "Confirm" }));
+  await advance(page, 400);
   await page.keyboard.press("Enter");
   await sees(page, "[role=status]", "Your maximum of £200 is saved");
   await lot.bidUpTo("b", 300);
@@ -238,7 +242,10 @@ test("a tap within 400 ms of the button appearing or changing must be confirmed"
   await isAskedToConfirm("£110");
   assert.deepEqual([...sent], []);
 
-  await advance(page, 1);
+  // Cancel uncovered the button, so it has appeared anew.
+  await advance(page, 399);
+  await isAskedToConfirm("£110");
+  await advance(page, 400);
   await press(page, "Bid £110");
   assert.equal(await page.getByRole("dialog").count(), 0);
   await sees(page, ".standing", "You are leading");

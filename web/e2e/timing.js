@@ -41,6 +41,20 @@ export function advance(page, millis) {
 }
 
 /**
+ * Lets time pass for a page. A running stopwatch is waited for, since a jump would put the page
+ * ahead of the ledger, and date its bids too late.
+ * @param {Page} page
+ * @param {number} millis
+ */
+export async function linger(page, millis) {
+  const now = () => page.evaluate(() => performance.now());
+  const start = await now();
+  await sleep(millis);
+  if ((await now()) === start) await advance(page, millis);
+  await until(async () => (await now()) - start >= millis);
+}
+
+/**
  * Stops a page's stopwatch, so that it counts down from the last time that a gateway told it.
  * Returns a function that gives that time.
  * @param {Page} page

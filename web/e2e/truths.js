@@ -312,6 +312,31 @@ async function leaveAnotherTabsBidAlone(world) {
   await sees(page, ".answer", "Your maximum of £300 is saved");
 }
 
+/** @param {World} world */
+async function followARegistration(world) {
+  const sale = await ledSale(world, "readmitted");
+  /** @param {object} changes */
+  const save = (changes) => world.cluster.staff.write("PUT", `${sale.api}/bidders/b`, changes);
+  await save({ status: "declined" });
+  const page = await world.browser.device();
+  await stopStopwatch(page);
+  await page.addInitScript(() => {
+    const every = setInterval;
+    /** @type {(task: () => void, millis: number) => unknown} */
+    const often = (task, millis) => every(task, Math.min(millis, 500));
+    Object.assign(window, { setInterval: often });
+  });
+  // Reading the bidder's bids would have the registration read too.
+  await page.route(/my\/bids/, (route) => route.fulfill({ status: 404, json: {} }));
+  await page.route(/my\/bids/, (route) => route.continue(), { times: 1 });
+  await sale.open("b", page);
+  await sees(page, ".obstacle", "declined");
+  await save({ status: "approved", limit: 50_000 });
+  await sees(page, ".tap", "Bid £110");
+  await save({ limit: 90_000 });
+  await sees(page, ".account", "Limit £900");
+}
+
 /** The bidder's page says only what is so, and does only what was meant. */
 export const TRUTHS = {
   "a leader whose token has expired is told so, and not that they won": claimNoWinAfterExpiry,
@@ -326,4 +351,5 @@ export const TRUTHS = {
   "a countdown is not trusted after a sleep": countNoTimeAfterASleep,
   "the panel shows no other lot while its own is fetched": showNoOtherLotMeanwhile,
   "a second tab leaves the first tab's waiting bid alone": leaveAnotherTabsBidAlone,
+  "a declined bidder's page shows an approval, and then a new limit": followARegistration,
 };

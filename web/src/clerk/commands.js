@@ -19,7 +19,7 @@ const CHANGED = "The lot changed just before. Look again.";
 function outcomeOf(error) {
   const cause = error instanceof Error && error.cause ? error.cause : error;
   if (!(cause instanceof Problem)) return "Not done";
-  return isPassing(cause) ? "No answer, so check the lot" : "Refused";
+  return isPassing(cause) || cause.body.inDoubt ? "No answer, so check the lot" : "Refused";
 }
 
 /** @param {Known} lot */
@@ -111,7 +111,7 @@ export class Commands {
   open(seen, lot) {
     this.#take(`Lot ${lot.lot}: Opened`, seen, async (last) => {
       if (last?.status === "hammered") checkLeaderKnown(last);
-      const named = last && (await this.#pauses.isUpgraded());
+      const named = last && this.#pauses.revision !== undefined;
       const guard = named && { last_lot: last.lot, last_version: last.version };
       this.opened = lot.lot;
       this.turns.extend(lot, await this.#write(lot, { action: "open", ...guard }));

@@ -1,7 +1,6 @@
-/** @import { LotState } from "../client/types.js" */
+import { REACTION_MS } from "../common/dom.js";
 
-/** A key that falls this soon after the screen has changed was on its way before. */
-const REACTION_MS = 400;
+/** @import { LotState } from "../client/types.js" */
 
 /** Remembers what the screen showed when the clerk decided to press a key. */
 export class Glances {

@@ -1,7 +1,10 @@
+import { Problem } from "../client/http.js";
 import { h, setText } from "../common/dom.js";
-import { basedOn } from "../common/revisions.js";
+import { basedOn, isOvertaken } from "../common/revisions.js";
 
 /** @import { Http } from "../client/http.js" */
+
+/** @typedef {{revision?: number, sale: {paused: boolean}}} Summary */
 
 const POLL_MS = 1000;
 
@@ -12,61 +15,79 @@ const POLL_MS = 1000;
 export class Pauses {
   element = h("p", { class: "note", role: "status", "data-tone": "paused" });
 
-  /**
-   * Called after each read, with whether staff may have changed something that no stream tells of.
-   * @type {(revised: boolean) => void}
-   */
+  /** Called after each read. */
   onread = () => {};
+  /** When the last read ended, by the page's stopwatch. */
+  readAt = performance.now();
+  /** Why the clerk's token is no longer taken. @type {Problem | undefined} */
+  signedOut;
 
-  /** @type {{revision?: number, sale: {paused: boolean}} | undefined} */
   #shown;
-  #ownPauses = 0;
+  /** The revision that this console's last pause or resume made, if nothing else came first. */
+  #own = 0;
   #http;
   #api;
 
   /**
    * @param {Http} http
    * @param {string} api the sale's path
+   * @param {Summary} summary
    */
-  constructor(http, api) {
+  constructor(http, api, summary) {
     this.#http = http;
     this.#api = api;
+    this.#shown = summary;
+    this.#draw();
     const poll = async () => {
-      await this.#read().catch(() => {});
+      await this.read();
       setTimeout(poll, POLL_MS);
     };
     poll();
   }
 
-  /** Whether every ledger knows the newest rules. Until then a sale has no revision. */
-  async isUpgraded() {
-    return (this.#shown ?? (await this.#read())).revision !== undefined;
+  /** A sale has none until every ledger knows the newest rules. */
+  get revision() {
+    return this.#shown.revision;
   }
 
   /**
-   * Returns a function that pauses or resumes the sale. It ends no pause but the one that is on the
-   * screen now, or one that this console makes first.
+   * Returns a function that pauses or resumes the sale. It undoes nothing but what is on the screen
+   * now, or what this console does first. A revision that is read later may be a colleague's.
    * @param {boolean} paused
    */
   setter(paused) {
-    const [shown, ownPauses] = [this.#shown, this.#ownPauses];
+    const seen = this.revision;
     return async () => {
-      const known = ownPauses === this.#ownPauses ? shown : this.#shown;
-      const { revision } = !known || (paused && known.sale.paused) ? await this.#read() : known;
-      const target = `${this.#api}/${paused ? "pause" : "resume"}`;
-      await this.#http.write("POST", basedOn(target, revision));
-      await this.#read().catch(() => {});
-      // Only now, or a U that is pressed during that read would go by the screen from before.
-      if (paused) this.#ownPauses++;
+      const basis = seen && Math.max(seen, this.#own);
+      const target = basedOn(`${this.#api}/${paused ? "pause" : "resume"}`, basis);
+      try {
+        await this.#http.write("POST", target);
+      } catch (error) {
+        if (!isOvertaken(error) || basis === seen) throw error;
+        throw new Error("Someone else changed the sale meanwhile. Look again", { cause: error });
+      }
+      if (basis) this.#own = basis + 1;
+      await this.read();
     };
   }
 
-  async #read() {
-    const summary = await this.#http.get(`${this.#api}/summary`);
-    if (summary.revision < (this.#shown?.revision ?? 0)) return summary;
-    this.onread(summary.revision === undefined || summary.revision !== this.#shown?.revision);
-    this.#shown = summary;
-    setText(this.element, summary.sale.paused ? "The sale is paused. U resumes it." : "");
-    return summary;
+  /** A failure shows in `readAt` and `signedOut`. */
+  async read() {
+    try {
+      const summary = await this.#http.get(`${this.#api}/summary`);
+      if (summary.revision < (this.revision ?? 0)) return;
+      this.#shown = summary;
+      this.readAt = performance.now();
+      this.signedOut = undefined;
+      this.onread();
+    } catch (error) {
+      if (error instanceof Problem && error.status === 401) this.signedOut = error;
+    }
+    this.#draw();
+  }
+
+  #draw() {
+    const paused = this.#shown.sale.paused && !this.signedOut;
+    setText(this.element, paused ? "The sale is paused. U resumes it." : "");
   }
 }

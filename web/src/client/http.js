@@ -68,7 +68,7 @@ function afterAllAttempts(last, method, inDoubt) {
   }
   if (last.status === 401 && method !== "GET" && inDoubt) {
     const detail = `${last.message}, and this may or may not have been done`;
-    return new Problem({ ...last.body, detail });
+    return new Problem({ ...last.body, detail, inDoubt });
   }
   const detail = "The saleroom is not answering";
   if (method === "GET")

@@ -32,9 +32,14 @@ export class Catalogue {
   /** While this is set, `entry` gives an outdated entry without reading it again. */
   resting = false;
 
+  /** The sale's revision as last read, on a page that writes to lots. @type {number | undefined} */
+  saleRevision;
+
   #listing = unread("");
   /** @type {Map<string, LotEntry>} */
   #entries = new Map();
+  /** @type {Map<string, number | undefined>} */
+  #bases = new Map();
   /** Counts the calls of `outdate`. The next four hold its value at some moment. */
   #revision = 0;
   #allRevisedAt = 0;
@@ -72,6 +77,14 @@ export class Catalogue {
     const wanted = !entry || (!this.resting && !this.isCurrent(lot));
     if (wanted && !this.#isSinceRevision(this.#askedAt, lot)) this.refresh(lot);
     return entry;
+  }
+
+  /**
+   * The sale's revision from before a lot's entry was asked for.
+   * @param {string} lot
+   */
+  basis(lot) {
+    return this.#bases.get(lot);
   }
 
   /**
@@ -167,9 +180,10 @@ export class Catalogue {
 
   /** @param {string} lot */
   async read(lot) {
-    const asked = this.#revision;
+    const [asked, basis] = [this.#revision, this.saleRevision];
     try {
-      this.#take(await this.#http.get(path`/v1/sales/${this.#sale}/lots/${lot}/entry`), asked);
+      const entry = await this.#http.get(path`/v1/sales/${this.#sale}/lots/${lot}/entry`);
+      this.#take(entry, asked, basis);
     } catch (error) {
       if (error instanceof Problem && !error.passing) this.#missing.add(lot);
       throw error;
@@ -180,12 +194,12 @@ export class Catalogue {
   async #readPage(listing) {
     const target = path`/v1/sales/${this.#sale}/lots`;
     const limit = listing.order.length ? PAGE : FIRST_PAGE;
-    const asked = this.#revision;
+    const [asked, basis] = [this.#revision, this.saleRevision];
     const page = await this.#http.page(target, listing.next, limit, listing.filter);
     for (const entry of page.lots) {
       this.first ??= entry.lot;
       listing.order.push(entry.lot);
-      this.#take(entry, asked);
+      this.#take(entry, asked, basis);
     }
     listing.next = page.next;
   }
@@ -193,12 +207,14 @@ export class Catalogue {
   /**
    * @param {LotEntry} entry
    * @param {number} asked
+   * @param {number | undefined} basis
    */
-  #take(entry, asked) {
+  #take(entry, asked, basis) {
     this.#missing.delete(entry.lot);
     if (asked >= (this.#readAt.get(entry.lot) ?? 0)) {
       this.#entries.set(entry.lot, entry);
       this.#readAt.set(entry.lot, asked);
+      this.#bases.set(entry.lot, basis);
     }
     this.#board.takeState(entry);
   }

@@ -38,14 +38,28 @@ export function setText(element, text) {
   if (element.textContent !== text) element.textContent = text;
 }
 
+/** A tap or key that falls this soon after the screen has changed was on its way before. */
+export const REACTION_MS = 400;
+
+/** An Enter that is held down would go on to press whatever has the focus next. */
+export function ignoreHeldEnter() {
+  /** @param {KeyboardEvent} event */
+  const ignore = (event) => {
+    if (event.repeat && event.key === "Enter" && !(event.target instanceof HTMLTextAreaElement))
+      event.preventDefault();
+  };
+  addEventListener("keydown", ignore, { capture: true });
+}
+
 /** The second click of a double one would fall on whatever the first has put in its place. */
-export function ignoreDoubleClicks() {
+export function ignoreDoubleClicks(onignore = () => {}) {
   /** @param {MouseEvent} event */
   const ignore = (event) => {
     if (event.detail < 2 || !(event.target instanceof Element && event.target.closest("button")))
       return;
     event.preventDefault();
     event.stopPropagation();
+    onignore();
   };
   addEventListener("click", ignore, { capture: true });
 }
@@ -184,7 +198,6 @@ export function ask(title, body, verb, action, { cancellable = false } = {}) {
   dialog.onkeydown = (event) => {
     // A browser lets a page refuse only the first of two cancel events in a row.
     if (acting && event.key === "Escape") cancel(event);
-    if (event.repeat && event.key === "Enter") event.preventDefault();
   };
   const confirm = async () => {
     acting = !cancellable;
@@ -205,4 +218,5 @@ export function ask(title, body, verb, action, { cancellable = false } = {}) {
   dialog.append(form(confirm, h("h2", {}, title), ...body, buttons, tooLate));
   document.body.append(dialog);
   dialog.showModal();
+  return dialog;
 }

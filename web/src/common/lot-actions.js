@@ -26,7 +26,7 @@ export class LotActions {
    * @param {Http} http
    * @param {Money} money
    * @param {(answer: any) => unknown} done
-   * @param {number} [revision] the sale's as the page shows it, unless the page keeps up to date
+   * @param {(lot: string) => number | undefined} revision the sale's, from before the lot that is shown was read
    */
   constructor(http, money, done, revision) {
     this.#http = http;
@@ -106,11 +106,6 @@ export class LotActions {
     return box;
   }
 
-  /** @param {string} sale */
-  async #basis(sale) {
-    return this.#revision ?? (await this.#http.get(path`/v1/sales/${sale}/summary`)).revision;
-  }
-
   /**
    * A lot that has changed since it was shown is shown again. The next try then names no version,
    * or on a busy lot each would be refused in its turn.
@@ -125,13 +120,11 @@ export class LotActions {
     const target = path`/v1/sales/${sale}/lots/${lot}`;
     /** @type {number | undefined} */
     let seen = version;
-    let basis = this.#basis(sale).catch(() => null);
+    const based = basedOn(`${target}/${route}`, this.#revision(lot));
     /** The keys of requests that got no answer, by body. @type {Map<string, string>} */
     const inDoubt = new Map();
     /** @param {object} body */
     const send = async (body) => {
-      if ((await basis) === null) basis = Promise.resolve(await this.#basis(sale));
-      const based = basedOn(`${target}/${route}`, await basis);
       const key = inDoubt.get(JSON.stringify(body)) ?? newKey();
       try {
         await this.#done(await this.#http.write("POST", based, body, { key }));

@@ -1,6 +1,6 @@
 import { backoff } from "../client/backoff.js";
 import { Http, isPassing, path, Problem } from "../client/http.js";
-import { explain, field, fill, form, h, setText } from "./dom.js";
+import { explain, field, fill, form, h, ignoreHeldEnter, setText } from "./dom.js";
 
 /** @import { Stream } from "../client/stream.js" */
 /** @import { Me, Sale } from "../client/types.js" */
@@ -19,6 +19,7 @@ let staffHttp;
  * @param {(http: Http, demo: boolean) => Promise<void>} main
  */
 export async function boot(main) {
+  ignoreHeldEnter();
   try {
     const { gateways, demo } = await new Http([location.origin]).get("/v1/gateways");
     await main(new Http([...new Set([location.origin, ...gateways])]), demo);
@@ -191,8 +192,9 @@ export function masthead(title, ...tools) {
  * the banner that warns when what is drawn may be out of date.
  * @param {Stream} stream
  * @param {() => void} draw
+ * @param {() => string} doubt warns of whatever the page does not get from the stream
  */
-export function keepDrawn(stream, draw) {
+export function keepDrawn(stream, draw, doubt = () => "") {
   const banner = h("p", { class: "banner", role: "alert" });
   const opened = performance.now();
   let queued = false;
@@ -201,7 +203,8 @@ export function keepDrawn(stream, draw) {
     const starting = !stream.clock.known && performance.now() - opened < FIRST_CONTACT_MS;
     const stale = stream.stale && !starting;
     const cause = stream.connected ? "The saleroom is not answering" : "Connection lost";
-    setText(banner, stale ? `${cause}. Prices and clocks may be out of date. Reconnecting…` : "");
+    const warning = stale && `${cause}. Prices and clocks may be out of date. Reconnecting…`;
+    setText(banner, warning || doubt());
     document.body.classList.toggle("stale", stale);
     draw();
   };

@@ -1,5 +1,5 @@
 import { path, Problem } from "../client/http.js";
-import { explain, h } from "../common/dom.js";
+import { explain, fill, h } from "../common/dom.js";
 import { invoiceSheet } from "../common/invoice.js";
 import { count } from "../common/words.js";
 
@@ -34,7 +34,7 @@ export async function invoicesView({ http, sale, money, api, home }) {
     // What is on the screen is as it stood when the page was opened.
     await read(1000, null);
     while (next) await read(1000);
-    print();
+    if (sheets.isConnected) print();
   });
   await read(INVOICES_SHOWN);
   if (!sheets.children.length)
@@ -58,14 +58,32 @@ export async function invoicesView({ http, sale, money, api, home }) {
  * @param {string} bidder
  */
 export async function invoiceView({ http, sale, money, api }, bidder) {
-  try {
-    const invoice = await http.get(api + path`/invoices/${bidder}`);
-    return [
-      h("div", { class: "screen-only" }, h("button", { onclick: () => print() }, "Print invoice")),
-      invoiceSheet(invoice, sale, money),
-    ];
-  } catch (error) {
-    if (!(error instanceof Problem && error.code === "no_invoice")) throw error;
-    return [h("p", { class: "card quiet" }, explain(error))];
-  }
+  const sheet = h("div", {});
+  const fault = h("p", { class: "fault", role: "alert" });
+  const button = h("button", {}, "Print invoice");
+  /** Says whether the bidder has an invoice. */
+  const read = async () => {
+    try {
+      fill(sheet, invoiceSheet(await http.get(api + path`/invoices/${bidder}`), sale, money));
+      return true;
+    } catch (error) {
+      if (!(error instanceof Problem && error.code === "no_invoice")) throw error;
+      fill(sheet, h("p", { class: "card quiet" }, explain(error)));
+      button.remove();
+      return false;
+    }
+  };
+  const tools = h("div", { class: "screen-only" }, button, fault);
+  button.onclick = async () => {
+    button.disabled = true;
+    fault.textContent = "";
+    try {
+      if ((await read()) && sheet.isConnected) print();
+    } catch (error) {
+      fault.textContent = explain(error);
+    }
+    button.disabled = false;
+  };
+  await read();
+  return [tools, sheet];
 }

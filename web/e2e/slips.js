@@ -1,0 +1,93 @@
+import assert from "node:assert/strict";
+import { confirm, press, sees } from "./browser.js";
+import { liveSale } from "./live-sale.js";
+import { advance, drawn, stopStopwatch } from "./timing.js";
+
+/** @import { World } from "./pages.test.js" */
+
+/**
+ * A bidder's page on an open lot, for which time passes only by `advance`.
+ * @param {World} world
+ * @param {string} id
+ */
+async function atTheButton(world, id) {
+  const sale = await liveSale(world, id);
+  await sale.rostrum(1, "open");
+  const page = await world.browser.device();
+  await stopStopwatch(page);
+  await sale.open("a", page);
+  await sees(page, ".tap", "Bid £100");
+  /** The line is written before a bid is sent. */
+  const nothingSent = async () => {
+    await drawn(page);
+    assert.equal(await page.textContent(".answer"), "");
+  };
+  return { ...sale, page, nothingSent };
+}
+
+/** A finger that falls twice, or stays down. @type {Record<string, (world: World) => Promise<void>>} */
+export const SLIPS = {
+  async "a second tap on Cancel places no bid"(world) {
+    const { page, nothingSent } = await atTheButton(world, "cancel-twice");
+    await press(page, "Bid £100");
+    await advance(page, 2000);
+    await press(page, "Cancel");
+    await advance(page, 399);
+    await press(page, "Bid £100");
+    await nothingSent();
+  },
+
+  async "an Enter that is held on Cancel places no bid"(world) {
+    const { page, nothingSent } = await atTheButton(world, "cancel-held");
+    await press(page, "Bid £100");
+    await page.keyboard.down("Enter");
+    await page.locator(".tap:focus").waitFor();
+    await advance(page, 2000);
+    await page.keyboard.down("Enter");
+    await nothingSent();
+    assert.equal(await page.getByRole("dialog").count(), 0);
+  },
+
+  async "a second tap on Dismiss places no bid"(world) {
+    const { page, nothingSent, setPremium } = await atTheButton(world, "dismiss-twice");
+    await setPremium(3600);
+    await sees(page, ".toasts", "premium or tax has changed");
+    await sees(page, ".total", "£136.00");
+    await page.setViewportSize({ width: 360, height: 300 });
+    await page.locator(".tap").evaluate((tap) => tap.scrollIntoView({ block: "end" }));
+    // The page's next frame, which notes where the button now is, writes this line again.
+    await page.evaluate(() => document.querySelector(".clock")?.replaceChildren());
+    await sees(page, ".clock", /\S/);
+    await advance(page, 2000);
+    const [tap, note] = await Promise.all(
+      [".tap", ".toasts .note"].map((part) => page.locator(part).boundingBox()),
+    );
+    assert.ok(tap && note && note.y < tap.y + tap.height && tap.y < note.y + note.height);
+    await press(page, "Dismiss");
+    await page.mouse.click(tap.x + tap.width / 2, tap.y + tap.height / 2);
+    await nothingSent();
+    assert.equal(await page.getByRole("dialog").count(), 1);
+  },
+
+  async "a second tap does not confirm a price that there was no time to read"(world) {
+    const { page, nothingSent, setPremium } = await atTheButton(world, "confirm-twice");
+    await press(page, "Bid £100");
+    await advance(page, 399);
+    await page.getByRole("button", { name: "Confirm" }).hover();
+    await page.mouse.down();
+    await advance(page, 100);
+    await page.mouse.up();
+    await nothingSent();
+    await sees(page, "dialog .fault", "confirm again");
+
+    await setPremium(3600);
+    await sees(page, ".total", "£136.00");
+    await confirm(page);
+    await sees(page, "dialog .fault", "The charges have just changed");
+    await advance(page, 399);
+    await press(page, "Confirm");
+    await nothingSent();
+    await confirm(page);
+    await sees(page, ".answer", "Your bid of £100 is saved");
+  },
+};
