@@ -33,6 +33,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,10 @@ public final class HttpPort implements AutoCloseable {
   /** Of an unfinished body, before they are joined. Each takes several objects. */
   private static final int MAX_PIECES = 32;
 
+  /** Large answers that are still being sent may take this much. Each is held in direct memory. */
+  static final int MAX_UNSENT_BYTES = 64 << 20;
+
+  private static final int LARGE_BYTES = 16 << 10;
   private static final int THREADS = 2;
 
   /** No ledger or browser pipelines, and each request that waits takes memory. */
@@ -71,6 +76,7 @@ public final class HttpPort implements AutoCloseable {
   private final Function<Request, FullHttpResponse> handler;
   private final Connections<Channel> connections;
   private final Channel listener;
+  private final Semaphore unsentRoom = new Semaphore(MAX_UNSENT_BYTES);
 
   public HttpPort(
       InetSocketAddress listen,
@@ -182,9 +188,26 @@ public final class HttpPort implements AutoCloseable {
       Thread.startVirtualThread(
           () -> {
             FullHttpResponse response = handler.apply(request);
-            HttpUtil.setContentLength(response, response.content().readableBytes());
-            context.writeAndFlush(response).addListener(_ -> answered(context));
+            int bytes = response.content().readableBytes();
+            int room = bytes < LARGE_BYTES ? 0 : Math.min(bytes, MAX_UNSENT_BYTES);
+            if (unsentRoom.tryAcquire(room)) {
+              send(context, response, room);
+            } else {
+              response.release();
+              send(context, Receiver.overloaded(), 0);
+            }
           });
+    }
+
+    private void send(ChannelHandlerContext context, FullHttpResponse response, int room) {
+      HttpUtil.setContentLength(response, response.content().readableBytes());
+      context
+          .writeAndFlush(response)
+          .addListener(
+              _ -> {
+                unsentRoom.release(room);
+                answered(context);
+              });
     }
 
     private void answered(ChannelHandlerContext context) {

@@ -152,6 +152,13 @@ public final class Receiver implements AutoCloseable {
     return parameters;
   }
 
+  static FullHttpResponse overloaded() {
+    FullHttpResponse response =
+        refusal(new Problem(503, "overloaded", "too many large answers are still being sent"));
+    response.headers().set("Retry-After", 1);
+    return response;
+  }
+
   private static FullHttpResponse refusal(Problem problem) {
     FullHttpResponse response = response(problem.status(), "application/problem+json", problem);
     if (problem.status() == 401) {
