@@ -15,8 +15,12 @@ A stopping gateway also dropped a bid that it read after it had been told to sto
 
 **Fix.** A pipelined bid is placed as soon as it is read, and only its answer waits (`EarlyRequests`). Nothing is held or excused, so that code is gone.
 
-**Cost.** A read that was sent ahead of the bid may already show it. A bid behind any other write, such as a registration, may depend on that, so it waits and is dated
-at its turn. So does one with a chunked body.
+**Cost.** A read that was sent ahead of the bid may already show it, and later bids too, so the receipt that follows can bear an older version. A tester counted 600 of 1,455.
+States still never go back, and a receipt has always been the record of one moment. A bid behind a write that no bidder can make, such as a new lot, may depend on it,
+so it waits and is dated at its turn.
+
+**A regression.** At first a bid also waited behind a registration, or if its body was chunked, and a separately run test had six of six refused as `closed` on a slow
+link. A registration is now placed at once too, and so stays ahead of the bid. During an import it can be put off while the bid is not.
 
 **Wrong turns.** The first fix held the watermark for 2.3 s. Slow links outlasted that, so the second stopped the hold's time during "a fault", meaning a request that took
 over 0.25 s. Anyone can make a search take that long. Both times I asked how long a sender could delay a close, and not what else they could do with the wait.

@@ -8,7 +8,6 @@ import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpUtil;
 import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
@@ -24,10 +23,13 @@ final class EarlyRequests {
 
   record Part(HttpObject part) implements Entry {}
 
-  /** A bid that has gone ahead. Only its answer waits its turn. */
+  /**
+   * A bid, or a registration that a bid may need, which has gone ahead. Only its answer waits its
+   * turn.
+   */
   record Placed(HttpRequest head, CompletableFuture<FullHttpResponse> answer) implements Entry {}
 
-  interface Bids {
+  interface Commands {
     CompletableFuture<FullHttpResponse> place(HttpRequest head, ByteBuf body);
   }
 
@@ -43,10 +45,13 @@ final class EarlyRequests {
     entries.add(new Part(part));
   }
 
-  /** Call when a request is whole. Places it, if it is a bid with only reads and bids ahead. */
-  void placeLast(Bids bids) {
-    HttpRequest bid = lastIfItMayGoAhead();
-    if (bid == null) {
+  /**
+   * Call when a request is whole. Places it, if it is a bidder's command and waits only behind
+   * reads.
+   */
+  void placeLast(Commands commands) {
+    HttpRequest head = lastIfItMayGoAhead();
+    if (head == null) {
       return;
     }
     var contents = new ArrayDeque<HttpContent>();
@@ -58,11 +63,12 @@ final class EarlyRequests {
       body.writeBytes(content.content());
       content.release();
     }
-    entries.add(new Placed(bid, bids.place(bid, body)));
+    entries.add(new Placed(head, commands.place(head, body)));
   }
 
   private @Nullable HttpRequest lastIfItMayGoAhead() {
     HttpRequest last = null;
+    long bodyBytes = 0;
     for (Entry entry : entries) {
       if (entry instanceof Placed placed) {
         if (!HttpConnection.keepsAlive(placed.head())) {
@@ -77,12 +83,13 @@ final class EarlyRequests {
             return null;
           }
           last = request;
+          bodyBytes = 0;
+        } else if (part instanceof HttpContent content) {
+          bodyBytes += content.content().readableBytes();
         }
       }
     }
-    return last != null
-            && HttpConnection.isSmallBid(last)
-            && !HttpUtil.isTransferEncodingChunked(last)
+    return last != null && Api.isBiddersCommand(last) && bodyBytes <= HttpConnection.SMALL_BYTES
         ? last
         : null;
   }

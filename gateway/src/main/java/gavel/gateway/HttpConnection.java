@@ -45,7 +45,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   static final long QUIET_MILLIS = 5_000;
 
   /** Bodies up to this size, which covers every bid, need nothing from the shared budget. */
-  private static final int SMALL_BYTES = 16 << 10;
+  static final int SMALL_BYTES = 16 << 10;
 
   /** Netty reads even a paused socket to its end once the client has half closed it. */
   static final int MAX_EARLY_PARTS = 1_024;
@@ -129,11 +129,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  /** Bids reach the owner in the order in which they are placed. */
+  /** A sale's commands reach its owner in the order in which they are placed. */
   private boolean mayOvertakeCurrent() {
     return current == null
         || EarlyRequests.mayBeOvertaken(current)
-        || (Api.isBid(current) && keepsAlive(current));
+        || (Api.isBiddersCommand(current) && keepsAlive(current));
   }
 
   private CompletableFuture<FullHttpResponse> placeEarly(HttpRequest bid, ByteBuf content) {
@@ -228,7 +228,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   /** It takes one of these too, since no owner would hear of the refusal and give time back. */
-  static boolean isSmallBid(HttpRequest request) {
+  private static boolean isSmallBid(HttpRequest request) {
     return Api.isBid(request) && HttpUtil.getContentLength(request, 0L) <= SMALL_BYTES;
   }
 

@@ -40,6 +40,25 @@ class BidDatesTest extends GatewayFixture {
   }
 
   @Test
+  void aChunkedBidBehindARegistrationIsPlacedAsItIsRead() throws Exception {
+    watching(stream(), "1");
+    owner.hold();
+    String registration =
+        bidBy("a")
+            .replace("POST /v1/sales/s/lots/1/bids", "PUT /v1/sales/s/my/registration")
+            .replace("Idempotency-Key: k", "Idempotency-Key: r")
+            .replace("{\"amount\":20}", "{\"name\":\"Al\"}");
+    String chunked =
+        bidBy("a").replace("Content-Length: 13\r\n\r\n", "Transfer-Encoding: chunked\r\n\r\nd\r\n")
+            + "\r\n0\r\n\r\n";
+    Socket socket = socket();
+    socket.getOutputStream().write((bidBy("b") + registration + chunked + LAST).getBytes(UTF_8));
+    owner.heldRequests.acquire(3);
+    owner.resume();
+    assertThat(statusesOn(socket)).isEqualTo("201 200 409 200");
+  }
+
+  @Test
   void aBidBehindUnreadAnswersCannotBeKeptBack() throws Exception {
     watching(stream(), "1");
     owner.hold();

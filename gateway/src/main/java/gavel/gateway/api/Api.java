@@ -11,6 +11,7 @@ import gavel.routing.Router;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Executor;
@@ -60,8 +61,18 @@ public final class Api implements AutoCloseable {
 
   /** Whether a request is addressed as a bid, whoever sent it. */
   public static boolean isBid(HttpRequest head) {
+    return isRouted(head, "/{lot}/bids");
+  }
+
+  /** Whether it is a bid or a registration. Each is one command, which is routed at once. */
+  public static boolean isBiddersCommand(HttpRequest head) {
+    return isBid(head)
+        || (head.method().equals(HttpMethod.PUT) && isRouted(head, "/my/registration"));
+  }
+
+  private static boolean isRouted(HttpRequest head, String pathEnd) {
     try {
-      return Routes.find(head.method(), Target.parse(head.uri())).path().endsWith("/{lot}/bids");
+      return Routes.find(head.method(), Target.parse(head.uri())).path().endsWith(pathEnd);
     } catch (Problem _) {
       return false;
     }
