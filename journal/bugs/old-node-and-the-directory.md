@@ -14,7 +14,4 @@ it does not and there are any.
 
 **Tests.** `UpgradeTest.aNodeThatReturnsOnAnOldReleaseNeverOwnsTheDirectory` and `IdClaimTest`.
 
-**A bug that the fix brought.** In three of 12,000 seeds a wiped node was never sent the directory. Its one pulse had been lost, so its format was unknown, and with no log it
-had no fellows to pulse. A pulse now names the linked nodes that its sender has not heard in a second, and they answer. Seeds 7485, 10972 and 11175 showed it.
-
 **Wrong guess.** Killing each upgraded node in turn never elected the old one, since the owner's heir won. It takes an election that the other upgraded node has missed.

@@ -280,9 +280,6 @@ public final class LedgerNode implements Link.Listener {
       case SNAPSHOT_ACK -> snapshots.acknowledged(peer, message.getSnapshotAck());
       case PULSE -> {
         peers.heard(peer, message.getPulse());
-        if (message.getPulse().getUnheardList().contains(name)) {
-          peers.send(peer, pulseMessage(peer));
-        }
         replicas.diskHealth().heard(peer, message.getPulse());
         long silence = wallClocks.heard(peer, message.getPulse().getWallTime());
         if (!isWarmingUpAside(peer, message.getPulse().getCold())) {
@@ -380,7 +377,6 @@ public final class LedgerNode implements Link.Listener {
             .setGraceMillis(crowding.graceMillis());
     replicas.diskHealth().describe(pulse);
     vetting.describe(pulse, others);
-    others.stream().filter(peers::isUnheard).forEach(pulse::addUnheard);
     return pulse;
   }
 

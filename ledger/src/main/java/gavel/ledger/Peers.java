@@ -30,7 +30,6 @@ final class Peers {
     final List<Link> links = new ArrayList<>();
     String address = "";
     long usedAt;
-    long linkedAt;
     long pulseAt;
     @Nullable Pulse pulse;
   }
@@ -123,7 +122,6 @@ final class Peers {
     }
     rivals.remove(link);
     peer.links.add(link);
-    peer.linkedAt = loop.millis();
     peer.address = link.peerAddress();
     peer.usedAt = loop.millis();
     return true;
@@ -162,15 +160,6 @@ final class Peers {
   @Nullable Pulse lastPulse(String name) {
     Peer peer = peers.get(name);
     return peer == null || peer.links.isEmpty() ? null : peer.pulse;
-  }
-
-  /** Whether a node has had a link for so long that its first pulse must have been lost. */
-  boolean isUnheard(String name) {
-    Peer peer = peers.get(name);
-    return peer != null
-        && !peer.links.isEmpty()
-        && peer.pulse == null
-        && loop.millis() - peer.linkedAt >= TENURE_MILLIS;
   }
 
   /** The newest shard format that a node was last heard to know, or 0. */

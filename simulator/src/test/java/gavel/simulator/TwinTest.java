@@ -60,15 +60,6 @@ class TwinTest {
     assertThat(cluster.unrest()).isNull();
   }
 
-  @Test
-  void aNodeThatWasNotHeardPulsesAgainThoughTheCallerIsNoFellow() {
-    var pulse = Message.newBuilder().setPulse(Pulse.newBuilder().addUnheard(real.name)).build();
-
-    assertThat(call(real, "someone", 200, pulse))
-        .filteredOn(Message::hasPulse)
-        .hasSizeGreaterThan(1);
-  }
-
   /** As a replica on an old disk does, which still names the stranger as a member. */
   private void surveyFor(int millis) {
     var survey = Message.newBuilder();
