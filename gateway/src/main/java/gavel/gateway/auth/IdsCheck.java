@@ -27,9 +27,6 @@ public final class IdsCheck {
   private static final long RETRY_NANOS = 250_000_000;
   private static final long REVIEW_NANOS = 500_000_000;
 
-  /** For a prefix's first use to reach the directory's copies, the gateways and their streams. */
-  private static final long SPREAD_NANOS = 3_000_000_000L;
-
   private final Tokens tokens;
   private final BiConsumer<Ask, Consumer<Outcome<Answer>>> directory;
   private final Loop loop;
@@ -84,17 +81,13 @@ public final class IdsCheck {
   private void confirm(String house, List<ProviderIds> providers, HouseIds recorded) {
     boolean first = unanswered.remove(house);
     for (ProviderIds provider : providers) {
-      boolean unused = provider.isUnusedIn(recorded);
-      if (first && unused) {
-        provider.hold(true);
+      if (first && provider.isUnusedIn(recorded)) {
         log.warn(
             "Once someone signs in through {}, the ids that begin with '{}' in the house {} are"
                 + " that provider's for good, and no other's",
             provider.claim().getIssuer(),
             provider.claim().getPrefix(),
             house);
-      } else if (!unused && provider.isHeld()) {
-        loop.schedule(SPREAD_NANOS, () -> provider.hold(false));
       }
     }
     tokens.trust(house, recorded);

@@ -6,6 +6,7 @@ import gavel.protocol.directory.HouseIds;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArraySet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns one provider's subjects into its house's ids. A subject is unique only within its issuer,
@@ -21,8 +22,8 @@ final class ProviderIds {
   /** Someone has come with a good token. */
   private volatile boolean used;
 
-  /** Other gateways may not yet keep clear of this prefix. */
-  private volatile boolean held;
+  /** The prefixes that were recorded but unused when this gateway first asked. */
+  private @Nullable List<HouseIds.Provider> idleAtStart;
 
   ProviderIds(IdentityProvider provider, List<IdentityProvider> all) {
     this.provider = provider;
@@ -36,12 +37,22 @@ final class ProviderIds {
     return provider.house();
   }
 
-  /** Keeps clear of every prefix that was ever used, since dropped providers' bidders remain. */
+  /**
+   * Keeps clear of every prefix that was ever used, since dropped providers' bidders remain, and of
+   * any that another gateway has added since this one started, which may be used at any moment.
+   */
   void avoid(HouseIds recorded) {
-    if (recorded.getHouse().equals(house())) {
-      recorded.getProvidersList().stream()
-          .filter(other -> !other.getUnused())
-          .forEach(other -> avoid(other.getPrefix()));
+    if (!recorded.getHouse().equals(house())) {
+      return;
+    }
+    if (idleAtStart == null) {
+      idleAtStart =
+          recorded.getProvidersList().stream().filter(HouseIds.Provider::getUnused).toList();
+    }
+    for (HouseIds.Provider other : recorded.getProvidersList()) {
+      if (!idleAtStart.contains(other)) {
+        avoid(other.getPrefix());
+      }
     }
   }
 
@@ -75,25 +86,9 @@ final class ProviderIds {
                     && it.getPrefix().equals(prefix));
   }
 
-  boolean isHeld() {
-    return held;
-  }
-
-  void hold(boolean held) {
-    this.held = held;
-  }
-
-  /** Notes a good token, and refuses it as {@link #requireAnnounced} does. */
+  /** Notes a good token. */
   void use() {
     used = true;
-    requireAnnounced();
-  }
-
-  /** Refuses with 503 while the other gateways are being told that the prefix is in use. */
-  void requireAnnounced() {
-    if (held && used) {
-      throw KeyWait.problem("the other gateways are being told of this provider's ids");
-    }
   }
 
   private static String prefix(IdentityProvider provider, IdentityProvider first) {

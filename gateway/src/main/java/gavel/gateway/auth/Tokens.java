@@ -200,7 +200,6 @@ public final class Tokens {
         if (doubt != null) {
           throw KeyWait.problem(doubt);
         }
-        provider.ids().requireAnnounced();
         long withdrawals = provider.withdrawals();
         String id = verifyWith(provider, token, jwt);
         provider.ids().use();

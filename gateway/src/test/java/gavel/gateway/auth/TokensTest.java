@@ -211,13 +211,13 @@ class TokensTest {
   }
 
   @Test
-  void aRunningGatewayKeepsClearOfAPrefixFromItsFirstUse() throws Exception {
+  void aPrefixThatWasUnusedAtTheStartIsAvoidedOnlyFromItsFirstUse() throws Exception {
     trust("h,a,gavel,URL");
     var directory = new ScriptedDirectory();
     mayAnswer.release(10);
     directory.add("a", "", false);
-    var _ = IdsCheck.start(tokens, directory::ask, directory);
     directory.add("club", "club-", true);
+    var _ = IdsCheck.start(tokens, directory::ask, directory);
     directory.pass(1_000);
     String token = signed(key, claims().issuer("a").subject("club-1001"));
     assertThat(statusAfterFetch(token)).isEqualTo(200);
@@ -228,7 +228,23 @@ class TokensTest {
   }
 
   @Test
-  void aPrefixGivesNoIdUntilOtherGatewaysHaveHadTimeToLearnOfIt() throws Exception {
+  void aRunningGatewayKeepsClearOfANewPrefixBeforeItsFirstUse() throws Exception {
+    trust("h,a,gavel,URL");
+    var directory = new ScriptedDirectory();
+    mayAnswer.release(10);
+    directory.add("a", "", false);
+    var _ = IdsCheck.start(tokens, directory::ask, directory);
+    directory.pass(1_000);
+    String token = signed(key, claims().issuer("a").subject("club-1001"));
+    assertThat(statusAfterFetch(token)).isEqualTo(200);
+
+    directory.add("club", "club-", true);
+    directory.pass(500);
+    assertThat(status(token)).isEqualTo(401);
+  }
+
+  @Test
+  void theFirstSignInUnderAPrefixWaitsForNothingAndIsReported() throws Exception {
     trust("h,club,gavel,URL,ids=club-");
     var directory = new ScriptedDirectory();
     directory.add("club", "club-", true);
@@ -239,17 +255,9 @@ class TokensTest {
     assertThat(directory.claimed.getProviders(0).getUnused()).isTrue();
 
     String token = signed(key, claims().issuer("club").subject("1001"));
-    while (directory.claimed.getProviders(0).getUnused()) {
-      assertThat(status(token)).isEqualTo(503);
-      Thread.sleep(5);
-      directory.pass(500);
-    }
-    directory.pass(10_000);
-    assertThat(status(token)).as("until it is recorded").isEqualTo(503);
-    directory.recorded.getProvidersBuilder(0).clearUnused();
-    directory.pass(2_500);
-    assertThat(status(token)).isEqualTo(503);
-    directory.pass(1_000);
+    assertThat(statusAfterFetch(token)).isEqualTo(200);
+    directory.pass(500);
+    assertThat(directory.claimed.getProviders(0).getUnused()).isFalse();
     assertThat(tokens.verify(token).name()).isEqualTo("club-1001");
   }
 
