@@ -99,6 +99,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [The checker and the faults](checker.md)
 - [A check from outside](independent-check.md)
 - [What the loosened checks had hidden](loosened-checks.md)
+- [What became of each known bug and lead](known-bugs-of-0.3.0.md)
 - [Reading the code against the promises](review.md)
 - [Taking chance out of the tests](steady-tests.md)
 - [Tests that passed with their own fault planted](tests-that-cannot-fail.md)

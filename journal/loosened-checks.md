@@ -47,7 +47,7 @@ All were on one machine of 32 cores that other work kept busy, so their times pr
 | `vouch-after-kills`, `restore` | `815d35b` | 22 to 95 | No miss |
 | `close-gateways-killed`, `vouch-after-kills`, with the checks above | `943e8a0` | 84 to 104 | No miss |
 | `vouch-after-kills-5`, its first run | `943e8a0` | 67 to 89 | No miss |
-| `restore-5`, its first run | `943e8a0` | 89 to 97 | No violation. One miss: no receipt in the 40 s after the restore. Staff resume only when the cluster is healthy, and its 84 replicas took 45 s to rebuild, against 22 s for the 26 of `restore`. The 40 s had been copied from that run, and is now scaled to 95 s |
+| `restore-5`, its first run | `943e8a0` | 89 to 97 | No violation. One miss: no receipt in the 40 s after the restore. Staff resume only when the cluster is healthy, and its 84 replicas took 45 s to rebuild, against 22 s for the 26 of `restore`. The phase was then lengthened to 95 s, and put back when a second reader objected. So this miss stands |
 | `restore-5`, with 95 s | `943e8a0` | 35 to 113 | No miss |
 | `process-faults-3`, 1.69 million requests | `a6bb314` | 35 to 100 | No violation, and six misses. One cut struck no owner. Six bids written 109 to 144 ms before the end were refused as `closed`. By their `received_at` they lay up to 191 ms unread, with the CPUs at 98%. That is outside promise 7, but the aim stands |
 
@@ -82,3 +82,6 @@ Each of those mixes can silence a working gateway, as the open bug needs, but th
 - A vouch's overruled close and late booking have unit tests, but no longer a drill.
 - The checker takes a `closed` refusal's `received_at` on trust. Only the drills' `late refusals` are judged by the client's clock alone.
 - [What no test covers](../docs/testing.md#what-no-test-covers) has the rest.
+
+A later second reader found that the new upper bound on a long gap, which had been moved back to the first bid that was shed after it raised an alarm, could be 4.9 s
+looser than the old one. Both bounds now apply. Six stored records, `process-faults-3` among them, pass both.

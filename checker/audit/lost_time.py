@@ -161,9 +161,11 @@ def outages(record: SaleRecord) -> Iterator[Outage]:
         yield Outage(since, round(shut * 1000), silence.ended, away, first.old, first.new)
 
 
-def _long_gap(silence: Silence, moves: list[Move], single: bool, earliest: int) -> Iterator[str]:
+def _long_gap(
+    silence: Silence, moves: list[Move], single: bool, earliest: int, widest: Silence
+) -> Iterator[str]:
     """Several gaps in one silence each have their own, shorter grace. Gaps next to the silence
-    add their lengths, from the `earliest` on."""
+    add their lengths, from the `earliest` on, and all lie within `widest`."""
     due = _due(silence, moves)
     shortest = Silence(silence.began + SLACK_MS, silence.ended - RECONNECT_MS)
     first = min(due, key=lambda move: move.old, default=None)
@@ -171,6 +173,7 @@ def _long_gap(silence: Silence, moves: list[Move], single: bool, earliest: int) 
         return
     least = end_after(shortest, first.old) if single else first.old + shortest.length
     most = max(first.unaided, end_after(Silence(earliest, first.until + STAMP_MS), first.old))
+    most = min(most, end_after(widest, first.old))
     if not least <= first.new <= most:
         yield f"after {silence}, the end should be from {least} to {most}: {first}"
     if single and len({move.new - move.old for move in due}) > 1:
@@ -203,7 +206,9 @@ def lost_time_is_given_back(record: SaleRecord) -> Iterator[str]:
             earliest = (
                 min(silence.began - sum(before), _first_shed(record, silence)) - NOTICEABLE_MS
             )
-            yield from _long_gap(silence, near, single, earliest)
+            ended = max([silence.ended, *(t.ended for t in troubles if t.began < silence.ended)])
+            widest = Silence(silence.began - NOTICEABLE_MS - sum(before), ended)
+            yield from _long_gap(silence, near, single, earliest, widest)
         elif owners and not before and not followed:
             yield from _short_gap(shard, silence, near)
     for move in moves:

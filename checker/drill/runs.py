@@ -248,8 +248,7 @@ def restore(replicas: int) -> Timetable:
     t.do(first, "start")
     t.do(rest + GATEWAYS, "start", after=10)
     t.do((CLIENT,), "resume_sales", after=15)
-    # Staff resume once every replica is rebuilt. Five nodes have 84 to rebuild, and three 26.
-    t.hold({3: 40, 5: 95}[replicas], "restored", ALL_BACK)
+    t.hold(40, "restored", ALL_BACK)
     return t
 
 

@@ -66,7 +66,7 @@ class LostTime(unittest.TestCase):
 
     def test_a_long_gap_gives_no_more_than_its_grace(self) -> None:
         self.assertIn("the end should be", found(20, 30.6, 32.6, failed=(15, 25, 503)))
-        self.assertEqual("", found(20, 30.6, 32.6, failed=(9.4, 11, 503)))
+        self.assertIn("the end should be", found(20, 30.6, 32.6, failed=(9.4, 11, 503)))
 
     def test_a_long_gap_lasts_until_the_new_owner_took_over(self) -> None:
         waiting = (10.01, 0, 503)
