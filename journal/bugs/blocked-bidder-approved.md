@@ -8,6 +8,9 @@
 
 **Fix.** A yes under Blocked, Banned, Suspended or Declined is refused if the row's status is approved or empty.
 
-**Cost.** Such a row must be corrected.
+A further test found that rule both too wide and too narrow. It refused `Declined Marketing` and `Email Blocked`, and passed `is_blocked`, `IsBlocked`,
+`Blacklisted` and `Barred`. The words now count anywhere in a heading, with or without a Status, unless it is about messages.
 
-**Test.** `BidderListTest.aBidderWhomAnotherColumnBarsIsNotApproved`.
+**Cost.** Such a row must be corrected. A heading such as `Card Declined` may or may not bar a bidder, and must be renamed.
+
+**Tests.** In `BidderListTest`, `aBidderWhomAnotherColumnBarsIsNotApproved`, `aBarCountsHoweverItIsSpeltAndWithoutAStatus` and `aColumnAboutMessagesBarsNobody`.

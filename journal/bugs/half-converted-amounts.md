@@ -7,14 +7,23 @@ the range `30.000,00 - 40.000,00`; the range `30.000 - 40.000`, with `decimal=co
 
 **Cause.** [The guard](workbook-shows-more-than-it-holds.md) knew only text with a comma or two dots, in a cell of its own, among a workbook's numbers.
 
-**Fix.** Any text amount with a point or a comma counts. A file with both decimal marks is refused. Beside a range with thousands, a plain number
-is refused if a thousand times it is within the high estimate.
+**First fix.** Any text amount with a point or a comma counted. A file with both decimal marks is refused. Beside a range with thousands, a workbook's
+plain number was refused if a thousand times it was within the high estimate.
 
-**Cost.** A sound workbook that opens a lot at 1 with an estimate of `1,500-2,000` must format the column as currency.
+A further test found that this refused ordinary workbooks, whatever the options: a start of 1 beside `£1,000 - £1,500`, and estimates stored as the text
+`100.00`. It also still got 25 from five files, whose text was in Low and High Estimate or in the opening, or which were saved again as CSV.
 
-**Rejected.** Counting every range as unconverted text. Ranges are text in every sound workbook too.
+**Fix.** Text in a column that also has small numbers is refused. In a column without them, `100.00` is no evidence, since its writer would have written
+`25,000.00`, which no spreadsheet makes 25 of; other text there is settled by `--decimal`. The test of size now covers each amount of a row, in CSV too, against
+the row's largest that a spreadsheet would have left as text. It spares 1.
 
-**What remains.** A file in which every amount was converted, or a CSV whose only text is its ranges, is also a sound file of cheap lots.
+**Cost.** A sound file that opens a lot at a bare 5 beside `£5,000 - £8,000` must write `£5`. With `--decimal`, only size guards a column that was wholly converted.
 
-**Tests.** `AmountsTest.twoDecimalMarksShowThatASpreadsheetConvertedHalfTheFile`, and in `WorkbookTest`, `anyAmountLeftAsTextCastsDoubtOnSmallNumbers` and
-`aNumberThatIsAThousandthOfItsEstimateMayHaveLostItsThousands`.
+**Rejected.** Counting every range as unconverted text. Ranges are text in every sound workbook too. Letting `--decimal` settle the test of size: two of the five
+files need that option for their estimates, so it says nothing about the 25.
+
+**What remains.** 1,000 that became 1 is also an ordinary start. A row in which every amount was converted is also a cheap lot.
+`LostThousandsTest` has both as expected failures.
+
+**Tests.** `LostThousandsTest`, `AmountsTest.twoDecimalMarksShowThatASpreadsheetConvertedHalfTheFile`, and in `WorkbookTest`,
+`anyAmountLeftAsTextCastsDoubtOnSmallNumbers` and `aNumberThatIsAThousandthOfItsEstimateMayHaveLostItsThousands`.

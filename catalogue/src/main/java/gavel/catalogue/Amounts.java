@@ -4,12 +4,12 @@ import gavel.auction.Limits;
 import gavel.protocol.auction.SaleView;
 import java.math.BigDecimal;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +30,9 @@ final class Amounts {
   private static final Pattern UNDER_A_THOUSAND = Pattern.compile("[1-9]\\d{0,2}(\\.\\d+)?");
   private static final Pattern MARKED = Pattern.compile("\\d[.,]\\d");
   private static final Pattern GROUPED = Pattern.compile("\\d[.,]\\d{3}");
+  private static final Pattern CONVERTIBLE = Pattern.compile("\\d+[.,]\\d+");
+  private static final Pattern SMALL_WHOLE = Pattern.compile("[1-9]\\d{0,2}");
+  private static final Pattern EMPTY_DECIMALS = Pattern.compile("\\D*\\d+[.,]00\\D*");
   private static final Pattern NOTHING =
       Pattern.compile("(?i)\\p{Sc}?\\h*[-–—]|n/?[ar]|none|nil|null|no reserve");
 
@@ -51,7 +54,10 @@ final class Amounts {
   private final List<Cell> withPoint;
 
   /** A spreadsheet that makes 1.2 of another country's 1.200 leaves its 1.200,50 as text. */
-  private final Set<Cell> unconverted;
+  private final Set<Cell> unconverted = new HashSet<>();
+
+  /** Such text in a column without small numbers, which a program may as well have written. */
+  private final Set<Cell> unsettled = new HashSet<>();
 
   Amounts(Table table, List<Field> fields, SaleView sale, Hints hints) {
     this.table = table;
@@ -62,10 +68,9 @@ final class Amounts {
     List<Cell> written = table.cells(fields).distinct().flatMap(Amounts::ends).toList();
     withComma = written.stream().filter(cell -> shows(cell, WITH_COMMA, WITH_POINT)).toList();
     withPoint = written.stream().filter(cell -> shows(cell, WITH_POINT, WITH_COMMA)).toList();
-    unconverted =
-        written.stream().anyMatch(Amounts::mayHaveLostThousands)
-            ? table.cells(fields).filter(this::isLeftAsText).collect(Collectors.toSet())
-            : Set.of();
+    if (written.stream().anyMatch(Amounts::mayHaveLostThousands)) {
+      fields.forEach(this::findUnconverted);
+    }
     for (Field field : fields) {
       Currencies.unitsOfHeading(table.cell(table.header(), field).text())
           .filter(unit -> !currency.isCalled(unit))
@@ -75,22 +80,47 @@ final class Amounts {
     table.refuseSplitAmounts(fields);
   }
 
+  private void findUnconverted(Field field) {
+    List<Cell> column = table.cells(List.of(field)).distinct().toList();
+    Stream<Cell> texts = column.stream().filter(this::isLeftAsText);
+    if (column.stream().anyMatch(Amounts::mayHaveLostThousands)) {
+      texts.forEach(unconverted::add);
+    } else if (told == null) {
+      // Whatever wrote 100.00 would write 25,000.00, which no spreadsheet makes 25 of.
+      texts.filter(cell -> !EMPTY_DECIMALS.matcher(cell.text()).matches()).forEach(unsettled::add);
+    }
+  }
+
+  /** The largest of a row's amounts that a spreadsheet of any country leaves with its thousands. */
+  long largestUnconverted(Row row, Map<Field, Long> read) {
+    long largest = 0;
+    for (Map.Entry<Field, Long> amount : read.entrySet()) {
+      String text = table.cell(row, amount.getKey()).text();
+      if (amount.getValue() > largest
+          && GROUPED.matcher(text).find()
+          && !CONVERTIBLE.matcher(text).matches()) {
+        largest = amount.getValue();
+      }
+    }
+    return largest;
+  }
+
   /**
-   * A range is always left as text, so only its size can show that a spreadsheet made 25 of the
-   * 25.000 beside it.
+   * Refuses a bare number that would still be within {@code most} if a spreadsheet had made 25 of
+   * its 25,000. Lots of any worth are started at 1.
    */
-  void requireThousands(Row row, Field field, long amount, Cell range, long high) {
+  void requireThousands(Row row, Field field, long amount, long most) {
     Cell cell = table.cell(row, field);
-    if (mayHaveLostThousands(cell)
+    if (amount > 0
+        && amount <= most / 1000
         && cell.unit().isEmpty()
-        && amount > 0
-        && amount * 1000 <= high
-        && GROUPED.matcher(range.text()).find()) {
+        && (mayHaveLostThousands(cell) || SMALL_WHOLE.matcher(cell.text()).matches())
+        && new BigDecimal(cell.text()).compareTo(BigDecimal.ONE) != 0) {
       table.refuse(
           row,
           field,
-          "is a thousandth of the estimate or less, so the spreadsheet may have misread its"
-              + " thousands; correct it, or format the column as currency");
+          "is so far below the lot's other amounts that a spreadsheet may have misread its"
+              + " thousands; correct it, or write it with its currency");
     }
   }
 
@@ -145,10 +175,11 @@ final class Amounts {
           ? new Unreadable("may have lost digits; format the column as a number and save again")
           : notAnAmount();
     }
-    if (unconverted.contains(cell)) {
+    if (unconverted.contains(cell) || unsettled.contains(cell)) {
       throw new Unreadable(
           "is text among numbers, so the spreadsheet may have misread the others' thousands;"
-              + " check them, and retype this as a number");
+              + " check them, and retype this as a number"
+              + (unconverted.contains(cell) ? "" : " or give the decimal mark"));
     }
     if (cell.unit().equals("%")) {
       throw new Unreadable("is formatted as a percentage, not an amount");

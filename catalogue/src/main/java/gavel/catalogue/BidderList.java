@@ -9,6 +9,7 @@ import gavel.protocol.auction.Command;
 import gavel.protocol.auction.PutBidders;
 import gavel.protocol.auction.RegistrationStatus;
 import gavel.protocol.auction.SaleView;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -64,10 +65,15 @@ public final class BidderList {
 
   /** Headings under which a yes keeps a bidder out. */
   private static final Pattern LIKE_BAR =
-      Pattern.compile("(?i)\\b(declined|blocked|banned|suspended)\\b");
+      Pattern.compile(
+          "(?i)(?<!un|not|not[ _])(declined|blocked|banned|barred|suspended|bl[ao]ck.?list)");
+
+  /** Headings about what a bidder may be sent, such as Declined Marketing. */
+  private static final Pattern ABOUT_MESSAGES =
+      Pattern.compile("(?i)marketing|e.?mail|mailing|newsletter|sms");
 
   private final Table table;
-  private final List<Integer> bars;
+  private final List<Integer> bars = new ArrayList<>();
   private final Amounts amounts;
   private final Ids ids;
   private final Map<Integer, Integer> paddleRows = new HashMap<>();
@@ -80,15 +86,17 @@ public final class BidderList {
     marksHalfNames = sale.getRevision() != 0;
     amounts = new Amounts(table, List.of(LIMIT), sale, hints);
     ids = new Ids(table, BIDDER, /* lots= */ false);
-    if (!table.has(STATUS)) {
-      table.ignored().stream()
-          .filter(this::mayBeStatus)
-          .forEach(column -> table.refuseNearMiss(column, STATUS));
+    for (int column : table.ignored()) {
+      boolean bar = LIKE_BAR.matcher(table.name(column)).find();
+      if (bar && ABOUT_MESSAGES.matcher(table.name(column)).find()) {
+        continue;
+      }
+      if (!table.has(STATUS) && mayBeStatus(column)) {
+        table.refuseNearMiss(column, STATUS);
+      } else if (bar) {
+        bars.add(column);
+      }
     }
-    bars =
-        table.ignored().stream()
-            .filter(column -> table.has(STATUS) && LIKE_BAR.matcher(table.name(column)).find())
-            .toList();
     if (table.has(NAME)) {
       table.ignore(FIRST_NAME, LAST_NAME);
     }
@@ -140,7 +148,9 @@ public final class BidderList {
           && (bidder.getStatus() == RegistrationStatus.UNREGISTERED
               || bidder.getStatus() == RegistrationStatus.APPROVED)) {
         table.refuse(
-            row, column, "disagrees with the row's status; make that declined, or clear this");
+            row,
+            column,
+            "may bar this bidder; give the status declined, clear this, or rename the column");
       }
     }
     return bidder.build();

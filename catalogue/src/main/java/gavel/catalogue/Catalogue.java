@@ -175,15 +175,29 @@ public final class Catalogue {
       lot.setHighEstimate(amount(row, HIGH, amounts::optional));
     } else {
       table.value(row, ESTIMATE, cell -> withRange(lot, cell));
-      Cell range = table.cell(row, ESTIMATE);
-      amounts.requireThousands(row, OPENING, lot.getOpening(), range, lot.getHighEstimate());
-      amounts.requireThousands(row, RESERVE, lot.getReserve(), range, lot.getHighEstimate());
     }
+    requireThousands(row, lot);
     if (lot.getHighEstimate() != 0 && lot.getLowEstimate() > lot.getHighEstimate()) {
       table.refuse(row, table.has(LOW) ? LOW : ESTIMATE, "is above the high estimate");
     }
     amounts.requireOurCurrency(row);
     return lot;
+  }
+
+  /** An opening is often far below the lot's worth. Its other amounts are close to each other. */
+  private void requireThousands(Row row, LotSpec.Builder lot) {
+    Map<Field, Long> read =
+        Map.of(
+            OPENING, lot.getOpening(),
+            RESERVE, lot.getReserve(),
+            LOW, lot.getLowEstimate(),
+            HIGH, lot.getHighEstimate(),
+            ESTIMATE, lot.getHighEstimate());
+    long worth = amounts.largestUnconverted(row, read);
+    amounts.requireThousands(row, OPENING, lot.getOpening(), worth);
+    for (Field field : List.of(RESERVE, LOW, HIGH)) {
+      amounts.requireThousands(row, field, read.getOrDefault(field, 0L), 2 * worth);
+    }
   }
 
   private long amount(Row row, Field field, Table.Reader<Long> reader) {

@@ -44,7 +44,7 @@ record NumberFormat(
   private static final Pattern LABEL = Pattern.compile("(?i)\\s*(lot|no\\.?|#)?\\s*");
 
   private static final Pattern DAY_AND_MONTH =
-      Pattern.compile("(?i)(?:(dd?\\W{1,2}mm?)|mm?\\W{1,2}dd?)\\W{1,2}y");
+      Pattern.compile("(?i)(?:\\[[^]]*])?(?:(dd?\\W{1,2}mm?)|mm?\\W{1,2}dd?)\\W{1,2}y");
 
   /** The built-in formats that each reader's spreadsheet shows in its own country's order. */
   private static final Set<String> BY_LOCALE =

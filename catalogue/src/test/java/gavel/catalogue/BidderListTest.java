@@ -8,6 +8,8 @@ import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.RegistrationStatus;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BidderListTest {
   private static List<BidderSpec> read(String file) throws BadFile {
@@ -46,6 +48,28 @@ class BidderListTest {
     assertThat(Samples.faults(() -> read(file)))
         .map(fault -> fault.substring(0, 2))
         .containsExactly("C3", "C5");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"is_blocked", "IsBlocked", "Blacklisted", "Barred", "Banned from bidding"})
+  void aBarCountsHoweverItIsSpeltAndWithoutAStatus(String heading) {
+    assertThat(faults(() -> read("Bidder,Status," + heading + "\na,approved,yes\n"))).hasSize(1);
+    assertThat(faults(() -> read("Bidder," + heading + "\na,yes\n"))).hasSize(1);
+    assertThat(faults(() -> read("Bidder," + heading + "\na,1\n"))).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Declined Marketing", "Email Blocked", "sms_blocked"})
+  void aColumnAboutMessagesBarsNobody(String heading) throws BadFile {
+    assertThat(read("Bidder,Status," + heading + "\na,approved,yes\n")).hasSize(1);
+    assertThat(read("Bidder," + heading + "\na,yes\n")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Unblocked", "Not Banned"})
+  void theOppositeOfABarIsNone(String heading) throws BadFile {
+    assertThat(read("Bidder,Status," + heading + "\na,approved,yes\n")).hasSize(1);
   }
 
   @Test

@@ -182,9 +182,10 @@ class WorkbookTest {
     assertThat(lots(estimated(50, range), "decimal=comma")).hasSize(1);
   }
 
-  @Test
-  void aDateThatTheSheetShowsInTheOtherOrderThanWasSaidIsRefused() throws Exception {
-    byte[] file = endingIn("mm/dd/yy\\ hh:mm");
+  @ParameterizedTest
+  @ValueSource(strings = {"mm/dd/yy\\ hh:mm", "[$-409]m/d/yy\\ h:mm\\ AM/PM;@"})
+  void aDateThatTheSheetShowsInTheOtherOrderThanWasSaidIsRefused(String format) throws Exception {
+    byte[] file = endingIn(format);
     assertThat(faults(() -> Catalogue.read(file, LONDON, hints("dates=dmy"))))
         .singleElement()
         .asString()
