@@ -10,11 +10,10 @@
 
 - A bid takes the charges in force when a gateway read it, if those are cheaper at the hammer. The log already had that time. This covers every client.
 - The page sends the total that it showed, and a bid that would come to more is refused as `charges_changed`.
-- The page and the Java client send the earliest server time at which the bid can have been made. If any rate up to its amount rose between then and
+- The page and the Java client [say when the bid was made](bid-dates-lost-good-bids.md). If any rate up to its amount rose between then and
   the read, it is refused. The total alone had missed the Java client, which shows none, and tiers that are dearer only below a maximum.
 
-**Cost.** A few bytes of log for each bid, and one sum if it names a total. A bidder whose bid is refused must bid again, as may one who bid within
-a round trip after the rise. The Java client's first bid in five minutes waits for one more round trip, or at most 700 ms.
+**Cost.** A few bytes of log for each bid, and one sum if it names a total. A bidder whose bid is refused must bid again.
 
 **Tests.** `ChargesAtTheBidTest`, `BiddingApiTest`, `GavelClientTest`, and the browser's "a bid that waits is not charged more than was confirmed"
 and "a maximum that waits is not charged more at a lower price".
@@ -23,7 +22,7 @@ and "a maximum that waits is not charged more at a lower price".
 used the lot's present tax code. A second test found both. The choice now waits for the close, and a lot keeps its last change of code, dated
 by the commit if an import made it. A bid that crosses two such changes is refused, so that the lot's record stays bounded.
 
-**What remains.** Another program's bid that says nothing of when it was made, and is delayed before any gateway reads it.
+**What remains.** A bid that has no date, as the Java client's has none until it has heard the time, and is delayed before any gateway reads it.
 Gavel then gets the same bytes at the same moment as from a bid made after the rise, so it must treat both alike. Charging both the old terms means that no
 rise ever applies, since a delay has no bound. Refusing both breaks every program written for 0.3.0. `ChargesAtTheBidTest` has it as an expected failure.
 
@@ -32,7 +31,7 @@ rise ever applies, since a delay has no bound. Refusing both breaks every progra
 | Option | Why not |
 |---|---|
 | Charge a dated bid the terms of its date | Anyone could claim the cheapest terms that the sale ever had. A date can only refuse its own bid |
-| The sender's own clock, or the age of a retry | A fast clock hides a rise, and a slow one refuses good bids. An age misses the first attempt's wait in a frozen gateway's socket |
+| The sender's own clock, or only the age of a retry | A fast clock hides a rise, and a slow one refuses good bids. An age misses the first attempt's wait in a frozen gateway's socket |
 | Compare totals at each tier's edge | Rounding can still make a price between two edges a penny dearer. If no rate is higher, no total is |
 | The bid names the sale's edition | A lot's tax code can change too, and editions start again after a restore. A total needs no history |
 | A member of the body, or a parameter | Gateways of 0.3.0 refuse both, so a new page's bids would fail through old gateways. They ignore a header, but [a page cannot send them a new one](page-could-not-bid-through-old-gateway.md) |

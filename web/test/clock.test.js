@@ -12,3 +12,13 @@ test("the quickest round trip sets the clock, until a reading contradicts it", (
   clock.sample(3000, 5_063_100, 3200);
   assert.equal(clock.now(), 5_070_000, "the device slept for a minute");
 });
+
+test("a bid gets no date before the first reading, nor from one taken before a sleep", (t) => {
+  t.mock.method(performance, "now", () => 10_000);
+  const clock = new Clock();
+  assert.equal(clock.earliest(), undefined);
+  clock.sample(0, 5_000_010, 20);
+  assert.equal(clock.earliest(), 5_009_990);
+  clock.forget();
+  assert.equal(clock.earliest(), undefined);
+});

@@ -4,8 +4,6 @@ const KEEP_MS = 60_000;
 export class Clock {
   /** @type {{offset: number, error: number, at: number} | null} */
   #best = null;
-  /** The least that the offset can be. It outlasts a sleep, which can only raise the offset. */
-  #least = -Infinity;
 
   get known() {
     return this.#best !== null;
@@ -21,9 +19,9 @@ export class Clock {
     return performance.now() + (this.#best?.offset ?? 0);
   }
 
-  /** The earliest that it can be now, in whole Unix milliseconds above 0. */
+  /** The earliest that it can be now, in whole Unix milliseconds, or undefined unless `known`. */
   earliest() {
-    return Math.max(1, Math.floor(performance.now() + this.#least));
+    return this.#best ? Math.floor(this.now() - this.#best.error) : undefined;
   }
 
   /**
@@ -44,7 +42,6 @@ export class Clock {
       Math.abs(offset - best.offset) > error + best.error
     ) {
       this.#best = { offset, error, at: received };
-      this.#least = offset - error;
     }
   }
 }

@@ -16,12 +16,13 @@ final class Charges {
    * What is known of the charges that a bidder agreed to.
    *
    * @param readAt when a gateway read the bid
-   * @param madeAt the earliest that it can have been made, by its sender's word, or 0
+   * @param madeAt when it was made, by its sender's word, or 0
+   * @param madeAgo its age when it was sent, by its sender's word
    * @param maxTotal the most that its amount may come to, or 0
    */
-  record Consent(long readAt, long madeAt, long maxTotal) {
+  record Consent(long readAt, long madeAt, long madeAgo, long maxTotal) {
     /** Of a bid in the room. */
-    static final Consent PRESENT = new Consent(Long.MAX_VALUE, 0, 0);
+    static final Consent PRESENT = new Consent(Long.MAX_VALUE, 0, 0, 0);
   }
 
   private final Books books;
@@ -60,7 +61,8 @@ final class Charges {
   /** Refuses a bid whose tax code is no longer known, or that would cost more than it allows. */
   Refusal.@Nullable Builder check(Sale sale, Lot lot, long amount, Consent consent) {
     long readAt = consent.readAt();
-    long madeAt = consent.madeAt() > 0 ? Math.min(consent.madeAt(), readAt) : readAt;
+    long byAge = consent.madeAgo() > 0 ? Math.max(1, readAt - consent.madeAgo()) : readAt;
+    long madeAt = consent.madeAt() > 0 ? Math.min(consent.madeAt(), byAge) : byAge;
     if (lot.state.hasTaxCodeChange() && madeAt < lot.state.getTaxCodeChange().getPreviousAt()) {
       return Code.CHARGES_CHANGED.refusal("the lot's tax changed while the bid was on its way");
     }

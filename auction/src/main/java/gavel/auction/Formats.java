@@ -29,7 +29,8 @@ public final class Formats {
   public static int neededBy(ByteString command) {
     // Every replica of an older format ignores a bid's total and date, and bids must not wait for
     // an upgrade.
-    return neededByValue(parse(command).toBuilder().clearMaxTotal().clearMadeAt().build());
+    return neededByValue(
+        parse(command).toBuilder().clearMaxTotal().clearMadeAt().clearMadeAgo().build());
   }
 
   /** The format to which a command moves its shard, or 0. */

@@ -131,6 +131,16 @@ class ChargesAtTheBidTest {
   }
 
   @Test
+  void aBidsAgeRefusesItOnlyForARiseWithinThatAge() {
+    room.now += 200;
+    setPremium(30);
+    room.now += 200;
+    accepted(room.send(room.bid("A", "1", pounds(100), MAX).setMadeAgo(100)));
+    var older = room.bid("A", "2", pounds(100), MAX).setMadeAgo(300).setMadeAt(room.now);
+    assertThat(Saleroom.code(room.send(older))).isEqualTo("charges_changed");
+  }
+
+  @Test
   void aBidsDateRefusesItOnlyForARateThatItCouldPay() {
     room.now += 200;
     var upper = SaleTerms.PremiumTier.newBuilder().setFrom(pounds(200)).setBps(5000);

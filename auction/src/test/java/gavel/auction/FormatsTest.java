@@ -22,7 +22,11 @@ class FormatsTest {
   void aBidsTotalDoesNotMakeItWaitForAnUpgrade() {
     assertThat(
             needed(
-                Command.newBuilder().setBid(Bid.getDefaultInstance()).setMaxTotal(5).setMadeAt(5)))
+                Command.newBuilder()
+                    .setBid(Bid.getDefaultInstance())
+                    .setMaxTotal(5)
+                    .setMadeAt(5)
+                    .setMadeAgo(5)))
         .isOne();
   }
 

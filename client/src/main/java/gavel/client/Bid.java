@@ -9,11 +9,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * A bid and its key. Save it before sending, and after a crash send the same one again.
  *
- * @param madeAt by this machine's clock, in Unix milliseconds; null means now. The bid is refused
- *     if the premium or tax has since risen. As in the key's request, it is no part of equality.
+ * @param made null means now. The bid is refused if the premium or tax has since risen. As in the
+ *     key's request, it is no part of equality.
  */
 public record Bid(
-    String sale, String lot, String key, long amount, Kind kind, @Nullable Long madeAt) {
+    String sale, String lot, String key, long amount, Kind kind, @Nullable Moment made) {
   /** What reaches a gateway unchanged as a header of the JDK's client. */
   private static final Pattern KEY = Pattern.compile("(?![ \"])[ -~]{1,255}(?<! )");
 
@@ -25,7 +25,7 @@ public record Bid(
               + " quote at the start: "
               + key);
     }
-    madeAt = Objects.requireNonNullElseGet(madeAt, System::currentTimeMillis);
+    made = Objects.requireNonNullElseGet(made, Moment::now);
   }
 
   /** A bid that is made now. */

@@ -6,86 +6,84 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.locks.ReentrantLock;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** Dates bids in server time, never too late, so that none is charged by terms that followed it. */
+/**
+ * Tells a gateway when a bid was made, so that it is not charged by terms that followed it. Errs
+ * late, since an early date refuses a good bid, and never waits.
+ */
 final class BidDates {
-  /** A clock drifts by some tens of milliseconds in this time. */
+  /** The time is asked again after so long. */
   private static final Duration KEEP = Duration.ofMinutes(5);
 
   /** Gateways that did not tell the time are left alone for so long. */
   private static final Duration REST = Duration.ofSeconds(2);
 
-  /** Earlier than any change of terms. */
-  private static final long UNKNOWN = 1;
+  /** A clock drifts by less than one part in this many. */
+  private static final long DRIFT = 10_000;
+
+  /** A gateway's time, which it read after it was asked. */
+  private record Reading(Moment asked, long serverTime) {}
 
   private final HttpClient http;
   private final List<URI> gateways;
-  private final Stopwatch stopwatch;
-  private final ServerClock clock = new ServerClock();
-  private final ReentrantLock asking = new ReentrantLock();
-  private long askedAt;
-  private volatile long heardAt;
+  private @Nullable Moment asked;
+  private volatile @Nullable Reading reading;
 
-  BidDates(HttpClient http, List<URI> gateways, Stopwatch stopwatch) {
+  BidDates(HttpClient http, List<URI> gateways) {
     this.http = http;
     this.gateways = gateways;
-    this.stopwatch = stopwatch;
-    askedAt = stopwatch.nanos() - REST.toNanos();
-    heardAt = stopwatch.nanos() - KEEP.toNanos();
   }
 
-  /** Asks the time unless it is known, and waits for it at most so long. */
-  void prepare(int first, Duration longest) throws InterruptedException {
-    asking.lockInterruptibly();
-    try {
-      long now = stopwatch.nanos();
-      boolean known = now - heardAt < KEEP.toNanos() && !clock.hasJumped();
-      if (!known && now - askedAt >= REST.toNanos()) {
-        askedAt = now;
-        ask(first, now + longest.toNanos());
-      }
-    } finally {
-      asking.unlock();
+  /**
+   * For an attempt that is sent now. The age needs no server time, but only the date covers a delay
+   * to the attempt itself.
+   */
+  Map<String, String> headers(Moment made) {
+    Map<String, String> headers = new HashMap<>();
+    long age = Moment.now().millisSince(made);
+    if (age > 0) {
+      headers.put("Made-Ago", Long.toString(age));
     }
+    Reading known = reading;
+    if (known != null && made.isInStepWith(known.asked())) {
+      long since = made.millisSince(known.asked());
+      headers.put("Made-At", Long.toString(known.serverTime() + since + Math.abs(since) / DRIFT));
+    }
+    return headers;
   }
 
-  /** The earliest that a bid can have been made, in Unix milliseconds of server time. */
-  long of(Bid bid) {
-    Instant earliest = clock.earliest(Instant.ofEpochMilli(Objects.requireNonNull(bid.madeAt())));
-    return earliest == null ? UNKNOWN : Math.max(UNKNOWN, earliest.toEpochMilli());
-  }
-
-  private void ask(int first, long deadline) throws InterruptedException {
-    int asked = Math.min(gateways.size(), 1 + GavelClient.MOST_COPIES);
-    BlockingQueue<Boolean> told = new LinkedBlockingQueue<>();
-    for (int i = 0; i < asked; i++) {
+  /** Asks the time in the background, unless it is known. */
+  synchronized void refresh(int first) {
+    Moment now = Moment.now();
+    Reading known = reading;
+    boolean fresh =
+        known != null
+            && now.isInStepWith(known.asked())
+            && now.millisSince(known.asked()) < KEEP.toMillis();
+    if (fresh || (asked != null && now.millisSince(asked) < REST.toMillis())) {
+      return;
+    }
+    asked = now;
+    for (int i = 0; i < Math.min(gateways.size(), 1 + GavelClient.MOST_COPIES); i++) {
       URI uri = gateways.get((first + i) % gateways.size()).resolve("/v1/gateways");
-      Instant sent = Instant.now();
-      http.sendAsync(
-              HttpRequest.newBuilder(uri).timeout(Exchange.TIMEOUT).build(),
-              BodyHandlers.ofString())
-          .thenApply(answer -> hear(sent, Instant.now(), answer.body()))
-          .exceptionally(_ -> false)
-          .thenAccept(told::add);
-    }
-    for (int i = 0; i < asked; i++) {
-      Boolean answer = stopwatch.poll(told, Duration.ofNanos(deadline - stopwatch.nanos()));
-      if (answer == null || answer) {
-        return;
-      }
+      var _ =
+          http.sendAsync(
+                  HttpRequest.newBuilder(uri).timeout(Exchange.TIMEOUT).build(),
+                  BodyHandlers.ofString())
+              .thenAccept(answer -> hear(now, answer.body()));
     }
   }
 
-  /** Throws unless the body tells the time. */
-  private boolean hear(Instant sent, Instant received, String body) {
+  /** Keeps the quickest answer to the latest question. Throws unless the body tells the time. */
+  synchronized void hear(Moment question, String body) {
     String time = Json.MAPPER.readTree(body).required("server_time").asString();
-    clock.observe(sent, Instant.parse(time), received);
-    heardAt = stopwatch.nanos();
-    return true;
+    Reading known = reading;
+    if (known == null || question.millisSince(known.asked()) > 0) {
+      reading = new Reading(question, Instant.parse(time).toEpochMilli());
+    }
   }
 }

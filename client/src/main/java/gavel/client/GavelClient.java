@@ -10,8 +10,10 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -60,7 +62,7 @@ public final class GavelClient implements AutoCloseable {
     this.gateways = List.copyOf(gateways);
     this.patience = patience;
     this.stopwatch = stopwatch;
-    this.dates = new BidDates(http, this.gateways, stopwatch);
+    this.dates = new BidDates(http, this.gateways);
     this.preferred = new AtomicInteger(ThreadLocalRandom.current().nextInt(gateways.size()));
   }
 
@@ -88,26 +90,22 @@ public final class GavelClient implements AutoCloseable {
    *     unknown
    */
   public Answer bid(String token, Bid bid) throws IOException, InterruptedException {
-    learnTime();
     try (RetryTurns.Ticket ticket = turns.ticket(token, bid.sale())) {
       return send(
           "POST",
           path(bid.sale(), bid.lot()) + "/bids",
-          () ->
-              Map.of(
-                  "Authorization",
-                  "Bearer " + token,
-                  "Idempotency-Key",
-                  bid.key(),
-                  "Made-At",
-                  Long.toString(dates.of(bid))),
+          () -> {
+            var headers = new HashMap<>(dates.headers(Objects.requireNonNull(bid.made())));
+            headers.put("Authorization", "Bearer " + token);
+            headers.put("Idempotency-Key", bid.key());
+            return headers;
+          },
           Map.of("amount", bid.amount(), "kind", bid.kind().label()),
           ticket);
+    } finally {
+      // Not before the bid, whose open connection the question would take.
+      dates.refresh(preferred.get());
     }
-  }
-
-  void learnTime() throws InterruptedException {
-    dates.prepare(preferred.get(), COPY_AFTER);
   }
 
   /** A lot's state, never older than any already shown to anyone. */
@@ -116,6 +114,7 @@ public final class GavelClient implements AutoCloseable {
     if (answer.status() != 200) {
       throw new IOException("cannot read lot " + lot + ": " + answer.body());
     }
+    dates.refresh(preferred.get());
     return Json.MAPPER.readValue(answer.body(), LotState.class);
   }
 
@@ -205,10 +204,12 @@ public final class GavelClient implements AutoCloseable {
       if (wait.toNanos() >= left.getAsLong()) {
         return attempts.lastWord(ending);
       }
+      if (ticket != null) {
+        dates.refresh(preferred.get());
+      }
       stopwatch.sleep(wait);
       if (ticket != null) {
         ticket.awaitTurn(left.getAsLong());
-        dates.prepare(preferred.get(), Duration.ZERO);
       }
       if (left.getAsLong() <= 0) {
         return attempts.lastWord(ending);

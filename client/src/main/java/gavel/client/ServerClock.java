@@ -3,7 +3,6 @@ package gavel.client;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Server time, worked out from pings.
@@ -61,11 +60,6 @@ public final class ServerClock {
   /** How far {@link #offset} may be wrong, either way; centuries before the first pong. */
   public synchronized Duration uncertainty() {
     return measured ? most.minus(least).dividedBy(2).plus(jump()) : UNBOUNDED;
-  }
-
-  /** The earliest that the server's clock can have shown at a local time, or null if unknown. */
-  synchronized @Nullable Instant earliest(Instant local) {
-    return measured ? local.plus(least).minus(jump()) : null;
   }
 
   /** Whether the local clock has been set, or the device has slept, since the last pong. */

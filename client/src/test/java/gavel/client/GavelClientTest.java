@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -40,10 +41,11 @@ class GavelClientTest {
   private static final int STALL_IN_BODY = 2;
   private static final int WITHHOLD = 3;
   private static final int NO_QUORUM = 4;
+  private static final long HOUR = 3_600_000;
   private static final Duration SERVER_BEHIND = Duration.ofDays(1);
   private static final Bid BID = Bid.of("spring sale", "27/A", 12_000, Bid.Kind.MAX);
 
-  private record Received(int port, String path, String key, String madeAt, String body) {}
+  private record Received(int port, String path, String key, Headers headers, String body) {}
 
   private final Queue<Integer> script = new ConcurrentLinkedQueue<>();
   private final List<Received> received = new CopyOnWriteArrayList<>();
@@ -73,7 +75,7 @@ class GavelClientTest {
                   server.getAddress().getPort(),
                   exchange.getRequestURI().getRawPath(),
                   String.valueOf(exchange.getRequestHeaders().getFirst("Idempotency-Key")),
-                  String.valueOf(exchange.getRequestHeaders().getFirst("Made-At")),
+                  exchange.getRequestHeaders(),
                   new String(exchange.getRequestBody().readAllBytes(), UTF_8)));
           if (status == SAY_NOTHING) {
             return;
@@ -103,9 +105,12 @@ class GavelClientTest {
     server.createContext(
         "/v1/gateways",
         exchange -> {
+          if (!tellsTime) {
+            return;
+          }
           String time = "{\"server_time\":\"" + Instant.now().minus(SERVER_BEHIND) + "\"}";
           exchange.sendResponseHeaders(200, 0);
-          exchange.getResponseBody().write((tellsTime ? time : "{}").getBytes(UTF_8));
+          exchange.getResponseBody().write(time.getBytes(UTF_8));
           exchange.close();
         });
     server.start();
@@ -119,11 +124,9 @@ class GavelClientTest {
     gateways.forEach(server -> server.stop(0));
   }
 
-  /** The time is learnt first, so that every wait after that is the bid's own. */
-  private Future<Answer> bid(Duration patience, Integer... answers) throws InterruptedException {
+  private Future<Answer> bid(Duration patience, Integer... answers) {
     script.addAll(List.of(answers));
     GavelClient client = client(patience);
-    client.learnTime();
     return threads.submit(() -> client.bid("token", BID));
   }
 
@@ -160,34 +163,46 @@ class GavelClientTest {
   }
 
   @Test
-  void everyAttemptSaysWhenTheBidWasMadeInServerTime() throws Exception {
-    Instant made = Instant.now().minus(Duration.ofDays(1));
-    var bid = new Bid("s", "1", "k", 100, Bid.Kind.MAX, made.toEpochMilli());
+  void everyAttemptSaysHowOldASavedBidIsAndNoneWaitsForTheTime() throws Exception {
+    tellsTime = false;
+    var bid = new Bid("s", "1", "k", 100, Bid.Kind.MAX, anHourAgo());
     String saved = Json.MAPPER.writeValueAsString(bid);
     script.addAll(List.of(503, 201));
     GavelClient client = client(Duration.ofMinutes(1));
     var answer = threads.submit(() -> client.bid("token", Json.MAPPER.readValue(saved, Bid.class)));
     stopwatch.passSleeps(1);
     assertThat(answer.get().status()).isEqualTo(201);
-    Instant latest = made.minus(SERVER_BEHIND);
     assertThat(received)
-        .extracting(it -> Instant.ofEpochMilli(Long.parseLong(it.madeAt())))
+        .extracting(Received::headers)
         .hasSize(2)
-        .allSatisfy(it -> assertThat(it).isBetween(latest.minusSeconds(60), latest));
+        .noneMatch(it -> it.containsKey("Made-At"))
+        .allSatisfy(
+            it -> assertThat(Long.valueOf(it.getFirst("Made-Ago"))).isBetween(HOUR, 2 * HOUR));
   }
 
   @Test
-  void aBidThatCannotBeDatedAcceptsNoRiseAtAll() throws Exception {
-    tellsTime = false;
-    assertThat(bid(Duration.ZERO, 201).get().status()).isEqualTo(201);
-    assertThat(received).extracting(Received::madeAt).containsExactly("1");
+  void onceTheTimeIsHeardABidSaysWhenItWasMadeInServerTime() throws Exception {
+    otherwise = 201;
+    GavelClient client = client(Duration.ZERO);
+    long made = Instant.now().minus(SERVER_BEHIND).toEpochMilli() - HOUR;
+    String date;
+    do {
+      client.bid("token", new Bid("s", "1", "k", 100, Bid.Kind.MAX, anHourAgo()));
+      date = received.getLast().headers().getFirst("Made-At");
+    } while (date == null);
+    assertThat(Long.valueOf(date)).isBetween(made, made + 60_000);
+  }
+
+  private static Moment anHourAgo() {
+    Moment now = Moment.now();
+    return new Moment(now.wall() - HOUR, now.steady() - HOUR, now.process());
   }
 
   @Test
   void aBidThatWasSavedWithNoDateIsTheSameBid() {
     String saved = "{'sale':'s','lot':'1','key':'k','amount':5,'kind':'MAX'}".replace('\'', '"');
     assertThat(Json.MAPPER.readValue(saved, Bid.class))
-        .isEqualTo(new Bid("s", "1", "k", 5, Bid.Kind.MAX, 7L));
+        .isEqualTo(new Bid("s", "1", "k", 5, Bid.Kind.MAX, anHourAgo()));
   }
 
   private long keysSent(int times) {

@@ -26,6 +26,10 @@ paths:
           in: header
           description: What the bidder was told that the amount comes to, with premium and tax. If it is now more, the bid is refused as charges_changed.
           schema: {type: integer, format: int64, minimum: 1}
+        - name: Made-Ago
+          in: header
+          description: The bid's age in milliseconds as this attempt is sent. It is refused as for a Made-At that long before a gateway read it.
+          schema: {type: integer, format: int64, minimum: 1}
         - name: Made-At
           in: header
           description: When the bid was made, in Unix milliseconds of server time. If a rate of premium or tax rose before a gateway read it, the bid is refused as charges_changed.

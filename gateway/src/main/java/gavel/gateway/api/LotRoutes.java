@@ -41,6 +41,7 @@ final class LotRoutes {
         bid.toBuilder()
             .setMaxTotal(condition(request, "Max-Total", "minor units"))
             .setMadeAt(condition(request, "Made-At", "Unix milliseconds"))
+            .setMadeAgo(condition(request, "Made-Ago", "milliseconds"))
             .build(),
         result -> Responses.of(Answer.of(result.getReceipt())));
   }

@@ -114,6 +114,7 @@ class BiddingApiTest extends ApiFixture {
     bidWith("n", "Made-At", "1").is(409, "code=charges_changed");
     bidWith("o", "Accept", "application/json; max-total=14000; made-at=1")
         .is(409, "code=charges_changed");
+    bidWith("p", "Made-Ago", "86400000").is(409, "code=charges_changed");
     bidWith("l", "Made-At", "yesterday").is(400);
     assertThat(get("/v1/gateways", NOBODY).text()).contains("server_time");
     bidWithin("l", "14000").is(201);
