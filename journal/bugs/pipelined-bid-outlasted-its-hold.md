@@ -21,6 +21,8 @@ so it waits and is dated at its turn.
 
 **A regression.** At first a bid also waited behind a registration, or if its body was chunked, and a separately run test had six of six refused as `closed` on a slow
 link. A registration is now placed at once too, and so stays ahead of the bid. During an import it can be put off while the bid is not.
+The same test found that a bid could overtake one that waited for a provider's key, and that tokenless bids filled the heap with their 401s. Only a command whose token
+is already known to be good goes ahead now, or is overtaken.
 
 **Wrong turns.** The first fix held the watermark for 2.3 s. Slow links outlasted that, so the second stopped the hold's time during "a fault", meaning a request that took
 over 0.25 s. Anyone can make a search take that long. Both times I asked how long a sender could delay a close, and not what else they could do with the wait.

@@ -10,6 +10,7 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -90,6 +91,7 @@ public final class HttpPort implements AutoCloseable {
         new ServerBootstrap()
             .group(loops)
             .channel(NioServerSocketChannel.class)
+            .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
             .childHandler(
                 new ChannelInitializer<SocketChannel>() {
                   @Override
@@ -177,7 +179,13 @@ public final class HttpPort implements AutoCloseable {
         return;
       }
       byte[] body = ByteBufUtil.getBytes(whole.content());
-      unanswered.add(new Request(whole.method().name(), whole.uri(), whole.headers(), body, trust));
+      unanswered.add(
+          new Request(
+              whole.method().name(),
+              HttpHeads.withoutOrigin(whole.uri()),
+              whole.headers(),
+              body,
+              trust));
       if (unanswered.size() == 1) {
         answerNext(context);
       }
@@ -212,11 +220,24 @@ public final class HttpPort implements AutoCloseable {
 
     private void answered(ChannelHandlerContext context) {
       unanswered.remove();
+      closeIfDone(context);
       if (context.channel().isActive()) {
         waitAfresh(context);
         if (!unanswered.isEmpty()) {
           answerNext(context);
         }
+      }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+      closeIfDone(context);
+    }
+
+    /** A client that has half closed still gets its answers. */
+    private void closeIfDone(ChannelHandlerContext context) {
+      if (unanswered.isEmpty() && ((SocketChannel) context.channel()).isInputShutdown()) {
+        context.close();
       }
     }
 

@@ -10,6 +10,7 @@ import static gavel.ports.SettlementSink.Outcome.BOOKED;
 import static gavel.ports.SettlementSink.Outcome.CONFLICT;
 import static gavel.ports.SettlementSink.Outcome.FAILED;
 import static gavel.ports.SettlementSink.Outcome.FENCED;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -270,6 +271,16 @@ class ReceiverTest {
       assertThat(deliver(rotating, 1, 1, sold(2)).get()).isEqualTo(BOOKED);
     }
     assertThat(ids("settlements")).containsExactly("st_2");
+  }
+
+  @Test
+  void answersAnAbsoluteTargetFromAClientThatHasHalfClosed() throws IOException {
+    try (var socket = new Socket(receiver.address().getAddress(), receiver.address().getPort())) {
+      socket.getOutputStream().write("GET http://books/healthz HTTP/1.1\r\n\r\n".getBytes(UTF_8));
+      socket.shutdownOutput();
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .startsWith("HTTP/1.1 200");
+    }
   }
 
   @Test

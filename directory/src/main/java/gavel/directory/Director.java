@@ -303,7 +303,14 @@ final class Director {
 
   private void claim(HouseIds ids, Consumer<Answer> reply) {
     if (roster.agreedFormat() < IdClaim.FORMAT) {
-      reply.accept(Answers.unavailable("not every ledger node has been upgraded"));
+      // Nothing can be recorded yet, so nothing can conflict. The gateway goes on asking.
+      confirm(
+          answer(
+              reply,
+              () ->
+                  records.ids(ids.getHouse()).getProvidersCount() == 0
+                      ? Answer.getDefaultInstance()
+                      : Answers.unavailable("not every ledger node has been upgraded")));
       return;
     }
     propose(

@@ -49,6 +49,17 @@ class IdClaimTest {
   }
 
   @Test
+  void aListIsConfirmedThoughNotRecordedUntilTheUpgradeIsComplete() {
+    var old = new ToyCluster(3, 3, 1);
+    old.nodes.values().forEach(node -> node.agent.setFormat(IdClaim.FORMAT - 1));
+    old.run(30_000);
+    var ids = HouseIds.newBuilder().setHouse("north").addProviders(listed("old", ""));
+    Answer answer = old.ask(0, Link.Role.TOOL, Ask.newBuilder().setClaimIds(ids));
+    assertThat(answer.getStatus()).isEqualTo(Answer.Status.OK);
+    assertThat(answer.getIds().getProvidersList()).isEmpty();
+  }
+
+  @Test
   void aLedgerThatCannotReadThemIsNotSentTheRecords() {
     cluster.run(1000);
     var pull = Pull.newBuilder();

@@ -45,10 +45,7 @@ final class EarlyRequests {
     entries.add(new Part(part));
   }
 
-  /**
-   * Call when a request is whole. Places it, if it is a bidder's command and waits only behind
-   * reads.
-   */
+  /** Call when a bidder's command is whole. Places it, if it waits only behind reads. */
   void placeLast(Commands commands) {
     HttpRequest head = lastIfItMayGoAhead();
     if (head == null) {
@@ -89,9 +86,7 @@ final class EarlyRequests {
         }
       }
     }
-    return last != null && Api.isBiddersCommand(last) && bodyBytes <= HttpConnection.SMALL_BYTES
-        ? last
-        : null;
+    return bodyBytes <= HttpConnection.SMALL_BYTES ? last : null;
   }
 
   static boolean isBid(Entry entry) {

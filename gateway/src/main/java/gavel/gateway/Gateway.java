@@ -263,6 +263,15 @@ public final class Gateway implements AutoCloseable {
             });
   }
 
+  private static void oust(Channel channel) {
+    HttpConnection http = channel.pipeline().get(HttpConnection.class);
+    if (http == null) {
+      channel.close();
+    } else {
+      http.ousted();
+    }
+  }
+
   private void admit(SocketChannel channel) {
     Lane lane = Objects.requireNonNull(lanes.get(channel.eventLoop()));
     if (lane.isStandingDown()) {
@@ -271,7 +280,9 @@ public final class Gateway implements AutoCloseable {
     }
     connections.incrementAndGet();
     Places.Place place =
-        places.enter(Client.of(channel.remoteAddress().getAddress()), channel::close);
+        places.enter(
+            Client.of(channel.remoteAddress().getAddress()),
+            () -> channel.eventLoop().execute(() -> oust(channel)));
     channel
         .closeFuture()
         .addListener(

@@ -3,6 +3,7 @@ package gavel.gateway;
 import gavel.gateway.api.Api;
 import gavel.gateway.json.Problem;
 import gavel.gateway.stream.Faults;
+import gavel.transport.HttpHeads;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -30,7 +31,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,9 +52,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private static final Set<String> CHECKS = Set.of("/healthz", "/readyz", "/metrics");
 
-  /** What a target in absolute form has before its path (RFC 9112, section 3.2.2). */
-  private static final Pattern ORIGIN = Pattern.compile("(?i)^https?://[^/?]*/?");
-
   private final Lane lane;
   private final SocketChannel channel;
   private final Backlog backlog;
@@ -70,6 +67,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private @Nullable Semaphore heldIn;
   private int heldBytes;
   private boolean answering;
+
+  /** Whether the last request that came early is a bidder's command. */
+  private boolean earlyCommand;
+
+  /** Whether such a command would reach its owner after the one in hand, or need not. */
+  private boolean overtakable;
+
   private boolean closing;
   private boolean lastRequest;
 
@@ -108,8 +112,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       ReferenceCountUtil.release(message);
       return;
     }
-    if (part instanceof HttpRequest request && !request.uri().startsWith("/")) {
-      request.setUri(ORIGIN.matcher(request.uri()).replaceFirst("/"));
+    if (part instanceof HttpRequest request) {
+      request.setUri(HttpHeads.withoutOrigin(request.uri()));
     }
     if (answering) {
       keep(part);
@@ -124,16 +128,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (early.size() > MAX_EARLY_PARTS) {
       closing = true;
       channel.close();
-    } else if (part instanceof LastHttpContent && place.isHeld() && mayOvertakeCurrent()) {
+    } else if (part instanceof HttpRequest request) {
+      earlyCommand = lane.api().isBiddersCommand(request);
+    } else if (part instanceof LastHttpContent && earlyCommand && overtakable && place.isHeld()) {
       early.placeLast(this::placeEarly);
     }
-  }
-
-  /** A sale's commands reach its owner in the order in which they are placed. */
-  private boolean mayOvertakeCurrent() {
-    return current == null
-        || EarlyRequests.mayBeOvertaken(current)
-        || (Api.isBiddersCommand(current) && keepsAlive(current));
   }
 
   private CompletableFuture<FullHttpResponse> placeEarly(HttpRequest bid, ByteBuf content) {
@@ -246,6 +245,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     head = null;
     body = Unpooled.EMPTY_BUFFER;
     awaitAnswer(!request.method().equals(HttpMethod.GET) && whole.readableBytes() <= SMALL_BYTES);
+    overtakable =
+        EarlyRequests.mayBeOvertaken(request)
+            || (keepsAlive(request) && lane.api().isBiddersCommand(request));
     handle(request, whole, response -> respond(response, keepsAlive(request)));
   }
 
@@ -306,6 +308,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  /** It has lost its place, and is now like a connection that never had one. */
+  void ousted() {
+    if (!answering && !closing) {
+      expectProgress();
+    }
+  }
+
   /** Frees its room at once, for someone who will read their answer. */
   void drop() {
     giveBack();
@@ -322,6 +331,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     boolean isRead = current != null && current.method().equals(HttpMethod.GET);
     boolean fits = hold(response.content().readableBytes(), true);
     current = null;
+    overtakable = true;
     if (!fits && isRead) {
       response.release();
       respond(Api.response(noRoom()), keepAlive);
@@ -365,6 +375,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         case EarlyRequests.Part(HttpObject part) -> take(part);
         case EarlyRequests.Placed bid -> {
           current = bid.head();
+          overtakable = keepsAlive(bid.head());
           awaitAnswer(true);
           var _ = bid.answer().thenAccept(response -> respond(response, keepsAlive(bid.head())));
         }

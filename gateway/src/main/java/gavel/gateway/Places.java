@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A gateway's room for connections, shared by its lanes. Anyone may take a free place. When none is
- * left, whoever holds most gives their newest up to a client who holds fewer.
+ * left, whoever holds most gives their oldest up to a client who holds fewer. Their newest may be
+ * about to show a token.
  */
 public final class Places {
   /** A person's first places count for nothing, so that they outrank any stranger's. */
@@ -118,7 +119,7 @@ public final class Places {
       Holder own = holders.get(client);
       int wanted = excess(client, own == null ? 1 : own.places.size() + 1);
       Holder most = greediestLast.isEmpty() ? null : greediestLast.last();
-      return most != null && most.excess() > Math.max(0, wanted) ? most.places.getLast() : null;
+      return most != null && most.excess() > Math.max(0, wanted) ? most.places.getFirst() : null;
     }
 
     void leave() {

@@ -10,6 +10,8 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a gateway tells an owner that is about to close a lot. */
 class BidDatesTest extends GatewayFixture {
@@ -69,13 +71,28 @@ class BidDatesTest extends GatewayFixture {
     assertThat(owner.readTimes).hasSize(1);
   }
 
+  /** This pins an open bug: a bid that may depend on another's write is dated only at its turn. */
+  @ParameterizedTest
+  @ValueSource(strings = {"/v1/tokens", "/v1/sales/s/lots/1/bids"})
+  void aBidStaysBehindAWriteThatCannotBePlacedAndIsStillDatedLate(String path) throws Exception {
+    watching(stream(), "1");
+    owner.hold();
+    Socket socket = socket();
+    String write = "POST " + path + " HTTP/1.1\r\n\r\n";
+    socket.getOutputStream().write((bidBy("a") + write + bidBy("b") + LAST).getBytes(UTF_8));
+    owner.heldRequests.acquire();
+    time.passForRequests(Duration.ofMillis(400));
+    owner.resume();
+    assertThat(statusesOn(socket)).isEqualTo("201 401 409 200");
+    assertThat(owner.readTimes.getLast()).isGreaterThan(owner.readTimes.getFirst());
+  }
+
   @Test
-  void aBidWaitsForAWriteThatItMayDependOnAndIsNotPlacedAfterTheLastRequest() throws Exception {
+  void aBidIsNotPlacedAfterTheLastRequest() throws Exception {
     watching(stream(), "1");
     Socket socket = socket();
-    String lastWrite = "POST /v1/tokens HTTP/1.1\r\nConnection: close\r\n\r\n";
-    socket.getOutputStream().write((bidBy("a") + lastWrite + bidBy("b")).getBytes(UTF_8));
-    assertThat(statusesOn(socket)).isEqualTo("201 401");
+    socket.getOutputStream().write((bidBy("a") + LAST + bidBy("b")).getBytes(UTF_8));
+    assertThat(statusesOn(socket)).isEqualTo("201 200");
     assertThat(owner.readTimes).hasSize(1);
   }
 
@@ -105,8 +122,8 @@ class BidDatesTest extends GatewayFixture {
     owner.standDown();
     expect(watcher, "close 1012");
     owner.resume();
-    socket.getInputStream().readAllBytes();
 
+    assertThat(statusesOn(socket)).isEqualTo("201 409");
     assertThat(owner.readTimes).hasSize(2);
   }
 

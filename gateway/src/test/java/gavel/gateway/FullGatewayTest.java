@@ -73,15 +73,32 @@ class FullGatewayTest extends GatewayFixture {
   }
 
   @Test
+  void aConnectionThatHasLostItsPlaceIsAnsweredOnce() throws IOException {
+    restart(1, Limits.DEFAULT.withCapacity(1, 99, 99));
+    Socket idle = socket();
+    assertThat(statusOn(idle, "HEAD /v1/gateways HTTP/1.1\r\n\r\n")).isNotEqualTo("503");
+    assertThat(statusOn(socket(), clerksRequest())).isEqualTo("200");
+    idle.getOutputStream().write("GET /healthz HTTP/1.1\r\n\r\n".getBytes(UTF_8));
+    assertThat(new String(idle.getInputStream().readAllBytes(), UTF_8))
+        .containsPattern("(?is)HTTP/1.1 200 .*connection: close");
+  }
+
+  private static String clerksRequest() {
+    String token = TOKENS.issue("h", "cleo", Role.CLERK, Duration.ofHours(1));
+    return "GET /v1/me HTTP/1.1\r\nAuthorization: Bearer " + token + "\r\n\r\n";
+  }
+
+  private static String statusOn(Socket socket, String request) throws IOException {
+    socket.getOutputStream().write(request.getBytes(UTF_8));
+    return new String(socket.getInputStream().readNBytes(12), UTF_8).substring(9);
+  }
+
+  @Test
   void staffTakeAStrangersPlaceAndNotABidders() throws IOException {
     restart(1, Limits.DEFAULT.withCapacity(2, 99, 99));
     BlockingStream stranger = watching(stream(), "1");
     BlockingStream bidder = watching(bidder("ann"), "1");
-    String token = TOKENS.issue("h", "cleo", Role.CLERK, Duration.ofHours(1));
-    Socket staff = socket();
-    String request = "GET /v1/me HTTP/1.1\r\nAuthorization: Bearer " + token + "\r\n\r\n";
-    staff.getOutputStream().write(request.getBytes(UTF_8));
-    assertThat(new String(staff.getInputStream().readNBytes(12), UTF_8)).endsWith(" 200");
+    assertThat(statusOn(socket(), clerksRequest())).isEqualTo("200");
     assertThatThrownBy(() -> read(stranger)).isInstanceOf(IOException.class);
     expectNothing(bidder);
   }

@@ -62,12 +62,12 @@ class PlacesTest {
 
   @Test
   void aPlaceIsFreedOnceThoughItsConnectionWasOusted() {
+    Places.Place oldest = places.enter(CROWD, () -> {});
     connect(CROWD, LIMIT - 1);
-    Places.Place newest = places.enter(CROWD, () -> {});
     connect(ANN, 1);
-    newest.claim(ANN);
-    newest.leave();
-    assertThat(newest.isHeld()).isFalse();
+    oldest.claim(ANN);
+    oldest.leave();
+    assertThat(oldest.isHeld()).isFalse();
     assertThat(connect(CROWD, 1)).isZero();
   }
 }

@@ -5,13 +5,16 @@ import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpHeadersFactory;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import java.util.regex.Pattern;
 
-/** Bounds the memory that a request's head takes, on any port that strangers can reach. */
+/** How every port reads a request's head, and bounds the memory that it takes. */
 public final class HttpHeads {
   public static final int MAX_BYTES = 16 << 10;
 
   /** Each line takes several objects, however short it is. */
   public static final int MAX_LINES = 100;
+
+  private static final Pattern ORIGIN = Pattern.compile("(?i)^https?://[^/?]*/?");
 
   private static final HttpHeadersFactory COUNTED =
       new HttpHeadersFactory() {
@@ -33,6 +36,11 @@ public final class HttpHeads {
         .setMaxHeaderSize(MAX_BYTES)
         .setHeadersFactory(COUNTED)
         .setTrailersFactory(COUNTED);
+  }
+
+  /** A target's path and query, also if it is in absolute form (RFC 9112, section 3.2.2). */
+  public static String withoutOrigin(String target) {
+    return target.startsWith("/") ? target : ORIGIN.matcher(target).replaceFirst("/");
   }
 
   private static final class Counted extends DefaultHttpHeaders {

@@ -20,6 +20,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** A gateway's HTTP interface. One instance serves every lane. */
 public final class Api implements AutoCloseable {
@@ -64,10 +65,8 @@ public final class Api implements AutoCloseable {
     return isRouted(head, "/{lot}/bids");
   }
 
-  /** Whether it is a bid or a registration. Each is one command, which is routed at once. */
-  public static boolean isBiddersCommand(HttpRequest head) {
-    return isBid(head)
-        || (head.method().equals(HttpMethod.PUT) && isRouted(head, "/my/registration"));
+  private static boolean isRegistration(HttpRequest head) {
+    return head.method().equals(HttpMethod.PUT) && isRouted(head, "/my/registration");
   }
 
   private static boolean isRouted(HttpRequest head, String pathEnd) {
@@ -116,9 +115,18 @@ public final class Api implements AutoCloseable {
 
     /** Whether a request bears a good token of a member of staff. */
     public boolean isStaff(HttpRequest head) {
+      return hasToken(head, role -> role != Role.BIDDER);
+    }
+
+    /** Whether it is a bid or a registration that would be routed at once, as one command. */
+    public boolean isBiddersCommand(HttpRequest head) {
+      return hasToken(head, Role.BIDDER::equals) && (isBid(head) || isRegistration(head));
+    }
+
+    private boolean hasToken(HttpRequest head, Predicate<Role> ofRole) {
       String token = Tokens.bearer(head.headers().get(HttpHeaderNames.AUTHORIZATION));
       try {
-        return token != null && tokens.verify(token).role() != Role.BIDDER;
+        return token != null && ofRole.test(tokens.verify(token).role());
       } catch (Problem _) {
         return false;
       }
