@@ -35,3 +35,9 @@ The rule now is that nothing reaches a node that cannot read it, and the old nod
 | How is a new field recognised? | By its number: 50 and up for format 2, which happened to hold, and 300 and up for format 3 | A list of fields would be forgotten at the next change |
 
 A 0.4.0 owner steps from 1 straight to 3. A step to 2 that 0.3.0 logged still applies.
+
+## Format 3 while it grew
+
+Builds from `815d35b` on all say that they read format 3, but it gained commands until 0.4.0 was final. Their data opens whole in later builds. They cannot run side by side:
+a separately run test upgraded one ledger at a time from `815d35b`, which ignored the directory's new `agree` entry, and its copy of the directory then skipped a drain.
+Stop all ledgers to move between such builds. An upgrade from 0.3.0 is not affected.

@@ -13,16 +13,17 @@ plain number was refused if a thousand times it was within the high estimate.
 A further test found that this refused ordinary workbooks, whatever the options: a start of 1 beside `£1,000 - £1,500`, and estimates stored as the text
 `100.00`. It also still got 25 from five files, whose text was in Low and High Estimate or in the opening, or which were saved again as CSV.
 
-**Fix.** Text in a column that also has small numbers is refused. In a column without them, `100.00` is no evidence, since its writer would have written
-`25,000.00`, which no spreadsheet makes 25 of; other text there is settled by `--decimal`. The test of size now covers each amount of a row, in CSV too, against
-the row's largest that a spreadsheet would have left as text. It spares 1.
+**Fix.** Text in a column that also has small numbers is refused. In a column without them, it is settled by `--decimal`.
+The test of size now covers each amount of a row, in CSV too, against
+the row's largest that a spreadsheet would have left as text. It spares an opening of 1. For a while it spared 1 in any column, and took `100.00` for no evidence; a separately run
+test then had a reserve of 1,000 saved as 1, and 25.000 as 25 beside `300,00`.
 
 **Cost.** A sound file that opens a lot at a bare 5 beside `£5,000 - £8,000` must write `£5`. With `--decimal`, only size guards a column that was wholly converted.
 
 **Rejected.** Counting every range as unconverted text. Ranges are text in every sound workbook too. Letting `--decimal` settle the test of size: two of the five
 files need that option for their estimates, so it says nothing about the 25.
 
-**What remains.** 1,000 that became 1 is also an ordinary start. A row in which every amount was converted is also a cheap lot.
+**What remains.** An opening of 1,000 that became 1 is also an ordinary start. A row in which every amount was converted is also a cheap lot.
 `LostThousandsTest` has both as expected failures.
 
 **Tests.** `LostThousandsTest`, `AmountsTest.twoDecimalMarksShowThatASpreadsheetConvertedHalfTheFile`, and in `WorkbookTest`,

@@ -32,7 +32,6 @@ final class Amounts {
   private static final Pattern GROUPED = Pattern.compile("\\d[.,]\\d{3}");
   private static final Pattern CONVERTIBLE = Pattern.compile("\\d+[.,]\\d+");
   private static final Pattern SMALL_WHOLE = Pattern.compile("[1-9]\\d{0,2}");
-  private static final Pattern EMPTY_DECIMALS = Pattern.compile("\\D*\\d+[.,]00\\D*");
   private static final Pattern NOTHING =
       Pattern.compile("(?i)\\p{Sc}?\\h*[-–—]|n/?[ar]|none|nil|null|no reserve");
 
@@ -86,8 +85,7 @@ final class Amounts {
     if (column.stream().anyMatch(Amounts::mayHaveLostThousands)) {
       texts.forEach(unconverted::add);
     } else if (told == null) {
-      // Whatever wrote 100.00 would write 25,000.00, which no spreadsheet makes 25 of.
-      texts.filter(cell -> !EMPTY_DECIMALS.matcher(cell.text()).matches()).forEach(unsettled::add);
+      texts.forEach(unsettled::add);
     }
   }
 
@@ -107,15 +105,14 @@ final class Amounts {
 
   /**
    * Refuses a bare number that would still be within {@code most} if a spreadsheet had made 25 of
-   * its 25,000. Lots of any worth are started at 1.
+   * its 25,000.
    */
   void requireThousands(Row row, Field field, long amount, long most) {
     Cell cell = table.cell(row, field);
     if (amount > 0
         && amount <= most / 1000
         && cell.unit().isEmpty()
-        && (mayHaveLostThousands(cell) || SMALL_WHOLE.matcher(cell.text()).matches())
-        && new BigDecimal(cell.text()).compareTo(BigDecimal.ONE) != 0) {
+        && (mayHaveLostThousands(cell) || SMALL_WHOLE.matcher(cell.text()).matches())) {
       table.refuse(
           row,
           field,

@@ -194,7 +194,10 @@ public final class Catalogue {
             HIGH, lot.getHighEstimate(),
             ESTIMATE, lot.getHighEstimate());
     long worth = amounts.largestUnconverted(row, read);
-    amounts.requireThousands(row, OPENING, lot.getOpening(), worth);
+    // Lots of any worth are started at 1.
+    if (!table.cell(row, OPENING).text().equals("1")) {
+      amounts.requireThousands(row, OPENING, lot.getOpening(), worth);
+    }
     for (Field field : List.of(RESERVE, LOW, HIGH)) {
       amounts.requireThousands(row, field, read.getOrDefault(field, 0L), 2 * worth);
     }

@@ -43,9 +43,9 @@ class LostThousandsTest {
           """
       xlsx | ''    | Estimate       | 1;£1,000 - £1,500       | 1
       csv  | ''    | Estimate       | 1;£1,000 - £1,500       | 1
-      xlsx | ''    | LowEst;HighEst | 80;100.00;150.00        | 80
+      xlsx | point | LowEst;HighEst | 80;100.00;150.00        | 80
       xlsx | point | LowEst;HighEst | 80;99.50;1,500.00       | 80
-      xlsx | ''    | LowEst;HighEst | 80;100,00;150,00        | 80
+      xlsx | comma | LowEst;HighEst | 80;100,00;150,00        | 80
       csv  | ''    | LowEst;HighEst | 5;5,000;8,000           | 5
       csv  | ''    | Estimate       | 10;£5,000 - £8,000      | 10
       csv  | ''    | Estimate       | £25;£30,000 - £40,000   | 25
@@ -68,6 +68,8 @@ class LostThousandsTest {
       xlsx | comma | Reserve        | 25;30.000,50             | C2
       csv  | ''    | Estimate       | 25;£30,000 - £40,000     | C2
       csv  | comma | Estimate       | 25;30.000,00 - 40.000,00 | C2
+      xlsx | ''    | Reserve;Estimate | £5;1;£1,000 - £1,500   | D2
+      xlsx | ''    | Reserve        | 25;300,00                | D2
       xlsx | point | Reserve        | 25;30/200;250.00         | D3
       """)
   void aHalfConvertedFileIsRefused(

@@ -3,15 +3,13 @@ package gavel.directory;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.HouseIds;
 import gavel.protocol.directory.HouseIds.Provider;
-import gavel.protocol.directory.Policy;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A gateway's word on how a house's providers' ids begin, beside what is recorded. A prefix that
  * follows from the order of a list must never change, or one provider's users would become
- * another's. One that an operator chose is taken at their word. A prefix counts as used for good
- * once a claim says so.
+ * another's. One that an operator chose is taken at their word.
  */
 final class IdClaim {
   /** Older nodes cannot read the record. */
@@ -20,18 +18,13 @@ final class IdClaim {
   private final HouseIds recorded;
   private final HouseIds claimed;
 
-  /** The house's first claim in an upgraded cluster, whose bidders may have such ids already. */
-  private final boolean inherited;
-
   IdClaim(Records records, HouseIds claimed) {
     this.claimed = claimed;
     recorded = records.ids(claimed.getHouse());
-    Policy policy = records.policy();
-    inherited = recorded.getProvidersCount() == 0 && (policy == null || policy.getFoundedAt() == 0);
   }
 
   boolean isRecorded() {
-    return merged().equals(recorded);
+    return news().isEmpty();
   }
 
   @Nullable String conflict() {
@@ -54,18 +47,9 @@ final class IdClaim {
   }
 
   HouseIds merged() {
-    HouseIds.Builder merged = recorded.toBuilder();
-    for (Provider next : news().stream().map(IdClaim::pair).distinct().toList()) {
-      merged.addProviders(next.toBuilder().setUnused(!inherited));
-    }
-    for (Provider.Builder known : merged.getProvidersBuilderList()) {
-      Provider pair = pair(known.build());
-      if (claimed.getProvidersList().stream()
-          .anyMatch(it -> !it.getUnused() && pair(it).equals(pair))) {
-        known.clearUnused();
-      }
-    }
-    return merged.build();
+    return recorded.toBuilder()
+        .addAllProviders(news().stream().map(IdClaim::stored).distinct().toList())
+        .build();
   }
 
   /** For a claim that has been logged, or that says nothing new. */
@@ -78,15 +62,11 @@ final class IdClaim {
 
   private List<Provider> news() {
     return claimed.getProvidersList().stream()
-        .filter(
-            provider ->
-                recorded.getProvidersList().stream()
-                    .map(IdClaim::pair)
-                    .noneMatch(pair(provider)::equals))
+        .filter(provider -> !recorded.getProvidersList().contains(stored(provider)))
         .toList();
   }
 
-  private static Provider pair(Provider provider) {
-    return provider.toBuilder().clearChosen().clearUnused().build();
+  private static Provider stored(Provider provider) {
+    return provider.toBuilder().clearChosen().build();
   }
 }

@@ -3,13 +3,11 @@ package gavel.directory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.ports.Link;
-import gavel.ports.MemoryStore;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Fact;
 import gavel.protocol.directory.HouseIds;
 import gavel.protocol.directory.HouseIds.Provider;
-import gavel.protocol.directory.Policy;
 import gavel.protocol.directory.Pull;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -72,24 +70,6 @@ class IdClaimTest {
                 .getFacts()
                 .getFactsList())
         .anyMatch(Fact::hasIds);
-  }
-
-  @Test
-  void aPrefixIsUnusedUntilAGatewaySaysOtherwiseAndThenNeverAgain() {
-    var unused = listed("club", "club-").setUnused(true);
-    var used = listed("club", "club-");
-    assertThat(answer("south", unused).getIds().getProvidersList()).containsExactly(unused.build());
-    assertThat(answer("south", used).getIds().getProvidersList()).containsExactly(used.build());
-    assertThat(answer("south", unused).getIds().getProvidersList()).containsExactly(used.build());
-  }
-
-  @Test
-  void theFirstPrefixesOfAnUpgradedClusterMayHaveBeenUsed() {
-    var records = new Records(new MemoryStore());
-    records.write(Fact.newBuilder().setPolicy(Policy.newBuilder().setReplicas(3)));
-    var claimed = HouseIds.newBuilder().addProviders(listed("club", "club-").setUnused(true));
-    assertThat(new IdClaim(records, claimed.build()).merged().getProvidersList())
-        .containsExactly(listed("club", "club-").build());
   }
 
   private static Provider.Builder listed(String issuer, String prefix) {

@@ -19,8 +19,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Asks the directory whether each provider gives the ids that it always has. Until it says so, that
- * house's providers' tokens are not taken. It goes on asking, to tell and to learn which prefixes
- * have come into use.
+ * house's providers' tokens are not taken. It goes on asking, to learn of the prefixes that other
+ * gateways add.
  */
 public final class IdsCheck {
   private static final Logger log = LoggerFactory.getLogger(IdsCheck.class);
@@ -66,7 +66,7 @@ public final class IdsCheck {
           } else if (answer.hasIdsConflict()) {
             refuse(house, answer.getIdsConflict());
           } else {
-            confirm(house, providers, answer.getIds());
+            confirm(house, answer.getIds());
             loop.schedule(REVIEW_NANOS, () -> ask(house, providers));
           }
         });
@@ -78,18 +78,8 @@ public final class IdsCheck {
     conflict.complete(why);
   }
 
-  private void confirm(String house, List<ProviderIds> providers, HouseIds recorded) {
-    boolean first = unanswered.remove(house);
-    for (ProviderIds provider : providers) {
-      if (first && provider.isUnusedIn(recorded)) {
-        log.warn(
-            "Once someone signs in through {}, the ids that begin with '{}' in the house {} are"
-                + " that provider's for good, and no other's",
-            provider.claim().getIssuer(),
-            provider.claim().getPrefix(),
-            house);
-      }
-    }
+  private void confirm(String house, HouseIds recorded) {
+    unanswered.remove(house);
     tokens.trust(house, recorded);
     if (unanswered.isEmpty()) {
       conflict.complete("");

@@ -6,7 +6,6 @@ import gavel.protocol.directory.HouseIds;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArraySet;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Turns one provider's subjects into its house's ids. A subject is unique only within its issuer,
@@ -18,12 +17,6 @@ final class ProviderIds {
 
   /** Longer prefixes that the house has or once had, with which a subject could be made up. */
   private final Set<String> taken = new CopyOnWriteArraySet<>();
-
-  /** Someone has come with a good token. */
-  private volatile boolean used;
-
-  /** The prefixes that were recorded but unused when this gateway first asked. */
-  private @Nullable List<HouseIds.Provider> idleAtStart;
 
   ProviderIds(IdentityProvider provider, List<IdentityProvider> all) {
     this.provider = provider;
@@ -37,22 +30,10 @@ final class ProviderIds {
     return provider.house();
   }
 
-  /**
-   * Keeps clear of every prefix that was ever used, since dropped providers' bidders remain, and of
-   * any that another gateway has added since this one started, which may be used at any moment.
-   */
+  /** Keeps clear of a house's recorded prefixes too, since dropped providers' bidders remain. */
   void avoid(HouseIds recorded) {
-    if (!recorded.getHouse().equals(house())) {
-      return;
-    }
-    if (idleAtStart == null) {
-      idleAtStart =
-          recorded.getProvidersList().stream().filter(HouseIds.Provider::getUnused).toList();
-    }
-    for (HouseIds.Provider other : recorded.getProvidersList()) {
-      if (!idleAtStart.contains(other)) {
-        avoid(other.getPrefix());
-      }
+    if (recorded.getHouse().equals(house())) {
+      recorded.getProvidersList().forEach(other -> avoid(other.getPrefix()));
     }
   }
 
@@ -67,28 +48,13 @@ final class ProviderIds {
     return taken.size();
   }
 
-  /** What the directory is asked to remember. An empty prefix takes nothing from anyone. */
+  /** What the directory is asked to remember. */
   HouseIds.Provider claim() {
     return HouseIds.Provider.newBuilder()
         .setIssuer(provider.issuer())
         .setPrefix(prefix)
         .setChosen(provider.ids() != null)
-        .setUnused(!used && !prefix.isEmpty())
         .build();
-  }
-
-  boolean isUnusedIn(HouseIds recorded) {
-    return recorded.getProvidersList().stream()
-        .anyMatch(
-            it ->
-                it.getUnused()
-                    && it.getIssuer().equals(provider.issuer())
-                    && it.getPrefix().equals(prefix));
-  }
-
-  /** Notes a good token. */
-  void use() {
-    used = true;
   }
 
   private static String prefix(IdentityProvider provider, IdentityProvider first) {

@@ -202,7 +202,6 @@ public final class Tokens {
         }
         long withdrawals = provider.withdrawals();
         String id = verifyWith(provider, token, jwt);
-        provider.ids().use();
         // A provider's plain "role" claim was not written with auctions in mind.
         String role = Objects.requireNonNullElse(claims.getStringClaim("gavel_role"), "bidder");
         String sale = claims.getStringClaim("gavel_sale");

@@ -13,18 +13,16 @@ import java.util.function.Consumer;
 final class ScriptedDirectory implements Loop {
   private record Task(long at, Runnable body) {}
 
-  final HouseIds.Builder recorded = HouseIds.newBuilder().setHouse("h");
-  HouseIds claimed = HouseIds.getDefaultInstance();
+  private final HouseIds.Builder recorded = HouseIds.newBuilder().setHouse("h");
 
   private final PriorityQueue<Task> tasks = new PriorityQueue<>(Comparator.comparingLong(Task::at));
   private long now;
 
-  void add(String issuer, String prefix, boolean unused) {
-    recorded.addProvidersBuilder().setIssuer(issuer).setPrefix(prefix).setUnused(unused);
+  void add(String issuer, String prefix) {
+    recorded.addProvidersBuilder().setIssuer(issuer).setPrefix(prefix);
   }
 
   void ask(Ask ask, Consumer<Outcome<Answer>> done) {
-    claimed = ask.getClaimIds();
     done.accept(new Outcome.Done<>(Answer.newBuilder().setIds(recorded).build()));
   }
 

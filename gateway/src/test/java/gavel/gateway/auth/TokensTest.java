@@ -211,54 +211,33 @@ class TokensTest {
   }
 
   @Test
-  void aPrefixThatWasUnusedAtTheStartIsAvoidedOnlyFromItsFirstUse() throws Exception {
+  void aRunningGatewayKeepsClearOfANewPrefix() throws Exception {
     trust("h,a,gavel,URL");
     var directory = new ScriptedDirectory();
     mayAnswer.release(10);
-    directory.add("a", "", false);
-    directory.add("club", "club-", true);
+    directory.add("a", "");
     var _ = IdsCheck.start(tokens, directory::ask, directory);
     directory.pass(1_000);
     String token = signed(key, claims().issuer("a").subject("club-1001"));
     assertThat(statusAfterFetch(token)).isEqualTo(200);
 
-    directory.recorded.getProvidersBuilder(1).clearUnused();
+    directory.add("club", "club-");
     directory.pass(500);
     assertThat(status(token)).isEqualTo(401);
   }
 
+  /** Expected to fail: staff may have given out ids with it, so no prefix is ever released. */
   @Test
-  void aRunningGatewayKeepsClearOfANewPrefixBeforeItsFirstUse() throws Exception {
+  void aMistakenPrefixStillShutsSubjectsOut() throws Exception {
     trust("h,a,gavel,URL");
     var directory = new ScriptedDirectory();
+    directory.add("shop", "s");
+    directory.add("shop", "shop|");
     mayAnswer.release(10);
-    directory.add("a", "", false);
     var _ = IdsCheck.start(tokens, directory::ask, directory);
-    directory.pass(1_000);
-    String token = signed(key, claims().issuer("a").subject("club-1001"));
-    assertThat(statusAfterFetch(token)).isEqualTo(200);
-
-    directory.add("club", "club-", true);
     directory.pass(500);
-    assertThat(status(token)).isEqualTo(401);
-  }
-
-  @Test
-  void theFirstSignInUnderAPrefixWaitsForNothingAndIsReported() throws Exception {
-    trust("h,club,gavel,URL,ids=club-");
-    var directory = new ScriptedDirectory();
-    directory.add("club", "club-", true);
-    var _ = IdsCheck.start(tokens, directory::ask, directory);
-    mayAnswer.release(10);
-    assertThat(status(signed(newKey("one"), claims().issuer("club")))).isNotEqualTo(200);
-    directory.pass(10_000);
-    assertThat(directory.claimed.getProviders(0).getUnused()).isTrue();
-
-    String token = signed(key, claims().issuer("club").subject("1001"));
-    assertThat(statusAfterFetch(token)).isEqualTo(200);
-    directory.pass(500);
-    assertThat(directory.claimed.getProviders(0).getUnused()).isFalse();
-    assertThat(tokens.verify(token).name()).isEqualTo("club-1001");
+    int status = statusAfterFetch(signed(key, claims().issuer("a").subject("sam")));
+    assertThatThrownBy(() -> assertThat(status).isEqualTo(200)).isInstanceOf(AssertionError.class);
   }
 
   private String name(String issuer, String audience, String subject) throws Exception {
