@@ -156,7 +156,9 @@ public final class AuctionMachine implements StateMachine {
     return command(OwnerCommand.newBuilder().setBooked(settlement));
   }
 
-  /** Before any booking, and before any bid that may meet a close which one will overrule. */
+  /**
+   * Before any booking or resend, and before any bid that may meet a close which one will overrule.
+   */
   public static ByteString overruleFully() {
     return command(OwnerCommand.newBuilder().setOverruleFully(true));
   }
@@ -302,7 +304,7 @@ public final class AuctionMachine implements StateMachine {
       String voided = lot.state.getReofferOf();
       lot = voided.isEmpty() ? null : books.findLot(sale, voided);
     }
-    return lot != null && !outbox.isDelivered(lot.state.getSettlement().getSequence());
+    return lot != null && outbox.hasCloseOf(lot);
   }
 
   public int format() {

@@ -140,6 +140,12 @@ final class Outbox {
         || records.store().get(key(sequence).bytes()) == null;
   }
 
+  /** Whether the lot's close, or a resent copy of it, is still to be delivered. */
+  boolean hasCloseOf(Lot lot) {
+    return !isDelivered(lot.state.getSettlement().getSequence())
+        || !isDelivered(lot.state.getResentAs());
+  }
+
   private static void count(Sale sale, int more) {
     sale.state.setUnsettled(sale.state.getUnsettled() + more);
   }

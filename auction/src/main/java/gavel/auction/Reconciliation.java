@@ -9,7 +9,9 @@ import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.SaleTerms;
 import gavel.protocol.auction.Settlement;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -155,10 +157,18 @@ final class Reconciliation {
         .anyMatch(known -> !chargesAlike(known, booking) || differsInForm(known, booking));
   }
 
-  /** One that is being sent again, and that these books would refuse, counts as undelivered. */
+  /**
+   * One that is being sent again, and that these books would refuse, counts as undelivered. Its
+   * last copy stands for it, and any other is dropped.
+   */
   private void takeUpResentCopies(Sale sale, Lot lot, String id) {
-    for (Settlement copy : outbox.pendingOf(sale, lot)) {
+    Set<String> seen = new HashSet<>();
+    for (Settlement copy : outbox.pendingOf(sale, lot).reversed()) {
       if (copy.getSequenceLost()) {
+        continue;
+      }
+      if (!seen.add(copy.getId())) {
+        outbox.delivered(List.of(copy.getSequence()));
         continue;
       }
       long told = Outbox.told(copy);
@@ -218,7 +228,10 @@ final class Reconciliation {
     while (!lot.state.getReofferedAs().isEmpty()) {
       lot = books.lot(sale, lot.state.getReofferedAs());
     }
-    // It waits for its void, so no delivery is under way.
+    // It waits for its void, as does a resent copy, so no delivery is under way.
+    if (lot.is(LotStatus.SOLD) && !outbox.isDelivered(lot.state.getResentAs())) {
+      takeUpResentCopies(sale, lot, lot.state.getSettlement().getId());
+    }
     if (lot.is(LotStatus.SOLD)
         && (shard.overrulesFully() || shard.state.getAwaitsBooks())
         && mayOverrule(lot.state.getSettlement())) {

@@ -5,6 +5,7 @@ import gavel.protocol.auction.OwnerCommand;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.Settlement;
 import gavel.protocol.auction.store.LotRecord;
+import gavel.protocol.auction.store.LotRecordOrBuilder;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -63,7 +64,9 @@ final class Resending {
    */
   private void resendLot(Sale sale, LotRecord lot) {
     Settlement close = lot.getSettlement();
-    if (!isStandIn(lot)) {
+    if (books.shard.overrulesFully()) {
+      resendWithItsVoids(sale, books.lot(sale, lot.getLot()));
+    } else if (!isStandIn(lot)) {
       outbox.addAgain(sale, close, 1);
     }
     int count = lot.getAdjustmentsCount();
@@ -75,8 +78,24 @@ final class Resending {
     }
   }
 
+  /**
+   * A re-offer can wait for its void's copy only once that is queued, and its id may sort first.
+   */
+  private void resendWithItsVoids(Sale sale, Lot last) {
+    Lot lot = last;
+    while (lot != null && lot.isClosed() && !outbox.hasCloseOf(lot)) {
+      if (!isStandIn(lot.state)) {
+        outbox.addAgain(sale, lot.state.getSettlement(), 1);
+        lot.state.setResentAs(books.shard.state.getSettlements());
+        sale.changed(lot);
+      }
+      String voided = lot.state.getReofferOf();
+      lot = voided.isEmpty() ? null : books.findLot(sale, voided);
+    }
+  }
+
   /** Whether a recovery made the close from an adjustment, so that it was never booked. */
-  private static boolean isStandIn(LotRecord lot) {
+  private static boolean isStandIn(LotRecordOrBuilder lot) {
     Settlement close = lot.getSettlement();
     return Outbox.told(close) == 0
         && lot.getAdjustmentsList().stream()

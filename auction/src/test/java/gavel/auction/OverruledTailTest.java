@@ -8,12 +8,14 @@ import static gavel.auction.Saleroom.pounds;
 import static gavel.auction.Saleroom.query;
 import static gavel.auction.Saleroom.terms;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.ports.MemoryStore;
 import gavel.protocol.auction.Adjust;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Invoice;
+import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Reoffer;
@@ -23,6 +25,7 @@ import gavel.protocol.auction.Withdraw;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,6 +33,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The log forks before lot 1 closes. One branch is booked and lost; a survivor holds the other. */
 class OverruledTailTest {
@@ -212,18 +216,84 @@ class OverruledTailTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"TO_BOB, TO_ANN", "TO_BOB, ADJUSTED", "ADJUSTED_TWICE, ADJUSTED"})
-  void aConflictThatAResendMeetsIsCleared(Branch booked, Branch resent) {
+  @CsvSource({
+    "TO_BOB, TO_ANN, 1",
+    "TO_BOB, ADJUSTED, 1",
+    "ADJUSTED_TWICE, ADJUSTED, 1",
+    "TO_BOB, TO_ANN, 3",
+    "TO_BOB, ADJUSTED, 3",
+    "ADJUSTED_TWICE, ADJUSTED, 3"
+  })
+  void aConflictThatAResendMeetsIsCleared(Branch booked, Branch resent, int resends) {
     booked.play.accept(real);
     resent.play.accept(survivor);
     settle(survivor);
-    survivor.entry(AuctionMachine.resend(Saleroom.SALE, ""));
+    for (int i = 0; i < resends; i++) {
+      survivor.entry(AuctionMachine.resend(Saleroom.SALE, ""));
+    }
 
     settle(real).forEach(booking -> accepted(book(booking)));
 
     assertThat(lines(survivor)).isEqualTo(lines(real));
     // Only a close that the books have too may still be sent.
     assertThat(settle(survivor)).hasSize(booked == Branch.TO_BOB ? 0 : 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1-R", "0"})
+  void aResentReofferWaitsForItsVoidAndGoesWithIt(String reoffer) {
+    Branch.TO_BOB.play.accept(real);
+    sellReofferAndSettle(reoffer);
+
+    survivor.entry(AuctionMachine.resend(Saleroom.SALE, ""));
+
+    assertThat(sendable()).extracting(Settlement::getOutcome).containsExactly(LotStatus.VOID);
+    settle(real).forEach(booking -> accepted(book(booking)));
+    assertThat(lines(survivor)).isEqualTo(lines(real));
+    assertThat(settle(survivor))
+        .extracting(Settlement::getOutcome)
+        .containsExactly(LotStatus.WITHDRAWN);
+  }
+
+  @Test
+  void aResentVoidGoesFirstThoughALaterStepWouldReachIt() {
+    var between = IntStream.range(0, 200).mapToObj(i -> lot("0-" + i));
+    var lots = Saleroom.list(between.toArray(LotSpec.Builder[]::new));
+    accepted(survivor.send(survivor.staff().setKey("more").setPutLots(lots)));
+    sellReofferAndSettle("0");
+
+    survivor.entry(AuctionMachine.resend(Saleroom.SALE, ""));
+
+    assertThat(sendable()).extracting(Settlement::getLot).contains("1").doesNotContain("0");
+  }
+
+  /** Expected to fail: a booking does not name the lot that it re-offers. */
+  @Test
+  void aResentReofferThatIsKnownOnlyFromItsBookingWaitsForItsVoid() {
+    Branch.VOIDED.play.accept(real);
+    accepted(real.max("ann", "1-R", 200));
+    real.runUntil(at("20:00:00"));
+    settle(real).forEach(this::book);
+
+    survivor.entry(AuctionMachine.resend(Saleroom.SALE, ""));
+
+    List<String> first = sendable().stream().map(Settlement::getLot).toList();
+    assertThat(first).contains("1");
+    assertThatThrownBy(() -> assertThat(first).doesNotContain("1-R"))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  @Test
+  void resentCopiesFollowEachOtherAsTheOriginalsDid() {
+    sellReofferAndSettle("1-R");
+
+    survivor.entry(AuctionMachine.resend(Saleroom.SALE, ""));
+
+    for (int left = 3; left > 0; left--) {
+      assertThat(survivor.machine.unsettledLots()).isEqualTo(left);
+      assertThat(sendable()).containsExactlyElementsOf(survivor.machine.pendingSettlements(0, 1));
+      survivor.entry(AuctionMachine.settled(List.of(sendable().getFirst().getSequence())));
+    }
   }
 
   @Test
@@ -264,6 +334,24 @@ class OverruledTailTest {
     survivor.entry(AuctionMachine.booksRead(EPOCH));
 
     assertThat(Saleroom.code(survivor.send(again))).isEqualTo("booking_differs");
+  }
+
+  private void sellReofferAndSettle(String id) {
+    var reoffer = Reoffer.newBuilder().setLot("1").setNewLot(id);
+    accepted(survivor.send(survivor.staff().setKey("v").setReoffer(reoffer)));
+    accepted(survivor.max("ann", id, 200));
+    survivor.runUntil(at("20:00:00"));
+    var adjust = Adjust.newBuilder().setLot(id).setHammer(pounds(80));
+    accepted(survivor.send(survivor.staff().setKey("a").setAdjust(adjust)));
+    while (survivor.machine.unsettledLots() > 0) {
+      settle(survivor);
+    }
+  }
+
+  private List<Settlement> sendable() {
+    return survivor.machine.pendingSettlements(0, 1000).stream()
+        .filter(it -> !survivor.machine.awaitsItsSettlement(it))
+        .toList();
   }
 
   private void vouch() {

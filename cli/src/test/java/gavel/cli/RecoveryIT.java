@@ -160,6 +160,31 @@ class RecoveryIT {
     assertIsWithdrawn(LOT);
   }
 
+  @Test
+  void aReceiverThatHasLostItsMarksIsSentThemAgain() throws Exception {
+    Path backup = temp.resolve("backup");
+    gavel("backup", backup, "--dir", dir).succeeded();
+    down();
+    Path unmarked = copy(folder.dataDir("accounts"));
+    restore(backup, export());
+    awaitTrouble("has shut the lost owners out");
+    List<String> marks = Files.readAllLines(export());
+    assertThat(marks).isNotEmpty();
+
+    LocalCluster.stop(folder, "accounts");
+    delete(folder.dataDir("accounts"));
+    Files.move(unmarked, folder.dataDir("accounts"));
+    gavel("start", "accounts", "--dir", dir).succeeded();
+
+    long deadline = System.nanoTime() + PATIENCE.toNanos();
+    while (!Files.readAllLines(export()).containsAll(marks)) {
+      assertThat(deadline - System.nanoTime()).as("time left for the marks").isPositive();
+      Thread.sleep(200);
+    }
+    gavel("vouch", "--bookings", export(), "--dir", dir).succeeded();
+    assertThat(staff.sendJson("POST", SALE + "/resume", WHY).ok()).isTrue();
+  }
+
   /** From a copy with no note beside it, and in an epoch that the clock has no say in. */
   private void restore(Path backup, Path bookings, String... options) throws Exception {
     down();

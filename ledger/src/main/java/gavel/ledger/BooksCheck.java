@@ -18,6 +18,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class BooksCheck {
   private static final long REST_MILLIS = 500;
+
+  /** No answer to a mark is final: the receiver may yet lose it, or be mended and take it. */
+  private static final long MARK_REST_MILLIS = 3000;
+
   private static final String EPOCH_TAKEN =
       "another recovery has reached this one's epoch; take a backup, and restore it with fresh bookings";
 
@@ -38,9 +42,6 @@ final class BooksCheck {
   void drive(Owner owner) {
     BooksGiven given = auction.unconfirmedBooks();
     if (given == null || asking || services.loop().millis() < restsUntil) {
-      return;
-    }
-    if (given.getByMark() && given.equals(answered) && answer != Outcome.FAILED) {
       return;
     }
     asking = true;
@@ -75,7 +76,8 @@ final class BooksCheck {
       case BOOKED -> answered.getByMark() ? Marks.AWAITS_EXPORT : "";
       case CONFLICT ->
           answered.getByMark()
-              ? EPOCH_TAKEN
+              ? "the receiver answers 422 to a mark. If it cannot take marks, mend it. If it can, "
+                  + EPOCH_TAKEN
               : "the receiver has booked more since the bookings were read";
       case FENCED -> EPOCH_TAKEN;
       case FAILED -> Troubles.failed(services.accounts().lastFailure());
@@ -99,7 +101,8 @@ final class BooksCheck {
   private void answered(Owner owner, BooksGiven given, Outcome outcome) {
     answered = given;
     answer = outcome;
-    restsUntil = services.loop().millis() + REST_MILLIS;
+    boolean markAnswered = given.getByMark() && outcome != Outcome.FAILED;
+    restsUntil = services.loop().millis() + (markAnswered ? MARK_REST_MILLIS : REST_MILLIS);
     if (outcome == Outcome.BOOKED && !given.getByMark()) {
       owner.enqueue(AuctionMachine.booksRead(given.getEpoch()), (_, _) -> asking = false);
     } else {

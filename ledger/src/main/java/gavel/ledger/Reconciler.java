@@ -47,6 +47,7 @@ final class Reconciler {
     } else if (auction.format() < 3) {
       reply.accept(unavailable(request, "waits until every ledger node has been upgraded"));
     } else if (!request.getResend().isEmpty()) {
+      owner.enqueue(AuctionMachine.overruleFully(), (_, _) -> {});
       owner.enqueue(
           AuctionMachine.resend(request.getResend(), request.getAfter()),
           (status, result) ->
