@@ -10,4 +10,5 @@
 
 **Test.** `OverruledTailTest.aSoldReofferGoesWithItsVoidThoughNothingIsHeld`.
 
-**Not run.** By reading, `gavel resend` does not keep a resent re-offer behind its resent void. That would matter only if the ledgers were lost too, between those two deliveries.
+**A wrong guess.** `gavel resend` did not keep a re-offer behind its void, and that was thought to matter only if the ledgers were lost between the two deliveries.
+[A refused void was enough](resent-reoffer-overtook-its-void.md).

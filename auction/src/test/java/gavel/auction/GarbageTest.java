@@ -80,6 +80,7 @@ class GarbageTest {
 
     // The garbage may have begun a recovery, in whose hold nothing can be read.
     replicas.apply(List.of(AuctionMachine.booksRead(Shard.MAX_EPOCH)));
+    checkVersions(room, seen);
     replicas.assertSameBytes();
     checkBooks(room);
   }

@@ -161,6 +161,21 @@ class RecoveryIT {
   }
 
   @Test
+  void theBundledReceiverConfirmsOnlyTheFirstRestoreOfAnEpoch() throws Exception {
+    Path backup = temp.resolve("backup");
+    gavel("backup", backup, "--dir", dir).succeeded();
+    down();
+    Path early = copy(folder.dataDir("accounts"));
+    restore(backup, early);
+    withdrawAndBook();
+
+    restore(backup, early);
+
+    awaitTrouble("another recovery has reached this one's epoch");
+    assertIsHeld();
+  }
+
+  @Test
   void aReceiverThatHasLostItsMarksIsSentThemAgain() throws Exception {
     Path backup = temp.resolve("backup");
     gavel("backup", backup, "--dir", dir).succeeded();
