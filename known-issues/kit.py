@@ -99,7 +99,7 @@ class Site:
         cluster = ["--ledger", self.seeds, "--secrets", str(self.secrets)]
         return self.run(*words, *cluster, check=check).stdout
 
-    def start(self, *names: str, more: tuple[str, ...] = ()) -> None:
+    def start(self, *names: str, more: tuple[str, ...] = (), known_as: str = "") -> None:
         for name in names:
             data = str(self.dir / name)
             if name == "books":
@@ -108,7 +108,8 @@ class Site:
                 words = ["gateway", "--name", name, "--ledger", self.seeds]
                 words += ["--lanes", "1", "--no-warm-up"]
             else:
-                words = ["ledger", "--name", name, "--data", data, "--witness", f"{data}.witness"]
+                words = ["ledger", "--name", known_as or name, "--data", data]
+                words += ["--witness", f"{data}.witness"]
                 words += ["--seed", self.seeds, "--monitor", f"127.0.0.1:{self.ports[name] + 3}"]
                 words += ["--advertise", self.advertised.get(name, self.address(name))]
                 words += ["--accounts", f"http://{self.address('books')}/v1/settlements"]
