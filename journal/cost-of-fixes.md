@@ -23,9 +23,10 @@ All figures are milliseconds, as before and after. No run had a violation, and n
 | `6c428dd`, a bid says when it was made | 40, 13, 12 and 19, 14, 12 | 172, 162, 157 and 166, 151, 161 | Not kept |
 | `5671bb0`, strangers' share of a turn | 31, 13, 14 and 18, 11, 14 | 181, 164, 176 and 182, 158, 159 | Not kept |
 | `815d35b` and `c64ab46`: those two, places, routes, counted log batches and pipelined bids | 28, 17, 12 and 16, 17, 12 | 177, 183, 162 and 174, 163, 158 | 17, 12, 12 and 13, 14, 11 |
+| 0.3.0 and `2d5ad2b`, with every fix so far | 29, 16, 17 and 17, 11, 16 | 157, 156, 170 and 168, 165, 176 | 11, 9, 14 and 11, 14, 13 |
 
 From `d159fc8` until `a15fc2a` a busy lot's watchers [froze after 4,096 updates](bugs/close-not-shown.md). This storm has about a thousand, so it never showed that.
 From `01fcec7` until `943e8a0` the load tool [checked no times](bugs/load-allowed-centuries.md), which does not affect these figures.
 
-Receipts are no slower. Bid-to-screen p99 was higher in all three pairs of the first row, by 2 to 18 ms, and of `4990d1a`, by 8 to 15 ms.
+Receipts are no slower. Bid-to-screen p99 was higher in all three pairs of the first row, by 2 to 18 ms, of `4990d1a`, by 8 to 15 ms, and of the last row, by 5 to 12 ms.
 One build varies by as much between runs. The smaller changes to a bid's path were not timed one by one.

@@ -79,7 +79,8 @@ Each of those mixes can silence a working gateway, as the open bug needs, but th
 ## Still weaker than it should be
 
 - Those two planted bugs have a script and no seed.
-- A vouch's overruled close and late booking have unit tests, but no longer a drill.
+- A vouch's overruled close and late booking are in `RecoveryIT`, but in no drill. No test bids between a vouch's start and its first books.
+- `LocalClusterIT` and `OperationsIT` repeat a 503 for two minutes, where they tried 30 times, so that a slow machine does not fail them.
 - The checker takes a `closed` refusal's `received_at` on trust. Only the drills' `late refusals` are judged by the client's clock alone.
 - [What no test covers](../docs/testing.md#what-no-test-covers) has the rest.
 

@@ -12,7 +12,7 @@ OUTAGES = Path(__file__).resolve().parent.parent / "bench/outages"
 
 
 def check(_: Site) -> str | None:
-    settings = {"GAVEL": str(GAVEL), "OUTAGES": "1", "GATEWAYS": "1"}
+    settings = {"GAVEL": str(GAVEL), "OUTAGES": "2"}
     with subprocess.Popen(
         [str(OUTAGES), "--unbounded-retries"],
         env=os.environ | settings,
