@@ -67,7 +67,6 @@ This is where each stands. What those tests showed outright is in [bugs/](bugs).
 | Gaps in the rule for slow disks | A 190 ms disk, and one sync of 1.2 s everywhere, gave no error in the simulator. The other two were not tried |
 | A rolling restart cuts off a bid in 200,000; a backlog of closes slows live bids | Not rerun. Each is answered late, not wrongly |
 | Dead runs and long silences of earlier builds, never explained | They did not recur. The benches now keep error output |
-| `up --detach` prints a folder unquoted | Not checked |
 
 ## Did not show
 
@@ -76,6 +75,7 @@ This is where each stands. What those tests showed outright is in [bugs/](bugs).
 | Repaired replicas of five did not count | The longest gap was 0.7 s, on real processes with small shards |
 | A collapse after an outage at half capacity | It caught up in 5 s, in one run at 17,644 bids a second |
 | 20,000 watched closes were 3.9 s late | 2.0 s, in one run. The heap's growth was [idle entries fill heap](bugs/idle-entries-fill-heap.md) |
+| `up --detach` prints a folder unquoted | No, by reading: `ClusterFolder.command` quotes it |
 
 ## Leads that suggested a loss or a wrong answer
 
