@@ -27,6 +27,9 @@ is already known to be good goes ahead now, or is overtaken.
 **Wrong turns.** The first fix held the watermark for 2.3 s. Slow links outlasted that, so the second stopped the hold's time during "a fault", meaning a request that took
 over 0.25 s. Anyone can make a search take that long. Both times I asked how long a sender could delay a close, and not what else they could do with the wait.
 
-One chunked bid in 18 was still `closed` in that test's script, at a load average of 127. It was not traced.
+One chunked bid in 18 was still `closed` in that test's script, at a load average of 127. It did not repeat in 60 at a load of 30.
+
+**Still open.** Once a request waits, the socket is not read. A bid, or the rest of one, that comes in a later segment is dated only when the answers ahead have gone, as in 0.3.0.
+`BidDatesTest` pins that, and the bid behind a write by staff.
 
 **Tests.** `BidDatesTest`, and `GatewayTest.aPipelinedBidIsDatedWhenItWasRead`.

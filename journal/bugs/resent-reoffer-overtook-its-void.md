@@ -18,3 +18,7 @@ charge both lots. Holding it behind every void of its sale would only delay that
 `OverruledTailTest.aResentReofferThatIsKnownOnlyFromItsBookingWaitsForItsVoid`, which is expected to fail.
 
 **Tests.** `OverruledTailTest.aResentReofferWaitsForItsVoidAndGoesWithIt`, `aResentVoidGoesFirstThoughALaterStepWouldReachIt` and `resentCopiesFollowEachOtherAsTheOriginalsDid`.
+
+**Also open,** from a separately run test of the fix: a resend goes 200 lots at a time. If it is killed after a void's step and before its re-offer's, and the books then
+overrule the void, the re-offer stays sold and both lots are charged. Following `reoffered_as` would queue the chain in one step; that was not tried.
+`OverruledTailTest.aStepOfAResendStillQueuesAVoidWithoutItsReoffer` is expected to fail.

@@ -17,6 +17,7 @@ import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Invoice;
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.LotStatus;
+import gavel.protocol.auction.PutLots;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Reoffer;
 import gavel.protocol.auction.Result;
@@ -280,6 +281,23 @@ class OverruledTailTest {
     List<String> first = sendable().stream().map(Settlement::getLot).toList();
     assertThat(first).contains("1");
     assertThatThrownBy(() -> assertThat(first).doesNotContain("1-R"))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  /** Expected to fail: a re-offer with no copy queued is not withdrawn with its overruled void. */
+  @Test
+  void aStepOfAResendStillQueuesAVoidWithoutItsReoffer() {
+    var between = PutLots.newBuilder();
+    IntStream.range(200, 500).forEach(n -> between.addLots(lot("" + n)));
+    accepted(survivor.send(survivor.staff().setKey("more").setPutLots(between)));
+    sellReofferAndSettle("9000");
+
+    survivor.entry(AuctionMachine.resend(Saleroom.SALE, ""));
+
+    var queued =
+        survivor.machine.pendingSettlements(0, 1000).stream().map(Settlement::getLot).toList();
+    assertThat(queued).contains("1");
+    assertThatThrownBy(() -> assertThat(queued).contains("9000"))
         .isInstanceOf(AssertionError.class);
   }
 

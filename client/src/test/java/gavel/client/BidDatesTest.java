@@ -1,6 +1,7 @@
 package gavel.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.net.http.HttpClient;
 import java.time.Instant;
@@ -40,6 +41,16 @@ class BidDatesTest {
     hear(shifted(-HOUR, -HOUR), SERVER_TIME);
     hear(shifted(-HOUR, -HOUR), SERVER_TIME + 5000);
     assertThat(dates.headers(now)).containsEntry("Made-At", "" + (SERVER_TIME + HOUR + 360));
+  }
+
+  /** Expected to fail: a slow answer dates bids late by its way out, and is kept. */
+  @Test
+  void aTimeHeardOverASlowLinkStillDatesABidLate() {
+    long eachWay = 1500;
+    hear(shifted(-2 * eachWay, -2 * eachWay), SERVER_TIME - eachWay);
+    long date = Long.parseLong(dates.headers(now).get("Made-At"));
+    assertThatThrownBy(() -> assertThat(date).isLessThan(SERVER_TIME + 100))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

@@ -87,6 +87,22 @@ class BidDatesTest extends GatewayFixture {
     assertThat(owner.readTimes.getLast()).isGreaterThan(owner.readTimes.getFirst());
   }
 
+  /** This pins an open bug: the socket is not read while a pipelined request waits. */
+  @Test
+  void aPipelinedBidWhoseBodyComesLaterIsStillDatedLate() throws Exception {
+    watching(stream(), "1");
+    owner.hold();
+    Socket socket = socket();
+    String[] halves = bidBy("b").split("(?<=\r\n\r\n)", -1);
+    socket.getOutputStream().write((bidBy("a") + halves[0]).getBytes(UTF_8));
+    owner.heldRequests.acquire();
+    socket.getOutputStream().write((halves[1] + LAST).getBytes(UTF_8));
+    time.passForRequests(Duration.ofMillis(400));
+    owner.resume();
+    assertThat(statusesOn(socket)).isEqualTo("201 409 200");
+    assertThat(owner.readTimes.getLast()).isGreaterThan(owner.readTimes.getFirst());
+  }
+
   @Test
   void aBidIsNotPlacedAfterTheLastRequest() throws Exception {
     watching(stream(), "1");

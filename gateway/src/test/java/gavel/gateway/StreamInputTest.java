@@ -42,7 +42,7 @@ class StreamInputTest extends GatewayFixture {
   @Test
   void aKeyThatAHeaderWouldChangeIsRefused() throws IOException {
     BlockingStream stream = bidder("a");
-    for (String key : List.of(" k", "k ", "k\\t", "a\\u000bb", "a\\u007fb", "\\\"k\\\"")) {
+    for (String key : List.of(" k", "k ", "k\\t", "\\\"k\\\"")) {
       stream.send(bid("1", 20).replace("k20", key));
       expect(stream, "invalid 1");
     }

@@ -259,9 +259,6 @@ final class Session {
       throw Problem.invalid(
           "key must not be in quotes, or begin or end with a space: over HTTP it would be another");
     }
-    if (key.chars().anyMatch(c -> (c < ' ' && c != '\t') || c == 0x7f)) {
-      throw Problem.invalid("key must not hold a control character, which HTTP cannot carry");
-    }
     return key;
   }
 

@@ -237,6 +237,7 @@ class TokensTest {
     var _ = IdsCheck.start(tokens, directory::ask, directory);
     directory.pass(500);
     int status = statusAfterFetch(signed(key, claims().issuer("a").subject("sam")));
+    assertThat(status).isEqualTo(401);
     assertThatThrownBy(() -> assertThat(status).isEqualTo(200)).isInstanceOf(AssertionError.class);
   }
 
