@@ -29,6 +29,4 @@ A test that demanded the date of 1970 was replaced, since it demanded the bug.
 | An age alone | It misses an attempt's wait in a frozen gateway's socket |
 | The greater of the two clocks' ages | It would cover a sleep, but a clock that is set forward looks the same, and would refuse a good bid |
 
-**Also open,** from a separately run test of the fix: a date errs late by the time that the question took to arrive, and a reading is kept for five minutes. After one
-answer over a link of 1.5 s each way, a bid paid a premium that rose 0.6 s after it was made. Asking again while the round trip is long was not tried.
-`BidDatesTest.aTimeHeardOverASlowLinkStillDatesABidLate` is expected to fail. `GavelClientTest` no longer checks `Made-At` on a retry.
+**Since changed.** Erring late [had its own bug](slow-link-dated-bids-late.md). A date now errs early by a measured bound, and the time is first asked before any bid.

@@ -64,6 +64,7 @@ public final class GavelClient implements AutoCloseable {
     this.stopwatch = stopwatch;
     this.dates = new BidDates(http, this.gateways);
     this.preferred = new AtomicInteger(ThreadLocalRandom.current().nextInt(gateways.size()));
+    dates.ask(preferred.get());
   }
 
   /** The path of a sale. */

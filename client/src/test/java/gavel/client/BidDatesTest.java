@@ -1,7 +1,6 @@
 package gavel.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.net.http.HttpClient;
 import java.time.Instant;
@@ -21,8 +20,22 @@ class BidDatesTest {
     return new Moment(now.wall() + wall, now.steady() + steady, now.process());
   }
 
-  private void hear(Moment question, long time) {
-    dates.hear(question, "{\"server_time\":\"" + Instant.ofEpochMilli(time) + "\"}");
+  private boolean hear(Moment question, Moment answer, long time) {
+    return dates.hear(question, answer, "{\"server_time\":\"" + Instant.ofEpochMilli(time) + "\"}");
+  }
+
+  private void hear(Moment at, long time) {
+    hear(at, at, time);
+  }
+
+  /** An answer that came so long ago from a server whose time is now {@link #SERVER_TIME}. */
+  private boolean hearOverLink(long ago, long out, long back) {
+    long asked = -ago - back - out;
+    return hear(shifted(asked, asked), shifted(-ago, -ago), SERVER_TIME - ago - back);
+  }
+
+  private long lateness() {
+    return Long.parseLong(dates.headers(now).get("Made-At")) - SERVER_TIME;
   }
 
   private void assertHasOnlyAnAgeOfAnHour(Moment made) {
@@ -37,20 +50,49 @@ class BidDatesTest {
   }
 
   @Test
-  void aDateIsByTheQuickestAnswerAndAllowsForDrift() {
-    hear(shifted(-HOUR, -HOUR), SERVER_TIME);
-    hear(shifted(-HOUR, -HOUR), SERVER_TIME + 5000);
-    assertThat(dates.headers(now)).containsEntry("Made-At", "" + (SERVER_TIME + HOUR + 360));
+  void aDateAllowsForDrift() {
+    hearOverLink(HOUR, 0, 0);
+    assertThat(lateness()).isEqualTo(-360);
   }
 
-  /** Expected to fail: a slow answer dates bids late by its way out, and is kept. */
   @Test
-  void aTimeHeardOverASlowLinkStillDatesABidLate() {
-    long eachWay = 1500;
-    hear(shifted(-2 * eachWay, -2 * eachWay), SERVER_TIME - eachWay);
-    long date = Long.parseLong(dates.headers(now).get("Made-At"));
-    assertThatThrownBy(() -> assertThat(date).isLessThan(SERVER_TIME + 100))
-        .isInstanceOf(AssertionError.class);
+  void aQuestionThatWasHeldUpDatesNoBidLate() {
+    hearOverLink(0, 1500, 0);
+    assertThat(lateness()).isZero();
+  }
+
+  @Test
+  void aSlowAnswerDatesNoBidLateAndGivesWayToAQuickOne() {
+    assertThat(hearOverLink(1000, 1500, 1500)).isFalse();
+    assertThat(lateness()).isEqualTo(-1501);
+    assertThat(hearOverLink(0, 10, 10)).isTrue();
+    assertThat(lateness()).isEqualTo(-10);
+  }
+
+  @Test
+  void theAnswerThatANewProcessIsSlowToReadIsAskedForAgain() {
+    assertThat(hearOverLink(0, 1, 100)).isFalse();
+  }
+
+  @Test
+  void aSlowAnswerDoesNotSpoilAQuickOne() {
+    hearOverLink(1000, 10, 10);
+    assertThat(hearOverLink(0, 1500, 1500)).isTrue();
+    assertThat(lateness()).isEqualTo(-11);
+  }
+
+  @Test
+  void aServerWhoseTimeWentBackIsFollowed() {
+    hear(shifted(-1000, -1000), SERVER_TIME + 5000);
+    hearOverLink(0, 10, 10);
+    assertThat(lateness()).isEqualTo(-10);
+  }
+
+  @Test
+  void anAnswerThatMayHaveWaitedThroughASleepOrAStopDatesNoBid() {
+    assertThat(hear(shifted(-HOUR, 0), now, SERVER_TIME - HOUR)).isFalse();
+    assertThat(hearOverLink(0, 0, HOUR)).isFalse();
+    assertThat(dates.headers(now)).doesNotContainKey("Made-At");
   }
 
   @Test

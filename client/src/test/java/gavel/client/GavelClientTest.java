@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -42,7 +43,7 @@ class GavelClientTest {
   private static final int WITHHOLD = 3;
   private static final int NO_QUORUM = 4;
   private static final long HOUR = 3_600_000;
-  private static final Duration SERVER_BEHIND = Duration.ofDays(1);
+  private static final long SERVER_TIME = 100 * HOUR;
   private static final Bid BID = Bid.of("spring sale", "27/A", 12_000, Bid.Kind.MAX);
 
   private record Received(int port, String path, String key, Headers headers, String body) {}
@@ -59,7 +60,8 @@ class GavelClientTest {
   /** The status once the script has run out. */
   private volatile int otherwise = HANG_UP;
 
-  private volatile boolean tellsTime = true;
+  /** Questions about the time, which only a test answers. */
+  private final BlockingQueue<HttpExchange> questions = new LinkedBlockingQueue<>();
 
   GavelClientTest() throws IOException {}
 
@@ -102,17 +104,7 @@ class GavelClientTest {
           }
           exchange.close();
         });
-    server.createContext(
-        "/v1/gateways",
-        exchange -> {
-          if (!tellsTime) {
-            return;
-          }
-          String time = "{\"server_time\":\"" + Instant.now().minus(SERVER_BEHIND) + "\"}";
-          exchange.sendResponseHeaders(200, 0);
-          exchange.getResponseBody().write(time.getBytes(UTF_8));
-          exchange.close();
-        });
+    server.createContext("/v1/gateways", question -> questions.add(question));
     server.start();
     return server;
   }
@@ -131,8 +123,12 @@ class GavelClientTest {
   }
 
   private GavelClient client(Duration patience) {
+    return client(patience, gateways);
+  }
+
+  private GavelClient client(Duration patience, List<HttpServer> servers) {
     List<URI> uris =
-        gateways.stream()
+        servers.stream()
             .map(server -> URI.create("http://localhost:" + server.getAddress().getPort()))
             .toList();
     clients.add(new GavelClient(uris, patience, HttpClient.newBuilder(), stopwatch));
@@ -164,7 +160,6 @@ class GavelClientTest {
 
   @Test
   void everyAttemptSaysHowOldASavedBidIsAndNoneWaitsForTheTime() throws Exception {
-    tellsTime = false;
     var bid = new Bid("s", "1", "k", 100, Bid.Kind.MAX, anHourAgo());
     String saved = Json.MAPPER.writeValueAsString(bid);
     script.addAll(List.of(503, 201));
@@ -181,16 +176,28 @@ class GavelClientTest {
   }
 
   @Test
-  void onceTheTimeIsHeardABidSaysWhenItWasMadeInServerTime() throws Exception {
-    otherwise = 201;
-    GavelClient client = client(Duration.ZERO);
-    long made = Instant.now().minus(SERVER_BEHIND).toEpochMilli() - HOUR;
-    String date;
-    do {
-      client.bid("token", new Bid("s", "1", "k", 100, Bid.Kind.MAX, anHourAgo()));
-      date = received.getLast().headers().getFirst("Made-At");
-    } while (date == null);
-    assertThat(Long.valueOf(date)).isBetween(made, made + 60_000);
+  void aFirstBidAndItsRetrySayWhenItWasMadeInServerTime() throws Exception {
+    GavelClient client = client(Duration.ofMinutes(1), gateways.subList(0, 1));
+    HttpExchange question = questions.take();
+    // Any slower machine only makes this answer slower.
+    Thread.sleep(BidDates.QUICK.multipliedBy(2));
+    Moment told = Moment.now();
+    question.sendResponseHeaders(200, 0);
+    String time = "{\"server_time\":\"" + Instant.ofEpochMilli(SERVER_TIME) + "\"}";
+    question.getResponseBody().write(time.getBytes(UTF_8));
+    question.close();
+    // The client asks again, so it has heard.
+    questions.take();
+
+    var bid = Bid.of("s", "1", 100, Bid.Kind.MAX);
+    long made = SERVER_TIME + Objects.requireNonNull(bid.made()).millisSince(told);
+    script.addAll(List.of(503, 201));
+    var answer = threads.submit(() -> client.bid("token", bid));
+    stopwatch.passSleeps(1);
+    assertThat(answer.get().status()).isEqualTo(201);
+    String date = received.getFirst().headers().getFirst("Made-At");
+    assertThat(Long.valueOf(date)).isBetween(SERVER_TIME, made);
+    assertThat(received).map(it -> it.headers().getFirst("Made-At")).containsExactly(date, date);
   }
 
   private static Moment anHourAgo() {
