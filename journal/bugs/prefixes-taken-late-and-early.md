@@ -22,4 +22,5 @@ Shutting a subject out is the lesser harm than making two people one, so both we
 
 **Cost.** Each gateway asks a ledger twice a second for each house with a provider. A cached verdict costs one more volatile read.
 
-**Tests.** `TokensTest.aRunningGatewayKeepsClearOfANewPrefix`. `aMistakenPrefixStillShutsSubjectsOut` is expected to fail.
+**Tests.** `TokensTest.aRunningGatewayKeepsClearOfANewPrefix`. `aMistakenPrefixStillShutsSubjectsOut` and
+`aGatewayThatHearsNoDirectoryDoesNotGuardANewPrefix` are expected to fail.

@@ -34,9 +34,9 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,14 +49,10 @@ public final class HttpPort implements AutoCloseable {
   /** Of an unfinished body, before they are joined. Each takes several objects. */
   private static final int MAX_PIECES = 32;
 
-  /** Large answers that are still being sent may take this much. Each is held in direct memory. */
-  static final int MAX_UNSENT_BYTES = 64 << 20;
-
-  private static final int LARGE_BYTES = 16 << 10;
   private static final int THREADS = 2;
 
-  /** No ledger or browser pipelines, and each request that waits takes memory. */
-  private static final int MAX_PIPELINED = 2;
+  /** No request may be pipelined behind more than this: the largest one, or some fifty checks. */
+  private static final int MAX_UNANSWERED_BYTES = 64 << 10;
 
   /** For a whole request to arrive, and its answer to be taken. */
   private static final long PATIENCE_SECONDS = 60;
@@ -69,6 +65,10 @@ public final class HttpPort implements AutoCloseable {
     String header(String name) {
       return headers.get(name, "");
     }
+
+    int heapBytes() {
+      return HttpHeads.heapBytes(target, headers) + body.length;
+    }
   }
 
   private final EventLoopGroup loops =
@@ -77,7 +77,7 @@ public final class HttpPort implements AutoCloseable {
   private final Function<Request, FullHttpResponse> handler;
   private final Connections<Channel> connections;
   private final Channel listener;
-  private final Semaphore unsentRoom = new Semaphore(MAX_UNSENT_BYTES);
+  private final UnsentAnswers<Channel> unsent;
 
   public HttpPort(
       InetSocketAddress listen,
@@ -85,7 +85,18 @@ public final class HttpPort implements AutoCloseable {
       int maxConnections,
       Function<Request, FullHttpResponse> handler)
       throws IOException {
+    this(listen, tls, maxConnections, handler, System::nanoTime);
+  }
+
+  HttpPort(
+      InetSocketAddress listen,
+      @Nullable SslContext tls,
+      int maxConnections,
+      Function<Request, FullHttpResponse> handler,
+      LongSupplier nanos)
+      throws IOException {
     this.handler = handler;
+    unsent = new UnsentAnswers<>(nanos, HttpPort::cutOff);
     connections = new Connections<>(maxConnections);
     ChannelFuture bound =
         new ServerBootstrap()
@@ -131,6 +142,14 @@ public final class HttpPort implements AutoCloseable {
         .addLast(new Turns(() -> connections.trusted(channel, from)));
   }
 
+  /** Passes by TLS, which would first wait for what is unsent to be read. */
+  private static void cutOff(Channel channel) {
+    ChannelHandlerContext first = channel.pipeline().firstContext();
+    if (first != null) {
+      first.close();
+    }
+  }
+
   /** Turns a connection's bytes into whole requests. */
   static ChannelHandler[] codec() {
     var aggregator = new HttpObjectAggregator(MAX_BODY_BYTES, true);
@@ -174,7 +193,8 @@ public final class HttpPort implements AutoCloseable {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, FullHttpRequest whole) {
-      if (whole.decoderResult().isFailure() || unanswered.size() == MAX_PIPELINED) {
+      if (whole.decoderResult().isFailure()
+          || unanswered.stream().mapToInt(Request::heapBytes).sum() > MAX_UNANSWERED_BYTES) {
         context.close();
         return;
       }
@@ -196,24 +216,22 @@ public final class HttpPort implements AutoCloseable {
       Thread.startVirtualThread(
           () -> {
             FullHttpResponse response = handler.apply(request);
-            int bytes = response.content().readableBytes();
-            int room = bytes < LARGE_BYTES ? 0 : Math.min(bytes, MAX_UNSENT_BYTES);
-            if (unsentRoom.tryAcquire(room)) {
-              send(context, response, room);
+            if (unsent.take(context.channel(), response.content().readableBytes())) {
+              send(context, response);
             } else {
               response.release();
-              send(context, Receiver.overloaded(), 0);
+              send(context, Receiver.overloaded());
             }
           });
     }
 
-    private void send(ChannelHandlerContext context, FullHttpResponse response, int room) {
+    private void send(ChannelHandlerContext context, FullHttpResponse response) {
       HttpUtil.setContentLength(response, response.content().readableBytes());
       context
           .writeAndFlush(response)
           .addListener(
               _ -> {
-                unsentRoom.release(room);
+                unsent.giveBack(context.channel());
                 answered(context);
               });
     }

@@ -13,7 +13,8 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
 import java.net.Socket;
-import java.util.function.Function;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -36,16 +37,10 @@ class HttpPortTest {
   @Test
   @Timeout(120)
   void answersThatNobodyReadsLeaveRoomForSmallOnes() throws Exception {
-    Function<HttpPort.Request, FullHttpResponse> ofSize =
-        request ->
-            new DefaultFullHttpResponse(
-                HttpVersion.HTTP_1_1,
-                HttpResponseStatus.OK,
-                Unpooled.wrappedBuffer(new byte[Integer.parseInt(request.target().substring(1))]));
-    try (var port = new HttpPort(Samples.ANY_PORT, null, 100, ofSize);
+    try (var port = new HttpPort(Samples.ANY_PORT, null, 100, HttpPortTest::ofSize, () -> 0);
         var other = new Socket()) {
       try (var idle = new Socket()) {
-        assertThat(status(port, idle, HttpPort.MAX_UNSENT_BYTES)).isEqualTo("200");
+        assertThat(status(port, idle, UnsentAnswers.MAX_BYTES)).isEqualTo("200");
         assertThat(status(port, other, 100_000)).isEqualTo("503");
         assertThat(status(port, 100)).isEqualTo("200");
       }
@@ -53,6 +48,61 @@ class HttpPortTest {
         Thread.sleep(5);
       }
     }
+  }
+
+  @Test
+  @Timeout(120)
+  void anAnswerThatIsLongUnreadGivesWayOnlyWhenItsRoomIsNeeded() throws Exception {
+    var now = new AtomicLong();
+    int half = UnsentAnswers.MAX_BYTES / 2;
+    try (var port = new HttpPort(Samples.ANY_PORT, null, 100, HttpPortTest::ofSize, now::get);
+        var oldest = new Socket();
+        var next = new Socket()) {
+      assertThat(status(port, oldest, half)).isEqualTo("200");
+      assertThat(status(port, next, half)).isEqualTo("200");
+      now.set(UnsentAnswers.SLOW_READER_NANOS - 1);
+      assertThat(status(port, 100_000)).isEqualTo("503");
+      now.incrementAndGet();
+      assertThat(status(port, 100_000)).isEqualTo("200");
+      assertThat(oldest.getInputStream().readNBytes(half).length).isLessThan(half);
+      assertThat(next.getInputStream().readNBytes(half).length).isEqualTo(half);
+    }
+  }
+
+  @Test
+  @Timeout(120)
+  void pipelinedChecksAreAllAnswered() throws Exception {
+    try (var port = new HttpPort(Samples.ANY_PORT, null, 100, HttpPortTest::ofSize);
+        var socket = new Socket()) {
+      socket.connect(port.address());
+      socket
+          .getOutputStream()
+          .write("GET /0 HTTP/1.1\r\nHost: x\r\n\r\n".repeat(40).getBytes(UTF_8));
+      socket.shutdownOutput();
+      String answers = new String(socket.getInputStream().readAllBytes(), UTF_8);
+      assertThat(answers.lines().filter("HTTP/1.1 200 OK"::equals)).hasSize(40);
+    }
+  }
+
+  @Test
+  @Timeout(120)
+  void aPipelineThatWouldHoldTooMuchIsClosed() throws Exception {
+    var stalled = new CompletableFuture<FullHttpResponse>();
+    try (var port = new HttpPort(Samples.ANY_PORT, null, 100, _ -> stalled.join());
+        var socket = new Socket()) {
+      socket.connect(port.address());
+      String large = "PUT / HTTP/1.1\r\nContent-Length: 16000\r\n\r\n" + "x".repeat(16_000);
+      socket.getOutputStream().write((large.repeat(4) + "GET / HTTP/1.1\r\n\r\n").getBytes(UTF_8));
+      socket.setSoTimeout(30_000);
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
+  }
+
+  private static FullHttpResponse ofSize(HttpPort.Request request) {
+    return new DefaultFullHttpResponse(
+        HttpVersion.HTTP_1_1,
+        HttpResponseStatus.OK,
+        Unpooled.wrappedBuffer(new byte[Integer.parseInt(request.target().substring(1))]));
   }
 
   private static String status(HttpPort port, int size) throws IOException {

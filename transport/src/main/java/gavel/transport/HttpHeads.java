@@ -14,6 +14,9 @@ public final class HttpHeads {
   /** Each line takes several objects, however short it is. */
   public static final int MAX_LINES = 100;
 
+  private static final int HEAP_A_HEAD = 1 << 10;
+  private static final int HEAP_A_LINE = 150;
+
   private static final Pattern ORIGIN = Pattern.compile("(?i)^https?://[^/?]*/?");
 
   private static final HttpHeadersFactory COUNTED =
@@ -36,6 +39,16 @@ public final class HttpHeads {
         .setMaxHeaderSize(MAX_BYTES)
         .setHeadersFactory(COUNTED)
         .setTrailersFactory(COUNTED);
+  }
+
+  /** About how much heap a request takes while it waits, beside its body. */
+  public static int heapBytes(String target, HttpHeaders headers) {
+    int bytes = HEAP_A_HEAD + target.length();
+    for (var lines = headers.iteratorCharSequence(); lines.hasNext(); ) {
+      var line = lines.next();
+      bytes += HEAP_A_LINE + line.getKey().length() + line.getValue().length();
+    }
+    return bytes;
   }
 
   /** A target's path and query, also if it is in absolute form (RFC 9112, section 3.2.2). */

@@ -16,6 +16,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -28,11 +29,17 @@ public final class Api implements AutoCloseable {
   private static final int WAITING_JOBS = 256;
   private static final long GATHERED_BYTES = 256L << 20;
 
+  /** Holds a browser's bid from each of a full gateway's connections. */
+  static final int KEY_WAIT_BYTES = 128 << 20;
+
   private final GatewayConfig config;
   private final Tokens tokens;
   private final BidRates bidRates;
   private final Uploads uploads = new Uploads();
   private final Gatherings gatherings = new Gatherings(GATHERED_BYTES);
+
+  /** For bids that wait for an identity provider's keys. Anyone can send those, and then leave. */
+  private final Semaphore keyWaitRoom = new Semaphore(KEY_WAIT_BYTES);
 
   /** Runs whatever would hold up a lane: large bodies, long pages and exports. */
   private final ExecutorService workers = pool("api-worker-");
@@ -79,7 +86,16 @@ public final class Api implements AutoCloseable {
 
   public Lane lane(Router router, Loop loop) {
     return new Lane(
-        config, tokens, bidRates, workers, fileReaders, uploads, gatherings, router, loop);
+        config,
+        tokens,
+        bidRates,
+        workers,
+        fileReaders,
+        uploads,
+        gatherings,
+        keyWaitRoom,
+        router,
+        loop);
   }
 
   @Override
@@ -97,6 +113,7 @@ public final class Api implements AutoCloseable {
       Executor fileReaders,
       Uploads uploads,
       Gatherings gatherings,
+      Semaphore keyWaitRoom,
       Router router,
       Loop loop) {
     /**

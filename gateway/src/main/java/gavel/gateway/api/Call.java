@@ -14,6 +14,7 @@ import gavel.protocol.directory.Answer.Status;
 import gavel.protocol.directory.Ask;
 import gavel.routing.Failure;
 import gavel.routing.Outcome;
+import gavel.transport.HttpHeads;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -71,12 +72,18 @@ final class Call {
       }
     } catch (Problem problem) {
       if (mayWait && KeyWait.helps(problem) && Api.isBid(http)) {
-        KeyWait.outlast(
-            lane.loop(),
-            lane.router().intake().hold(),
-            () -> new Request(http, body, lane.tokens()),
-            () -> start(lane, http, body, client, false));
-        return;
+        int bytes = HttpHeads.heapBytes(http.uri(), http.headers()) + body.length;
+        if (lane.keyWaitRoom().tryAcquire(bytes)) {
+          KeyWait.outlast(
+              lane.loop(),
+              lane.router().intake().hold(),
+              () -> new Request(http, body, lane.tokens()),
+              () -> {
+                lane.keyWaitRoom().release(bytes);
+                start(lane, http, body, client, false);
+              });
+          return;
+        }
       }
       FullHttpResponse response = Api.response(problem);
       if (problem.status() == 405) {

@@ -21,6 +21,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -39,7 +40,7 @@ class ApiFixture {
   static final String LOT = SALE + "/lots/1";
   static final String IN_A_MINUTE = InMemoryLedger.START.plusSeconds(60).toString();
 
-  private static final List<String> SECRETS = List.of("a secret of more than thirty-two bytes");
+  static final List<String> SECRETS = List.of("a secret of more than thirty-two bytes");
 
   final InMemoryLedger ledger = new InMemoryLedger();
   final Tokens tokens =
@@ -74,6 +75,10 @@ class ApiFixture {
   Executor fileReaders = job -> this.ledger.execute(job);
 
   final Api.Lane gateway(boolean demo) {
+    return gateway(demo, tokens);
+  }
+
+  final Api.Lane gateway(boolean demo, Tokens tokens) {
     List<String> seeds = List.of(InMemoryLedger.NODE.getAddress());
     var config =
         new GatewayConfig(
@@ -98,6 +103,7 @@ class ApiFixture {
         job -> fileReaders.execute(job),
         new Uploads(),
         gatherings,
+        new Semaphore(Api.KEY_WAIT_BYTES),
         new Router(ledger, ledger, seeds),
         ledger);
   }

@@ -4,6 +4,7 @@ import gavel.ports.Loop;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.HouseIds;
+import gavel.routing.Failure;
 import gavel.routing.Outcome;
 import java.util.Comparator;
 import java.util.PriorityQueue;
@@ -17,13 +18,17 @@ final class ScriptedDirectory implements Loop {
 
   private final PriorityQueue<Task> tasks = new PriorityQueue<>(Comparator.comparingLong(Task::at));
   private long now;
+  boolean reachable = true;
 
   void add(String issuer, String prefix) {
     recorded.addProvidersBuilder().setIssuer(issuer).setPrefix(prefix);
   }
 
   void ask(Ask ask, Consumer<Outcome<Answer>> done) {
-    done.accept(new Outcome.Done<>(Answer.newBuilder().setIds(recorded).build()));
+    done.accept(
+        reachable
+            ? new Outcome.Done<>(Answer.newBuilder().setIds(recorded).build())
+            : new Outcome.Failed<>(Failure.NO_QUORUM));
   }
 
   void pass(long millis) {

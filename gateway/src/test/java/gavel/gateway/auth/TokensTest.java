@@ -226,6 +226,29 @@ class TokensTest {
     assertThat(status(token)).isEqualTo(401);
   }
 
+  /** Expected to fail: only a lease could tell it, and that would shut out all in an outage. */
+  @Test
+  void aGatewayThatHearsNoDirectoryDoesNotGuardANewPrefix() throws Exception {
+    trust("h,a,gavel,URL");
+    var directory = new ScriptedDirectory();
+    mayAnswer.release(10);
+    directory.add("a", "");
+    var _ = IdsCheck.start(tokens, directory::ask, directory);
+    directory.pass(1_000);
+    directory.reachable = false;
+    directory.add("club", "club-");
+    directory.pass(60_000);
+
+    String token = signed(key, claims().issuer("a").subject("club-1001"));
+    int status = statusAfterFetch(token);
+    assertThatThrownBy(() -> assertThat(status).isIn(401, 503)).isInstanceOf(AssertionError.class);
+    assertThat(tokens.verify(token).name()).isEqualTo("club-1001");
+
+    directory.reachable = true;
+    directory.pass(500);
+    assertThat(status(token)).isEqualTo(401);
+  }
+
   /** Expected to fail: staff may have given out ids with it, so no prefix is ever released. */
   @Test
   void aMistakenPrefixStillShutsSubjectsOut() throws Exception {

@@ -1,0 +1,88 @@
+package gavel.gateway.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.crypto.ECDSASigner;
+import com.nimbusds.jose.jwk.Curve;
+import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
+import gavel.gateway.Limits;
+import gavel.gateway.auth.IdentityProvider;
+import gavel.gateway.auth.Tokens;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpVersion;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** HTTP bids under a provider that never gives its keys. */
+class KeyWaitApiTest extends ApiFixture {
+  private final List<String> answers = new ArrayList<>();
+  private ServerSocket silent;
+  private String token;
+
+  @BeforeEach
+  void trustASilentProvider() throws Exception {
+    silent = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"));
+    var provider = IdentityProvider.parse("h,i,a,http://127.0.0.1:" + silent.getLocalPort());
+    gateway =
+        gateway(
+            false,
+            new Tokens(
+                SECRETS, List.of(provider), () -> Instant.ofEpochMilli(ledger.wallMillis())));
+    var claims = new JWTClaimsSet.Builder().issuer("i").audience("a").subject("a");
+    claims.claim("exp", ledger.wallMillis() / 1000 + 3600).claim("profile", "x".repeat(900));
+    var jwt = new SignedJWT(new JWSHeader(JWSAlgorithm.ES256), claims.build());
+    jwt.sign(new ECDSASigner(new ECKeyGenerator(Curve.P_256).generate()));
+    token = jwt.serialize();
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    silent.close();
+  }
+
+  @Test
+  void bidsBeyondTheRoomAreRefusedAtOnceAndTheRoomComesBack() {
+    int fitting = Api.KEY_WAIT_BYTES / Route.SMALL_BODY;
+    for (int round = 0; round < 2; round++) {
+      answers.clear();
+      offer(fitting + 100, Route.SMALL_BODY);
+      assertThat(answers).hasSizeBetween(100, 120);
+      ledger.pass(3_000);
+      assertThat(answers).hasSize(fitting + 100).allMatch(it -> it.contains("keys_unavailable"));
+    }
+  }
+
+  @Test
+  void aBrowsersBidFromEachOfAFullGatewaysConnectionsMayWait() {
+    offer(Limits.DEFAULT.connections(), 100);
+    assertThat(answers).isEmpty();
+  }
+
+  private void offer(int bids, int bodyBytes) {
+    for (int bid = 0; bid < bids; bid++) {
+      var body = Unpooled.wrappedBuffer(new byte[bodyBytes]);
+      var request =
+          new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, LOT + "/bids", body);
+      request.headers().set("Authorization", "Bearer " + token);
+      for (int line = 0; line < 20; line++) {
+        request.headers().add("Some-Header", "x".repeat(40));
+      }
+      gateway.handle(request, () -> true, answer -> answers.add(answer.content().toString(UTF_8)));
+      request.release();
+    }
+  }
+}
