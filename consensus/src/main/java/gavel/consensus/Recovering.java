@@ -50,6 +50,8 @@ final class Recovering implements Conduct {
   /** In election timeouts. A command that has given up must not take effect some other day. */
   private static final int WAIVER_LIFE = 30;
 
+  private static final long EPOCH_BITS = -1L << 32;
+
   private final Replica replica;
   private final RaftLog log;
   // An old disk may name the wrong members, so anyone who is mentioned or who asks is asked too.
@@ -202,13 +204,19 @@ final class Recovering implements Conduct {
   private Set<String> silent(Position newest) {
     Set<String> silent = new TreeSet<>(Members.all(newest.getMembership()));
     Position listed = replica.bearings.getListed();
-    if (listed.getIndex() > newest.getIndex()) {
+    if (listed.getIndex() > asListed(newest)) {
       silent.addAll(Members.all(listed.getMembership()));
     }
     silent.addAll(waiver.getHoldersList());
     silent.removeAll(answers.keySet());
     silent.remove(replica.self);
     return silent;
+  }
+
+  /** The directory lifts an index to its term's epoch, since a vouch may have shortened the log. */
+  private static long asListed(Position position) {
+    long index = position.getIndex();
+    return Math.max(index, (position.getTerm() & EPOCH_BITS) | (index & ~EPOCH_BITS));
   }
 
   private boolean isLost(String name) {

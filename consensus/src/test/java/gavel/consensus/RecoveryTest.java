@@ -11,6 +11,8 @@ import gavel.protocol.raft.RaftMessage;
 import gavel.protocol.raft.Waiver;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Empty and old disks. Most of these are schedules on which a simpler rule loses a commit. */
 class RecoveryTest {
@@ -253,23 +255,36 @@ class RecoveryTest {
     group.await(() -> group.raft("A").removed() && group.raft("B").removed());
   }
 
-  /** Expected to fail: after a vouch, the directory's index has an epoch that the log's lack. */
-  @Test
-  void aRemovedMemberIsStillAwaitedIfAnOutdatedListHasALiftedIndex() {
-    long index = group.propose("A", "bid");
-    var listed = Position.newBuilder().setMembership(group.raft("A").membership());
-    group.replace("C", "D");
-    group.machine("C").crash();
-    group.reboot("ABD");
+  /** After a vouch, the directory's index has the token's epoch, which a log's index lacks. */
+  @ParameterizedTest
+  @CsvSource({
+    "1, 0, false",
+    "1, 1000, true",
+    "2, 0, true",
+    "0, 0, false",
+    "0, 1000, false",
+  })
+  void aListedMemberIsAwaitedOnlyIfTheListIsLaterThanTheLog(
+      long listedEpoch, long ahead, boolean awaited) {
+    group.raft("A").raiseTerm(1L << 32);
+    group.await(() -> group.isLevel() && group.raft("B").term() > 1L << 32);
+    String leader = group.leaders();
+    String removed = leader.equals("C") ? "B" : "C";
+    String rest = "ABCD".replace(removed, "");
+    long index = group.propose(leader, "bid");
+    var listed =
+        Position.newBuilder()
+            .setIndex((listedEpoch << 32) + index + ahead)
+            .setMembership(group.raft(leader).membership());
+    group.replace(removed, "D");
+    group.machine(removed).crash();
+    group.reboot(rest);
 
-    var lifted = Machine.ASKED.toBuilder().setListed(listed.setIndex(index + (1L << 32))).build();
-    Group.names("ABD").forEach(name -> group.raft(name).orient(lifted));
+    var bearings = Machine.ASKED.toBuilder().setListed(listed).build();
+    Group.names(rest).forEach(name -> group.raft(name).orient(bearings));
     group.run(5 * ELECTION_TICKS);
-    assertThat(group.leaders()).as("the bug: this should have one").isEmpty();
 
-    var plain = Machine.ASKED.toBuilder().setListed(listed.setIndex(index)).build();
-    Group.names("ABD").forEach(name -> group.raft(name).orient(plain));
-    group.await(() -> !group.leaders().isEmpty());
+    assertThat(group.leaders().isEmpty()).isEqualTo(awaited);
   }
 
   @Test
