@@ -43,7 +43,7 @@ public final class Swarm implements Host, Link.Listener {
   private Swarm(NettyLoop loop, NettyNetwork network, Settings settings) {
     name = settings.name();
     agent = new Agent(loop, new SplittableRandom(), settings, new MemoryStore(), this);
-    peers = new Peers(loop, network, this, agent::addressOf);
+    peers = new Peers(name, loop, network, this, agent::addressOf);
   }
 
   /** HOST PORT NODES SECRET: the founders listen on the first three ports. */

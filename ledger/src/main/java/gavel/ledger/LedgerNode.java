@@ -82,7 +82,7 @@ public final class LedgerNode implements Link.Listener {
     var inUse = recovered.shards().values().stream().map(Recovered.Shard::space).toList();
     var spaces = new Spaces(loop, disk.database(), inUse);
     var journal = new Journal(name, disk, recovered, spaces, random, settings.segmentBytes());
-    peers = new Peers(loop, network, this, peer -> agent().addressOf(peer));
+    peers = new Peers(name, loop, network, this, peer -> agent().addressOf(peer));
     snapshots =
         new SnapshotSender(loop, random, disk.database(), peers, settings.snapshotChunkBytes());
     wallClocks = new WallClocks(loop, name);

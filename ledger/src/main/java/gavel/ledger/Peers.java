@@ -37,6 +37,7 @@ final class Peers {
   /** An attempt to reach an address, and the messages that wait for it. */
   private record Dial(Link link, long startedAt, List<Message> held) {}
 
+  private final String self;
   private final Loop loop;
   private final Network network;
   private final Link.Listener listener;
@@ -53,10 +54,12 @@ final class Peers {
   private final Set<Link> rivals = new LinkedHashSet<>();
 
   Peers(
+      String self,
       Loop loop,
       Network network,
       Link.Listener listener,
       Function<String, @Nullable String> directory) {
+    this.self = self;
     this.loop = loop;
     this.network = network;
     this.listener = listener;
@@ -109,6 +112,10 @@ final class Peers {
   boolean admits(Link link) {
     if (!rivals.contains(link)) {
       return true;
+    }
+    // It may lead back to this very process, and would then take what is meant for a namesake.
+    if (link.peer().equals(self)) {
+      return false;
     }
     Peer peer = peers.computeIfAbsent(link.peer(), _ -> new Peer());
     if (!peer.links.isEmpty() && !peer.address.equals(link.peerAddress())) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.ports.Link;
 import gavel.protocol.wire.Message;
+import gavel.protocol.wire.Node;
 import gavel.protocol.wire.Pulse;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +18,7 @@ class PeersTest implements Link.Listener {
   private final List<Wire> dialled = new ArrayList<>();
   private final Peers peers =
       new Peers(
+          "self",
           loop,
           (address, _) -> {
             dialled.add(new Wire("new", address));
@@ -72,6 +74,17 @@ class PeersTest implements Link.Listener {
     peers.send("a", MESSAGE);
 
     assertThat(first.sent).hasSize(1);
+  }
+
+  @Test
+  void aNamesakeIsCalledAtItsAddressThoughThisNodeHasALinkToItself() {
+    var loopback = new Wire("self", "host:0");
+    peers.opened(loopback);
+
+    peers.send(Node.newBuilder().setName("self").setAddress("host:9").build(), MESSAGE);
+
+    assertThat(loopback.sent).isEmpty();
+    assertThat(dialled).extracting(Wire::peerAddress).containsExactly("host:9");
   }
 
   @Override

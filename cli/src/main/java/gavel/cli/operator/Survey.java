@@ -19,12 +19,24 @@ public final class Survey {
   private final long replicas;
 
   Survey(List<NodeStatus> answered, Answer.Inspection newest) {
-    answered.forEach(status -> statuses.put(status.getNode().getName(), status));
+    for (NodeStatus status : answered) {
+      statuses.merge(
+          status.getNode().getName(),
+          status,
+          (first, second) -> isAtListedAddress(first, newest) ? first : second);
+    }
     cluster = Overview.of(newest.getNodesList(), newest.getShardsList(), statuses);
     shards = newest.getShardsList();
     // A node that answers but has yet to be registered counts too: it is about to get replicas.
     long active = cluster.getNodesList().stream().filter(n -> !n.getNode().getDraining()).count();
     replicas = Math.min(newest.getPolicy().getReplicas(), active);
+  }
+
+  /** Any other process under that name is a second one, which is about to stop. */
+  private static boolean isAtListedAddress(NodeStatus status, Answer.Inspection copy) {
+    return copy.getNodesList().stream()
+        .filter(node -> node.getName().equals(status.getNode().getName()))
+        .anyMatch(node -> node.getAddress().equals(status.getNode().getAddress()));
   }
 
   public ClusterStatus cluster() {
