@@ -20,8 +20,24 @@ serves an empty cluster: nothing within its reach says otherwise. Gateways that 
 **Options.** An id in the handshake would need a place on disk before the directory exists, and a rule for clusters that have none. The
 policy is already copied to every node and kept in backups, and its missing field reads as the oldest cluster there can be.
 
+**A second fix.** The argument below dismissed a mark beside the secrets as "lost with the machine". But a data disk is often lost or emptied alone, and then whatever kept the
+command line has kept the secrets too. So a sole founder now notes who has joined it in `SECRETS.peers`, and a later `--found` takes those nodes as seeds. It waits for them,
+says so in the status, and joins them when one returns. Every later start keeps the note current, with or without `--found`. `SoleFounderIT` shows it.
+
+It costs a small synced file whenever the list changes, written by a thread of its own. Beginning again in place of a cluster that has grown now needs that folder deleted, or the
+noted nodes started empty. The note is filed by name and address, so clusters that share one secrets file do not meet.
+
+| Instead | Why not |
+|---|---|
+| A bare mark that `--found` is spent | It would refuse a lone node that begins again, which harms nobody, and a wiped founder whose fellows are running, which rejoins by itself |
+| Refusing to found where the note cannot be written | Secrets are often mounted read-only, and that first start must work. It warns |
+| A line in the secrets file, which would travel with its copies | A ledger could then damage that file, and configuration tools would undo the line |
+| A mark at the accounts system, as a recovery sends | It would outlive the machine. But no lone node could then start before its receiver, and a house's receiver that refuses the mark would stop a first start |
+
+What remains is a founder that has lost the note too, could not write it, or has not been given `--found` since before 0.4.0.
+
 **Why the rest has no fix.** A sole founder with no other seed, on an empty machine, has exactly the inputs of its first start, which had to found a
-cluster and serve. Only something outside the command line could differ. A mark beside the secrets is lost with the machine. Serving nothing until three
+cluster and serve. Only something outside the command line could differ. The note is lost with the machine. Serving nothing until three
 nodes have joined would end clusters of one, and founding by a separate command would break every documented first start.
 `known-issues/wiped_founder_serves_nothing.py` shows it.
 

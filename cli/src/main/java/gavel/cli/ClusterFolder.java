@@ -22,7 +22,7 @@ import tools.jackson.databind.json.JsonMapper;
 public final class ClusterFolder {
   private static final Path DEFAULT = Path.of(".gavel");
   private static final Set<String> CONTENTS =
-      Set.of("cluster.json", "config", "data", "load", "lock", "logs", "secrets");
+      Set.of("cluster.json", "config", "data", "load", "lock", "logs", "secrets", "secrets.peers");
 
   @Option(names = "--dir", paramLabel = "D", description = "The local cluster's folder.")
   private Path dir = DEFAULT;

@@ -106,7 +106,8 @@ final class LedgerCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     LedgerProcess.preload();
     Secrets secrets = node.secrets();
-    var settings = LedgerSettings.of(place(), electionMillis);
+    var peers = new FoundersPeers(node.secretsFile(), name, address());
+    var settings = LedgerSettings.of(place(peers), electionMillis);
     var config = new LedgerConfig(settings, listen, data, witness, secrets.cluster());
     Ports.requireFree(listen);
     if (monitor != null) {
@@ -115,6 +116,7 @@ final class LedgerCommand implements Callable<Integer> {
     var ledger =
         LedgerProcess.start(
             config, new WebhookSink(accounts, secrets.webhook(), secrets::authorities));
+    peers.follow(() -> ledger.ask(it -> it.agent().nodes()).join());
     if (monitor != null) {
       // It answers until the process ends, through the hand-over too.
       var _ =
@@ -131,12 +133,16 @@ final class LedgerCommand implements Callable<Integer> {
     return NodeOptions.serve(name, ledger);
   }
 
-  private Settings place() {
+  private String address() {
     if (advertise == null && listen.getAddress().isAnyLocalAddress()) {
       throw new Failure("a node that listens on every address needs --advertise HOST:PORT");
     }
     String address = advertise == null ? Addresses.format(listen) : advertise;
     Addresses.check(address);
+    return address;
+  }
+
+  private Settings place(FoundersPeers peers) throws IOException {
     List<Node> founding = nodes(founders);
     if (founding.stream().anyMatch(founder -> founder.getName().isEmpty())) {
       throw new Failure("--found takes NAME=HOST:PORT for each node");
@@ -147,11 +153,15 @@ final class LedgerCommand implements Callable<Integer> {
     if (seeds.isEmpty() && founding.isEmpty()) {
       throw new Failure("give --seed to join a cluster, or --found to start a new one");
     }
+    var asked = new ArrayList<>(seeds.isEmpty() ? founding : nodes(seeds));
+    if (founding.size() == 1) {
+      asked.addAll(nodes(peers.recall()));
+    }
     return new Settings(
         name,
-        address,
+        address(),
         zone == null ? "" : zone,
-        seeds.isEmpty() ? founding : nodes(seeds),
+        asked,
         founding,
         replicas,
         shardsPerNode,

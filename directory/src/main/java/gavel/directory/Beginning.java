@@ -74,14 +74,18 @@ final class Beginning {
     }
     boolean sole = founders.size() == 1;
     List<String> unheard =
-        inquiry.silent().stream().filter(this::isNoFounder).map(Node::getAddress).toList();
+        inquiry.silent().stream()
+            .filter(this::isNoFounder)
+            .map(Node::getAddress)
+            .distinct()
+            .toList();
     if (!unheard.isEmpty()) {
       inquiry.ask();
     }
     if (!unheard.isEmpty() && (sole || !inquiry.isOutOfPatience())) {
       warn(
           "not founding a cluster until these seeds say that there is none; start them, or leave"
-              + " them out of --seed: "
+              + " them out of --seed and of any .peers folder beside the secrets: "
               + String.join(", ", unheard));
     } else if (!sole || settings.replicas() == 1 || loop.millis() - startedAt >= LISTEN_MILLIS) {
       toFound = false;

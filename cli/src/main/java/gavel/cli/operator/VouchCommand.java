@@ -32,6 +32,8 @@ import picocli.CommandLine.Spec;
           + " closes that the accounts system booked. If it is interrupted, run it again."
     })
 public final class VouchCommand implements Callable<Integer> {
+  private static final String NO_OLD_DISKS = "--no-old-disks";
+
   @Spec CommandSpec spec;
   @Mixin Target target;
   @Mixin Shortfall shortfall;
@@ -51,7 +53,7 @@ public final class VouchCommand implements Callable<Integer> {
   @Nullable Path bookings;
 
   @Option(
-      names = "--no-old-disks",
+      names = NO_OLD_DISKS,
       description =
           "Instead of all that: your word that no ledger node is running on an old copy of its disk, or on one that was named as lost."
               + " Shards whose own replicas are all back then stop waiting for other nodes and seeds. Nothing is paused or given up.")
@@ -98,7 +100,9 @@ public final class VouchCommand implements Callable<Integer> {
     Ask word = Ask.newBuilder().setNoOldDisks(Ask.Empty.getDefaultInstance()).build();
     try (Ledgers ledgers = target.connect()) {
       Survey survey = ledgers.survey();
-      if (survey.statuses().keySet().stream().allMatch(node -> survey.waiting(node).isEmpty())) {
+      // A founder and a sole node wait too, but their advice is another.
+      if (survey.statuses().values().stream()
+          .noneMatch(status -> status.getWaiting().contains(NO_OLD_DISKS))) {
         throw new Failure("no node that answers is waiting for that word; see 'gavel status'");
       }
       survey.statuses().values().stream()
