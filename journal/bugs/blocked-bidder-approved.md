@@ -11,6 +11,8 @@
 A further test found that rule both too wide and too narrow. It refused `Declined Marketing` and `Email Blocked`, and passed `is_blocked`, `IsBlocked`,
 `Blacklisted` and `Barred`. The words now count anywhere in a heading, with or without a Status, unless it is about messages.
 
+The next test had `Blocked: x` approved, since only a known yes counted. Now anything counts but an empty cell or a known no, so a no in another language is refused too.
+
 **Cost.** Such a row must be corrected. A heading such as `Card Declined` may or may not bar a bidder, and must be renamed.
 
-**Tests.** In `BidderListTest`, `aBidderWhomAnotherColumnBarsIsNotApproved`, `aBarCountsHoweverItIsSpeltAndWithoutAStatus` and `aColumnAboutMessagesBarsNobody`.
+**Tests.** In `BidderListTest`, `aBidderWhomAnotherColumnBarsIsNotApproved`, `anyMarkMayBeABar`, `aBarCountsHoweverItIsSpeltAndWithoutAStatus` and `aColumnAboutMessagesBarsNobody`.

@@ -18,6 +18,8 @@ The test of size now covers each amount of a row, in CSV too, against
 the row's largest that a spreadsheet would have left as text. It spares an opening of 1. For a while it spared 1 in any column, and took `100.00` for no evidence; a separately run
 test then had a reserve of 1,000 saved as 1, and 25.000 as 25 beside `300,00`.
 
+A later test had 25.000 saved as 25 where the only text left was `250,-`, whose dash was dropped unread. It now counts as `250,00` in every rule.
+
 **Cost.** A sound file that opens a lot at a bare 5 beside `£5,000 - £8,000` must write `£5`. With `--decimal`, only size guards a column that was wholly converted.
 
 **Rejected.** Counting every range as unconverted text. Ranges are text in every sound workbook too. Letting `--decimal` settle the test of size: two of the five

@@ -19,5 +19,5 @@ got 25.000 saved as 25 beside `1.000.000` and `1.200,50 €`; those count now.
 A third test got 25 for 25,000 in four more ways, all [about amounts](half-converted-amounts.md).
 
 **What remains.** If every day is before the 13th the spreadsheet converts all of them. Where it writes their order into the format, a contrary
-`--dates` is now refused; at first this missed a format that begins with a locale, such as `[$-409]`. Excel's built-in format has no order, and the workbook is then that of a sound sale on the other date.
+`--dates` is now refused; at first this missed a format that begins with a locale, such as `[$-409]`, and then one that begins with the time or the weekday, so the order is now sought anywhere in it. Excel's built-in format has no order, and the workbook is then that of a sound sale on the other date.
 Refusing one would refuse every workbook for a sale in the first twelve days of a month. `WorkbookTest` has it as an expected failure.

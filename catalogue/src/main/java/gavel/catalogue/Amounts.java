@@ -28,7 +28,7 @@ final class Amounts {
   private static final Pattern WITH_COMMA = figures("[.'’\\h]", ",");
   private static final Pattern RANGE = Pattern.compile("(?<![.,-])[-–—](?=.*\\d)|\\bto\\b");
   private static final Pattern UNDER_A_THOUSAND = Pattern.compile("[1-9]\\d{0,2}(\\.\\d+)?");
-  private static final Pattern MARKED = Pattern.compile("\\d[.,]\\d");
+  private static final Pattern MARKED = Pattern.compile("\\d([.,]\\d|,[-–])");
   private static final Pattern GROUPED = Pattern.compile("\\d[.,]\\d{3}");
   private static final Pattern CONVERTIBLE = Pattern.compile("\\d+[.,]\\d+");
   private static final Pattern SMALL_WHOLE = Pattern.compile("[1-9]\\d{0,2}");
@@ -187,7 +187,7 @@ final class Amounts {
     }
     requireOurs(parts.group(1));
     requireOurs(parts.group(3));
-    String figures = parts.group(2);
+    String figures = figuresOf(parts);
     BigDecimal major = cell.kind() == Cell.Kind.NUMBER ? new BigDecimal(figures) : major(figures);
     BigDecimal minor = major.movePointRight(digits).stripTrailingZeros();
     if (minor.scale() > 0) {
@@ -197,6 +197,11 @@ final class Amounts {
       throw new Unreadable("is too large");
     }
     return minor.longValueExact();
+  }
+
+  /** The dash of 250,- stands for decimals, so it shows the decimal mark as 250,00 does. */
+  private static String figuresOf(Matcher parts) {
+    return parts.group(2) + (parts.group().startsWith(",", parts.end(2)) ? ",00" : "");
   }
 
   private BigDecimal major(String figures) throws Unreadable {
@@ -259,10 +264,10 @@ final class Amounts {
       return false;
     }
     Matcher parts = PARTS.matcher(cell.text());
-    if (!parts.matches() || other.matcher(parts.group(2)).matches()) {
+    if (!parts.matches() || other.matcher(figuresOf(parts)).matches()) {
       return false;
     }
-    BigDecimal value = reading(style, parts.group(2));
+    BigDecimal value = reading(style, figuresOf(parts));
     return value != null && !hasSpareDecimals(value);
   }
 

@@ -63,10 +63,12 @@ public final class BidderList {
   private static final Pattern LIKE_STATUS =
       Pattern.compile("(?i)approv|registration|declin|block|banned|suspend");
 
-  /** Headings under which a yes keeps a bidder out. */
+  /** Headings under which any mark but a no may keep a bidder out. */
   private static final Pattern LIKE_BAR =
       Pattern.compile(
           "(?i)(?<!un|not|not[ _])(declined|blocked|banned|barred|suspended|bl[ao]ck.?list)");
+
+  private static final Pattern NO_BAR = Pattern.compile("(?i)|no?|false|0|none|n/a|null|[-–—]");
 
   /** Headings about what a bidder may be sent, such as Declined Marketing. */
   private static final Pattern ABOUT_MESSAGES =
@@ -144,7 +146,7 @@ public final class BidderList {
                 : bidder.setLimit(amounts.read(cell)));
     amounts.requireOurCurrency(row);
     for (int column : bars) {
-      if (status(row.cell(column).word()) == RegistrationStatus.APPROVED
+      if (!NO_BAR.matcher(row.cell(column).text()).matches()
           && (bidder.getStatus() == RegistrationStatus.UNREGISTERED
               || bidder.getStatus() == RegistrationStatus.APPROVED)) {
         table.refuse(

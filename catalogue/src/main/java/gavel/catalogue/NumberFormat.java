@@ -44,7 +44,7 @@ record NumberFormat(
   private static final Pattern LABEL = Pattern.compile("(?i)\\s*(lot|no\\.?|#)?\\s*");
 
   private static final Pattern DAY_AND_MONTH =
-      Pattern.compile("(?i)(?:\\[[^]]*])?(?:(dd?\\W{1,2}mm?)|mm?\\W{1,2}dd?)\\W{1,2}y");
+      Pattern.compile("(?i)(?<![dm])(?:(dd?\\W{1,4}mm?)|mm?\\W{1,4}dd?)\\W{1,4}y");
 
   /** The built-in formats that each reader's spreadsheet shows in its own country's order. */
   private static final Set<String> BY_LOCALE =
@@ -70,7 +70,7 @@ record NumberFormat(
 
   private static @Nullable Boolean dayFirst(String code) {
     Matcher order = DAY_AND_MONTH.matcher(code);
-    return order.lookingAt() ? Boolean.valueOf(order.group(1) != null) : null;
+    return order.find() ? Boolean.valueOf(order.group(1) != null) : null;
   }
 
   /** A code for a format that the library has none for. These are East Asian and Thai dates. */

@@ -60,6 +60,31 @@ class BidderListTest {
   }
 
   @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "x",
+        "✓",
+        "ja",
+        "blocked",
+        "2030-07-01",
+        "Did not pay for two lots of the spring sale"
+      })
+  void anyMarkMayBeABar(String mark) throws BadFile {
+    assertThat(faults(() -> read("Bidder,Status,Blocked\na,approved," + mark + "\n")))
+        .singleElement()
+        .asString()
+        .startsWith("C2");
+    assertThat(faults(() -> read("Bidder,Blocked\na," + mark + "\n"))).hasSize(1);
+    assertThat(read("Bidder,Status,Blocked\na,declined," + mark + "\n")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "No", "n", "FALSE", "0", "-", "N/A", "none"})
+  void aNoIsNoBar(String mark) throws BadFile {
+    assertThat(read("Bidder,Status,Blocked\na,approved," + mark + "\n")).hasSize(1);
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"Declined Marketing", "Email Blocked", "sms_blocked"})
   void aColumnAboutMessagesBarsNobody(String heading) throws BadFile {
     assertThat(read("Bidder,Status," + heading + "\na,approved,yes\n")).hasSize(1);

@@ -46,6 +46,9 @@ class LostThousandsTest {
       xlsx | point | LowEst;HighEst | 80;100.00;150.00        | 80
       xlsx | point | LowEst;HighEst | 80;99.50;1,500.00       | 80
       xlsx | comma | LowEst;HighEst | 80;100,00;150,00        | 80
+      xlsx | comma | LowEst;HighEst | 80;100,-;150,-           | 80
+      xlsx | ''    | Estimate       | 80;100,- - 150,-         | 80
+      csv  | ''    | LowEst;HighEst | 80;100,-;150,50          | 80
       csv  | ''    | LowEst;HighEst | 5;5,000;8,000           | 5
       csv  | ''    | Estimate       | 10;£5,000 - £8,000      | 10
       csv  | ''    | Estimate       | £25;£30,000 - £40,000   | 25
@@ -70,6 +73,9 @@ class LostThousandsTest {
       csv  | comma | Estimate       | 25;30.000,00 - 40.000,00 | C2
       xlsx | ''    | Reserve;Estimate | £5;1;£1,000 - £1,500   | D2
       xlsx | ''    | Reserve        | 25;300,00                | D2
+      xlsx | ''    | Reserve        | 25;/250,-;               | C3
+      xlsx | ''    | Reserve        | 25;300,-                 | D2
+      csv  | ''    | Reserve        | 1.2;/250,-;              | C3
       xlsx | point | Reserve        | 25;30/200;250.00         | D3
       """)
   void aHalfConvertedFileIsRefused(

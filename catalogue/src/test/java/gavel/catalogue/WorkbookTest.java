@@ -183,7 +183,14 @@ class WorkbookTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"mm/dd/yy\\ hh:mm", "[$-409]m/d/yy\\ h:mm\\ AM/PM;@"})
+  @ValueSource(
+      strings = {
+        "mm/dd/yy\\ hh:mm",
+        "[$-409]m/d/yy\\ h:mm\\ AM/PM;@",
+        "hh:mm\\ mm/dd/yyyy",
+        "ddd\\ mm/dd/yyyy\\ hh:mm",
+        "mm\"/\"dd\"/\"yyyy\\ hh:mm"
+      })
   void aDateThatTheSheetShowsInTheOtherOrderThanWasSaidIsRefused(String format) throws Exception {
     byte[] file = endingIn(format);
     assertThat(faults(() -> Catalogue.read(file, LONDON, hints("dates=dmy"))))
@@ -192,6 +199,19 @@ class WorkbookTest {
         .contains("F4", "swapped");
     assertThat(Catalogue.read(file, LONDON, hints("dates=mdy")).items()).hasSize(1);
     assertThat(Catalogue.read(sample(), LONDON, hints("dates=dmy")).items()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "hh:mm dd/mm/yyyy",
+        "ddd dd.mm.yy hh:mm",
+        "dddd, mmmm dd, yyyy hh:mm",
+        "mmm d yy h:mm",
+        "yyyy-mm-dd hh:mm"
+      })
+  void aDateThatIsShownDayFirstOrUnmistakablyIsRead(String format) throws Exception {
+    assertThat(Catalogue.read(endingIn(format), LONDON, hints("dates=dmy")).items()).hasSize(1);
   }
 
   /** Expected to fail, for this bug is open: the bytes are also those of a sound workbook. */
