@@ -8,6 +8,6 @@
 
 **Fix.** A booking with another body first makes the lot take up its pending copies. The usual rule then applies.
 
-**Cost.** Each such booking reads the shard's outbox. A resent booking of a lot that is still lost is not covered: its conflict stays, and the status names it.
+**Cost.** Each such booking reads the shard's outbox. It did not cover [a lot that is still lost](kept-booking-stayed-in-conflict.md).
 
 **Test.** `OverruledTailTest.aConflictThatAResendMeetsIsCleared`.

@@ -13,12 +13,6 @@ exports read that sequence as the moment of the close.
 
 **Cost.** A resend rewrites each closed lot's record, and may send a void twice. An adjustment, even a new one, waits while a copy of its close is stuck.
 
-**Not covered.** A re-offer that was itself lost, and is known only from its booking, has no link to its void, because the webhook names none. Its copy waits for nothing, so books of another history can
-charge both lots. Holding it behind every void of its sale would only delay that: once a void is overruled, nothing says which booking goes with it. Only a unit test shows this,
-`OverruledTailTest.aResentReofferThatIsKnownOnlyFromItsBookingWaitsForItsVoid`, which is expected to fail.
+It left two gaps: [an interrupted resend](resend-stopped-before-a-reoffer.md) and [a re-offer that was itself lost](lost-reoffer-was-resent-alone.md).
 
 **Tests.** `OverruledTailTest.aResentReofferWaitsForItsVoidAndGoesWithIt`, `aResentVoidGoesFirstThoughALaterStepWouldReachIt` and `resentCopiesFollowEachOtherAsTheOriginalsDid`.
-
-**Also open,** from a separately run test of the fix: a resend goes 200 lots at a time. If it is killed after a void's step and before its re-offer's, and the books then
-overrule the void, the re-offer stays sold and both lots are charged. Following `reoffered_as` would queue the chain in one step; that was not tried.
-`OverruledTailTest.aStepOfAResendStillQueuesAVoidWithoutItsReoffer` is expected to fail.

@@ -13,7 +13,6 @@ import gavel.protocol.auction.Settlement;
 import gavel.protocol.disk.Batch;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -160,7 +159,7 @@ public final class AuctionMachine implements StateMachine {
    * Before any booking or resend, and before any bid that may meet a close which one will overrule.
    */
   public static ByteString overruleFully() {
-    return command(OwnerCommand.newBuilder().setOverruleFully(true));
+    return command(OwnerCommand.newBuilder().setOverruleFully(true).setFollowLostLots(true));
   }
 
   /** After the last of a sale's bookings: ends the restore's pause if no lot is left to sell. */
@@ -295,16 +294,16 @@ public final class AuctionMachine implements StateMachine {
    * would sell the same goods again.
    */
   public boolean awaitsItsSettlement(Settlement pending) {
-    if (outbox.isKept(pending.getSequence())) {
+    var reoffers = new Reoffers(books);
+    String sale = pending.getSale();
+    String first =
+        pending.getAdjusts().isEmpty() ? reoffers.voidOf(sale, pending.getLot()) : pending.getLot();
+    if (first.isEmpty()) {
       return false;
     }
-    Sale sale = Objects.requireNonNull(books.findSale(pending.getSale()));
-    Lot lot = books.lot(sale, pending.getLot());
-    if (pending.getAdjusts().isEmpty()) {
-      String voided = lot.state.getReofferOf();
-      lot = voided.isEmpty() ? null : books.findLot(sale, voided);
-    }
-    return lot != null && outbox.hasCloseOf(lot);
+    Lot lot = reoffers.find(sale, first);
+    return outbox.hasKeptCopy(Settlements.id(sale, first))
+        || (lot != null && outbox.hasCloseOf(lot));
   }
 
   public int format() {
@@ -424,7 +423,7 @@ public final class AuctionMachine implements StateMachine {
       }
       case BOOKS_READ -> shard.booksRead(command.getBooksRead());
       case BOOKS_GIVEN -> shard.booksGiven(command.getBooksGiven());
-      case OVERRULE_FULLY -> shard.state.setOverrulesFully(shard.hasThirdRules());
+      case OVERRULE_FULLY -> shard.overruleFully(command.getFollowLostLots());
       case UPGRADE -> shard.upgrade(command.getUpgrade());
       case BODY_NOT_SET -> {}
     }

@@ -105,7 +105,7 @@ final class Corrections {
 
   private LotSpec newSpec(Sale sale, Lot lot, Reoffer reoffer) {
     var spec = views.spec(sale, lot).setEndsAt(reoffer.getEndsAt());
-    spec.setLot(reoffer.getNewLot().isEmpty() ? lot.id() + "-R" : reoffer.getNewLot());
+    spec.setLot(reoffer.getNewLot().isEmpty() ? Reoffers.usualId(lot.id()) : reoffer.getNewLot());
     if (reoffer.getOpening() != 0) {
       spec.setOpening(reoffer.getOpening());
     }

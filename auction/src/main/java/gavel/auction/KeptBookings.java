@@ -35,20 +35,30 @@ final class KeptBookings {
     return first == null ? null : Records.parse(first.getValue(), Settlement.parser());
   }
 
-  /** Removes a lot's, and returns them oldest first. */
-  List<Settlement> take(Sale sale, Lot lot) {
+  /** A lot's, oldest first. */
+  List<Settlement> of(String sale, String lot) {
     if (shard.state.getKeptBookings() == 0) {
       return List.of();
     }
     List<Settlement> bookings = new ArrayList<>();
-    Keys prefix = Keys.keptBookings(sale.id).text(lot.id());
+    Keys prefix = Keys.keptBookings(sale).text(lot);
     records.scan(
         prefix,
         ByteString.copyFrom(prefix.bytes()),
         (_, value) -> bookings.add(Records.parse(value, Settlement.parser())));
-    bookings.forEach(booking -> records.delete(key(booking)));
-    count(-bookings.size());
     return bookings;
+  }
+
+  /** Removes a lot's, and returns them oldest first. */
+  List<Settlement> take(Sale sale, Lot lot) {
+    List<Settlement> bookings = of(sale.id, lot.id());
+    bookings.forEach(this::forget);
+    return bookings;
+  }
+
+  void forget(Settlement booking) {
+    records.delete(key(booking));
+    count(-1);
   }
 
   /** Those of the lots after one, until there are {@code enough}. A lot's are never split. */

@@ -50,6 +50,11 @@ final class Keys {
     return new Keys('p').number(sequence);
   }
 
+  /** Present while a copy of the kept booking with this id is pending. */
+  static Keys keptCopy(String id) {
+    return new Keys('r').text(id);
+  }
+
   /** By lot, sequence and id: a booked Settlement of a lot that the sale does not have. */
   static Keys keptBookings(String sale) {
     return new Keys('b').text(sale);

@@ -62,6 +62,9 @@ final class Outbox {
    * Queues a kept booking as it was booked. Its sale may not exist, so only the shard counts it.
    */
   void addKept(Settlement booking) {
+    if (shard.followsLostLots()) {
+      records.putId(Keys.keptCopy(booking.getId()), booking.getId());
+    }
     Settlement queued = queue(booking.toBuilder().setPublicSequence(booking.getSequence()));
     records.putId(Keys.pendingKept(queued.getSequence()), queued.getId());
   }
@@ -93,16 +96,31 @@ final class Outbox {
     return pending;
   }
 
-  /** It reads the whole outbox, unless the sale has nothing in it. */
+  /** A copy that was queued while the lot was lost is not counted in its sale. */
   List<Settlement> pendingOf(Sale sale, Lot lot) {
+    boolean mayHaveAny = sale.state.getUnsettled() > 0 || shard.followsLostLots();
+    return mayHaveAny ? pendingOf(sale.id, lot.id()) : List.of();
+  }
+
+  /** Sends those of a lot's that are pending, and have at least this public sequence, no more. */
+  void drop(String sale, String lot, long from) {
+    delivered(
+        pendingOf(sale, lot).stream()
+            .filter(it -> told(it) >= from)
+            .map(Settlement::getSequence)
+            .toList());
+  }
+
+  /** It reads the whole outbox. */
+  private List<Settlement> pendingOf(String sale, String lot) {
     List<Settlement> found = new ArrayList<>();
-    if (sale.state.getUnsettled() > 0) {
+    if (shard.state.getUnsettled() > 0) {
       records.scanAfter(
           Keys.pendingSettlements(),
           key(shard.state.getSettledThrough()),
           (_, value) -> {
             Settlement it = Records.parse(value, Settlement.parser());
-            if (it.getSale().equals(sale.id) && it.getLot().equals(lot.id())) {
+            if (it.getSale().equals(sale) && it.getLot().equals(lot)) {
               found.add(it);
             }
             return true;
@@ -120,6 +138,7 @@ final class Outbox {
         shard.state.setUnsettled(shard.state.getUnsettled() - 1);
         if (isKept(sequence)) {
           records.delete(Keys.pendingKept(sequence));
+          records.delete(Keys.keptCopy(settlement.getId()));
         } else {
           count(books.saleToChange(settlement.getSale()), -1);
         }
@@ -131,8 +150,15 @@ final class Outbox {
   }
 
   /** Whether this pending one is a kept booking, whose sale and lot may not exist. */
-  boolean isKept(long sequence) {
+  private boolean isKept(long sequence) {
     return !records.findId(Keys.pendingKept(sequence)).isEmpty();
+  }
+
+  /**
+   * Whether a kept booking with this id is being sent again. Its lot may since have been entered.
+   */
+  boolean hasKeptCopy(String id) {
+    return !records.findId(Keys.keptCopy(id)).isEmpty();
   }
 
   boolean isDelivered(long sequence) {
@@ -143,7 +169,8 @@ final class Outbox {
   /** Whether the lot's close, or a resent copy of it, is still to be delivered. */
   boolean hasCloseOf(Lot lot) {
     return !isDelivered(lot.state.getSettlement().getSequence())
-        || !isDelivered(lot.state.getResentAs());
+        || !isDelivered(lot.state.getResentAs())
+        || hasKeptCopy(lot.state.getSettlement().getId());
   }
 
   private static void count(Sale sale, int more) {

@@ -9,6 +9,7 @@ import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.SaleTerms;
 import gavel.protocol.auction.Settlement;
+import gavel.protocol.auction.SettlementView;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -36,6 +37,7 @@ final class Reconciliation {
   private final Settlements settlements;
   private final Outbox outbox;
   private final KeptBookings kept;
+  private final Reoffers reoffers;
 
   Reconciliation(
       Books books, Timers timers, Registry registry, Settlements settlements, Outbox outbox) {
@@ -46,6 +48,7 @@ final class Reconciliation {
     this.settlements = settlements;
     this.outbox = outbox;
     kept = new KeptBookings(books);
+    reoffers = new Reoffers(books);
   }
 
   /** Refuses a client's command that could contradict the books. The refusal is not recorded. */
@@ -96,6 +99,10 @@ final class Reconciliation {
   /** A lot that was booked before it was lost closes as soon as it is created again. */
   void created(Sale sale, Lot lot) {
     kept.take(sale, lot).forEach(booking -> apply(sale, lot, booking));
+    // Whichever of a lost void and its re-offer is entered first.
+    if (shard.followsLostLots() && lot.is(LotStatus.VOID)) {
+      lot.state.setReofferLost(true);
+    }
   }
 
   /** A sale that staff had paused before the history was lost stays so. */
@@ -115,8 +122,33 @@ final class Reconciliation {
     if (!Limits.isId(booking.getSale()) || !Limits.isId(booking.getLot()) || !isSound(booking)) {
       return unsound();
     }
+    if (shard.followsLostLots()) {
+      for (Settlement known : kept.of(booking.getSale(), booking.getLot())) {
+        if (known.getId().equals(booking.getId())
+            && (!chargesAlike(known, booking) || differsInForm(known, booking))) {
+          return outbox.hasKeptCopy(known.getId()) ? overruleKept(known, booking) : differs();
+        }
+      }
+    }
     kept.keep(booking);
     return Code.NO_SUCH_LOT.result("it was lost; if it is entered again, it closes as booked");
+  }
+
+  /** A kept booking that is being sent again gives way, with the adjustments that follow it. */
+  private Result overruleKept(Settlement known, Settlement booking) {
+    String last = reoffers.chain(known.getSale(), known.getLot()).getLast();
+    forgetKept(known.getSale(), known.getLot(), Outbox.told(known));
+    kept.keep(booking);
+    if (booking.getOutcome() != LotStatus.VOID && !last.equals(known.getLot())) {
+      withdrawReoffer(known.getSale(), last);
+    }
+    var view = SettlementView.newBuilder().setSettlement(known).setBuyer(known.getBuyer());
+    return Result.newBuilder().setSettlement(view).build();
+  }
+
+  private void forgetKept(String sale, String lot, long from) {
+    kept.of(sale, lot).stream().filter(it -> Outbox.told(it) >= from).forEach(kept::forget);
+    outbox.drop(sale, lot, from);
   }
 
   private Result apply(Sale sale, Lot lot, Settlement booking) {
@@ -208,12 +240,12 @@ final class Reconciliation {
 
   private Result overrule(Sale sale, Lot lot, Settlement booking) {
     Result overruled = overruled(lot);
-    String reoffer = lot.state.getReofferedAs();
+    String last = reoffers.chain(sale.id, lot.id()).getLast();
     settlements.takeBack(sale, lot);
     close(sale, lot, booking);
-    if (!reoffer.isEmpty()) {
+    if (!last.equals(lot.id())) {
       lot.state.clearReofferedAs();
-      withdrawReoffer(sale, books.lot(sale, reoffer));
+      withdrawReoffer(sale.id, last);
     }
     return overruled;
   }
@@ -223,19 +255,19 @@ final class Reconciliation {
   }
 
   /** The void that made it does not stand, so it would sell the same goods again. */
-  private void withdrawReoffer(Sale sale, Lot first) {
-    Lot lot = first;
-    while (!lot.state.getReofferedAs().isEmpty()) {
-      lot = books.lot(sale, lot.state.getReofferedAs());
+  private void withdrawReoffer(String saleId, String id) {
+    Lot lot = reoffers.find(saleId, id);
+    if (lot == null) {
+      kept.of(saleId, id).stream()
+          .filter(it -> it.getAdjusts().isEmpty() && it.getOutcome() == LotStatus.SOLD)
+          .filter(it -> outbox.hasKeptCopy(it.getId()))
+          .findFirst()
+          .ifPresent(this::withdrawKept);
+      return;
     }
-    // It waits for its void, as does a resent copy, so no delivery is under way.
-    if (lot.is(LotStatus.SOLD) && !outbox.isDelivered(lot.state.getResentAs())) {
-      takeUpResentCopies(sale, lot, lot.state.getSettlement().getId());
-    }
-    if (lot.is(LotStatus.SOLD)
-        && (shard.overrulesFully() || shard.state.getAwaitsBooks())
-        && mayOverrule(lot.state.getSettlement())) {
-      settlements.takeBack(sale, lot);
+    Sale sale = books.saleToChange(saleId);
+    if (lot.is(LotStatus.SOLD)) {
+      takeBackIfUnsent(sale, lot);
     }
     if (!lot.isClosed()) {
       var why =
@@ -243,6 +275,32 @@ final class Reconciliation {
               .setReason("the accounts system has booked the lot that this re-offers");
       settlements.close(sale, lot, LotStatus.WITHDRAWN, why);
       timers.reindex(sale);
+    }
+  }
+
+  /** Merely forgotten, the lot could be entered and sold again. */
+  private void withdrawKept(Settlement sold) {
+    var withdrawn = sold.toBuilder().setOutcome(LotStatus.WITHDRAWN).clearBuyer().clearPaddle();
+    withdrawn.clearHammer().clearPremium().clearTax().clearTotal();
+    forgetKept(sold.getSale(), sold.getLot(), 0);
+    kept.keep(withdrawn.build());
+    outbox.addKept(withdrawn.build());
+  }
+
+  /** A re-offer waits for its void, as does a resent copy, so no delivery is under way. */
+  private void takeBackIfUnsent(Sale sale, Lot lot) {
+    if (shard.followsLostLots() && outbox.hasCloseOf(lot)) {
+      outbox.drop(sale.id, lot.id(), 0);
+      settlements.takeBack(sale, lot);
+      return;
+    }
+    // The rest is for entries that format 3 logged at first.
+    if (!outbox.isDelivered(lot.state.getResentAs())) {
+      takeUpResentCopies(sale, lot, lot.state.getSettlement().getId());
+    }
+    if ((shard.overrulesFully() || shard.state.getAwaitsBooks())
+        && mayOverrule(lot.state.getSettlement())) {
+      settlements.takeBack(sale, lot);
     }
   }
 
@@ -276,6 +334,11 @@ final class Reconciliation {
       lot.state.setPrice(booking.getHammer());
       lot.state.setReserve(Math.min(lot.state.getReserve(), booking.getHammer()));
     }
+    // A lot that the sale had before the void is not its re-offer.
+    lot.state.setReofferLost(
+        shard.followsLostLots()
+            && booking.getOutcome() == LotStatus.VOID
+            && books.findLot(sale, Reoffers.usualId(lot.id())) == null);
     record(booking, () -> settlements.recordClose(sale, lot, recover(sale, booking), event()));
     timers.reindex(sale);
   }

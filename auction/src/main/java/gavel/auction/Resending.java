@@ -7,7 +7,9 @@ import gavel.protocol.auction.Settlement;
 import gavel.protocol.auction.store.LotRecord;
 import gavel.protocol.auction.store.LotRecordOrBuilder;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Delivers a sale's settlements again, for an accounts system that has lost some. */
 final class Resending {
@@ -18,6 +20,7 @@ final class Resending {
 
   private final Books books;
   private final Outbox outbox;
+  private final Set<String> queued = new HashSet<>();
 
   Resending(Books books, Outbox outbox) {
     this.books = books;
@@ -35,7 +38,11 @@ final class Resending {
     }
     List<Settlement> kept =
         new KeptBookings(books).after(resend.getSale(), after.replace(AMONG_KEPT, ""), LOTS_A_STEP);
-    kept.forEach(outbox::addKept);
+    if (books.shard.followsLostLots()) {
+      kept.forEach(booking -> resendChain(resend.getSale(), booking.getLot()));
+    } else {
+      kept.forEach(outbox::addKept);
+    }
     return kept.size() < LOTS_A_STEP
         ? resendLots(resend.getSale(), "")
         : goOnAfter(AMONG_KEPT + kept.getLast().getLot());
@@ -64,7 +71,9 @@ final class Resending {
    */
   private void resendLot(Sale sale, LotRecord lot) {
     Settlement close = lot.getSettlement();
-    if (books.shard.overrulesFully()) {
+    if (books.shard.followsLostLots()) {
+      resendChain(sale.id, lot.getLot());
+    } else if (books.shard.overrulesFully()) {
       resendWithItsVoids(sale, books.lot(sale, lot.getLot()));
     } else if (!isStandIn(lot)) {
       outbox.addAgain(sale, close, 1);
@@ -79,16 +88,41 @@ final class Resending {
   }
 
   /**
-   * A re-offer can wait for its void's copy only once that is queued, and its id may sort first.
+   * Queues the closes of all lots that offered the same goods in one step. A re-offer waits only
+   * for a void whose copy is queued, and goes with an overruled void only if its own copy is.
    */
+  private void resendChain(String saleId, String lotId) {
+    if (queued.contains(lotId)) {
+      return;
+    }
+    Sale sale = books.findSaleToChange(saleId);
+    for (String id : new Reoffers(books).chain(saleId, lotId)) {
+      queued.add(id);
+      new KeptBookings(books)
+          .of(saleId, id).stream()
+              .filter(booking -> !outbox.hasKeptCopy(booking.getId()))
+              .toList()
+              .forEach(outbox::addKept);
+      Lot lot = sale == null ? null : books.findLot(sale, id);
+      if (sale != null && lot != null && lot.isClosed() && !outbox.hasCloseOf(lot)) {
+        resendClose(sale, lot);
+      }
+    }
+  }
+
+  private void resendClose(Sale sale, Lot lot) {
+    if (!isStandIn(lot.state)) {
+      outbox.addAgain(sale, lot.state.getSettlement(), 1);
+      lot.state.setResentAs(books.shard.state.getSettlements());
+      sale.changed(lot);
+    }
+  }
+
+  /** As format 3 did at first, for entries that were logged then. */
   private void resendWithItsVoids(Sale sale, Lot last) {
     Lot lot = last;
     while (lot != null && lot.isClosed() && !outbox.hasCloseOf(lot)) {
-      if (!isStandIn(lot.state)) {
-        outbox.addAgain(sale, lot.state.getSettlement(), 1);
-        lot.state.setResentAs(books.shard.state.getSettlements());
-        sale.changed(lot);
-      }
+      resendClose(sale, lot);
       String voided = lot.state.getReofferOf();
       lot = voided.isEmpty() ? null : books.findLot(sale, voided);
     }

@@ -64,6 +64,18 @@ final class Shard {
     return state.getOverrulesFully();
   }
 
+  /** Whether that holds for kept bookings too, and for a resend that stops between two steps. */
+  boolean followsLostLots() {
+    return state.getFollowsLostLots();
+  }
+
+  void overruleFully(boolean followLostLots) {
+    state.setOverrulesFully(hasThirdRules());
+    if (followLostLots) {
+      state.setFollowsLostLots(hasThirdRules());
+    }
+  }
+
   void upgrade(int format) {
     if (format <= state.getFormat() || format > FORMAT) {
       return;

@@ -8,7 +8,6 @@ import static gavel.auction.Saleroom.pounds;
 import static gavel.auction.Saleroom.query;
 import static gavel.auction.Saleroom.terms;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.ports.MemoryStore;
 import gavel.protocol.auction.Adjust;
@@ -268,37 +267,19 @@ class OverruledTailTest {
     assertThat(sendable()).extracting(Settlement::getLot).contains("1").doesNotContain("0");
   }
 
-  /** Expected to fail: a booking does not name the lot that it re-offers. */
   @Test
-  void aResentReofferThatIsKnownOnlyFromItsBookingWaitsForItsVoid() {
-    Branch.VOIDED.play.accept(real);
-    accepted(real.max("ann", "1-R", 200));
-    real.runUntil(at("20:00:00"));
-    settle(real).forEach(this::book);
-
-    survivor.entry(AuctionMachine.resend(Saleroom.SALE, ""));
-
-    List<String> first = sendable().stream().map(Settlement::getLot).toList();
-    assertThat(first).contains("1");
-    assertThatThrownBy(() -> assertThat(first).doesNotContain("1-R"))
-        .isInstanceOf(AssertionError.class);
-  }
-
-  /** Expected to fail: a re-offer with no copy queued is not withdrawn with its overruled void. */
-  @Test
-  void aStepOfAResendStillQueuesAVoidWithoutItsReoffer() {
+  void aStepOfAResendQueuesAVoidWithItsReoffer() {
+    Branch.TO_BOB.play.accept(real);
     var between = PutLots.newBuilder();
     IntStream.range(200, 500).forEach(n -> between.addLots(lot("" + n)));
     accepted(survivor.send(survivor.staff().setKey("more").setPutLots(between)));
     sellReofferAndSettle("9000");
 
     survivor.entry(AuctionMachine.resend(Saleroom.SALE, ""));
+    settle(real).forEach(booking -> accepted(book(booking)));
 
-    var queued =
-        survivor.machine.pendingSettlements(0, 1000).stream().map(Settlement::getLot).toList();
-    assertThat(queued).contains("1");
-    assertThatThrownBy(() -> assertThat(queued).contains("9000"))
-        .isInstanceOf(AssertionError.class);
+    assertThat(survivor.view("9000").getStatus()).isEqualTo(LotStatus.WITHDRAWN);
+    assertThat(lines(survivor)).isEqualTo(lines(real));
   }
 
   @Test
