@@ -92,3 +92,16 @@ Stalls also found faults in the product, which retrying the tests would have hid
 At a load average of 70 to 100 on 32 cores, four `*IT` tests failed, and starvation was the wrong guess. They ran in a network namespace with only
 loopback, where [Netty printed a warning](bugs/warning-without-a-network.md). Without it, all 43 passed at that load, as did the browser's 75. That is one run, and
 `LoadIT` and three browser tests still have their real limits.
+
+## Keeping the gate short
+
+The gate had reached 1,777 s. Three waits in it checked nothing:
+
+| Wait | Now |
+|---|---|
+| After each test of real processes, a stopping gateway kept the test's idle connection for up to 5 s | The gateway is killed once the test is over. A `down` within a test still waits, since that is part of the test's timing |
+| `release` ran after `lint` had cleaned its tree, and was the last of the steps that share the machine | It has its own copy of the built tree |
+| One script of a known issue ran into its limit of 100 s | It stops when its bug shows |
+
+Running modules or `RecoveryIT`'s tests side by side would save more, and was not done: that is the sharing which this page ended. The `faults` step repeats no test of `tests`,
+and spends about 20 s on finding that out.

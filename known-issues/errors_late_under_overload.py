@@ -1,33 +1,27 @@
-"""An error should come within 3 s, even while every failed bid is retried on a timer of its own."""
+"""An error should come within 3 s, even beside more retries than a gateway can read."""
 
-import json
-import os
 import signal
-import subprocess
-from pathlib import Path
+import time
 
-from kit import GAVEL, Site, main, need
-
-OUTAGES = Path(__file__).resolve().parent.parent / "bench/outages"
+from kit import Site, main, need, rfc3339, within
+from streams import Crowd, comes, frame, signed_in
 
 
-def check(_: Site) -> str | None:
-    settings = {"GAVEL": str(GAVEL), "OUTAGES": "2"}
-    with subprocess.Popen(
-        [str(OUTAGES), "--unbounded-retries"],
-        env=os.environ | settings,
-        stdout=subprocess.PIPE,
-        stderr=subprocess.DEVNULL,
-        start_new_session=True,
-    ) as run:
-        try:
-            figures = run.communicate()[0]
-        finally:
-            if run.poll() is None:
-                os.killpg(run.pid, signal.SIGTERM)
-    need(figures, "the storm gave no figures")
-    slowest = json.loads(figures)["slowest_error_ms"]
-    return f"an error took {slowest:.0f} ms" if slowest > 3000 else None
+def check(site: Site) -> str | None:
+    site.sale()
+    site.lot(1, ends_at=rfc3339(time.time() + 3600))
+    bystander = signed_in(site, "ann")
+    crowd = Crowd(site, lot=1)
+
+    def late() -> bool:
+        bystander.sendall(frame(type="bid", sale="s", lot="1", key=str(time.time()), amount=1))
+        return not comes(bystander, '"status":503', 3)
+
+    site.send(signal.SIGSTOP, "l1", "l2")
+    need(not late(), "an error was late with no crowd")
+    with crowd.retrying():
+        shown = within(15, late)
+    return "beside a crowd's retries, a bystander had no error within 3 s" if shown else None
 
 
-main(check, founded=False)
+main(check)

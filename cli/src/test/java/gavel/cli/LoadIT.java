@@ -48,7 +48,7 @@ class LoadIT {
 
   @AfterAll
   static void down() throws Exception {
-    gavel("down", "--dir", dir).succeeded();
+    Run.discardCluster(dir);
   }
 
   static List<String> faults() {

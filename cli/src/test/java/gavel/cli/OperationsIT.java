@@ -74,7 +74,7 @@ class OperationsIT {
 
   @AfterAll
   void down() throws Exception {
-    gavel("down", "--dir", dir).succeeded();
+    Run.discardCluster(dir);
   }
 
   @Test

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import picocli.CommandLine;
 
 /** One finished run of the built command. */
 record Run(int status, String out, String err) {
@@ -25,6 +26,17 @@ record Run(int status, String out, String err) {
 
   static Run gavel(Object... arguments) throws IOException, InterruptedException {
     return of(command(GAVEL, arguments));
+  }
+
+  /** For when a test is over. A gateway that was asked to stop would wait for its idle clients. */
+  static void discardCluster(Path dir) throws IOException, InterruptedException {
+    var folder = CommandLine.populateCommand(new ClusterFolder(), "--dir", dir.toString());
+    for (ClusterFile.Node gateway : folder.read().nodes(ClusterFile.Role.GATEWAY)) {
+      if (gateway.pid() != null && new NodeProcesses(folder).isRunning(gateway)) {
+        ProcessHandle.of(gateway.pid()).ifPresent(ProcessHandle::destroyForcibly);
+      }
+    }
+    gavel("down", "--dir", dir).succeeded();
   }
 
   static Run of(ProcessBuilder builder) throws IOException, InterruptedException {

@@ -38,7 +38,7 @@ class StoredDataIT {
 
   @AfterEach
   void down() throws Exception {
-    gavel("down", "--dir", dir).succeeded();
+    Run.discardCluster(dir);
   }
 
   @ParameterizedTest

@@ -29,7 +29,7 @@ class UnappliedLogIT {
 
   @AfterEach
   void down() throws Exception {
-    gavel("down", "--dir", dir).succeeded();
+    Run.discardCluster(dir);
   }
 
   @ParameterizedTest
