@@ -29,7 +29,10 @@ over 0.25 s. Anyone can make a search take that long. Both times I asked how lon
 
 One chunked bid in 18 was still `closed` in that test's script, at a load average of 127. It did not repeat in 60 at a load of 30.
 
-**Still open.** Once a request waits, the socket is not read. A bid, or the rest of one, that comes in a later segment is dated only when the answers ahead have gone, as in 0.3.0.
-`BidDatesTest` pins that, and the bid behind a write by staff.
+**A fourth test** wrote the bid, or its body, 5 ms after the request ahead. The socket was not read once anything waited, so the bid was dated when the answers ahead had gone.
+It is now read on until 32 parts or 16 KiB wait, which adds that much to what a connection can hold.
+
+**Still open.** A bid behind a write that no bidder can make is dated at its turn, and `BidDatesTest` pins that. Placing it at once would reorder two writes, which HTTP forbids.
+Keeping its date is the first wrong turn again: anyone can send such a write, and choose when its 401 is read. The same goes for a bid behind a deeper backlog than the socket is read for.
 
 **Tests.** `BidDatesTest`, and `GatewayTest.aPipelinedBidIsDatedWhenItWasRead`.

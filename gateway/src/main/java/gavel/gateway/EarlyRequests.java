@@ -5,9 +5,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +35,12 @@ final class EarlyRequests {
     CompletableFuture<FullHttpResponse> place(HttpRequest head, ByteBuf body);
   }
 
+  /** A read takes two, and so does a bid until it is whole. */
+  private static final int FEW_ENTRIES = 32;
+
+  /** What the heap holds for a header, however short it is. */
+  private static final int LINE_BYTES = 100;
+
   private final ArrayDeque<Entry> entries = new ArrayDeque<>(1);
 
   /** Whether a bid cannot depend on this request, and the connection outlives it. */
@@ -43,6 +51,33 @@ final class EarlyRequests {
 
   void add(HttpObject part) {
     entries.add(new Part(part));
+  }
+
+  /** Whether so little waits that the socket may be read on, in case a bid is next. */
+  boolean hasRoom() {
+    return entries.size() < FEW_ENTRIES
+        && entries.stream().mapToInt(EarlyRequests::bytes).sum() < HttpConnection.SMALL_BYTES;
+  }
+
+  private static int bytes(Entry entry) {
+    return switch (entry) {
+      case Placed placed -> bytes(placed.head());
+      case Part(HttpRequest head) -> bytes(head);
+      case Part(LastHttpContent last) ->
+          last.content().readableBytes() + bytes(last.trailingHeaders());
+      case Part(HttpContent content) -> content.content().readableBytes();
+      case Part _ -> 0;
+    };
+  }
+
+  private static int bytes(HttpRequest head) {
+    return head.uri().length() + bytes(head.headers());
+  }
+
+  private static int bytes(HttpHeaders headers) {
+    return headers.entries().stream()
+        .mapToInt(line -> LINE_BYTES + line.getKey().length() + line.getValue().length())
+        .sum();
   }
 
   /** Call when a bidder's command is whole. Places it, if it waits only behind reads. */

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers one connection's requests and answers them one at a time. A request that arrives early
- * waits, and stops the socket being read, so at most one read's worth is ever held.
+ * waits. Once a few do, the socket is not read, so at most one more read's worth is ever held.
  */
 final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** How long a closing connection is still read, so that unread input cannot reset it. */
@@ -124,7 +124,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void keep(HttpObject part) {
     early.add(part);
-    channel.config().setAutoRead(false);
+    channel.config().setAutoRead(early.hasRoom());
     if (early.size() > MAX_EARLY_PARTS) {
       closing = true;
       channel.close();
@@ -381,7 +381,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
       }
     }
-    if (early.isEmpty()) {
+    if (early.hasRoom()) {
       channel.config().setAutoRead(true);
     }
   }

@@ -8,6 +8,7 @@ import gavel.gateway.auth.Role;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -87,20 +88,21 @@ class BidDatesTest extends GatewayFixture {
     assertThat(owner.readTimes.getLast()).isGreaterThan(owner.readTimes.getFirst());
   }
 
-  /** This pins an open bug: the socket is not read while a pipelined request waits. */
   @Test
-  void aPipelinedBidWhoseBodyComesLaterIsStillDatedLate() throws Exception {
+  void pipelinedBidsThatComeInLaterPacketsArePlacedAsTheyCome() throws Exception {
     watching(stream(), "1");
     owner.hold();
     Socket socket = socket();
     String[] halves = bidBy("b").split("(?<=\r\n\r\n)", -1);
-    socket.getOutputStream().write((bidBy("a") + halves[0]).getBytes(UTF_8));
-    owner.heldRequests.acquire();
-    socket.getOutputStream().write((halves[1] + LAST).getBytes(UTF_8));
+    String read = "GET /healthz HTTP/1.1\r\n\r\n";
+    for (String packet : List.of(bidBy("a") + halves[0], halves[1] + read, bidBy("c") + LAST)) {
+      socket.getOutputStream().write(packet.getBytes(UTF_8));
+      owner.heldRequests.acquire();
+    }
     time.passForRequests(Duration.ofMillis(400));
     owner.resume();
-    assertThat(statusesOn(socket)).isEqualTo("201 409 200");
-    assertThat(owner.readTimes.getLast()).isGreaterThan(owner.readTimes.getFirst());
+    assertThat(statusesOn(socket)).isEqualTo("201 409 200 409 200");
+    assertThat(owner.readTimes).hasSize(3).containsOnly(owner.readTimes.getFirst());
   }
 
   @Test
