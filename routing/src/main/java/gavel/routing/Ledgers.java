@@ -39,6 +39,9 @@ final class Ledgers {
   /** By now a second link has had its chance. An owner gives a lane up after 1.5 s. */
   private static final long RELAY_MILLIS = 1000;
 
+  /** Some nodes may be cut off with this lane, and there is no time to try them one by one. */
+  private static final int CARRIERS_AT_ONCE = 4;
+
   /**
    * A lane that has reached no owner for this long may have been given up, with one gap. Its
    * bidders must be told now, to reach another gateway within that gap.
@@ -189,10 +192,10 @@ final class Ledgers {
     /** An attempt to replace {@link #link} while that is silent. */
     @Nullable Link second;
 
-    /** Another, by way of a node that answers. */
-    @Nullable Link detour;
+    /** Others, by way of nodes that answer. */
+    final List<Link> detours = new ArrayList<>();
 
-    int detours;
+    int relayRounds;
     long relayDueAt = loop.millis() + RELAY_MILLIS;
     long wantedAt;
     long secondDueAt;
@@ -225,7 +228,7 @@ final class Ledgers {
       byAddress.remove(address);
       beatsAt.remove(name);
       closeSecond();
-      closeDetour();
+      closeDetours();
       if (link != null) {
         link.close();
       }
@@ -234,7 +237,7 @@ final class Ledgers {
     /** Tries each other node twice, since the first try may only make it dial this one. */
     void relay() {
       relayDueAt = loop.millis() + DIAL_AFRESH_MILLIS;
-      closeDetour();
+      closeDetours();
       List<Link> answering = responsive();
       List<Link> carriers = answering.stream().filter(l -> !(l instanceof RelayedLink)).toList();
       if (name.isEmpty()
@@ -242,20 +245,24 @@ final class Ledgers {
           || answering.stream().anyMatch(other -> other.peer().equals(name))) {
         return;
       }
+      int first = relayRounds++ / 2 * CARRIERS_AT_ONCE;
+      for (int i = 0; i < Math.min(CARRIERS_AT_ONCE, carriers.size()); i++) {
+        relayThrough(carriers.get(Math.floorMod(first + i, carriers.size())));
+      }
+    }
+
+    private void relayThrough(Link carrier) {
       var heading = Relayed.newBuilder().setLink(++lastRelayed);
       heading.getNodeBuilder().setName(name).setAddress(address);
-      Link carrier = carriers.get(Math.floorMod(detours++ / 2, carriers.size()));
       var attempt = new RelayedLink(loop, carrier, heading.build(), this);
       relayed.put(heading.getLink(), attempt);
       attempt.send(Message.getDefaultInstance());
-      detour = attempt;
+      detours.add(attempt);
     }
 
-    void closeDetour() {
-      if (detour != null) {
-        detour.close();
-        detour = null;
-      }
+    void closeDetours() {
+      detours.forEach(Link::close);
+      detours.clear();
     }
 
     void closeSecond() {
@@ -277,7 +284,7 @@ final class Ledgers {
       }
       long now = loop.millis();
       heardAt = now;
-      closeDetour();
+      closeDetours();
       relayDueAt = now + RELAY_MILLIS;
       // A link that is relayed gives way to a direct one as soon as that can be had.
       if (!(from instanceof RelayedLink)) {
@@ -310,7 +317,7 @@ final class Ledgers {
       Link old = link;
       link = attempt;
       second = attempt.equals(second) ? null : second;
-      detour = attempt.equals(detour) ? null : detour;
+      detours.remove(attempt);
       if (old != null) {
         onClosed.accept(old);
         old.close();
