@@ -88,6 +88,6 @@ This is where each stands. What those tests showed outright is in [bugs/](bugs).
 | Half-closed clients, the receiver's first address, a throwing listener, `Retry-After`, U+FFFD and emoji | Real: [half closed client got no receipt](bugs/half-closed-client-got-no-receipt.md), [webhook first address only](bugs/webhook-first-address-only.md), [throwing listener stopped the pulse](bugs/throwing-listener-stopped-the-pulse.md), [clients retried wrongly](bugs/clients-retried-wrongly.md), [ids out of reach](bugs/ids-out-of-reach.md) |
 | Balances past 2^63 give 500 | Real, and fixed. A sale's summary leaves out totals that large |
 | Imports during a backup, a move or an upgrade; I/O errors; five replicas under power cuts; overload at the owner | Each held in one run. The power cuts dropped only the log's write in hand |
-| Two old nodes form a quorum and return after a restore | Not run. It is of the kind of [old disks of moved shard](bugs/old-disks-of-moved-shard.md) |
+| Two old nodes form a quorum and return after a restore | Shown, and [fixed](bugs/later-shards-revived-after-restore.md) |
 | A refused watch stays at the owner | No, by reading: only a confirmed watch takes room |
 | HAProxy with TLS, keys fetched over HTTPS, renewing certificates | Not run |

@@ -90,6 +90,7 @@ public final class Agent {
 
   /** Call once the node's replicas are open. */
   public void start() {
+    copier.readLocal();
     beginning.tick(status());
     loop.every(TICK_MILLIS, this::tick);
   }
@@ -288,6 +289,12 @@ public final class Agent {
   public OptionalLong foundedAt() {
     Policy policy = copy.policy();
     return policy == null ? OptionalLong.empty() : OptionalLong.of(policy.getFoundedAt());
+  }
+
+  /** The epoch of the last restore or 0, once this node has a copy of the directory. */
+  public OptionalLong restoredIn() {
+    Policy policy = copy.policy();
+    return policy == null ? OptionalLong.empty() : OptionalLong.of(policy.getRestoredIn());
   }
 
   /** Whether no other node has joined, as far as this node's copy says. */

@@ -162,6 +162,12 @@ final class Director {
   }
 
   private void report(NodeStatus status, Consumer<Answer> reply) {
+    Policy policy = records.policy();
+    if (policy != null && Epochs.of(status.getRevision()) < policy.getRestoredIn()) {
+      // Its replicas may be the lost cluster's, which it finds out by copying the directory.
+      reply.accept(Answers.unavailable("this node has yet to hear of the last restore"));
+      return;
+    }
     NodeRecord known = records.node(status.getNode().getName());
     if (known != null
         && !known.getAddress().equals(status.getNode().getAddress())

@@ -76,7 +76,8 @@ public final class Epochs {
     changes.add(Change.newBuilder().setEpoch(epoch).build());
     facts.stream()
         .filter(Fact::hasPolicy)
-        .forEach(fact -> changes.add(Change.newBuilder().setPolicy(fact.getPolicy()).build()));
+        .map(fact -> fact.getPolicy().toBuilder().setRestoredIn(epoch))
+        .forEach(policy -> changes.add(Change.newBuilder().setPolicy(policy).build()));
     for (ShardRecord shard : shards(facts)) {
       int id = shard.getShard();
       changes.add(

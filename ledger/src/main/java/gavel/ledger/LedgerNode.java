@@ -55,6 +55,7 @@ public final class LedgerNode implements Link.Listener {
   private final Agent agent;
   private final Vetting vetting;
   private final Namesakes namesakes;
+  private final RestoreDivide divide;
 
   /** They hold a log that a blank replica lacks, and send none until a pulse names its format. */
   private final Set<String> donors = new TreeSet<>();
@@ -121,6 +122,8 @@ public final class LedgerNode implements Link.Listener {
     agent.start();
     vetting = new Vetting(name, new Lives(name, loop, random, journal, recovered), agent);
     namesakes = new Namesakes(loop, peers, agent::addressOf);
+    divide =
+        new RestoreDivide(agent, () -> replicas.all().stream().anyMatch(r -> r.raft().term() > 0));
     replicas.start(this::ticked);
     loop.every(PULSE_MILLIS, this::pulse);
     publisher.name(agent.nodes());
@@ -232,6 +235,9 @@ public final class LedgerNode implements Link.Listener {
 
   /** One that is not may still ask the directory, which is how a second process learns to stop. */
   private boolean isBelieved(Link link, Message message) {
+    if (isAcrossARestore(link, message)) {
+      return false;
+    }
     if (message.hasPulse()) {
       vetting.introduced(link, message.getPulse());
     }
@@ -254,6 +260,19 @@ public final class LedgerNode implements Link.Listener {
       sendPulses();
     }
     return !vetting.isOutlived(link);
+  }
+
+  private boolean isAcrossARestore(Link link, Message message) {
+    divide.review();
+    if (!message.hasPulse()) {
+      divide.takesPart(link);
+    } else {
+      divide.heard(link, message.getPulse());
+      if (divide.isBehind(link)) {
+        link.send(pulseMessage(link.peer()));
+      }
+    }
+    return divide.separates(link);
   }
 
   private void expectEntry(int bytes) {
@@ -312,6 +331,7 @@ public final class LedgerNode implements Link.Listener {
     exports.closed(link);
     vetting.closed(link);
     namesakes.closed(link);
+    divide.closed(link);
     if (peers.closed(link)) {
       wallClocks.forget(link.peer());
       replicas.all().forEach(replica -> replica.drive(raft -> raft.peerLost(link.peer())));
@@ -320,6 +340,7 @@ public final class LedgerNode implements Link.Listener {
 
   /** Shares wall clocks with every fellow member, which also keeps links ready for an election. */
   private void pulse() {
+    divide.review();
     for (Replica replica : replicas.all()) {
       replica.adjustClock();
       replica.setAbandoned(agent.isAbandoned(replica.shard()));
@@ -377,6 +398,7 @@ public final class LedgerNode implements Link.Listener {
             .setGraceMillis(crowding.graceMillis());
     replicas.diskHealth().describe(pulse);
     vetting.describe(pulse, others);
+    divide.describe(pulse);
     return pulse;
   }
 

@@ -171,7 +171,7 @@ public final class Restore {
     return loaded.computeIfAbsent(shard, _ -> spaces.open(spaces.newId()));
   }
 
-  /** The index jumps too, so that a disk of the lost cluster is merely behind, and is replaced. */
+  /** The index jumps too, so that no log of the lost cluster can outrank this one. */
   private ShardState open(int shard) {
     Space space = space(shard);
     long stamp = new ShardState(shard, space, AuctionMachine.Listener.NONE, cache).stamp();

@@ -1,0 +1,23 @@
+# Old disks revived shards that were made after the backup
+
+**Found by** a separately run test of the operator's tools.
+
+**How it showed.** A cluster grew from three nodes to five after its backup, and was restored while the two new ones were down. Staff entered the lost sales again.
+One of the two, or both, then returned on their old folders. The books charged the lost history's bidder for lots that were open or sold to another, and the status said healthy.
+
+**Cause.** The restored directory gave new shards the numbers that the lost ones had. A founder that already had a log of that number kept it, won the election with it, and had its
+token lifted into the new epoch, past the receiver's fence. The jump in a restored shard's index guards only shards that are in the backup.
+
+**Fix.** The directory's policy and each pulse name the last restore. Nodes on its two sides take nothing for a replica from each other, and the directory takes no report from the
+older side. A node that has taken part in any shard stops and sets its folder aside when its copy of the directory crosses a restore, or a node of its own cluster says that it has.
+
+**Cost.** An old disk that used to be overwritten in place now needs one more start, and is kept. After a restore, an empty node joins only once it has copied the directory.
+Each message between ledgers costs two more map lookups. Releases before 0.4.0 name no restore, and are believed.
+
+**Tests.** `RestoreDivideTest`, which is the first to restore inside the simulator. Three of its four cases fail without the fix. The fourth guards the first wrong turn below.
+
+**Wrong turns.** None was built.
+
+- Stop any node that hears of a later restore. A rehearsal that reaches the real nodes would then stop them all.
+- Refuse to lift a shard that has not formed. A fresh founder raises the term by itself, so the old log wins in the new epoch all the same.
+- Never use a number twice. Shard numbers are dense, and the lost ones are not known.

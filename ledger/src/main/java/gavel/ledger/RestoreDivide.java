@@ -1,0 +1,101 @@
+package gavel.ledger;
+
+import gavel.directory.Agent;
+import gavel.ledger.disk.DamagedDiskException;
+import gavel.ports.Link;
+import gavel.protocol.wire.Node;
+import gavel.protocol.wire.Pulse;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the histories before and after a restore apart. Shards that were made after the backup get
+ * their numbers again, so a log from before it could pass for a new shard's. A side is named by the
+ * epoch of its last restore.
+ */
+final class RestoreDivide {
+  private static final Logger LOG = LoggerFactory.getLogger(RestoreDivide.class);
+
+  private final Agent agent;
+  private final BooleanSupplier hasTakenPart;
+  private final Map<Link, Long> sideOf = new HashMap<>();
+
+  /** The side of this disk's logs. It is empty until the node has a directory or an entry. */
+  private OptionalLong own;
+
+  RestoreDivide(Agent agent, BooleanSupplier hasTakenPart) {
+    this.agent = agent;
+    this.hasTakenPart = hasTakenPart;
+    own = agent.restoredIn();
+  }
+
+  void describe(Pulse.Builder pulse) {
+    own.ifPresent(pulse::setRestoredIn);
+  }
+
+  /** Stops the node if its copy of the directory has crossed a restore that its logs have not. */
+  void review() {
+    agent.restoredIn().ifPresent(this::join);
+  }
+
+  private void join(long side) {
+    if (own.isPresent() && own.getAsLong() >= side) {
+      return;
+    }
+    if (own.isPresent() && hasTakenPart.getAsBoolean()) {
+      throw new DamagedDiskException("the cluster was restored from a backup without this disk");
+    }
+    own = OptionalLong.of(side);
+  }
+
+  /**
+   * A rehearsal must not stop the real nodes, so a later side is joined only on the word of a node
+   * of this cluster, at its own address.
+   */
+  void heard(Link link, Pulse pulse) {
+    if (!pulse.hasRestoredIn()) {
+      return;
+    }
+    boolean first = sideOf.put(link, pulse.getRestoredIn()) == null;
+    if (separates(link) && isMember(link)) {
+      join(pulse.getRestoredIn());
+    }
+    if (first && separates(link)) {
+      LOG.atError()
+          .addKeyValue("node", link.peer())
+          .addKeyValue("address", link.peerAddress())
+          .log("ignoring a ledger node from the other side of a restore");
+    }
+  }
+
+  private boolean isMember(Link link) {
+    Node peer = Node.newBuilder().setName(link.peer()).setAddress(link.peerAddress()).build();
+    return agent.nodes().contains(peer);
+  }
+
+  /** Call before a replica takes a message from this link. */
+  void takesPart(Link link) {
+    Long theirs = sideOf.get(link);
+    if (own.isEmpty() && theirs != null) {
+      join(theirs);
+    }
+  }
+
+  /** Older releases name no side, and are believed. */
+  boolean separates(Link link) {
+    Long theirs = sideOf.get(link);
+    return theirs != null && own.isPresent() && theirs != own.getAsLong();
+  }
+
+  boolean isBehind(Link link) {
+    return separates(link) && sideOf.getOrDefault(link, 0L) < own.getAsLong();
+  }
+
+  void closed(Link link) {
+    sideOf.remove(link);
+  }
+}

@@ -1,0 +1,137 @@
+package gavel.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import gavel.directory.Epochs;
+import gavel.ledger.Restore;
+import gavel.ledger.disk.DamagedDiskException;
+import gavel.ledger.disk.Database;
+import gavel.ledger.disk.Disk;
+import gavel.ledger.disk.Spaces;
+import gavel.ports.Link;
+import gavel.protocol.directory.Ask;
+import gavel.protocol.directory.Fact;
+import gavel.protocol.directory.Pairs;
+import gavel.protocol.directory.Pull;
+import gavel.protocol.directory.ReplicaStatus;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A cluster of three is backed up, before two more nodes can reach it. */
+class RestoreDivideTest {
+  private static final int A_WHILE_MILLIS = 10_000;
+  private static final long EPOCH = 7;
+  private static final long MARK = 1;
+
+  private final World world = new World(1, null);
+  private final Scenario scenario = Scenario.calm(3, 5);
+  private final Cluster cluster = new Cluster(world, scenario, new Evidence(world, true));
+  private final List<Machine> first = cluster.machines.subList(0, 3);
+  private final List<Machine> later = cluster.machines.subList(3, 5);
+  private final List<SimNetwork.Cut> cuts = new ArrayList<>();
+  private final List<Fact> facts = new ArrayList<>();
+  private final List<Pairs> states = new ArrayList<>();
+
+  @BeforeEach
+  void backUp() {
+    later.forEach(machine -> cuts.addAll(Disaster.isolate(cluster, machine)));
+    world.run(A_WHILE_MILLIS);
+    Machine source = first.getFirst();
+    new Operator(cluster.network, scenario.ledgers())
+        .ask(
+            source.name,
+            Ask.newBuilder().setPull(Pull.getDefaultInstance()),
+            answer -> facts.addAll(answer.getFacts().getFactsList()));
+    world.run(1000);
+    for (int shard = 1; shard <= first.size(); shard++) {
+      Pairs.Builder pairs = Pairs.newBuilder().setShard(shard);
+      try (Database.Cursor cursor =
+          Objects.requireNonNull(source.running()).node().snapshot(shard)) {
+        while (Objects.requireNonNull(cursor).next()) {
+          pairs.addKeys(ByteString.copyFrom(cursor.key()));
+          pairs.addValues(ByteString.copyFrom(cursor.value()));
+        }
+      }
+      states.add(pairs.build());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aDiskWithShardsThatWereMadeAfterTheBackupIsSetAside(int returning) {
+    cuts.forEach(cluster.network::mend);
+    world.run(2 * A_WHILE_MILLIS);
+    cluster.machines.forEach(machine -> machine.stop(true));
+    first.forEach(RestoreDivideTest::empty);
+    restoreOn(first.getFirst());
+    first.forEach(Machine::start);
+    world.run(A_WHILE_MILLIS);
+
+    later.subList(0, returning).forEach(Machine::start);
+
+    assertThatThrownBy(() -> world.run(A_WHILE_MILLIS)).isInstanceOf(DamagedDiskException.class);
+    assertThat(first.stream().flatMap(machine -> Cluster.replicasOn(machine).stream()))
+        .allMatch(replica -> replica.getShard() <= first.size());
+    later.forEach(RestoreDivideTest::empty);
+    later.forEach(Machine::start);
+    assertThat(world.poll(cluster::isWhole, 60_000)).isTrue();
+  }
+
+  @Test
+  void soAreDisksThatStillMakeUpTheOldDirectory() {
+    first.getFirst().stop(true);
+    world.run(A_WHILE_MILLIS);
+    empty(first.getFirst());
+    restoreOn(first.getFirst());
+
+    first.getFirst().start();
+
+    assertThatThrownBy(() -> world.run(A_WHILE_MILLIS)).isInstanceOf(DamagedDiskException.class);
+    assertThat(Cluster.replicasOn(first.getFirst())).hasSize(1 + first.size());
+  }
+
+  @Test
+  void aRehearsalThatReachesTheRealNodesStopsNone() {
+    Machine spare = later.getFirst();
+    empty(spare);
+    restoreOn(spare);
+    later.getLast().stop(true);
+    cuts.forEach(cluster.network::mend);
+
+    spare.start();
+    world.run(A_WHILE_MILLIS);
+
+    assertThat(first.stream().flatMap(machine -> Cluster.replicasOn(machine).stream()))
+        .allMatch(replica -> Epochs.of(replica.getToken()) == 0)
+        .filteredOn(ReplicaStatus::getOwner)
+        .hasSize(1 + first.size());
+  }
+
+  private static void empty(Machine machine) {
+    machine.stop(false);
+    machine.disk.wipe();
+    machine.stopFounding();
+  }
+
+  private void restoreOn(Machine machine) {
+    var tool = new SimProcess(world, cluster.network, "restore", Link.Role.TOOL, () -> 0);
+    Disk disk = machine.disk.open(tool);
+    var spaces = new Spaces(tool, disk.database(), List.of());
+    var restore = new Restore(machine.name, spaces);
+    states.forEach(restore::load);
+    restore.begin(EPOCH, facts, () -> {});
+    restore.booksRead(Optional.empty());
+    disk.wal().replay(_ -> {});
+    spaces.makeDurable(() -> disk.wal().append(restore.finish(MARK), () -> {}));
+    world.run(1000);
+    disk.witness().write(MARK);
+  }
+}
