@@ -1,6 +1,7 @@
 package gavel.auction;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.protocol.auction.Bid;
 import gavel.protocol.auction.BidderSpec;
@@ -9,6 +10,7 @@ import gavel.protocol.auction.Command;
 import gavel.protocol.auction.ImportStep;
 import gavel.protocol.auction.PutBidders;
 import gavel.protocol.auction.PutLots;
+import gavel.protocol.auction.Query;
 import org.junit.jupiter.api.Test;
 
 class FormatsTest {
@@ -52,6 +54,27 @@ class FormatsTest {
     room.put(BidderSpec.newBuilder().setBidder("ann").setName("Ann"));
     var cleared = BidderSpec.newBuilder().setBidder("ann").setClearName(true);
     assertThat(room.put(cleared).getRegistration().getName()).isEqualTo("Ann");
+  }
+
+  /** Expected to fail: an older member would apply the edit, so every member must. */
+  @Test
+  void crossingEditsAreStillNotRefusedUntilTheUpgradeIsComplete() {
+    Saleroom room = Saleroom.withFirstRules();
+    room.entry(AuctionMachine.upgrade(2));
+    room.open(Saleroom.terms());
+    String before = secondOfTwoCrossingEdits(room);
+    assertThatThrownBy(() -> assertThat(before).isEqualTo("edited_meanwhile"))
+        .isInstanceOf(AssertionError.class);
+    assertThat(before).isEmpty();
+    assertThat(secondOfTwoCrossingEdits(room.upgrade())).isEqualTo("edited_meanwhile");
+  }
+
+  /** Its refusal's code, if any. */
+  private static String secondOfTwoCrossingEdits(Saleroom room) {
+    long seen = room.ask(Saleroom.query(Query.Kind.SUMMARY)).getSummary().getSale().getRevision();
+    room.send(room.staff().setPutSale(Saleroom.terms().setTitle("First")).setBasedOn(seen));
+    var second = room.staff().setPutSale(Saleroom.terms().setTitle("Second")).setBasedOn(seen);
+    return room.send(second).getRefusal().getCode();
   }
 
   @Test
