@@ -7,7 +7,12 @@ else.
 
 **Cause.** The Invoices tab had been made to read again before printing. The page of one invoice had not.
 
-**Fix.** It reads again too, and prints nothing if the read fails, there is no invoice any more, or the reader has left the page. The browser's own
-Print command still prints the screen as it is: a page cannot wait for a read there.
+**Fix.** It reads again too, and prints nothing if the read fails, there is no invoice any more, or the reader has left the page.
 
-**Test.** "one buyer's invoice is printed as it stands, or not at all", in `web/e2e/crossings.js`.
+That left the browser's own Print, where a page cannot wait for a read. On the staff pages its key now presses the page's button. Its menu prints a line
+that points to the button, except for 30 s after the button has printed.
+
+**Rejected.** Ending that window at `afterprint`. Phones are reported to fire it before they lay out the paper, and none was at hand to try. So a change
+within those 30 s can still be missed by a second print from the menu. A bidder's own invoice follows the stream, and was left alone.
+
+**Test.** "one buyer's invoice is printed as it stands, or not at all" and "the browser's own Print puts no old invoice on paper", in `web/e2e/crossings.js`.

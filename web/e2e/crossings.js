@@ -349,4 +349,23 @@ export const CROSSINGS = {
     await page.locator(".invoice").waitFor({ state: "detached" });
     assert.equal(await papers.evaluate((papers) => papers.length), 1);
   },
+
+  async "the browser's own Print puts no old invoice on paper"(world) {
+    const sale = await soldLot(world, "printed-own");
+    for (const place of ["invoices", "invoices/a"]) {
+      await world.cluster.staff.write("POST", `${sale.api}/lots/1/adjustments`, { hammer: 20_000 });
+      const page = await desk(world, `sales/printed-own/${place}`);
+      await sees(page, ".due", "£248.00");
+      await world.cluster.staff.write("POST", `${sale.api}/lots/1/adjustments`, { hammer: 9000 });
+      await page.emulateMedia({ media: "print" });
+      assert.doesNotMatch(await page.innerText("body"), /£248\.00/);
+      const printed = await page.evaluateHandle(() => {
+        const paper = { text: "" };
+        window.print = () => void (paper.text = document.body.innerText);
+        return paper;
+      });
+      await page.keyboard.press("Control+p");
+      assert.match(await until(() => printed.evaluate(({ text }) => text)), /£111\.60/);
+    }
+  },
 };

@@ -234,7 +234,9 @@ async function account({ staff, bob }) {
   await sees(staff, ".invoice", /Bob Birch.*Sèvres.*£280.00£67.20£13.44£360.64/);
   assert.equal(await staff.locator(".invoice").count(), 1);
   await fits(staff, "staff-invoices");
+  await press(staff, "Print 1 invoice");
   await staff.emulateMedia({ media: "print" });
+  await sees(staff, ".invoice", "Bob Birch");
   assert.ok(await staff.getByRole("navigation").isHidden());
   await fits(staff, "staff-invoices-print");
   await staff.emulateMedia({ media: null });

@@ -14,6 +14,7 @@ import {
 import { startCluster } from "./cluster.js";
 import { keepEveryFigure, offerNewLotsInTurn, withdrawDespiteBids } from "./console.js";
 import { CROSSINGS } from "./crossings.js";
+import { DELAYS } from "./delays.js";
 import { runEvening } from "./evening.js";
 import {
   editOnlyWhatWasAsked,
@@ -185,6 +186,8 @@ for (const [name, check] of Object.entries(KEYS)) test(name, () => check({ clust
 for (const [name, check] of Object.entries(SLIPS)) test(name, () => check({ cluster, browser }));
 
 for (const [name, check] of Object.entries(TRUTHS)) test(name, () => check({ cluster, browser }));
+
+for (const [name, check] of Object.entries(DELAYS)) test(name, () => check({ cluster, browser }));
 
 for (const [name, check] of Object.entries(CROSSINGS))
   test(name, () => check({ cluster, browser }));

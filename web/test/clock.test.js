@@ -13,6 +13,16 @@ test("the quickest round trip sets the clock, until a reading contradicts it", (
   assert.equal(clock.now(), 5_070_000, "the device slept for a minute");
 });
 
+test("a quick round trip outlasts a slow spell, for as long as drift allows", (t) => {
+  t.mock.method(performance, "now", () => 0);
+  const clock = new Clock();
+  clock.sample(0, 5_000_010, 20);
+  clock.sample(120_000, 5_120_010, 121_800);
+  assert.deepEqual([clock.now(), clock.earliest()], [5_000_000, 4_999_990]);
+  clock.sample(200_000, 5_200_010, 200_040);
+  assert.equal(clock.now(), 4_999_990);
+});
+
 test("a bid gets no date before the first reading, nor from one taken before a sleep", (t) => {
   t.mock.method(performance, "now", () => 10_000);
   const clock = new Clock();

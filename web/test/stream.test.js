@@ -146,13 +146,21 @@ test("a slow gateway that answers before another opens is kept", (t) => {
   );
 });
 
-test("a stream that keeps hearing of lots is not pinged for signs of life", (t) => {
-  const { sockets, pass } = connected(t);
+test("a busy stream is pinged no more than a quiet one, and is stale while a pong is late", (t) => {
+  const { stream, sockets, pass } = connected(t);
+  const pings = () => sockets[0].sent.filter(({ type }) => type === "ping");
+  const stale = [];
   for (let version = 8; version < 17; version++) {
     pass(1000);
     sockets[0].say({ type: "lot", lot: "1", version });
+    stale.push(stream.stale);
   }
-  assert.equal(sockets[0].sent.filter(({ type }) => type === "ping").length, 2);
+  assert.equal(pings().length, 2 + 4);
+  assert.deepEqual(stale, [false, false, false, true, true, true, true, true, true]);
+  sockets[0].say({ type: "pong", id: 2000, server_time: "2030-01-01T00:00:02.000Z" });
+  assert.equal(stream.stale, true, "what follows that pong is old too");
+  sockets[0].say({ type: "pong", id: 8000, server_time: "2030-01-01T00:00:08.000Z" });
+  assert.deepEqual([stream.stale, sockets.length], [false, 1]);
 });
 
 test("a hidden tab, whose timers run once a minute, stays connected", (t) => {
@@ -268,7 +276,7 @@ test("a refused watch is stale, and takes the room of one that matters less", (t
   passAnswered(2);
   assert.deepEqual(
     sockets[0].sent.map(({ type, lot }) => `${type} ${lot}`),
-    ["unwatch 15", "watch 31", "watch 15"],
+    ["unwatch 15", "watch 31", "watch 15", "ping undefined"],
   );
   for (const lot of ["31", "15"]) sockets[0].say({ type: "lot", lot, version: 7 });
   assert.equal(stream.stale, false);

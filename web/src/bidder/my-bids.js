@@ -5,6 +5,7 @@ import { coalesced } from "../common/page.js";
 /** @import { Board } from "../client/board.js" */
 
 const LEAD_POLL_MS = 3000;
+const LIST_POLL_MS = 30_000;
 
 /** Brings the board the bidder's own bids, from whichever device they were made. */
 export class MyBids {
@@ -48,8 +49,17 @@ export class MyBids {
    * @param {string} lot
    */
   followLead(lot) {
-    if (this.#board.standing(lot) !== "leading") return;
-    if (performance.now() - this.#readAt < LEAD_POLL_MS) return;
+    if (this.#board.standing(lot) === "leading") this.#refreshAfter(LEAD_POLL_MS);
+  }
+
+  /** Likewise while they are listed: a bid from another device may never lead a watched lot. */
+  followList() {
+    this.#refreshAfter(LIST_POLL_MS);
+  }
+
+  /** @param {number} millis */
+  #refreshAfter(millis) {
+    if (performance.now() - this.#readAt < millis) return;
     this.#readAt = performance.now();
     this.refresh();
   }

@@ -13,6 +13,9 @@ import { alone, patiently, signIn, takeFragment, useToken } from "../common/page
  * @property {() => boolean} hasLeft whether the page has given up its sign-in, and awaits a reload
  */
 
+/** Followed by a sale's id, the name under which its token is saved. */
+const TOKENS = "gavel.bidder.";
+
 /** A mail scanner may load a link and run its scripts, but presses nothing. */
 function awaitPerson() {
   return new Promise((pressed) => {
@@ -71,7 +74,7 @@ async function signInGuest(http, sale, name) {
  * @returns {Promise<Visitor>}
  */
 export async function signInBidder(http, sale, demo) {
-  let [storage, name] = [localStorage, `gavel.bidder.${sale}`];
+  let [storage, name] = [localStorage, TOKENS + sale];
   const fault = (await useLink(http, sale, name)) || (await useToken(http, storage, name));
   let me = await signIn(http, storage, name);
   let { token } = http;
@@ -95,7 +98,8 @@ export async function signInBidder(http, sale, demo) {
   addEventListener("storage", follow);
   addEventListener("pageshow", follow);
   const signOut = () => {
-    storage.removeItem(name);
+    const ofOtherSales = Object.keys(storage).filter((each) => each.startsWith(TOKENS));
+    for (const each of [name, ...ofOtherSales]) storage.removeItem(each);
     follow();
   };
   return { me, storage, fault, signOut, hasLeft: () => left };

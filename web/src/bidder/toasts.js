@@ -52,6 +52,15 @@ export class Toasts {
     this.#toasts.delete(topic + lot);
   }
 
+  /**
+   * Whether news of this kind has yet to be seen to.
+   * @param {Topic} topic
+   * @param {string} lot
+   */
+  has(topic, lot) {
+    return this.#toasts.has(topic + lot);
+  }
+
   /** @param {(topic: Topic, lot: string) => boolean} inSight */
   draw(inSight) {
     const now = performance.now();

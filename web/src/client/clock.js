@@ -1,4 +1,5 @@
-const KEEP_MS = 60_000;
+/** How fast two clocks may part. */
+const DRIFT = 1e-4;
 
 /** The server's time, whatever this device's clock says. */
 export class Clock {
@@ -25,8 +26,8 @@ export class Clock {
   }
 
   /**
-   * Takes one round trip's reading. The quickest recent trip wins, unless the new one contradicts
-   * it, as it does after the device has slept.
+   * Takes one round trip's reading. The quickest trip wins, allowing for drift since, unless the new
+   * one contradicts it, as it does after the device has slept.
    * @param {number} sent by `performance.now()`
    * @param {number} serverTime
    * @param {number} received
@@ -37,8 +38,7 @@ export class Clock {
     const best = this.#best;
     if (
       !best ||
-      error <= best.error ||
-      received - best.at > KEEP_MS ||
+      error <= best.error + (received - best.at) * DRIFT ||
       Math.abs(offset - best.offset) > error + best.error
     ) {
       this.#best = { offset, error, at: received };

@@ -148,11 +148,16 @@ export class Http {
    * @param {"PUT" | "POST"} method
    * @param {string} target
    * @param {unknown} body or a function that gives it afresh for each attempt
-   * @param {{key?: string, more?: Record<string, string>} & Retrying} options `more` has further headers
+   * @param {{key?: string, more?: () => Record<string, string>} & Retrying} options `more` gives each
+   *   attempt's further headers
    * @returns {Promise<any>}
    */
   write(method, target, body = {}, { key = newKey(), more, ...retrying } = {}) {
-    const headers = { "content-type": "application/json", "idempotency-key": key, ...more };
+    const headers = () => ({
+      "content-type": "application/json",
+      "idempotency-key": key,
+      ...more?.(),
+    });
     const json = () => JSON.stringify(typeof body === "function" ? body() : body);
     return this.#send(method, target, { headers, body: json }, retrying);
   }
@@ -190,7 +195,7 @@ export class Http {
   /**
    * @param {string} method
    * @param {string} target
-   * @param {{headers?: Record<string, string>, body?: () => string}} request
+   * @param {{headers?: () => Record<string, string>, body?: () => string}} request
    * @param {Retrying} retrying
    */
   async #send(method, target, request, { attempts = ATTEMPTS, copies = 0, beforeRetry } = {}) {
@@ -223,7 +228,7 @@ export class Http {
   /**
    * @param {string} method
    * @param {string} url
-   * @param {{headers?: Record<string, string>, body?: () => string}} request
+   * @param {{headers?: () => Record<string, string>, body?: () => string}} request
    * @param {AbortSignal} signal
    * @returns {Promise<any>} the body, or a `Problem`
    */
@@ -233,7 +238,10 @@ export class Http {
       response = await fetch(url, {
         method,
         body: body?.(),
-        headers: { ...headers, ...(this.token ? { authorization: `Bearer ${this.token}` } : {}) },
+        headers: {
+          ...headers?.(),
+          ...(this.token ? { authorization: `Bearer ${this.token}` } : {}),
+        },
         signal,
       });
       const isCsv = response.headers.get("content-type")?.startsWith("text/csv");

@@ -7,9 +7,10 @@ import { dial, hangUp, patience, Scout } from "./scout.js";
 
 const STATES = ["lot", "no_lot", "sale"];
 const CHECK_MS = 100;
-/** A stream is pinged when it has been quiet, and otherwise only for the clock's sake. */
+/** A stream is pinged this often even while it is busy, since only a pong shows a backlog. */
 const QUIET_MS = 2000;
-const CLOCK_MS = 10_000;
+/** A pong that is this late is behind prices that are as old. */
+const LAG_MS = 2000;
 const SILENCE_MS = 3000;
 /** How long a gateway has to open a stream before the next is tried as well. */
 const HEAD_START_MS = 600;
@@ -77,6 +78,8 @@ export class Stream {
   #wallAhead = Date.now() - performance.now();
   /** Whether nothing has been heard since the last ping. */
   #pinged = false;
+  /** When this socket's unanswered pings were sent, oldest first. @type {number[]} */
+  #pings = [];
   /** Until a gateway has shown something of the sale, its pongs may bear another shard's time. */
   #saleShown = false;
   #gateways;
@@ -101,7 +104,12 @@ export class Stream {
 
   /** Whether the board may be out of date. */
   get stale() {
-    return !this.connected || this.#stale.size > 0 || this.#editionsRefused;
+    return !this.connected || this.#stale.size > 0 || this.#editionsRefused || this.lagging;
+  }
+
+  /** Whether what arrives has waited long on its way. */
+  get lagging() {
+    return this.#pings.length > 0 && performance.now() - this.#pings[0] >= LAG_MS;
   }
 
   /**
@@ -167,6 +175,7 @@ export class Stream {
     this.#turn = this.#gateways.indexOf(gateway) + 1;
     this.#heardAt = performance.now();
     this.#saleShown = false;
+    this.#pings = [];
     this.#standings.clear();
     this.#signIn();
     this.#send({ type: "explicit" });
@@ -203,7 +212,7 @@ export class Stream {
     const sincePing = now - this.#pingedAt;
     if (this.#pinged) {
       if (quiet >= SILENCE_MS && sincePing >= SILENCE_MS - QUIET_MS) this.#lookElsewhere();
-    } else if (quiet >= QUIET_MS || sincePing >= CLOCK_MS) {
+    } else if (sincePing >= QUIET_MS) {
       this.#ping();
       for (const lot of this.#absent) if (this.#watched.has(lot)) this.#subscribe(lot);
       if (this.#absent.has(CURRENT) && this.#onedition) this.watchSale(this.#onedition);
@@ -322,6 +331,7 @@ export class Stream {
   #ping() {
     this.#pinged = true;
     this.#pingedAt = performance.now();
+    this.#pings.push(this.#pingedAt);
     this.#send({ type: "ping", id: this.#pingedAt });
   }
 
@@ -358,6 +368,7 @@ export class Stream {
     } else if (message.type === "sale") {
       this.#onedition?.(message);
     } else if (message.type === "pong") {
+      this.#pings = this.#pings.filter((sent) => sent > message.id);
       if (message.id >= this.#wokeAt && (this.#saleShown || !this.clock.known))
         this.clock.sample(message.id, Date.parse(message.server_time), this.#heardAt);
       this.#answered();

@@ -203,8 +203,11 @@ export function keepDrawn(stream, draw, doubt = () => "") {
     const starting = !stream.clock.known && performance.now() - opened < FIRST_CONTACT_MS;
     const stale = stream.stale && !starting;
     const cause = stream.connected ? "The saleroom is not answering" : "Connection lost";
-    const warning = stale && `${cause}. Prices and clocks may be out of date. Reconnecting…`;
-    setText(banner, warning || doubt());
+    const slow = stream.connected && stream.lagging;
+    const warning = slow
+      ? "The connection is slow. Prices and clocks may be out of date."
+      : `${cause}. Prices and clocks may be out of date. Reconnecting…`;
+    setText(banner, stale ? warning : doubt());
     document.body.classList.toggle("stale", stale);
     draw();
   };

@@ -6,12 +6,41 @@ import { count } from "../common/words.js";
 /** @import { Desk } from "./main.js" */
 
 const INVOICES_SHOWN = 100;
+/** A phone lays out its paper after `print` has returned. */
+const PRINTABLE_MS = 30_000;
+
+// The browser's own Print cannot wait for a read, so its key presses the page's button.
+addEventListener("keydown", (event) => {
+  const button = document.querySelector("button.print");
+  const isPrint = event.key === "p" && (event.ctrlKey || event.metaKey);
+  if (!isPrint || !(button instanceof HTMLElement)) return;
+  event.preventDefault();
+  button.click();
+});
+
+/** @type {WeakMap<HTMLElement, ReturnType<typeof setTimeout>>} */
+const lapses = new WeakMap();
+
+/**
+ * Prints invoices that have just been read. At other times the class keeps them off paper.
+ * @param {HTMLElement} sheets
+ */
+function printFresh(sheets) {
+  if (!sheets.isConnected) return;
+  clearTimeout(lapses.get(sheets));
+  sheets.classList.remove("unprintable");
+  print();
+  lapses.set(
+    sheets,
+    setTimeout(() => sheets.classList.add("unprintable"), PRINTABLE_MS),
+  );
+}
 
 /** @param {Desk} desk */
 export async function invoicesView({ http, sale, money, api, home }) {
-  const sheets = h("div", { class: "invoices" });
+  const sheets = h("div", { class: "invoices unprintable" });
   const fault = h("p", { class: "fault", role: "alert" });
-  const [more, printAll] = [h("button", {}, "Show more"), h("button", {})];
+  const [more, printAll] = [h("button", {}, "Show more"), h("button", { class: "print" })];
   /** @type {string | null} */
   let next = null;
   /** @param {number} limit */
@@ -34,7 +63,7 @@ export async function invoicesView({ http, sale, money, api, home }) {
     // What is on the screen is as it stood when the page was opened.
     await read(1000, null);
     while (next) await read(1000);
-    if (sheets.isConnected) print();
+    printFresh(sheets);
   });
   await read(INVOICES_SHOWN);
   if (!sheets.children.length)
@@ -58,9 +87,9 @@ export async function invoicesView({ http, sale, money, api, home }) {
  * @param {string} bidder
  */
 export async function invoiceView({ http, sale, money, api }, bidder) {
-  const sheet = h("div", {});
+  const sheet = h("div", { class: "unprintable" });
   const fault = h("p", { class: "fault", role: "alert" });
-  const button = h("button", {}, "Print invoice");
+  const button = h("button", { class: "print" }, "Print invoice");
   /** Says whether the bidder has an invoice. */
   const read = async () => {
     try {
@@ -78,7 +107,7 @@ export async function invoiceView({ http, sale, money, api }, bidder) {
     button.disabled = true;
     fault.textContent = "";
     try {
-      if ((await read()) && sheet.isConnected) print();
+      if (await read()) printFresh(sheet);
     } catch (error) {
       fault.textContent = explain(error);
     }

@@ -1,0 +1,214 @@
+import assert from "node:assert/strict";
+import { bidUpTo, press, sees } from "./browser.js";
+import { liveSale } from "./live-sale.js";
+import { advance, drawn, holdUp, stopStopwatch, until } from "./timing.js";
+
+/** @import { Page } from "playwright-core" */
+/** @import { World } from "./pages.test.js" */
+
+/**
+ * Stands between a page and its stream, and keeps the pongs that `hold` chooses until `release`.
+ * @param {Page} page
+ */
+async function holdPongs(page) {
+  /** @type {(() => void)[]} */
+  const held = [];
+  let pongs = 0;
+  const link = {
+    held,
+    /** Waits until the page has the time: it asks on connecting, and again at the first state. */
+    timed: () => until(() => pongs >= 2).then(() => drawn(page)),
+    /** @type {(pong: {id: number, server_time: string}) => boolean} */
+    hold: () => false,
+    /** Sends the last state again, as a busy lot would. */
+    repeat: () => {},
+    release() {
+      link.hold = () => false;
+      for (const send of held.splice(0)) send();
+    },
+  };
+  await page.routeWebSocket(/stream/, (socket) => {
+    socket.connectToServer().onMessage((text) => {
+      const message = JSON.parse(`${text}`);
+      const send = () => socket.send(JSON.stringify(message));
+      if (message.type === "lot") link.repeat = send;
+      if (message.type === "pong") pongs++;
+      if (message.type === "pong" && link.hold(message)) held.push(send);
+      else send();
+    });
+  });
+  return link;
+}
+
+/**
+ * A device whose time moves only by `advance`, and which never seems to have slept.
+ * @param {World} world
+ */
+async function stoppedDevice({ browser }) {
+  const page = await browser.device();
+  await stopStopwatch(page);
+  await page.addInitScript(() => void (Date.now = () => 0));
+  return page;
+}
+
+/** @param {World} world */
+async function ageAnUndatedBid(world) {
+  const sale = await liveSale(world, "undated");
+  await sale.rostrum(1, "open");
+  const page = await world.browser.device();
+  await page.routeWebSocket(/stream/, () => {});
+  await sale.open("a", page);
+  let cut = true;
+  await page.route(/\/1\/bids$/, (route) => (cut ? route.abort() : route.continue()));
+  // The page abandons a waiting bid by the wall clock.
+  await page.evaluate(() => void (Date.now = () => 0));
+  await bidUpTo(page, "400");
+  await sees(page, ".waiting, .answer", "Sending your");
+  // An age leaves out the attempt's own delay, however long the machine makes that.
+  await advance(page, 3_600_000);
+  await sale.setPremium(4000, { from: 15_000, bps: 100 });
+  await page.waitForRequest(/\/1\/bids$/);
+  cut = false;
+  await sees(page, ".answer", /is saved|was refused/);
+  assert.match(await page.innerText(".answer"), /was refused. The buyer's premium or tax rose/);
+}
+
+/** @param {World} world */
+async function keepTheTimeThroughASlowSpell(world) {
+  const sale = await liveSale(world, "slow-spell");
+  await sale.rostrum(1, "open");
+  const page = await stoppedDevice(world);
+  const link = await holdPongs(page);
+  const origin = Date.now();
+  let slow = false;
+  link.hold = (pong) => {
+    pong.server_time = new Date(origin + pong.id).toISOString();
+    return slow;
+  };
+  await sale.open("a", page);
+  await link.timed();
+  slow = true;
+  await advance(page, 61_000);
+  await until(() => link.held.length);
+  await advance(page, 900);
+  for (const send of link.held.splice(0)) send();
+  await drawn(page);
+  const sent = page.waitForRequest(/\/1\/bids$/);
+  await bidUpTo(page, "200");
+  const [, date] = /made-at=(\d+)/.exec((await sent).headers().accept) ?? [];
+  assert.equal(Number(date) - origin, await page.evaluate(() => performance.now()));
+}
+
+/** @param {World} world */
+async function warnOfABacklog(world) {
+  const sale = await liveSale(world, "backlog");
+  await sale.rostrum(1, "open");
+  const page = await stoppedDevice(world);
+  const link = await holdPongs(page);
+  await sale.open("a", page);
+  await link.timed();
+  link.hold = () => true;
+  /** Lets a second pass in which prices still arrive. */
+  const busy = async () => {
+    link.repeat();
+    await advance(page, 1000);
+    link.repeat();
+    await drawn(page);
+  };
+  await busy();
+  await busy();
+  await until(() => link.held.length);
+  await busy();
+  await busy();
+  await sees(page, ".banner", "The connection is slow. Prices and clocks may be out of date.");
+  link.release();
+  await until(async () => !(await page.innerText(".banner")));
+}
+
+/** @param {World} world */
+async function tellOfBothBids(world) {
+  const sale = await liveSale(world, "two-answers");
+  await sale.rostrum(1, "open");
+  await world.cluster.staff.write("PUT", `${sale.api}/bidders/a`, { limit: 40_000 });
+  const page = await stoppedDevice(world);
+  await sale.open("a", page);
+  const plain = await page.evaluateHandle(() => window.fetch);
+  const first = await holdUp(page, "bids", "answer");
+  await bidUpTo(page, "200");
+  await first.reached();
+  await plain.evaluate((plain) => {
+    const held = window.fetch;
+    window.fetch = (url, init) => (`${init?.body}`.includes("45000") ? plain : held)(url, init);
+  });
+  await bidUpTo(page, "450");
+  await sees(page, ".toasts", "Your maximum of £450 was refused");
+  await first.release();
+  await sees(page, ".answer", /£450 was refused.*£200 is saved/);
+}
+
+/** @param {World} world */
+async function showAnApprovalOfAStranger(world) {
+  const sale = await liveSale(world, "unregistered");
+  const terms = { title: "Jugs", currency: "GBP", kind: "live", registration: "approval" };
+  await world.cluster.staff.write("PUT", sale.api, terms);
+  await sale.rostrum(1, "open");
+  const page = await world.browser.device();
+  // Only what the page does within seconds counts.
+  await page.addInitScript(() => {
+    const every = setInterval;
+    /** @type {(task: () => void, millis: number) => unknown} */
+    const soon = (task, millis) => millis < 10_000 && every(task, millis);
+    Object.assign(window, { setInterval: soon });
+  });
+  // Reading the bidder's bids would have the registration read too.
+  await page.route(/my\/bids/, (route) => route.fulfill({ status: 404, json: {} }));
+  await page.route(/my\/bids/, (route) => route.continue(), { times: 1 });
+  await sale.open("a", page);
+  await page.getByLabel("Name").fill("Ann");
+  await page.waitForResponse(/my\/registration/);
+  await drawn(page);
+  assert.equal(await page.getByLabel("Name").inputValue(), "Ann");
+  await world.cluster.staff.write("PUT", `${sale.api}/bidders/a`, { status: "approved" });
+  await sees(page, ".tap", "Bid £100");
+}
+
+/** @param {World} world */
+async function listBidsMadeElsewhere(world) {
+  const sale = await liveSale(world, "elsewhere");
+  for (const lot of [2, 3]) await sale.bidUpTo("b", lot, 500);
+  const page = await stoppedDevice(world);
+  await sale.open("a", page);
+  await press(page, "My bids");
+  await sees(page, ".lots", "No lots here");
+  await press(page, "Open");
+  await sale.bidUpTo("a", 2, 200);
+  await press(page, "My bids");
+  await sees(page, ".lots li", /Jug 2.*outbid/);
+  await sale.bidUpTo("a", 3, 200);
+  await advance(page, 60_000);
+  await sees(page, ".lots li", /Jug 3.*outbid/);
+}
+
+/** @param {World} world */
+async function signOutOfEverySale(world) {
+  const [one, two] = [await liveSale(world, "left-one"), await liveSale(world, "left-two")];
+  const page = await one.open("a");
+  const tab = await two.open("a", await page.context().newPage());
+  await page.bringToFront();
+  await press(page, "Sign out");
+  await page.getByRole("dialog").getByRole("button", { name: "Sign out" }).click();
+  await sees(page, ".account", "Watching");
+  assert.equal(await page.evaluate(() => localStorage.length), 0);
+  await sees(tab, ".account", "Watching");
+}
+
+/** The bidder's page keeps up with slow links, and with what is done elsewhere. */
+export const DELAYS = {
+  "a waiting maximum with no date is not charged a premium that rose after it": ageAnUndatedBid,
+  "a slow spell does not date later bids early": keepTheTimeThroughASlowSpell,
+  "prices that arrive behind a backlog are marked": warnOfABacklog,
+  "a bid's failure is not hidden by another's wait or receipt": tellOfBothBids,
+  "a bidder who has not registered is soon shown an approval": showAnApprovalOfAStranger,
+  "My bids lists those that were made on another device": listBidsMadeElsewhere,
+  "a sign-out reaches the tabs of other sales": signOutOfEverySale,
+};
