@@ -14,7 +14,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -42,6 +44,7 @@ public final class GavelClient implements AutoCloseable {
   private final AtomicInteger preferred;
   private final BidDates dates;
   private final RetryTurns turns = new RetryTurns();
+  private final Set<LotStream> streams = ConcurrentHashMap.newKeySet();
 
   /** {@code patience} is how long a request keeps being retried. */
   public GavelClient(List<URI> gateways, Duration patience) {
@@ -92,17 +95,22 @@ public final class GavelClient implements AutoCloseable {
    */
   public Answer bid(String token, Bid bid) throws IOException, InterruptedException {
     try (RetryTurns.Ticket ticket = turns.ticket(token, bid.sale())) {
-      return send(
-          "POST",
-          path(bid.sale(), bid.lot()) + "/bids",
-          () -> {
-            var headers = new HashMap<>(dates.headers(Objects.requireNonNull(bid.made())));
-            headers.put("Authorization", "Bearer " + token);
-            headers.put("Idempotency-Key", bid.key());
-            return headers;
-          },
-          Map.of("amount", bid.amount(), "kind", bid.kind().label()),
-          ticket);
+      Answer answer =
+          send(
+              "POST",
+              path(bid.sale(), bid.lot()) + "/bids",
+              () -> {
+                var headers = new HashMap<>(dates.headers(Objects.requireNonNull(bid.made())));
+                headers.put("Authorization", "Bearer " + token);
+                headers.put("Idempotency-Key", bid.key());
+                return headers;
+              },
+              Map.of("amount", bid.amount(), "kind", bid.kind().label()),
+              ticket);
+      if (answer.status() == 201) {
+        streams.forEach(stream -> stream.takeReceipt(token, answer));
+      }
+      return answer;
     } finally {
       // Not before the bid, whose open connection the question would take.
       dates.refresh(preferred.get());
@@ -138,7 +146,13 @@ public final class GavelClient implements AutoCloseable {
 
   /** Opens a stream, which reconnects by itself until it is closed. */
   public LotStream stream(@Nullable String token, LotStream.Listener listener) {
-    return LotStream.open(http, gateways, token, listener, LotStream.newThread());
+    return sharingReceipts(LotStream.open(http, gateways, token, listener, LotStream.newThread()));
+  }
+
+  LotStream sharingReceipts(LotStream stream) {
+    streams.removeIf(LotStream::isClosed);
+    streams.add(stream);
+    return stream;
   }
 
   /** Only a bid has a ticket, and only a bid is copied. */

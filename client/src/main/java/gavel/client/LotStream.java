@@ -64,7 +64,11 @@ public final class LotStream implements AutoCloseable {
   /** After a gateway has had no room for a watch. */
   static final Backoff WATCH_AGAIN = new Backoff(Duration.ofSeconds(2), Duration.ofSeconds(16));
 
-  private record LotId(String sale, String lot) {}
+  private record LotId(String sale, String lot) {
+    static LotId of(JsonNode message) {
+      return new LotId(message.path("sale").asString(""), message.path("lot").asString(""));
+    }
+  }
 
   private static final class Watch {
     long version = -1;
@@ -81,9 +85,18 @@ public final class LotStream implements AutoCloseable {
 
     /** Up to this version, a standing has taken the place of the gateway's {@code outbid}. */
     long outbidBy = -1;
+
+    /** The version of the last {@code outbid} that the listener got. */
+    long toldOutbid = -1;
+
+    /** The latest version at which a receipt for this stream's token said "leading". */
+    long ledAt = -1;
+
+    /** The latest version and price at which this sign-in's bidder is known not to lead. */
+    @Nullable ObjectNode trailing;
   }
 
-  // All state below belongs to this thread.
+  // Only this thread changes the state below.
   private final ScheduledExecutorService thread;
   private final Listener listener;
   private final ServerClock clock = new ServerClock();
@@ -94,7 +107,7 @@ public final class LotStream implements AutoCloseable {
 
   private final List<CompletableFuture<Void>> waitingPings = new ArrayList<>();
   private final Dialler dialler;
-  private @Nullable String token;
+  private volatile @Nullable String token;
 
   private LotStream(
       HttpClient http,
@@ -136,6 +149,9 @@ public final class LotStream implements AutoCloseable {
   public void signIn(String newToken) {
     thread.execute(
         () -> {
+          if (!newToken.equals(token)) {
+            watches.values().forEach(watch -> watch.ledAt = -1);
+          }
           token = newToken;
           Connection connection = dialler.connection();
           if (connection != null) {
@@ -180,6 +196,39 @@ public final class LotStream implements AutoCloseable {
     return done.orTimeout(Connection.TIMEOUT.toMillis(), MILLISECONDS);
   }
 
+  /** A gateway that never showed this stream a receipt's lead sends no {@code outbid} for it. */
+  void takeReceipt(String biddersToken, Answer answer) {
+    if (!biddersToken.equals(token)) {
+      return;
+    }
+    thread.execute(
+        () -> {
+          JsonNode receipt = answer.json();
+          LotId id = LotId.of(receipt);
+          Watch watch = watches.get(id);
+          if (watch != null
+              && biddersToken.equals(token)
+              && receipt.path("standing").asString("").equals("leading")) {
+            watch.ledAt = Math.max(watch.ledAt, receipt.path("version").asLong());
+            reportUnseenLead(id, watch);
+          }
+        });
+  }
+
+  private void reportUnseenLead(LotId id, Watch watch) {
+    ObjectNode trailing = watch.trailing;
+    if (trailing != null
+        && watch.leader == null
+        && watch.toldOutbid < watch.ledAt
+        && watch.ledAt < trailing.path("version").asLong(0)) {
+      standInForOutbid(id, watch, trailing.deepCopy());
+    }
+  }
+
+  boolean isClosed() {
+    return thread.isShutdown();
+  }
+
   /** Without a connection it is dropped, since the next one is told everything afresh. */
   private void send(Map<String, Object> message) {
     Connection connection = dialler.connection();
@@ -190,10 +239,15 @@ public final class LotStream implements AutoCloseable {
 
   private void sendToken(Connection connection) {
     watches.values().forEach(watch -> watch.leadsHere = false);
+    endStandings();
     if (token != null) {
       connection.send(Map.of("type", "auth", "token", token));
       connection.send(Map.of("type", "explicit"));
     }
+  }
+
+  private void endStandings() {
+    watches.values().forEach(watch -> watch.trailing = null);
   }
 
   private static Map<String, Object> watchMessage(LotId id, long since) {
@@ -215,6 +269,10 @@ public final class LotStream implements AutoCloseable {
       watch.refusals = 0;
       unheard.remove(id);
       listener.lot(state);
+      if (watch.trailing != null) {
+        watch.trailing.put("version", state.version()).put("price", state.price());
+        reportUnseenLead(id, watch);
+      }
     }
   }
 
@@ -246,15 +304,22 @@ public final class LotStream implements AutoCloseable {
       return;
     }
     String bidder = standing.path("bidder").asString();
-    if (standing.path("leads").asBoolean()) {
+    boolean leads = standing.path("leads").asBoolean();
+    watch.trailing = leads ? null : standing.deepCopy();
+    if (leads) {
       watch.leader = bidder;
       watch.leadsHere = true;
     } else if (!bidder.equals(watch.leader)) {
       watch.leader = null;
     } else if (!watch.leadsHere) {
-      takeOutbid(id, standing.retain("sale", "lot", "version", "price").put("type", "outbid"));
-      watch.outbidBy = standing.path("version").asLong(-1);
+      standInForOutbid(id, watch, standing);
     }
+    reportUnseenLead(id, watch);
+  }
+
+  private void standInForOutbid(LotId id, Watch watch, ObjectNode standing) {
+    takeOutbid(id, standing.retain("sale", "lot", "version", "price").put("type", "outbid"));
+    watch.outbidBy = standing.path("version").asLong(-1);
   }
 
   private void takeOutbid(LotId id, JsonNode notice) {
@@ -264,6 +329,7 @@ public final class LotStream implements AutoCloseable {
         return;
       }
       watch.leader = null;
+      watch.toldOutbid = notice.path("version").asLong(0);
     }
     listener.notice(notice);
   }
@@ -330,7 +396,7 @@ public final class LotStream implements AutoCloseable {
     @Override
     public void received(Connection connection, String json, Instant at) {
       JsonNode message = Json.MAPPER.readTree(json);
-      var id = new LotId(message.path("sale").asString(""), message.path("lot").asString(""));
+      LotId id = LotId.of(message);
       switch (message.path("type").asString()) {
         case "lot" -> {
           connection.pingAtFirstState();
@@ -350,6 +416,7 @@ public final class LotStream implements AutoCloseable {
         }
         default -> {
           if (message.path("code").asString("").equals("keys_unavailable")) {
+            endStandings();
             var _ =
                 thread.schedule(
                     () -> sendToken(connection), SIGN_IN_AGAIN.toMillis(), MILLISECONDS);
@@ -358,6 +425,7 @@ public final class LotStream implements AutoCloseable {
             refused(connection, id, message.path("status").asInt());
           }
           if (message.path("status").asInt(0) == 401) {
+            endStandings();
             listener.signedOut(message);
           } else {
             listener.notice(message);

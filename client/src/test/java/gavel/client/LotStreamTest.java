@@ -3,12 +3,14 @@ package gavel.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpServer;
 import java.io.BufferedReader;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.OutputStream;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
@@ -132,6 +134,95 @@ class LotStreamTest implements LotStream.Listener {
       send(second, 2);
       assertThat(List.of(heard.take(), heard.take())).containsExactly("outbid", "version 2");
     }
+  }
+
+  @Test
+  void reportsOnceALeadThatOnlyAReceiptShowed() throws Exception {
+    signIn();
+    send(first, standing(1, false));
+    lead("token", 2);
+    send(first, 3);
+    send(first, 4);
+    assertThat(take(3)).containsExactly("version 3", "outbid", "version 4");
+
+    // The state may overtake the receipt, which may be a repeat.
+    send(first, 6);
+    assertThat(take(1)).containsExactly("version 6");
+    lead("token", 5);
+    lead("token", 5);
+    send(first, 7);
+    send(first, 8);
+    assertThat(take(3)).containsExactly("outbid", "version 7", "version 8");
+  }
+
+  @Test
+  void aReceiptAddsNothingToALeadThatTheGatewayShowed() throws Exception {
+    signIn();
+    send(first, standing(2, true));
+    lead("token", 2);
+    send(first, standing(3, false));
+    send(first, 3);
+    send(first, json("{'type':'outbid','sale':'s','lot':'1','version':3}"));
+    send(first, 4);
+    assertThat(take(3)).containsExactly("version 3", "outbid", "version 4");
+    lead("token", 2);
+    send(first, 5);
+    assertThat(take(1)).containsExactly("version 5");
+  }
+
+  @Test
+  void guessesNoLossFromAnothersReceiptOrFromAStandingThatHasEnded() throws Exception {
+    signIn();
+    send(first, standing(1, false));
+    lead("another's token", 2);
+    send(first, 3);
+    assertThat(take(1)).containsExactly("version 3");
+    lead("token", 4);
+    send(first, json("{'type':'error','status':503,'code':'keys_unavailable'}"));
+    send(first, 5);
+    send(first, 6);
+    assertThat(take(3)).containsExactly("keys_unavailable", "version 5", "version 6");
+  }
+
+  private void signIn() throws Exception {
+    stream.signIn("token");
+    nextToken(first);
+  }
+
+  private static String standing(int version, boolean leads) {
+    return json(
+        "{'type':'standing','sale':'s','lot':'1','version':%d,'bidder':'a','leads':%b}"
+            .formatted(version, leads));
+  }
+
+  /** Bids through another gateway, whose receipt says "leading" at this version. */
+  private void lead(String token, int version) throws Exception {
+    String receipt =
+        json("{'sale':'s','lot':'1','standing':'leading','version':%d}".formatted(version));
+    var other = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    other.createContext(
+        "/",
+        exchange -> {
+          exchange.sendResponseHeaders(201, 0);
+          exchange.getResponseBody().write(receipt.getBytes(UTF_8));
+          exchange.close();
+        });
+    other.start();
+    var uri = URI.create("http://localhost:" + other.getAddress().getPort());
+    try (var client = new GavelClient(List.of(uri), Duration.ofMinutes(1))) {
+      client.sharingReceipts(stream);
+      client.bid(token, Bid.of("s", "1", 100, Bid.Kind.MAX));
+    } finally {
+      other.stop(0);
+    }
+  }
+
+  private List<String> take(int count) throws InterruptedException {
+    List<String> taken = new ArrayList<>();
+    while (taken.size() < count) {
+      taken.add(heard.take());
+    }
+    return taken;
   }
 
   @Test
