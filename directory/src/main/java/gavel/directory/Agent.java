@@ -144,6 +144,9 @@ public final class Agent {
                     .setControl(Control.newBuilder().setId(control.getId()).setAnswer(answer))
                     .build());
     Ask ask = control.getAsk();
+    if (link.peerRole() == Link.Role.LEDGER && ask.getPull().getSince() > 0) {
+      copier.calledBy(link);
+    }
     if (link.peerRole() == Link.Role.GATEWAY
         && !ask.hasListSales()
         && !ask.hasClaimIds()

@@ -1,6 +1,7 @@
 package gavel.directory;
 
 import com.google.protobuf.ByteString;
+import gavel.ports.Link;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Facts;
@@ -30,6 +31,7 @@ final class Copier {
   private final AddressBook book;
   private final RandomGenerator random;
   private @Nullable Node source;
+  private @Nullable Node caller;
   private int pullsLeft;
   private boolean pulling;
 
@@ -62,6 +64,13 @@ final class Copier {
     return page == null
         ? Facts.getDefaultInstance()
         : copy.since(Records.parse(Facts.parser(), page).getThrough());
+  }
+
+  /** Notes a ledger node that has called, for an empty node's seeds may all be empty too. */
+  void calledBy(Link link) {
+    if (copy.revision() == 0) {
+      caller = Node.newBuilder().setName(link.peer()).setAddress(link.peerAddress()).build();
+    }
   }
 
   /** Copies from another node, unless that is already under way. */
@@ -125,6 +134,9 @@ final class Copier {
   private @Nullable Node anyOther() {
     List<Node> nodes = new ArrayList<>(book.contacts());
     above().stream().map(book::node).filter(Objects::nonNull).forEach(nodes::add);
+    if (caller != null && copy.revision() == 0 && !book.isSelf(caller)) {
+      nodes.add(caller);
+    }
     if (!copy.nodes().isEmpty()) {
       List<NodeRecord> all = List.copyOf(copy.nodes());
       nodes.add(AddressBook.node(all.get(random.nextInt(all.size()))));

@@ -28,6 +28,11 @@ public final class Vouching {
   private final Set<String> lost;
   private final Map<Integer, Waiver> waivers = new TreeMap<>();
   private final Set<Integer> outvoted = new TreeSet<>();
+
+  /** Every node whose copy of the directory may hold sales that the directory itself has lost. */
+  private final Set<String> copies = new TreeSet<>();
+
+  private final boolean membersKnown;
   private final long epoch;
 
   /**
@@ -53,6 +58,14 @@ public final class Vouching {
                 waivers.put(shard, plan(shard, record, replicas, now));
               }
             });
+    if (outvoted.contains(Shards.DIRECTORY)) {
+      records.forEach(record -> copies.addAll(record.getVotersList()));
+      copies.removeAll(lost);
+    }
+    membersKnown =
+        !records.isEmpty()
+            || byShard(statuses).getOrDefault(Shards.DIRECTORY, Map.of()).values().stream()
+                .anyMatch(replica -> replica.getVotersCount() > 0);
   }
 
   /** The shards that have a history, an unproven replica and no owner. */
@@ -102,7 +115,12 @@ public final class Vouching {
 
   /** Says who neither answers nor is named as lost. It may hold the one copy of a receipt. */
   public Optional<String> absentees(Map<String, NodeStatus> statuses) {
-    Set<String> silent = new TreeSet<>();
+    if (!membersKnown && !waivers.isEmpty()) {
+      return Optional.of(
+          "no node that answers knows the cluster's members; name one that kept its disk with"
+              + " --ledger, or if none did, restore a backup");
+    }
+    Set<String> silent = new TreeSet<>(copies);
     waivers.values().forEach(waiver -> silent.addAll(waiver.getHoldersList()));
     silent.removeAll(statuses.keySet());
     return naming(

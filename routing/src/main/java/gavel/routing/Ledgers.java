@@ -4,10 +4,12 @@ import gavel.ports.Link;
 import gavel.ports.Loop;
 import gavel.ports.Network;
 import gavel.ports.RelayedLink;
+import gavel.protocol.wire.Beat;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Node;
 import gavel.protocol.wire.Relayed;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -195,6 +197,9 @@ final class Ledgers {
     /** Others, by way of nodes that answer. */
     final List<Link> detours = new ArrayList<>();
 
+    /** Its last, which names its fellow replicas. Most of them reach it while it owns a shard. */
+    Beat beat = Beat.getDefaultInstance();
+
     int relayRounds;
     long relayDueAt = loop.millis() + RELAY_MILLIS;
     long wantedAt;
@@ -239,7 +244,11 @@ final class Ledgers {
       relayDueAt = loop.millis() + DIAL_AFRESH_MILLIS;
       closeDetours();
       List<Link> answering = responsive();
-      List<Link> carriers = answering.stream().filter(l -> !(l instanceof RelayedLink)).toList();
+      List<Link> carriers =
+          answering.stream()
+              .filter(other -> !(other instanceof RelayedLink))
+              .sorted(Comparator.comparing(other -> !isFellow(other.peer())))
+              .toList();
       if (name.isEmpty()
           || carriers.isEmpty()
           || answering.stream().anyMatch(other -> other.peer().equals(name))) {
@@ -249,6 +258,12 @@ final class Ledgers {
       for (int i = 0; i < Math.min(CARRIERS_AT_ONCE, carriers.size()); i++) {
         relayThrough(carriers.get(Math.floorMod(first + i, carriers.size())));
       }
+    }
+
+    private boolean isFellow(String node) {
+      return beat.getOwnedList().stream()
+          .flatMap(owned -> owned.getReplicasList().stream())
+          .anyMatch(replica -> replica.getName().equals(node));
     }
 
     private void relayThrough(Link carrier) {
@@ -292,6 +307,8 @@ final class Ledgers {
         secondDueAt = now + SECOND_LINK_MILLIS;
       }
       if (message.hasBeat()) {
+        beat = message.getBeat();
+        relayRounds = 0;
         beatAt = now;
         beatsAt.put(from.peer(), now);
         ownerHeardAt = message.getBeat().getOwnedCount() > 0 ? now : ownerHeardAt;

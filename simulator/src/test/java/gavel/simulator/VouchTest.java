@@ -97,6 +97,22 @@ class VouchTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
+  void emptiedSeedsCopyTheDirectoryFromWhoeverCallsThem(int seed) {
+    var evening = new Evening(seed, 5);
+    for (Machine machine : List.of(evening.a, evening.b)) {
+      machine.seeds = List.of(evening.a.name, evening.b.name);
+      evening.empty(machine);
+    }
+    evening.reconnect();
+    evening.world.run(15_000);
+
+    assertThat(evening.survey().statuses.values())
+        .hasSize(5)
+        .allMatch(status -> status.getRevision() > 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
   void aDirectoryThatLostItsQuorumTakesItsRecordsBackFromACopy(int seed) {
     var evening = new Evening(seed, 5);
     List<String> sales = List.of("spring", "summer", "autumn");

@@ -19,10 +19,12 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -69,17 +71,20 @@ public final class Ledgers implements AutoCloseable {
    */
   public Survey survey() {
     Map<String, Answer.Inspection> answers = new LinkedHashMap<>();
-    inspect(seeds, answers);
-    Answer.Inspection copy = newestCopy(answers, Answer.Inspection.getDefaultInstance());
-    List<String> others =
-        copy.getNodesList().stream()
-            .map(NodeRecord::getAddress)
-            .filter(address -> !seeds.contains(address))
-            .toList();
-    inspect(others, answers);
-    return new Survey(
-        answers.values().stream().map(Answer.Inspection::getStatus).toList(),
-        newestCopy(answers, copy));
+    Answer.Inspection copy = Answer.Inspection.getDefaultInstance();
+    Set<String> asked = new HashSet<>();
+    // A newer copy may name further nodes.
+    for (List<String> next = seeds; !next.isEmpty(); ) {
+      asked.addAll(next);
+      inspect(next, answers);
+      copy = newestCopy(answers, copy);
+      next =
+          copy.getNodesList().stream()
+              .map(NodeRecord::getAddress)
+              .filter(address -> !asked.contains(address))
+              .toList();
+    }
+    return new Survey(answers.values().stream().map(Answer.Inspection::getStatus).toList(), copy);
   }
 
   /** The newest copy that one of these nodes will give, unless it is no newer than the one held. */
