@@ -17,6 +17,10 @@ import java.util.List;
 
 /** What an accounts system has booked, for reconciling a cluster that has lost history with it. */
 public final class Bookings {
+  private interface Question<T> {
+    T put(Database database) throws SQLException;
+  }
+
   private Bookings() {}
 
   /**
@@ -36,17 +40,28 @@ public final class Bookings {
         : 0;
   }
 
+  /** Of the bundled receiver's first so many bookings. A file gives 0. */
+  public static long digest(Path source, long bookings) throws IOException {
+    return Files.isDirectory(source)
+        ? ask(source, database -> BooksDigest.of(database, bookings).sum())
+        : 0;
+  }
+
   private static List<Settlement> fromFolder(Path folder) throws IOException {
     return rows(folder, "SELECT body FROM bookings", row -> parse(row.getString(1)));
   }
 
   private static <T> List<T> rows(Path folder, String sql, Database.RowReader<T> reader)
       throws IOException {
+    return ask(folder, database -> database.rows(sql, reader));
+  }
+
+  private static <T> T ask(Path folder, Question<T> question) throws IOException {
     if (!Files.exists(folder.resolve(Database.FILE))) {
       throw new NoSuchFileException(folder.resolve(Database.FILE).toString());
     }
     try (Database database = Database.openToRead(folder)) {
-      return database.rows(sql, reader);
+      return question.put(database);
     } catch (SQLException | IllegalArgumentException e) {
       throw new IOException("cannot read the bookings in " + folder + ": " + e.getMessage(), e);
     }

@@ -23,6 +23,9 @@ final class Books {
 
   private final Database database;
 
+  /** Every held shard asks about the same bookings twice a second. */
+  private BooksDigest lastDigest = BooksDigest.OF_NONE;
+
   Books(Database database) {
     this.database = database;
   }
@@ -68,7 +71,7 @@ final class Books {
             "SELECT number FROM bookings LEFT JOIN senders ON booking = number WHERE number > ?"
                 + " AND (token IS NULL OR (token < ? AND ? IN (shard, ?))) LIMIT 1",
             row -> row.getLong(1),
-            read.bookings(),
+            areOurs(read) ? read.bookings() : 0,
             fence.token(),
             fence.shard(),
             Fence.EVERY_SHARD);
@@ -84,6 +87,21 @@ final class Books {
         read.firstToken(),
         read.recovery());
     return Verdict.RAISED;
+  }
+
+  /** Whether what was read is how these books begin. Otherwise its length says nothing of them. */
+  private boolean areOurs(BooksRead read) throws SQLException {
+    if (read.digest() == 0) {
+      return true;
+    }
+    String last = "SELECT 1 FROM bookings WHERE number = ?";
+    if (database.rows(last, row -> true, read.bookings()).isEmpty()) {
+      return false;
+    }
+    if (lastDigest.bookings() != read.bookings()) {
+      lastDigest = BooksDigest.of(database, read.bookings());
+    }
+    return lastDigest.sum() == read.digest();
   }
 
   /** A recovery sends nothing until it is confirmed, so a token of its epoch is another's. */

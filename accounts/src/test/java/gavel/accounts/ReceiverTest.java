@@ -181,6 +181,23 @@ class ReceiverTest {
   }
 
   @Test
+  void aCopyOfOtherBooksIsNotConfirmedHoweverLongItIs(@TempDir Path rebuilt) throws Exception {
+    send(5, sold(1));
+    send(5, sold(2));
+    var oldCopy = new BooksRead(1, 9, 2, Bookings.digest(data, 2));
+    stop();
+    data = rebuilt;
+    start();
+
+    for (int lot = 3; lot <= 4; lot++) {
+      send(5, sold(lot));
+      assertThat(fence(1, 9, oldCopy)).isEqualTo(CONFLICT);
+    }
+    assertThat(fence(2, 9, oldCopy)).as("a shard that has booked nothing here").isEqualTo(BOOKED);
+    assertThat(fence(1, 9, 2)).isEqualTo(BOOKED);
+  }
+
+  @Test
   void aRestoresFenceShutsOutShardsThatItDoesNotKnow() throws Exception {
     deliver(sink, 7, 1, sold(1)).get();
     assertThat(fence(Fence.EVERY_SHARD, 100, 0)).isEqualTo(CONFLICT);
@@ -193,25 +210,25 @@ class ReceiverTest {
 
   @Test
   void aSecondRestoreInOneEpochIsNotConfirmed() throws Exception {
-    assertThat(fence(Fence.EVERY_SHARD, 100, new BooksRead(1, 100, 0))).isEqualTo(BOOKED);
+    assertThat(fence(Fence.EVERY_SHARD, 100, new BooksRead(1, 100, 0, 0))).isEqualTo(BOOKED);
     assertThat(send(101, sold(1))).isEqualTo(BOOKED);
 
-    assertThat(fence(Fence.EVERY_SHARD, 100, new BooksRead(2, 100, 0))).isEqualTo(FENCED);
-    assertThat(fence(Fence.EVERY_SHARD, 100, new BooksRead(2, 100, 1))).isEqualTo(FENCED);
-    assertThat(fence(Fence.EVERY_SHARD, 200, new BooksRead(3, 200, 1))).isEqualTo(BOOKED);
+    assertThat(fence(Fence.EVERY_SHARD, 100, new BooksRead(2, 100, 0, 0))).isEqualTo(FENCED);
+    assertThat(fence(Fence.EVERY_SHARD, 100, new BooksRead(2, 100, 1, 0))).isEqualTo(FENCED);
+    assertThat(fence(Fence.EVERY_SHARD, 200, new BooksRead(3, 200, 1, 0))).isEqualTo(BOOKED);
   }
 
   @Test
   void noRecoveryIsConfirmedInAnEpochThatHasSoldSomething() throws Exception {
     assertThat(send(150, sold(1))).isEqualTo(BOOKED);
 
-    assertThat(fence(Fence.EVERY_SHARD, 100, new BooksRead(1, 100, 0))).isEqualTo(FENCED);
-    assertThat(fence(1, 160, new BooksRead(2, 100, 1))).isEqualTo(FENCED);
-    assertThat(fence(2, 160, new BooksRead(2, 100, 1))).as("another shard").isEqualTo(BOOKED);
+    assertThat(fence(Fence.EVERY_SHARD, 100, new BooksRead(1, 100, 0, 0))).isEqualTo(FENCED);
+    assertThat(fence(1, 160, new BooksRead(2, 100, 1, 0))).isEqualTo(FENCED);
+    assertThat(fence(2, 160, new BooksRead(2, 100, 1, 0))).as("another shard").isEqualTo(BOOKED);
   }
 
   private Outcome fence(int shard, long token, long bookings) throws Exception {
-    return fence(shard, token, new BooksRead(1, token, bookings));
+    return fence(shard, token, new BooksRead(1, token, bookings, Bookings.digest(data, bookings)));
   }
 
   private Outcome fence(int shard, long token, BooksRead read) throws Exception {

@@ -228,7 +228,7 @@ public final class AuctionMachine implements StateMachine {
     Result result;
     try {
       Query asked = Query.parseFrom(query);
-      boolean withheld = hasDoubtfulCloses() && asked.getKind() != Query.Kind.SALE;
+      boolean withheld = awaitsBooks() && asked.getKind() != Query.Kind.SALE;
       result = withheld ? Reconciliation.AWAITING_BOOKS : queries.answer(asked);
     } catch (InvalidProtocolBufferException _) {
       result = Code.INVALID.result("the query cannot be decoded");
@@ -324,14 +324,9 @@ public final class AuctionMachine implements StateMachine {
     return shard.isNewVouch(token);
   }
 
-  /** Whether staff's commands are refused until {@link #booksRead}. */
+  /** Whether staff's commands are refused and no lot is shown, until {@link #booksRead}. */
   public boolean awaitsBooks() {
     return shard.state.getAwaitsBooks();
-  }
-
-  /** Whether the books may yet overrule a close, so that no lot may be shown. */
-  public boolean hasDoubtfulCloses() {
-    return awaitsBooks() && unsettledLots() > 0;
   }
 
   /** The books that the receiver has yet to confirm, if any. */

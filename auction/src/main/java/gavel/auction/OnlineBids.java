@@ -42,6 +42,9 @@ final class OnlineBids {
               .result("the key was used for another amount, kind or lot")
               .toByteString();
     }
+    if (books.shard.state.getBooksGiven().getHoldsBids()) {
+      return AuctionMachine.AWAITING_BOOKS;
+    }
     if (isRegistrationKey(sale, bidder, command.getKey())) {
       return Commands.KEY_REUSED;
     }

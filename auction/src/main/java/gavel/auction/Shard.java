@@ -252,6 +252,7 @@ final class Shard {
     }
     return next.setEpoch(state.getRecovered())
         .setBookings(given.getBookings())
+        .setDigest(given.getDigest())
         .setRestored(given.getRestored() || earlier.getRestored())
         .setByMark(given.getByMark() || earlier.getByMark() || next.getRestore().getByMark());
   }

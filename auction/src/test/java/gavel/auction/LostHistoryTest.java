@@ -94,6 +94,32 @@ class LostHistoryTest {
   }
 
   @Test
+  void aHeldRestoreShowsNoLotAndDecidesNoNewBid() {
+    var early = copy.bid("bob", "9", pounds(100), BidKind.MAX).setKey("early");
+    Result receipt = accepted(copy.send(early));
+    var given = BooksGiven.newBuilder().setEpoch(EPOCH).setRestored(true).setHoldsBids(true);
+    copy.entry(AuctionMachine.restored(EPOCH), AuctionMachine.booksGiven(given.build()));
+    var read = Saleroom.query(Query.Kind.LOT).setLot("1");
+    var late = copy.bid("bob", "1", pounds(100), BidKind.MAX).setKey("late");
+
+    assertThat(code(copy.ask(read))).isEqualTo("recovering");
+    assertThat(code(copy.send(late))).isEqualTo("recovering");
+    assertThat(copy.send(early)).isEqualTo(receipt);
+
+    copy.entry(AuctionMachine.booksRead(EPOCH));
+    accepted(copy.send(staff(copy).setResume(Resume.getDefaultInstance())));
+    accepted(copy.ask(read));
+    accepted(copy.send(late));
+  }
+
+  @Test
+  void aVouchShowsNoLotThatTheBooksMayHaveClosed() {
+    vouch(copy);
+
+    assertThat(code(copy.ask(Saleroom.query(Query.Kind.LOT).setLot("1")))).isEqualTo("recovering");
+  }
+
+  @Test
   void aRestoreIsStillToBeConfirmedAfterVouches() {
     var restore = BooksGiven.newBuilder().setEpoch(EPOCH).setId(1).setRestored(true).build();
     copy.entry(AuctionMachine.restored(EPOCH), AuctionMachine.booksGiven(restore));

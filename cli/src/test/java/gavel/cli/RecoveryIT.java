@@ -82,10 +82,7 @@ class RecoveryIT {
         .failedWithOneLine("has booked more");
     assertIsHeld();
     assertThat(staff.api().get(LOT).status()).isEqualTo(503);
-    JsonNode token = staff.sendJson("POST", "/v1/tokens", Map.of("bidder", "ann")).body();
-    var ann = new PatientApi(folder.read().gateways().getFirst(), token.get("token").asString());
-    JsonNode refusal = ann.sendJson("POST", LOT + "/bids", Map.of("amount", 1000)).body();
-    assertThat(refusal.get("code").asString()).isEqualTo("paused");
+    assertThat(bidAnswer()).isEqualTo("paused");
     assertThat(gavel("vouch", "--dir", dir).succeeded()).contains("Overruled by the books");
 
     assertIsWithdrawn(LOT);
@@ -172,6 +169,26 @@ class RecoveryIT {
     restore(backup, early);
 
     awaitTrouble("another recovery has reached this one's epoch");
+    assertIsHeld();
+    assertThat(staff.api().get(LOT).status()).isEqualTo(503);
+    assertThat(bidAnswer()).isEqualTo("recovering");
+  }
+
+  @Test
+  void aRestoreFromACopyOfOtherBooksIsHeld() throws Exception {
+    Path backup = temp.resolve("backup");
+    gavel("backup", backup, "--dir", dir).succeeded();
+    assertThat(staff.sendJson("POST", SALE + "/lots/2/withdraw", WHY).ok()).isTrue();
+    awaitSettled(SALE + "/lots/2");
+    LocalCluster.stop(folder, "accounts");
+    Path old = copy(folder.dataDir("accounts"));
+    delete(folder.dataDir("accounts"));
+    gavel("start", "accounts", "--dir", dir).succeeded();
+    withdrawAndBook();
+
+    restore(backup, old);
+
+    awaitTrouble("not a copy of its books");
     assertIsHeld();
   }
 
@@ -289,6 +306,24 @@ class RecoveryIT {
         () -> keyed.sendJson("POST", LOT + "/reoffer", WHY), answer -> !answer.temporary());
   }
 
+  private String bidAnswer() throws Exception {
+    JsonNode token = staff.sendJson("POST", "/v1/tokens", Map.of("bidder", "ann")).body();
+    var ann = new PatientApi(folder.read().gateways().getFirst(), token.get("token").asString());
+    Api keyed = ann.api().keyed("bid");
+    return code(firstDecidedOrHeld(keyed, LOT + "/bids", Map.of("amount", 1000)));
+  }
+
+  private static Api.Answer firstDecidedOrHeld(Api api, String path, Map<String, ?> body)
+      throws Exception {
+    return PatientApi.first(
+        () -> api.sendJson("POST", path, body),
+        it -> !it.temporary() || code(it).equals("recovering"));
+  }
+
+  private static String code(Api.Answer answer) {
+    return answer.body().path("code").asString("");
+  }
+
   private void awaitSettled(String lot) throws Exception {
     Poll.Condition settled =
         () -> staff.get(lot + "/settlement").body().path("status").asString("").equals("settled");
@@ -296,11 +331,7 @@ class RecoveryIT {
   }
 
   private void assertIsHeld() throws Exception {
-    Api.Answer answer =
-        PatientApi.first(
-            () -> staff.api().sendJson("POST", SALE + "/resume", WHY),
-            it -> !it.temporary() || it.body().path("code").asString("").equals("recovering"));
-    assertThat(answer.status()).isEqualTo(503);
+    assertThat(firstDecidedOrHeld(staff.api(), SALE + "/resume", WHY).status()).isEqualTo(503);
   }
 
   private void assertIsWithdrawn(String lot) throws Exception {

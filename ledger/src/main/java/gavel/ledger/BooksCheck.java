@@ -78,7 +78,7 @@ final class BooksCheck {
           answered.getByMark()
               ? "the receiver answers 422 to a mark. If it cannot take marks, mend it. If it can, "
                   + EPOCH_TAKEN
-              : "the receiver has booked more since the bookings were read";
+              : "the receiver has booked more since the bookings were read, or they are not a copy of its books";
       case FENCED -> EPOCH_TAKEN;
       case FAILED -> Troubles.failed(services.accounts().lastFailure());
     };
@@ -93,7 +93,7 @@ final class BooksCheck {
       services.accounts().deliver(shard, token, time, mark, done);
     } else {
       long firstToken = Epochs.start(recovery.getEpoch());
-      var read = new BooksRead(recovery.getId(), firstToken, given.getBookings());
+      var read = new BooksRead(recovery.getId(), firstToken, given.getBookings(), given.getDigest());
       services.accounts().fence(shard, token, time, read, done);
     }
   }

@@ -139,7 +139,8 @@ public final class Restore {
   public void booksRead(Optional<BooksGiven> toConfirm) {
     ByteString command =
         toConfirm
-            .map(given -> given.toBuilder().setEpoch(epoch).setRestored(true).build())
+            .map(given -> given.toBuilder().setEpoch(epoch).setRestored(true))
+            .map(given -> given.setHoldsBids(true).build())
             .map(AuctionMachine::booksGiven)
             .orElse(AuctionMachine.booksRead(epoch));
     homes.forEach(shard -> apply(state(shard), command));

@@ -143,7 +143,7 @@ final class Watches implements AuctionMachine.Listener {
 
   /** Whether no watch may begin. That can be so only from the start of an owner's term. */
   boolean areWithheld() {
-    return auction != null && auction.hasDoubtfulCloses();
+    return auction != null && auction.awaitsBooks();
   }
 
   /** A topic's LotView, or no bytes if there is no such lot. */

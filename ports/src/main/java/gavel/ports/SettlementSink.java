@@ -22,8 +22,9 @@ public interface SettlementSink {
    * @param recovery tells apart recoveries that have one epoch
    * @param firstToken where that epoch begins
    * @param bookings how many the books had when they were read
+   * @param digest of those, or 0 if it is not known
    */
-  record BooksRead(long recovery, long firstToken, long bookings) {}
+  record BooksRead(long recovery, long firstToken, long bookings, long digest) {}
 
   /**
    * Makes one attempt without blocking.

@@ -18,8 +18,9 @@ import java.util.List;
  * @param marks those of recoveries, which are not among the bookings
  * @param lastEpoch the latest from which it has heard
  * @param bundled whether they are the bundled receiver's, which can confirm that it has no more
+ * @param digest by which that receiver knows them for its own
  */
-record Books(List<Settlement> bookings, List<Settlement> marks, long lastEpoch, boolean bundled) {
+record Books(List<Settlement> bookings, List<Settlement> marks, long lastEpoch, boolean bundled, long digest) {
   static final String HELP =
       "What the accounts system has booked: the bundled receiver's data folder, or a file with one"
           + " webhook body a line.";
@@ -32,7 +33,8 @@ record Books(List<Settlement> bookings, List<Settlement> marks, long lastEpoch, 
         bookings.stream().filter(booking -> !Marks.isMark(booking)).toList(),
         bookings.stream().filter(Marks::isMark).toList(),
         lastEpoch,
-        Files.isDirectory(source));
+        Files.isDirectory(source),
+        Bookings.digest(source, bookings.size()));
   }
 
   int size() {

@@ -30,6 +30,7 @@ final class Shortfall {
             .setId(new SecureRandom().nextLong(1, Long.MAX_VALUE))
             .setAt(Instant.now().toEpochMilli())
             .setBookings(books.size())
+            .setDigest(books.digest())
             .setByMark(!books.bundled());
     return accepted ? Optional.empty() : Optional.of(given.build());
   }
