@@ -16,7 +16,7 @@ word is in memory only. The token is the one thing that reaches every replica wi
 | The first owner logs a command | It may die first, and its successor knows of no vouch |
 | A bit of the token (chosen) | No earlier release gave out such a token, so it can also step a shard in an old format to format 3. The command refuses while an older ledger answers |
 
-While held, a shard refuses all of staff's commands with an unrecorded 503, and the directory places no new sale, which might be a lost one.
+While held, a shard refuses all of staff's commands and all reads of lots with an unrecorded 503, and the directory places no new sale, which might be a lost one.
 The command may die at any point: the shard stays held, the status says so, and running it again is harmless.
 
 ## Every vouch, not only a majority's

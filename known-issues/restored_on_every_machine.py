@@ -1,4 +1,7 @@
-"""A restore that is run on every ledger machine must not make clusters that answer differently."""
+"""A restore that is run on every ledger machine must not make clusters that answer differently.
+
+With --incomplete-bookings, none of them waits for the receiver to choose one.
+"""
 
 import json
 import shutil
@@ -16,8 +19,7 @@ def check(site: Site) -> str | None:
     for node in site.ledgers:
         file = shutil.copy(site.dir / "backup", site.dir / f"backup-at-{node}")
         into = ("--name", node, "--data", str(site.dir / node))
-        site.run("restore", file, *into, "--bookings", site.dir / "books")
-    # The first to start is the one that the receiver confirms.
+        site.run("restore", file, *into, "--bookings", site.dir / "books", "--incomplete-bookings")
     site.start("l1", "g1")
     site.do("POST", "/v1/sales/s/resume")
     site.hammer(1, "ann", 500)

@@ -8,6 +8,13 @@
 
 **Fixed.** The receiver now [confirms only one of them](old-books-confirmed-twice.md). The others stay held and sell nothing, and the status names the clash.
 
-**Still open.** The nodes do not tell each other apart, so a held one can show a sold lot unsold. On two machines, a node was also seen to stop on a broken Raft invariant. The restore's id would have to travel in the nodes' pulses; that has not been tried.
+A held one still answered from its backup, so it showed a sold lot unsold, and told a bid that had a receipt elsewhere that the sale was paused. Now no held shard shows a lot, and a held restore
+decides no new bid. Both get 503 `recovering`. The same was wrong after a vouch, where a booked lot was shown as open until the books were read, so that withholds its lots too.
 
-**Test.** `known-issues/restored_on_every_machine.py`.
+**Cost.** Screens are stale for as long as any recovery is held. With a house's own receiver that is until the second export. The path of a bid reads one more flag.
+
+**Still open.** The nodes do not tell each other apart. A held one still shows a sale's terms as of the backup, and lacks later sales. On two machines, a node was also seen to stop on a broken Raft invariant.
+With `--incomplete-bookings` no restore is held, so each can sell. The restore's id could travel in the nodes' pulses, which has not been tried. It would not help a node that starts while the
+others are down: that looks the same as the only restore, and the receiver is the one party that could tell.
+
+**Tests.** `LostHistoryTest.aHeldRestoreShowsNoLotAndDecidesNoNewBid` and its neighbour, and `RecoveryIT.theBundledReceiverConfirmsOnlyTheFirstRestoreOfAnEpoch`. `known-issues/restored_on_every_machine.py` shows what is left.

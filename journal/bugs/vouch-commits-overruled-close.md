@@ -25,7 +25,7 @@ The same rule gives a conflict a way out, on a running cluster: `gavel vouch --b
 No receiver written to the guide can, and an adjustment does that job afterwards.
 
 At first the close was still shown until the books were read, so Ann's screen would say that she had won. Showing the lot as open instead would be wrong for a close that
-stands. So a shard that a vouch holds with anything undelivered refuses reads of lots, and watches.
+stands. So a shard that a vouch holds refuses reads of lots, and watches. Until [a later fix](restored-on-every-machine.md) it did so only with something undelivered.
 
 **What is left.** Bids that only the tail holds stay in the history.
 
