@@ -93,7 +93,8 @@ final class BooksCheck {
       services.accounts().deliver(shard, token, time, mark, done);
     } else {
       long firstToken = Epochs.start(recovery.getEpoch());
-      var read = new BooksRead(recovery.getId(), firstToken, given.getBookings(), given.getDigest());
+      var read =
+          new BooksRead(recovery.getId(), firstToken, given.getBookings(), given.getDigest());
       services.accounts().fence(shard, token, time, read, done);
     }
   }

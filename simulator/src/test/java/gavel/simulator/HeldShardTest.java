@@ -26,7 +26,8 @@ class HeldShardTest {
     sale.cluster.machines.stream().filter(machine -> machine != lost).forEach(Machine::start);
     new Operator(sale.cluster.network, Scenario.calm(3).ledgers())
         .vouch(List.of(lost.name), () -> true);
-    assertThat(sale.world.poll(() -> replicas(sale).anyMatch(ReplicaStatus::getAwaitsBooks), 60_000))
+    assertThat(
+            sale.world.poll(() -> replicas(sale).anyMatch(ReplicaStatus::getAwaitsBooks), 60_000))
         .isTrue();
 
     List<String> codes = new ArrayList<>();
@@ -43,7 +44,10 @@ class HeldShardTest {
   private static Command bid(Lot lot) {
     return Command.newBuilder()
         .setActor(
-            Actor.newBuilder().setHouse(Messages.HOUSE).setSubject("late").setRole(Actor.Role.BIDDER))
+            Actor.newBuilder()
+                .setHouse(Messages.HOUSE)
+                .setSubject("late")
+                .setRole(Actor.Role.BIDDER))
         .setSale(lot.sale())
         .setKey("late")
         .setBid(Bid.newBuilder().setLot(lot.id()).setAmount(Staff.INCREMENT))

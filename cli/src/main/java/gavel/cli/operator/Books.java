@@ -20,7 +20,12 @@ import java.util.List;
  * @param bundled whether they are the bundled receiver's, which can confirm that it has no more
  * @param digest by which that receiver knows them for its own
  */
-record Books(List<Settlement> bookings, List<Settlement> marks, long lastEpoch, boolean bundled, long digest) {
+record Books(
+    List<Settlement> bookings,
+    List<Settlement> marks,
+    long lastEpoch,
+    boolean bundled,
+    long digest) {
   static final String HELP =
       "What the accounts system has booked: the bundled receiver's data folder, or a file with one"
           + " webhook body a line.";
