@@ -305,6 +305,50 @@ export const CROSSINGS = {
     await sees(page, "dialog .fault", "changed the limit");
   },
 
+  async "a correction after a save in doubt is not dropped as no edit"(world) {
+    const sale = await liveSale(world, "slip-undone");
+    await world.cluster.staff.write("PUT", `${sale.api}/bidders/ann`, { limit: 500_000 });
+    for (const [tab, label, slip] of [
+      ["terms", "Buyer's premium", "42"],
+      ["bidders", "Spending limit", "50000"],
+    ]) {
+      const page = await desk(world, `sales/slip-undone/${tab}`);
+      if (tab === "bidders") await press(page, "Edit");
+      const box = page.getByLabel(label);
+      const meant = await box.inputValue();
+      await page.route(/based_on/, (route) => route.fetch().then(() => route.abort()));
+      await box.fill(slip);
+      await press(page, "Save");
+      await sees(page, ".fault", "may or may not have been done");
+      await page.unrouteAll({ behavior: "wait" });
+      await box.fill(meant);
+      await press(page, "Save");
+      await sees(page, ".fault", /Not saved: another request has changed the (premium|limit)/);
+    }
+  },
+
+  async "a staff page that must load again first stops acting for anyone"(world) {
+    const { gateways, staff } = world.cluster;
+    await liveSale(world, "left-desk");
+    /** @type {((page: Page) => Promise<unknown>)[]} */
+    const causes = [
+      (page) =>
+        page.evaluate(() =>
+          dispatchEvent(new PageTransitionEvent("pageshow", { persisted: true })),
+        ),
+      (page) => page.evaluate((token) => void (location.hash = `token=${token}`), staff.token),
+    ];
+    for (const cause of causes) {
+      const page = await desk(world, "sales/left-desk/lots");
+      await sees(page, "button", "Pause sale");
+      // A reload that gets no content leaves the old page in place, as one that hangs does.
+      await page.route(`${gateways[0]}/staff`, (route) => route.fulfill({ status: 204 }));
+      await cause(page);
+      await sees(page, "h1", "Signing in again");
+      assert.equal(await page.getByRole("button").count(), 0);
+    }
+  },
+
   async "a total above 2^53 is shown to the penny"(world) {
     const sale = await soldLot(world, "vast");
     const hammer = Number.MAX_SAFE_INTEGER;

@@ -202,6 +202,17 @@ async function signOutOfEverySale(world) {
   await sees(tab, ".account", "Watching");
 }
 
+/** @param {World} world */
+async function stopBiddingAtAnothersLink(world) {
+  const sale = await liveSale(world, "handed-over");
+  const page = await sale.open("a");
+  // A reload that gets no content leaves the old page in place, as one that hangs does.
+  await page.route(sale.home, (route) => route.fulfill({ status: 204 }));
+  await page.evaluate(() => void (location.hash = "link=another"));
+  await sees(page, "h1", "Signing in again");
+  assert.equal(await page.getByRole("button").count(), 0);
+}
+
 /** The bidder's page keeps up with slow links, and with what is done elsewhere. */
 export const DELAYS = {
   "a waiting maximum with no date is not charged a premium that rose after it": ageAnUndatedBid,
@@ -211,4 +222,5 @@ export const DELAYS = {
   "a bidder who has not registered is soon shown an approval": showAnApprovalOfAStranger,
   "My bids lists those that were made on another device": listBidsMadeElsewhere,
   "a sign-out reaches the tabs of other sales": signOutOfEverySale,
+  "a new link stops the page at once, though its reload hangs": stopBiddingAtAnothersLink,
 };

@@ -1,6 +1,14 @@
 import { newKey, path, Problem } from "../client/http.js";
 import { explain, h } from "../common/dom.js";
-import { alone, patiently, signIn, takeFragment, useToken } from "../common/page.js";
+import {
+  alone,
+  holdsSignIn,
+  leave,
+  patiently,
+  signIn,
+  takeFragment,
+  useToken,
+} from "../common/page.js";
 
 /** @import { Http } from "../client/http.js" */
 
@@ -85,18 +93,15 @@ export async function signInBidder(http, sale, demo) {
     token = http.token;
   }
   let left = false;
-  // The reload may never be answered, so the page stops acting for the bidder before it.
   const follow = () => {
-    if (storage.getItem(name) === token) return;
+    if (storage.getItem(name) === token && !holdsSignIn()) return;
     left = true;
-    http.token = null;
-    const title = storage.getItem(name) ? "Signing in again" : "You are signed out";
-    alone(h("h1", {}, title), h("p", { role: "status" }, "Loading the sale…"));
-    location.reload();
+    leave(http, storage.getItem(name) || holdsSignIn() ? undefined : "You are signed out");
   };
   follow();
   addEventListener("storage", follow);
   addEventListener("pageshow", follow);
+  addEventListener("hashchange", follow);
   const signOut = () => {
     const ofOtherSales = Object.keys(storage).filter((each) => each.startsWith(TOKENS));
     for (const each of [name, ...ofOtherSales]) storage.removeItem(each);

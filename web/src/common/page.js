@@ -91,6 +91,23 @@ export function takeFragment(name) {
   return secret;
 }
 
+/** Whether the address holds a sign-in that has not been taken. */
+export function holdsSignIn() {
+  const fragment = new URLSearchParams(location.hash.slice(1));
+  return Boolean(fragment.get("token") || fragment.get("link"));
+}
+
+/**
+ * Loads the page again. That may never be answered, so it first stops acting for anyone.
+ * @param {Http | undefined} http
+ * @param {string} title
+ */
+export function leave(http, title = "Signing in again") {
+  if (http) http.token = null;
+  alone(h("h1", {}, title), h("p", { role: "status" }, "Loading the page…"));
+  location.reload();
+}
+
 /**
  * Saves the token of a `#token=` link if it is good, and otherwise returns why not.
  * @param {Http} http
@@ -139,7 +156,8 @@ export async function signIn(http, storage, name) {
 export async function signInStaff(http) {
   staffHttp = http;
   // The back button can bring a page back, token and all, after another has signed out.
-  addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
+  addEventListener("pageshow", ({ persisted }) => persisted && leave(http));
+  addEventListener("hashchange", () => holdsSignIn() && leave(http));
   const fault = await useToken(http, sessionStorage, STAFF_TOKEN);
   const known = !fault && (await signIn(http, sessionStorage, STAFF_TOKEN));
   if (known && known.role !== "bidder") return known;
@@ -164,10 +182,7 @@ export async function signInStaff(http) {
 export function staffSignOut({ name, role }) {
   const onclick = () => {
     sessionStorage.removeItem(STAFF_TOKEN);
-    // The reload may never be answered.
-    if (staffHttp) staffHttp.token = null;
-    alone(h("h1", {}, "You are signed out"));
-    location.reload();
+    leave(staffHttp, "You are signed out");
   };
   return h("button", { class: "small", title: `${name}, ${role}`, onclick }, "Sign out");
 }

@@ -1,4 +1,4 @@
-import { Problem } from "../client/http.js";
+import { leavesDoubt, Problem } from "../client/http.js";
 
 /** @import { Http } from "../client/http.js" */
 /** @import { Sale } from "../client/types.js" */
@@ -34,6 +34,15 @@ export async function newestRevision({ http, api, sale }) {
 /** @param {unknown} error */
 export function isOvertaken(error) {
   return error instanceof Problem && error.code === "edited_meanwhile";
+}
+
+/**
+ * Whether a save that failed like this may have been done. Its fields then count as edited even if
+ * they are typed back, or a correction would not be sent.
+ * @param {unknown} error
+ */
+export function mayBeSaved(error) {
+  return error instanceof Problem && (leavesDoubt(error) || Boolean(error.body.inDoubt));
 }
 
 /** Says that fields which were to be saved no longer have the values that the page showed. */

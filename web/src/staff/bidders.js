@@ -1,6 +1,6 @@
 import { path } from "../client/http.js";
 import { ask, badge, explain, field, h, select, table } from "../common/dom.js";
-import { basedOn, Clash, newestRevision, saveFields } from "../common/revisions.js";
+import { basedOn, Clash, mayBeSaved, newestRevision, saveFields } from "../common/revisions.js";
 import { searchable, smallButton, tiles } from "./parts.js";
 
 /** @import { Registration } from "../client/types.js" */
@@ -122,9 +122,14 @@ function edit(desk, bidder) {
       ...(edited(consignor) && { consignor: consignor.value }),
     };
   };
-  ask(bidder ? `Bidder ${bidder.bidder}` : "New bidder", fields, "Save", () =>
-    bidder ? save(desk, bidder, changes()) : add(desk, id.value, changes()),
-  );
+  ask(bidder ? `Bidder ${bidder.bidder}` : "New bidder", fields, "Save", async () => {
+    if (!bidder) return add(desk, id.value, changes());
+    const sent = [...shown.keys()].filter(edited);
+    await save(desk, bidder, changes()).catch((error) => {
+      if (mayBeSaved(error)) for (const control of sent) shown.delete(control);
+      throw error;
+    });
+  });
 }
 
 /**
