@@ -12,6 +12,9 @@ takes a file, and reads both kinds of increments and a list of sales.
 That generator's `native` Java library does not tell alternatives apart by their required members, so each listed sale matched both
 of a `oneOf`, and the list could not be read. It is now an `anyOf`, which means the same, since no item can be both.
 
+A separately run check against the gateway then found twelve bodies that were not marked as required, though a request without one gets 400. They now are.
+It also found that the schema of a list of lots does not require `lot` and refuses a `reserve` of null, unlike the gateway. Those two are unchanged.
+
 **Cost.** That library gives an unavailable sale as a `Sale` with only its id.
 
 **Tests.** `OpenApiTest`.

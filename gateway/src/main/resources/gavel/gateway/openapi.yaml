@@ -35,6 +35,7 @@ paths:
           description: When the bid was made, in Unix milliseconds of server time. If a rate of premium or tax rose before a gateway read it, the bid is refused as charges_changed.
           schema: {type: integer, format: int64, minimum: 1}
       requestBody:
+        required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Bid"}}}
       responses:
         "201":
@@ -67,6 +68,7 @@ paths:
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/based_on"
       requestBody:
+        required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/LotSpec"}}}
       responses:
         "200":
@@ -118,6 +120,7 @@ paths:
         - $ref: "#/components/parameters/based_on"
         - $ref: "#/components/parameters/dry_run"
       requestBody:
+        required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/LotSpecs"}}}
       responses:
         "200":
@@ -206,6 +209,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/key"
       requestBody:
+        required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Rostrum"}}}
       responses:
         "200":
@@ -263,6 +267,7 @@ paths:
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/based_on"
       requestBody:
+        required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/LowerReserve"}}}
       responses:
         "200":
@@ -341,6 +346,7 @@ paths:
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/based_on"
       requestBody:
+        required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/SaleTerms"}}}
       responses:
         "200":
@@ -406,6 +412,7 @@ paths:
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/based_on"
       requestBody:
+        required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Adjust"}}}
       responses:
         "200":
@@ -562,6 +569,7 @@ paths:
         - $ref: "#/components/parameters/based_on"
         - $ref: "#/components/parameters/dry_run"
       requestBody:
+        required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/BidderSpecs"}}}
       responses:
         "200":
@@ -655,6 +663,7 @@ paths:
       summary: Issue a token in the caller's house
       security: [bearer: [admin]]
       requestBody:
+        required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/TokenRequest"}}}
       responses:
         "200":
@@ -672,6 +681,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/key"
       requestBody:
+        required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/LinkRequest"}}}
       responses:
         "200":
@@ -687,6 +697,7 @@ paths:
       summary: Exchange a sign-in link for a token; 409 link_used for any device but the first
       security: []
       requestBody:
+        required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/SignIn"}}}
       responses:
         "200":
@@ -700,6 +711,7 @@ paths:
       summary: Sign in to a demo sale as a new guest; 404 outside the demo
       security: []
       requestBody:
+        required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/GuestRequest"}}}
       responses:
         "200":

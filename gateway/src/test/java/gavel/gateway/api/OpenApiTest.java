@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.JsonNodeFactory;
 
 /** What a generator of clients needs of the published document. */
 class OpenApiTest {
@@ -11,6 +12,16 @@ class OpenApiTest {
   void everyBodyHasASchema() {
     for (JsonNode content : OpenApi.DOCUMENT.get("paths").findValues("content")) {
       assertThat(content.values()).allMatch(type -> type.has("schema"), content.toString());
+    }
+  }
+
+  /** The gateway reads no body as an empty object. */
+  @Test
+  void aBodyThatCannotBeEmptyIsRequired() {
+    for (JsonNode body : OpenApi.DOCUMENT.get("paths").findValues("requestBody")) {
+      if (!body.path("required").asBoolean(false)) {
+        OpenApi.check(body, "application/json", JsonNodeFactory.instance.objectNode());
+      }
     }
   }
 
