@@ -12,6 +12,10 @@
 **What was tried.** No fix was built for the loss. An owner that waited would never close a lot after a gateway's death. The first kind [now refuses
 sooner](minority-side-gateway.md), so that more of its bidders move in time.
 
+**The seeds, traced.** At `0afc140`, 6,600 seeds with faults chosen for this gave 21 failures, and each was listed with what its gateway could reach at every attempt.
+In 14 it had long heard no majority of the shard's replicas. In one it reached only a paused node. Five were just back from a stall, to a link that had been dropped in silence.
+One was [another bug](relays-tried-one-by-one.md). The traces are of the simulator alone.
+
 **Test.** `FinalEndTest.aGatewayThatReachesOnlyACutOffLedgerIsKnownToLoseItsBidders` and `aGatewayThatWakesAndIsSlowToLinkIsKnownToLoseItsBidders`
 pin what happens. Seed 619, the only one of the gate's 3,000 that shows it, is listed in `Seeds` as expected to fail.
 

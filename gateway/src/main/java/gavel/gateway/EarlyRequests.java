@@ -128,6 +128,10 @@ final class EarlyRequests {
     return entry instanceof Placed || (entry instanceof Part(HttpRequest head) && Api.isBid(head));
   }
 
+  boolean hasPlaced() {
+    return entries.stream().anyMatch(Placed.class::isInstance);
+  }
+
   long countBids() {
     return entries.stream().filter(EarlyRequests::isBid).count();
   }

@@ -74,6 +74,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** Whether such a command would reach its owner after the one in hand, or need not. */
   private boolean overtakable;
 
+  /** Whether the last answer was a 503, so that the next read may wait as long in vain. */
+  private boolean failing;
+
   private boolean closing;
   private boolean lastRequest;
 
@@ -248,7 +251,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     overtakable =
         EarlyRequests.mayBeOvertaken(request)
             || (keepsAlive(request) && lane.api().isBiddersCommand(request));
-    handle(request, whole, response -> respond(response, keepsAlive(request)));
+    if (failing && EarlyRequests.mayBeOvertaken(request) && early.hasPlaced()) {
+      String why = "the request before this one failed, and a bid's answer waits behind it";
+      respond(Api.response(new Problem(503, "overloaded", why)), true);
+    } else {
+      handle(request, whole, response -> respond(response, keepsAlive(request)));
+    }
   }
 
   /** A half close looks like a client's leaving, which must still cancel a read or an upload. */
@@ -332,6 +340,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     boolean fits = hold(response.content().readableBytes(), true);
     current = null;
     overtakable = true;
+    failing = response.status().equals(HttpResponseStatus.SERVICE_UNAVAILABLE);
     if (!fits && isRead) {
       response.release();
       respond(Api.response(noRoom()), keepAlive);

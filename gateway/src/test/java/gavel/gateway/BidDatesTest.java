@@ -106,6 +106,19 @@ class BidDatesTest extends GatewayFixture {
   }
 
   @Test
+  void onceAReadHasFailedNoOtherWaitsAheadOfABidsAnswer() throws Exception {
+    watching(stream(), "1");
+    owner.hold();
+    Socket socket = socket();
+    String read = "GET /v1/sales/s HTTP/1.1\r\n\r\n";
+    String check = "GET /healthz HTTP/1.1\r\n\r\n";
+    socket.getOutputStream().write((read + check + bidBy("a") + LAST).getBytes(UTF_8));
+    owner.heldRequests.acquire(2);
+    time.passForRequests(Duration.ofMillis(2500));
+    assertThat(statusesOn(socket)).isEqualTo("503 503 503 200");
+  }
+
+  @Test
   void aBidIsNotPlacedAfterTheLastRequest() throws Exception {
     watching(stream(), "1");
     Socket socket = socket();
