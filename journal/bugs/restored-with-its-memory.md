@@ -19,5 +19,11 @@ every link. A trusted disk never has fewer, so a node that does begins a new lif
 **What remains.** No fix exists if C was already away at the snapshot. Take two runs in which B then falls silent. In one, A was paused. In the other, A and B committed a bid and A was
 put back to just before it. A and C hold the same bytes in both. They must go on in the first, so they lose the receipt in the second. `known-issues/restored_with_its_memory.py` shows it.
 
-Three narrower gaps could be closed, at a price. A peer that restarts knows the count only as of its own last sync. A restored node that makes up the difference before it meets a peer passes.
-And a restored owner can send entries in the one round trip before it is told.
+A third reader found no gap in that. A witness could note its own file's identity, but that would catch only the script's copying, and no real snapshot. A hypervisor's generation id would tell the runs
+apart, but not every machine has one, and it was not tried.
+
+One narrower gap is closed. Only the restored node compared the counts, so a restored owner could send entries in the round trip before it was told. A peer now ignores a link until a pulse on it gives a count that is
+high enough, or a new life. Only a link's first pulses are judged, since two links can deliver theirs out of order; at worst a sound node's new link is ignored until its next pulse, within 100 ms.
+`TwinTest.oneThatHasSyncedLessThanItOnceSaidIsNotHeard` shows it. The race itself was found by reading, and was not run on real processes.
+
+Two narrower gaps could be closed, at a price. A peer that restarts knows the count only as of its own last sync. A restored node that makes up the difference before it meets a peer passes.

@@ -36,6 +36,9 @@ final class Vetting {
   private final Map<Link, Long> lifeOf = new HashMap<>();
   private final Map<Link, Long> foundingOf = new HashMap<>();
 
+  /** Whether any pulse on a link has told of as many syncs as that life is known to have made. */
+  private final Map<Link, Boolean> level = new HashMap<>();
+
   /** By name, the address of a later life, until the node at the directory's address knows. */
   private final Map<String, String> untold = new HashMap<>();
 
@@ -100,7 +103,7 @@ final class Vetting {
     if (isLater(link)) {
       untold.remove(link.peer());
     }
-    lives.heardProgress(link.peer(), pulse.getLivesOrDefault(link.peer(), 0), pulse.getProgress());
+    noteProgress(link, pulse);
     long own = pulse.getLivesOrDefault(self, 0);
     boolean wentBack = own == lives.of(self) && pulse.getYourProgress() > lives.progressOf(self);
     if (own > lives.of(self) || wentBack) {
@@ -112,6 +115,15 @@ final class Vetting {
       return News.OUTLIVED;
     }
     return news == News.NONE && isOutlived(link) ? News.SENDER_OUTLIVED : news;
+  }
+
+  /** A node that went back with its witness may send entries before it reads that it has. */
+  private void noteProgress(Link link, Pulse pulse) {
+    String peer = link.peer();
+    long life = pulse.getLivesOrDefault(peer, 0);
+    lives.heardProgress(peer, life, pulse.getProgress());
+    boolean behind = life == lives.of(peer) && pulse.getProgress() < lives.progressOf(peer);
+    level.merge(link, !behind, Boolean::logicalOr);
   }
 
   /**
@@ -142,7 +154,7 @@ final class Vetting {
 
   boolean isOutlived(Link link) {
     Long life = lifeOf.get(link);
-    return life != null && life < lives.of(link.peer());
+    return life != null && (life < lives.of(link.peer()) || !level.getOrDefault(link, true));
   }
 
   /**
@@ -154,6 +166,7 @@ final class Vetting {
 
   void closed(Link link) {
     lifeOf.remove(link);
+    level.remove(link);
     foundingOf.remove(link);
   }
 }

@@ -60,11 +60,33 @@ class TwinTest {
     assertThat(cluster.unrest()).isNull();
   }
 
+  /** A snapshot with its memory has the same life, and may not yet have read that it is old. */
+  @Test
+  void oneThatHasSyncedLessThanItOnceSaidIsNotHeard() {
+    real.stop(true);
+    world.run(2000);
+    Pulse.Builder pulse = Pulse.newBuilder().putLives(real.name, life + 1);
+
+    assertThat(answersASurvey(pulse.setProgress(1_000_000))).isTrue();
+    assertThat(answersASurvey(pulse.setProgress(999_999))).isFalse();
+    assertThat(answersASurvey(pulse.putLives(real.name, life + 2))).isTrue();
+  }
+
+  private boolean answersASurvey(Pulse.Builder pulse) {
+    return call(stranger, real.name, 2000, Message.newBuilder().setPulse(pulse).build(), survey())
+        .stream()
+        .anyMatch(message -> message.getReplication().getRaft().hasSurveyReply());
+  }
+
   /** As a replica on an old disk does, which still names the stranger as a member. */
   private void surveyFor(int millis) {
+    call(stranger, real.name, millis, laterLife(), survey());
+  }
+
+  private static Message survey() {
     var survey = Message.newBuilder();
     survey.getReplicationBuilder().setShard(0).getRaftBuilder().getSurveyBuilder().setRound(1);
-    call(stranger, real.name, millis, laterLife(), survey.build());
+    return survey.build();
   }
 
   private Message laterLife() {
