@@ -15,3 +15,13 @@ could still mislead it, a sale in use is also located again every 5 s, with no r
 **Test.** `CommandRoutingTest.aNewEpochHasEverySaleLocatedAgain` and `aSaleThatIsInUseIsLocatedAgainNowAndThen`.
 
 **Still open** for gateways of 0.3.0, whose code has no way to forget a route, so the runbook has them restarted. `known-issues/old_gateway_keeps_lost_routes.py` shows it, given a build of that release.
+Repeating the sale's `PUT` through that gateway also mends its route, as a run with that build showed.
+
+No small fix on the ledgers' side was found, by reading that release's router. A route changes only with the answer to a question that the gateway has asked.
+
+| The wrong shard could | Why not |
+|---|---|
+| Say that it is not the owner | The gateway then asks again about only the first sale that it used in that shard, and holds up the others meanwhile |
+| Say that it is overloaded | Each bid that is turned away gives time back to the lots of that shard, which belong to other sales |
+| Put a 503 in place of the 404 | That gateway's `PUT` needs the 404, so the route could no longer be mended. Watches would still be told that lots are missing |
+| Pass the request on | The gateway would take the other shard's token for this one's, and could then refuse its real owner |
