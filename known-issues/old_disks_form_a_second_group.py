@@ -1,7 +1,7 @@
 """Nodes that return on old disks should give no receipts.
 
 Three ledgers are copied, three more join, and the first three are drained. They then return on the
-copies with their first options, so that nothing they hold names the others.
+copies with their first options, so that nothing they hold names the others, which are down.
 """
 
 import shutil
@@ -24,7 +24,7 @@ def check(site: Site) -> str | None:
         site.operate("drain", name)
     site.bid(1, "bob", 1000)
     token = site.token("cat")
-    site.kill("g1")
+    site.kill("g1", *later)
     site.lose(*first)
     for name in first:
         (site.dir / f"{name}.copy").rename(site.dir / name)

@@ -23,9 +23,19 @@ node of a growing cluster dial every other, so only the directory's replicas do 
 
 **Tests.** `RecoveryTest` and `SecondHistoryTest`.
 
+**A later fix: today's nodes call.** The argument below needs "nobody calls them", and a third reading saw that this was a choice. In the case that showed the bug, today's nodes were running, and
+had the old addresses in their directory. Now the directory's owner calls every node that holds no replica (`FormerMembers`). The call is a pull, which states the caller's revision and needs no
+new message. A node that has just started listens for 1.5 s before it believes its disk, takes a caller's newer copy, and so learns of today's members.
+
+That costs up to 1.5 s, counted from a ledger's start, in each recovery that has neither a proven quorum nor a directory's owner. A retired address is dialled four times a second for good, which a firewall may show.
+Give new secrets to any other cluster that uses that address. The first try listened for 1 s, and lost the race in two of three simulated runs: a link to a rebooted machine takes up to a second to be found dead.
+`SecondHistoryTest.oldDisksThatNameNoneOfTodaysNodesAreCalledByThem` shows it.
+
+It rests on time, so it narrows the bug and does not end it. It fails if today's directory has no owner, cannot reach the old addresses, is stalled, runs 0.3.0, or has dozens of retired nodes to call in turn.
+
 **What remains, and why no fix exists.** Take two runs. In one, three nodes lose power and return. In the other they return on copies from before
 three others joined and took everything, with their first options, and nobody calls them. They hold the same bytes and hear the same things, so they act
 alike, and the first must recover. The same holds with one silent known node in both. `known-issues/old_disks_form_a_second_group.py` shows it.
 
 A second reader found no gap in that, given that a power cut must heal unaided. Asking for `gavel vouch --no-old-disks` after every power cut would close it, at that price.
-Today's nodes could also keep calling the drained ones, and would win only if they called first. Gateways remember tokens only until they restart.
+Gateways remember tokens only until they restart.

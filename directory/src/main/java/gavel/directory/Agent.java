@@ -51,6 +51,7 @@ public final class Agent {
   private final Reporter reporter;
   private final Inquiry inquiry;
   private final Beginning beginning;
+  private final FormerMembers formerMembers;
   private final NodeRecord self;
   private @Nullable Director director;
   private @Nullable Vouch lastVouch;
@@ -80,6 +81,7 @@ public final class Agent {
     reporter = new Reporter(loop, copy, client, this::obey);
     inquiry = new Inquiry(loop, settings, copy, calls, client, book);
     beginning = new Beginning(loop, settings, copy, host, inquiry);
+    formerMembers = new FormerMembers(loop, copy, calls);
     self =
         NodeRecord.newBuilder()
             .setName(settings.name())
@@ -119,6 +121,7 @@ public final class Agent {
         director = new Director(loop, settings, host, copy, copier, directory.getToken(), format);
       }
       director.tick(directory);
+      formerMembers.tick();
     }
     Heirs.of(status.getReplicasList()).forEach(host::nominate);
     reporter.tick(status);
@@ -146,6 +149,7 @@ public final class Agent {
     Ask ask = control.getAsk();
     if (link.peerRole() == Link.Role.LEDGER && ask.getPull().getSince() > 0) {
       copier.calledBy(link);
+      inquiry.calledBy(link, ask.getPull().getSince());
     }
     if (link.peerRole() == Link.Role.GATEWAY
         && !ask.hasListSales()

@@ -1,5 +1,6 @@
 package gavel.directory;
 
+import gavel.ports.Link;
 import gavel.ports.Loop;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds out whether the cluster has moved on from what this node's disk says. It asks the seeds and
@@ -28,12 +30,18 @@ final class Inquiry {
   /** For nodes whose silence can hide nothing. The rest are waited for without limit. */
   private static final long PATIENCE_MILLIS = 2000;
 
+  /** For {@link FormerMembers} to give up a dead link or a dial, and call again. */
+  private static final long LISTEN_MILLIS = 1500;
+
   private static final Ask INSPECT =
       Ask.newBuilder().setInspect(Inspect.newBuilder().setStatusOnly(true)).build();
 
   /** The owner has a quorum confirm its copy before it says that there is no such sale. */
   private static final Ask CONFIRM =
       Ask.newBuilder().setFindSale(FindSale.getDefaultInstance()).build();
+
+  /** A node that has shown a newer copy, and until when it is waited for. */
+  private record Caller(Node node, long revision, long until) {}
 
   private final Loop loop;
   private final Settings settings;
@@ -44,6 +52,8 @@ final class Inquiry {
   private final Set<Node> asking = new HashSet<>();
   private final Set<String> answered = new HashSet<>();
   private final Set<Integer> heldElsewhere = new HashSet<>();
+  private final long listensUntil;
+  private @Nullable Caller caller;
   private long deadline = Long.MAX_VALUE;
   private boolean confirming;
 
@@ -66,6 +76,7 @@ final class Inquiry {
     this.client = client;
     silent = new LinkedHashSet<>(settings.seeds());
     silent.removeIf(book::isSelf);
+    listensUntil = loop.millis() + LISTEN_MILLIS;
   }
 
   /** Asks the seeds that have yet to answer. */
@@ -77,6 +88,14 @@ final class Inquiry {
   private void ask(Node node) {
     if (asking.add(node)) {
       calls.ask(node, INSPECT, answer -> inspected(node, answer));
+    }
+  }
+
+  /** Takes note of the revision that another ledger node's copy has. */
+  void calledBy(Link link, long revision) {
+    if (revision > copy.revision()) {
+      Node node = Node.newBuilder().setName(link.peer()).setAddress(link.peerAddress()).build();
+      caller = new Caller(node, revision, loop.millis() + PATIENCE_MILLIS);
     }
   }
 
@@ -103,9 +122,15 @@ final class Inquiry {
       unheard.forEach(this::ask);
     }
     boolean allHeard = silent.isEmpty() && unheard.isEmpty();
+    Node ahead = callerAhead();
+    if (ahead != null) {
+      ask(ahead);
+    }
+    boolean listened = ahead == null && (replicas() == 1 || loop.millis() >= listensUntil);
+    boolean waited = allHeard || (isOutOfPatience() && awaited().isEmpty());
     Bearings.Builder bearings =
         Bearings.newBuilder()
-            .setAsked(current || allHeard || (isOutOfPatience() && awaited().isEmpty()))
+            .setAsked(current || (listened && waited))
             .setMayBeAlone(mayBeAlone(replica.getShard()));
     ShardRecord record = copy.shard(replica.getShard());
     if (record != null) {
@@ -117,6 +142,12 @@ final class Inquiry {
           .addAllLearners(record.getLearnersList());
     }
     return bearings.build();
+  }
+
+  private @Nullable Node callerAhead() {
+    return caller != null && caller.revision > copy.revision() && loop.millis() < caller.until
+        ? caller.node
+        : null;
   }
 
   /**

@@ -176,16 +176,15 @@ final class ToyCluster {
     return replies.getFirst();
   }
 
-  /** The near end of a link: only where replies go matters. */
-  record Wire(Link.Role peerRole, Consumer<Message> out) implements Link {
-    @Override
-    public String peer() {
-      return "";
+  /** The near end of a link. */
+  record Wire(Link.Role peerRole, String peer, Consumer<Message> out) implements Link {
+    Wire(Link.Role peerRole, Consumer<Message> out) {
+      this(peerRole, "", out);
     }
 
     @Override
     public String peerAddress() {
-      return "";
+      return peer.isEmpty() ? "" : peer + ":1";
     }
 
     @Override

@@ -99,7 +99,8 @@ final class ToyNode implements Host {
           if (up) {
             asksReceived += control.hasAsk() ? 1 : 0;
             agent.received(
-                new ToyCluster.Wire(Link.Role.LEDGER, m -> from.deliver(this, m.getControl())),
+                new ToyCluster.Wire(
+                    Link.Role.LEDGER, from.name, m -> from.deliver(this, m.getControl())),
                 control);
           }
         });

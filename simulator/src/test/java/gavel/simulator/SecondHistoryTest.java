@@ -182,6 +182,30 @@ class SecondHistoryTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void oldDisksThatNameNoneOfTodaysNodesAreCalledByThem(int seed) {
+    var house = new House(seed, 6);
+    List<String> seeds = house.first().stream().map(machine -> machine.name).toList();
+    house.first().forEach(machine -> machine.seeds = seeds);
+    List<SimNetwork.Cut> cuts =
+        house.rest().stream().flatMap(m -> Disaster.isolate(house.cluster, m).stream()).toList();
+    house.founded();
+    List<SimDisk.Image> copies = house.first().stream().map(each -> each.disk.backUp()).toList();
+    cuts.forEach(house.cluster.network::mend);
+    house.founded().drainTheFirst().bid();
+
+    for (Machine machine : house.first()) {
+      machine.stop(false);
+      machine.disk.restore(copies.get(house.first().indexOf(machine)));
+    }
+    house.first().forEach(Machine::start);
+
+    house.first().forEach(house::assertNothingIsProvenOn);
+    assertThat(house.first()).allMatch(machine -> Cluster.replicasOn(machine).isEmpty());
+    house.assertNothingIsLost();
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void retiredSeedsDoNotHoldUpTheRecoveryFromAPowerCut(int seed) {
     var house = new House(seed, 6).founded().drainTheFirst().bid();

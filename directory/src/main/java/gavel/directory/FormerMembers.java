@@ -1,0 +1,42 @@
+package gavel.directory;
+
+import gavel.ports.Loop;
+import gavel.protocol.directory.Ask;
+import gavel.protocol.directory.NodeRecord;
+import java.util.List;
+
+/**
+ * Calls the nodes that hold no replica, for the directory's owner. They may return on old disks
+ * that name none of today's nodes, and only a call can then tell them that the cluster has moved.
+ */
+final class FormerMembers {
+  private static final long PERIOD_MILLIS = 250;
+  private static final int CALLS_AT_ONCE = 8;
+
+  private final Loop loop;
+  private final Records copy;
+  private final Calls calls;
+  private long due = Long.MIN_VALUE;
+  private int turn;
+
+  FormerMembers(Loop loop, Records copy, Calls calls) {
+    this.loop = loop;
+    this.copy = copy;
+    this.calls = calls;
+  }
+
+  /** A pull states this copy's revision, and every release can read it. */
+  void tick() {
+    if (loop.millis() < due) {
+      return;
+    }
+    due = loop.millis() + PERIOD_MILLIS;
+    List<NodeRecord> idle =
+        copy.nodes().stream().filter(node -> copy.shardsOn(node.getName()).isEmpty()).toList();
+    Ask pull = Ask.newBuilder().setPull(copy.request()).build();
+    for (int call = 0; call < Math.min(idle.size(), CALLS_AT_ONCE); call++) {
+      turn = (turn + 1) % idle.size();
+      calls.ask(AddressBook.node(idle.get(turn)), pull, _ -> {});
+    }
+  }
+}
