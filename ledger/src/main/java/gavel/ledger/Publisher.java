@@ -14,7 +14,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
-import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -40,12 +39,13 @@ final class Publisher {
   static final int ENCODED_UPDATES = 4096;
 
   private static final int OWED_A_TURN = 8192;
+  private static final int ENDED_A_TURN = 2048;
 
   /** A link to a gateway, and what it is owed. */
   static final class Gateway {
     final Roll.Lane lane;
     private final Link link;
-    private final Set<Watch> watches = new LinkedHashSet<>();
+    private final SequencedSet<Watch> watches = new LinkedHashSet<>();
     private final SequencedSet<Watch> owed = new LinkedHashSet<>();
     private boolean queued;
     private boolean closed;
@@ -93,6 +93,10 @@ final class Publisher {
   private final Deque<Gateway> turns = new ArrayDeque<>();
   private final SequencedSet<Watch> encoded = new LinkedHashSet<>();
   private final SequencedSet<Watch> changing = new LinkedHashSet<>();
+
+  /** Closed, with watches that have yet to end. */
+  private final Deque<Gateway> departed = new ArrayDeque<>();
+
   private long watchBytes;
 
   /** When the writes made so far will have been paid for. */
@@ -128,7 +132,24 @@ final class Publisher {
     if (gateway != null) {
       gateway.closed = true;
       roll.closed(gateway.lane);
-      List.copyOf(gateway.watches).forEach(watch -> watch.remove(gateway));
+      departed.add(gateway);
+      if (departed.size() == 1) {
+        endSomeWatches();
+      }
+    }
+  }
+
+  private void endSomeWatches() {
+    for (int ended = 0; ended < ENDED_A_TURN && !departed.isEmpty(); ended++) {
+      Gateway gateway = departed.element();
+      if (gateway.watches.isEmpty()) {
+        departed.remove();
+      } else {
+        gateway.watches.getFirst().remove(gateway);
+      }
+    }
+    if (!departed.isEmpty()) {
+      loop.schedule(0, this::endSomeWatches);
     }
   }
 
@@ -246,7 +267,7 @@ final class Publisher {
   }
 
   private void requeue(Gateway gateway) {
-    if (gateway.queued || gateway.owed.isEmpty() || !gateway.link.isWritable()) {
+    if (gateway.queued || gateway.closed || gateway.owed.isEmpty() || !gateway.link.isWritable()) {
       return;
     }
     gateway.queued = true;

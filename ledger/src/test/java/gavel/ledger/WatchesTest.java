@@ -25,7 +25,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class WatchesTest {
-  private final Publisher publisher = new Publisher(new StillLoop(), Beat::newBuilder);
+  private final StillLoop loop = new StillLoop();
+  private final Publisher publisher = new Publisher(loop, Beat::newBuilder);
   private final Watches watches = new Watches(1, publisher);
   private final AuctionMachine auction = new AuctionMachine(new MemoryStore(), watches);
   private final List<Message> sent = new ArrayList<>();
@@ -70,6 +71,26 @@ class WatchesTest {
     assertThatThrownBy(() -> assertThat(room).isTrue()).isInstanceOf(AssertionError.class);
   }
 
+  @Test
+  void aClosedLinksWatchesEndOverSeveralTurns() {
+    Link link = link();
+    Publisher.Gateway gateway = requireNonNull(publisher.gateway(link));
+    var topic = Topic.newBuilder().setSale("s");
+    int lot = 0;
+    while (watches.add(topic.setLot("" + lot).build(), gateway, false)) {
+      lot++;
+    }
+    publisher.closed(link);
+    assertThat(publisher.hasRoomForWatches(0, true)).isFalse();
+    for (int turn = 0; turn < 1000; turn++) {
+      loop.lastScheduled.run();
+    }
+    Publisher.Gateway next = gateway();
+    for (int again = 0; again < lot; again++) {
+      assertThat(watches.add(topic.setLot("" + again).build(), next, false)).isTrue();
+    }
+  }
+
   private void name(int lot, String title) {
     var spec = LotSpec.newBuilder().setLot("" + lot).setTitle(title).setOpening(100);
     apply(staff().setPutLots(PutLots.newBuilder().addLots(spec)));
@@ -85,6 +106,10 @@ class WatchesTest {
   }
 
   private Publisher.Gateway gateway() {
+    return requireNonNull(publisher.gateway(link()));
+  }
+
+  private Link link() {
     var link =
         (Link)
             Proxy.newProxyInstance(
@@ -98,6 +123,6 @@ class WatchesTest {
                       default -> throw new UnsupportedOperationException(method.getName());
                     });
     publisher.opened(link);
-    return requireNonNull(publisher.gateway(link));
+    return link;
   }
 }

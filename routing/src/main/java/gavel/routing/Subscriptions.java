@@ -24,6 +24,11 @@ final class Subscriptions {
   /** Of reads, and as many again of watches. */
   static final int MAX_WAITERS = 131_072;
 
+  /**
+   * Subscriptions that may end in one tick, so that a crowd that leaves cannot hold an owner up.
+   */
+  private static final int ENDS_A_TICK = 128;
+
   private final Loop loop;
   private final Shards shards;
   private final Calls calls;
@@ -37,6 +42,12 @@ final class Subscriptions {
 
   /** Watched topics whose last round failed. */
   private final Set<Subscription> toRetry = new LinkedHashSet<>();
+
+  /** Unwanted, but their owners have yet to be told. One that is asked for again stays. */
+  private final SequencedSet<Subscription> leaving = new LinkedHashSet<>();
+
+  /** Each round that ends adds one, so those that are leaving cannot pile up. */
+  private int endsLeft = ENDS_A_TICK;
 
   Subscriptions(Loop loop, Shards shards, Calls calls) {
     this.loop = loop;
@@ -94,7 +105,9 @@ final class Subscriptions {
   void owned(Shard shard) {
     for (Subscription subscription : shard.subscriptions) {
       subscription.subscribed = false;
-      ask(subscription);
+      if (!leaving.contains(subscription)) {
+        ask(subscription);
+      }
     }
   }
 
@@ -103,6 +116,8 @@ final class Subscriptions {
   }
 
   void tick() {
+    endsLeft = ENDS_A_TICK;
+    endSome();
     rounds.tick();
     while (!waiters.isEmpty() && waiters.getFirst().deadline <= loop.millis()) {
       Subscription subscription = waiters.getFirst().subscription;
@@ -118,6 +133,7 @@ final class Subscriptions {
   }
 
   private void ask(Subscription subscription) {
+    leaving.remove(subscription);
     if (!subscription.asking) {
       subscription.asking = true;
       rounds.add(subscription);
@@ -132,6 +148,8 @@ final class Subscriptions {
 
   private void answered(Subscription subscription, Call call, Outcome<ByteString> outcome) {
     rounds.ended(subscription, outcome);
+    endsLeft++;
+    endSome();
     subscription.subscribed = outcome instanceof Outcome.Done;
     Shard shard = call.shard;
     if (shard != null) {
@@ -195,8 +213,26 @@ final class Subscriptions {
     if (subscription.asking && !rounds.cancel(subscription)) {
       return;
     }
-    byTopic.remove(subscription.topic);
+    subscription.asking = false;
+    subscription.subscribed = false;
     toRetry.remove(subscription);
+    if (subscription.link == null) {
+      end(subscription);
+    } else {
+      leaving.add(subscription);
+      endSome();
+    }
+  }
+
+  private void endSome() {
+    while (endsLeft > 0 && !leaving.isEmpty()) {
+      endsLeft--;
+      end(leaving.removeFirst());
+    }
+  }
+
+  private void end(Subscription subscription) {
+    byTopic.remove(subscription.topic);
     if (subscription.shard != null) {
       subscription.shard.subscriptions.remove(subscription);
       if (subscription.link != null) {

@@ -9,6 +9,7 @@ import gavel.protocol.wire.Request;
 import gavel.protocol.wire.Topic;
 import gavel.protocol.wire.Update;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class WatchRoutingTest extends RouterFixture implements Watcher {
@@ -142,6 +143,52 @@ class WatchRoutingTest extends RouterFixture implements Watcher {
     b.own(2);
     assertThat(b.requests()).isEmpty();
     assertThat(heard).containsExactly("v1");
+  }
+
+  @Test
+  void aCrowdThatLeavesIsUnwatchedAFewAtATime() {
+    watchMany(2000).forEach(router::unwatch);
+    assertThat(unwatched()).hasSizeLessThan(500);
+    cluster.pass(800);
+    assertThat(unwatched()).hasSize(2000).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void anUnwatchThatWaitsNeverEndsALaterWatch() {
+    List<Topic> topics = watchMany(1000);
+    topics.forEach(router::unwatch);
+    router.watch(topics.getLast(), this);
+    a.answer(theRequestAt(a), "v2");
+    cluster.pass(800);
+    assertThat(unwatched()).isNotEmpty().doesNotContain(topics.getLast());
+    assertThat(heard).containsExactly("v2");
+    router.unwatch(topics.getLast());
+    assertThat(unwatched()).contains(topics.getLast());
+  }
+
+  @Test
+  void aNewOwnerIsNotAskedForACrowdThatHasLeft() {
+    watchMany(1000).forEach(router::unwatch);
+    b.own(2);
+    assertThat(b.requests()).isEmpty();
+  }
+
+  private List<Topic> watchMany(int count) {
+    List<Topic> topics =
+        IntStream.range(0, count).mapToObj(n -> LOT.toBuilder().setLot("" + n).build()).toList();
+    for (Topic topic : topics) {
+      router.watch(topic, this);
+      a.answer(theRequestAt(a), "");
+    }
+    cluster.pass(50);
+    return topics;
+  }
+
+  private List<Topic> unwatched() {
+    return a.inbox.stream()
+        .filter(Message::hasUnwatch)
+        .map(message -> message.getUnwatch().getTopic())
+        .toList();
   }
 
   private void watch() {
