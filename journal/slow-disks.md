@@ -126,9 +126,9 @@ On three one-core machines with no sale, each disk in turn was capped at 10 oper
 ## What remains
 
 - A disk whose syncs stay just under 200 ms keeps its shards. The race of entries, which timed two syncs, could catch it.
-- A single sync of 1 s is still a stall, even if every disk is as slow.
+- A single sync of 1 s still ends an owner if no quorum without it is heard from. [If one is, and is as slow, the owner stays](bugs/all-disks-over-a-second.md).
 - When all disks are slow, bids are judged fairly but screens lag, and no time is given back for that.
 - A suspect node can win an election. It then loses the shard again within a second.
 
-`SlowDiskTest` has the first two, and neither breaks a promise. With the owner's syncs at 190 ms no bidder gets an error, and every answer comes within 1 s,
+`SlowDiskTest` has the first, which breaks no promise. With the owner's syncs at 190 ms no bidder gets an error, and every answer comes within 1 s,
 though some take over 0.5 s, which was the first guess. One sync of 1.2 s on every disk gives no error either.

@@ -73,6 +73,13 @@ final class DiskHealth {
     return race.ticksInThisSync() >= STALL_TICKS;
   }
 
+  /**
+   * Whether a quorum that syncs in this many is known to take at least half as long as this sync.
+   */
+  boolean isMatchedBy(int rival) {
+    return rival != SyncRace.NO_RIVAL && rival >= race.ticksInThisSync() / 2;
+  }
+
   /** Whether a leader should resign in this tick, to a quorum that syncs in this many. */
   boolean yieldsTo(IntSupplier rival) {
     return outrun && race.isOutrunBy(rival.getAsInt());

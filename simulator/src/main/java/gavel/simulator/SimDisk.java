@@ -21,6 +21,7 @@ final class SimDisk implements Witness {
   private long mark = NONE;
   private int stalls;
   private int throttles;
+  private long delayNanos;
 
   SimDisk(World world, long slowestNanos) {
     this.world = world;
@@ -42,7 +43,10 @@ final class SimDisk implements Witness {
           }
         };
     world.afterNanos(
-        throttles > 0 ? world.between(400, 950) * World.MILLI : world.spread(50_000, slowestNanos),
+        delayNanos
+            + (throttles > 0
+                ? world.between(400, 950) * World.MILLI
+                : world.spread(50_000, slowestNanos)),
         () -> {
           if (stalls > 0) {
             stalledWork.add(ifAlive);
@@ -59,6 +63,11 @@ final class SimDisk implements Witness {
 
   void unthrottle() {
     throttles--;
+  }
+
+  /** Makes each write take this much longer. */
+  void delay(int millis) {
+    delayNanos = millis * World.MILLI;
   }
 
   void stall() {

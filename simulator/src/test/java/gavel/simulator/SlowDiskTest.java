@@ -51,6 +51,33 @@ class SlowDiskTest {
     assertThat(sale.tokens()).isEqualTo(tokens);
   }
 
+  @ParameterizedTest
+  @MethodSource("busyAndQuiet")
+  void nobodyIsReplacedWhenEverySyncTakesOverASecond(int seed, int replicas, boolean busy) {
+    var sale = new CalmSale(seed, replicas, true);
+    sale.bidding = busy;
+    List<Long> tokens = sale.tokens();
+    sale.cluster.machines.forEach(machine -> machine.disk.delay(seed < 8 ? 1100 : 2500));
+    sale.world.run(20_000);
+    sale.cluster.machines.forEach(machine -> machine.disk.delay(0));
+    sale.world.run(8000);
+    assertThat(sale.tokens()).isEqualTo(tokens);
+  }
+
+  @ParameterizedTest
+  @MethodSource("clusters")
+  void anOwnerThatStaysStalledIsReplacedOnceTheOthersRecover(int seed, int replicas) {
+    var sale = new CalmSale(seed, replicas, true);
+    Machine owner = sale.owner();
+    sale.cluster.machines.forEach(machine -> machine.disk.stall());
+    sale.world.run(5000);
+    List<Machine> others = new ArrayList<>(sale.cluster.machines);
+    others.remove(owner);
+    long shards = sale.tokens().size() / replicas;
+    others.forEach(machine -> machine.disk.unstall());
+    assertThat(sale.world.poll(() -> owned(others) == shards, 1500)).isTrue();
+  }
+
   /** Of five, two are slow. The seed picks them, so they may own only shards without a sale. */
   @ParameterizedTest
   @MethodSource("busyAndQuiet")
@@ -155,7 +182,7 @@ class SlowDiskTest {
 
   @ParameterizedTest
   @MethodSource("clusters")
-  void oneLongSyncOnEveryDiskCostsAnElectionButNoError(int seed, int replicas) {
+  void oneLongSyncOnEveryDiskCostsNoError(int seed, int replicas) {
     var sale = new CalmSale(seed, replicas, false);
     sale.cluster.machines.forEach(machine -> machine.disk.stall());
     sale.world.run(1200);
