@@ -16,3 +16,8 @@ Putting bids ahead of saves in the queue was rejected, since entries are stamped
 **Cost.** A flood of saves gets `overloaded` sooner.
 
 **Test.** `BacklogTest.longCommandsShareOneSmallRoomOnTheNodeAndLeaveBidsTheirs`.
+
+**Still open: the flood makes other bids late.** In four runs of four, on a shared machine with 1.5 to 3 times more work than cores, another sale of the shard
+had no decision for 3.5 to 5.5 s and got one or two `outcome_unknown`. No node died. In the one run whose logs were read, no ledger's thread was held up.
+With 60 connections instead of 1,200, as many saves were stored, none was refused, and the longest wait was 1.2 s. So the wait grows with the saves that are
+refused. The likely cause, not traced, is that a bid queues behind them in the gateway or on its link, before the owner can refuse them. No fix was tried, and no quiet machine.
