@@ -14,6 +14,8 @@ older side. A node that has taken part in any shard stops and sets its folder as
 **Cost.** An old disk that used to be overwritten in place now needs one more start, and is kept. After a restore, an empty node joins only once it has copied the directory.
 Each message between ledgers costs two more map lookups. Releases before 0.4.0 name no restore, and are believed.
 
+**A regression.** `gavel up` ended when such a ledger stopped, which `OperationsIT` caught: I had not run it. `up` now starts that ledger once more, and the test is unchanged.
+
 **Tests.** `RestoreDivideTest`, which is the first to restore inside the simulator. Three of its four cases fail without the fix. The fourth guards the first wrong turn below.
 
 **Wrong turns.** None was built.

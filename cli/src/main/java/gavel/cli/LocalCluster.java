@@ -78,6 +78,7 @@ public final class LocalCluster {
         Node here = node.in(folder);
         NodeConfig.write(folder, file, here);
         long pid = processes.launch(here, node.role() == Role.LEDGER ? founding : List.of());
+        launched.removeIf(earlier -> earlier.name().equals(node.name()));
         launched.add(here.withPid(pid));
         var all = new ArrayList<>(file.nodes());
         all.set(all.indexOf(node), launched.getLast());

@@ -2,11 +2,15 @@ package gavel.cli;
 
 import gavel.cli.ClusterFile.Node;
 import gavel.cli.ClusterFile.Role;
+import gavel.storage.LedgerProcess;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -31,6 +35,8 @@ final class UpCommand implements Callable<Integer> {
   private volatile List<Node> owned = List.of();
 
   private volatile @Nullable LocalCluster launching;
+
+  private final Set<String> restarted = new HashSet<>();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -82,18 +88,14 @@ final class UpCommand implements Callable<Integer> {
     }
     LocalCluster.requireFreePorts(stopped);
     boolean isNew = !planned.formed();
-    launching = cluster;
-    owned = cluster.launch(stopped);
-    for (Node node : owned) {
-      processes.awaitLaunched(node);
-    }
-    launching = null;
+    launch(cluster, processes, stopped);
 
     try (var readiness = new Readiness(folder, owned)) {
-      await(processes, "the ledgers to serve", readiness::ledgersServe);
+      await(cluster, processes, "the ledgers to serve", readiness::ledgersServe);
       cluster.markFormed();
-      await(processes, "the gateways and the accounts receiver", readiness::othersServe);
-      if (!Poll.until(USUAL_CATCH_UP, readiness::ledgersCaughtUp)) {
+      await(cluster, processes, "the gateways and the accounts receiver", readiness::othersServe);
+      if (!Poll.until(
+          USUAL_CATCH_UP, whileAllRun(cluster, processes, readiness::ledgersCaughtUp))) {
         System.out.println("Some ledgers are still catching up; see: " + folder.command("status"));
       }
       // A restarted cluster has bidders waiting. A new one may as well be fast from its first bid.
@@ -103,19 +105,48 @@ final class UpCommand implements Callable<Integer> {
     }
     if (planned.demo()) {
       var demo = new Demo(new Api(planned.gateways().getFirst(), token));
-      await(processes, "the demo sales", demo::install);
+      await(cluster, processes, "the demo sales", demo::install);
     }
     return cluster.file();
   }
 
-  private void await(NodeProcesses processes, String what, Poll.Condition condition)
+  private void launch(LocalCluster cluster, NodeProcesses processes, List<Node> nodes)
+      throws IOException, InterruptedException {
+    launching = cluster;
+    owned = cluster.launch(nodes);
+    for (Node node : owned) {
+      processes.awaitLauncher(node);
+    }
+    launching = null;
+  }
+
+  /** A ledger that stops to set its folder aside is started once more, as a supervisor would. */
+  private Poll.Condition whileAllRun(
+      LocalCluster cluster, NodeProcesses processes, Poll.Condition condition) {
+    return () -> {
+      for (Node node : owned) {
+        if (processes.isRunning(node)) {
+          continue;
+        }
+        if (!LedgerProcess.willSetAside(folder.dataDir(node.name()))
+            || !restarted.add(node.name())) {
+          processes.requireRunning(node);
+        }
+        System.out.println(node.name() + " sets its data folder aside, and starts empty.");
+        try {
+          launch(cluster, processes, List.of(node));
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+      }
+      return condition.holds();
+    };
+  }
+
+  private void await(
+      LocalCluster cluster, NodeProcesses processes, String what, Poll.Condition condition)
       throws InterruptedException {
-    Poll.Condition whileAllRun =
-        () -> {
-          owned.forEach(processes::requireRunning);
-          return condition.holds();
-        };
-    if (!Poll.until(LONGEST_START, whileAllRun)) {
+    if (!Poll.until(LONGEST_START, whileAllRun(cluster, processes, condition))) {
       throw new Failure(
           "gave up waiting for %s; see the logs in %s".formatted(what, folder.logsDir()));
     }

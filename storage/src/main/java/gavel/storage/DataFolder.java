@@ -62,7 +62,11 @@ final class DataFolder implements AutoCloseable {
 
   /** Whether damage was found and has not been set aside yet. */
   boolean isMarkedDamaged() {
-    return Files.exists(marker());
+    return isMarkedDamaged(root);
+  }
+
+  static boolean isMarkedDamaged(Path root) {
+    return Files.exists(root.resolve(MARKER));
   }
 
   void markDamaged(String cause) throws IOException {

@@ -58,6 +58,11 @@ public final class LedgerProcess implements AutoCloseable {
     return new LedgerProcess(server, Thread.ofPlatform().name("warm-up").daemon().start(warmUp));
   }
 
+  /** Whether a node has given this data folder up, so that its next start begins empty. */
+  public static boolean willSetAside(Path dataDir) {
+    return DataFolder.isMarkedDamaged(dataDir);
+  }
+
   /** Starts unpacking the database's library, which {@link #start} would otherwise wait for. */
   public static void preload() {
     // Any failure happens again in start, which reports it.
