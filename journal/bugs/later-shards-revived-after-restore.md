@@ -14,9 +14,15 @@ older side. A node that has taken part in any shard stops and sets its folder as
 **Cost.** An old disk that used to be overwritten in place now needs one more start, and is kept. After a restore, an empty node joins only once it has copied the directory.
 Each message between ledgers costs two more map lookups. Releases before 0.4.0 name no restore, and are believed.
 
-**A regression.** `gavel up` ended when such a ledger stopped, which `OperationsIT` caught: I had not run it. `up` now starts that ledger once more, and the test is unchanged.
+**Two regressions,** both caught by `OperationsIT`, which I had not run and have not changed. `gavel up` ended when such a ledger stopped; it now starts that ledger once more.
+And an empty node that had copied the old directory first crossed to the new side without telling its links, so it was ignored for good; it now sends a pulse on each.
 
-**Tests.** `RestoreDivideTest`, which is the first to restore inside the simulator. Three of its four cases fail without the fix. The fourth guards the first wrong turn below.
+**A gap,** found by a separately run test of this fix. Nodes that returned while still on 0.3.0 copied the new directory, and took that for their side once upgraded, so the lots were
+sold twice after all. A node none of whose logs has committed anything since the restore now counts as from before it, whatever its copy says. One old log is not enough: a stray
+of 0.3.0 could have left that on every sound node.
+
+**Tests.** `RestoreDivideTest`, which is the first to restore inside the simulator. Three of its cases fail without the fix, and one without the gap closed. One guards the first wrong turn below.
+The case of the empty node passes without its pulse too, for no reason that I found, so only `OperationsIT` shows that, and not in every run.
 
 **Wrong turns.** None was built.
 

@@ -32,6 +32,9 @@ One chunked bid in 18 was still `closed` in that test's script, at a load averag
 **A fourth test** wrote the bid, or its body, 5 ms after the request ahead. The socket was not read once anything waited, so the bid was dated when the answers ahead had gone.
 It is now read on until 32 parts or 16 KiB wait, which adds that much to what a connection can hold.
 
+That change dropped the last answers of a client that half closed after many bids, as a test of it found: Netty fails a channel that is told to read on after its input has ended.
+`ProtocolDetailsTest.aClientThatHalfClosesAfterManyBidsGetsEveryAnswer` shows it.
+
 **Still open.** A bid behind a write that no bidder can make is dated at its turn, and `BidDatesTest` pins that. Placing it at once would reorder two writes, which HTTP forbids.
 Keeping its date is the first wrong turn again: anyone can send such a write, and choose when its 401 is read. The same goes for a bid behind a deeper backlog than the socket is read for.
 

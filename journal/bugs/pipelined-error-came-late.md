@@ -12,4 +12,6 @@
 
 **Test.** `BidDatesTest.onceAReadHasFailedNoOtherWaitsAheadOfABidsAnswer`.
 
+**Wrong turn.** At first any other answer ended that, so a 400 between two reads brought the 7 s back. It now lasts until the pipeline is empty.
+
 **Rejected.** Starting all pipelined reads together would let one connection hold many answers in memory.

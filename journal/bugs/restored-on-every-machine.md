@@ -18,3 +18,6 @@ With `--incomplete-bookings` no restore is held, so each can sell. The restore's
 others are down: that looks the same as the only restore, and the receiver is the one party that could tell.
 
 **Tests.** `LostHistoryTest.aHeldRestoreShowsNoLotAndDecidesNoNewBid` and its neighbour, and `RecoveryIT.theBundledReceiverConfirmsOnlyTheFirstRestoreOfAnEpoch`. `known-issues/restored_on_every_machine.py` shows what is left.
+
+**A regression,** found by a separately run test of the hold. `GET /v1/sales` left held sales out, since it took their refusal for another house's sale. They are now listed as
+`unavailable`, which `RecoveryIT` checks.

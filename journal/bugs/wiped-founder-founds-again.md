@@ -52,3 +52,6 @@ line. What could differ is this.
 | The accounts system | A house's own has no way to be asked, and any is empty until a lot has closed |
 
 Bids for the real cluster's sales get 404 there, and no receipt. Receipts are lost only for a sale that staff enter again before a member returns.
+
+**A regression,** found by a separately run test of the note. `gavel up` waited for ever in a folder whose data and `cluster.json` had been deleted. It now forgets the note there.
+Only that test's script shows it.

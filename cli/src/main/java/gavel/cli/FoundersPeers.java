@@ -27,7 +27,22 @@ final class FoundersPeers {
   /** Several clusters on one machine may share their secrets and their names, but no address. */
   FoundersPeers(Path secrets, String name, String address) {
     this.name = name;
-    file = Path.of(secrets + ".peers").resolve((name + "@" + address).replace('/', '_'));
+    file = folderBeside(secrets).resolve((name + "@" + address).replace('/', '_'));
+  }
+
+  private static Path folderBeside(Path secrets) {
+    return Path.of(secrets + ".peers");
+  }
+
+  /** For a local cluster that is made afresh, with no node or data left of the one before. */
+  static void forget(Path secrets) throws IOException {
+    if (Files.exists(folderBeside(secrets))) {
+      try (var notes = Files.newDirectoryStream(folderBeside(secrets))) {
+        for (Path note : notes) {
+          Files.delete(note);
+        }
+      }
+    }
   }
 
   /** For a start as the sole founder: seeds, as NAME=HOST:PORT. The first such start has none. */

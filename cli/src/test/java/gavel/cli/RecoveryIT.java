@@ -172,6 +172,7 @@ class RecoveryIT {
     assertIsHeld();
     assertThat(staff.api().get(LOT).status()).isEqualTo(503);
     assertThat(bidAnswer()).isEqualTo("recovering");
+    assertThat(staff.get("/v1/sales").body().findValues("unavailable")).isNotEmpty();
   }
 
   @Test

@@ -74,7 +74,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** Whether such a command would reach its owner after the one in hand, or need not. */
   private boolean overtakable;
 
-  /** Whether the last answer was a 503, so that the next read may wait as long in vain. */
+  /** Whether this pipeline has had a 503, so that its other reads may wait as long in vain. */
   private boolean failing;
 
   private boolean closing;
@@ -127,7 +127,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void keep(HttpObject part) {
     early.add(part);
-    channel.config().setAutoRead(early.hasRoom());
+    readIfThereIsRoom();
     if (early.size() > MAX_EARLY_PARTS) {
       closing = true;
       channel.close();
@@ -252,7 +252,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         EarlyRequests.mayBeOvertaken(request)
             || (keepsAlive(request) && lane.api().isBiddersCommand(request));
     if (failing && EarlyRequests.mayBeOvertaken(request) && early.hasPlaced()) {
-      String why = "the request before this one failed, and a bid's answer waits behind it";
+      String why = "a request before this one failed, and a bid's answer waits behind it";
       respond(Api.response(new Problem(503, "overloaded", why)), true);
     } else {
       handle(request, whole, response -> respond(response, keepsAlive(request)));
@@ -340,7 +340,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     boolean fits = hold(response.content().readableBytes(), true);
     current = null;
     overtakable = true;
-    failing = response.status().equals(HttpResponseStatus.SERVICE_UNAVAILABLE);
+    failing |= response.status().equals(HttpResponseStatus.SERVICE_UNAVAILABLE);
+    failing &= !early.isEmpty();
     if (!fits && isRead) {
       response.release();
       respond(Api.response(noRoom()), keepAlive);
@@ -390,9 +391,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
       }
     }
-    if (early.hasRoom()) {
-      channel.config().setAutoRead(true);
+    if (!closing) {
+      readIfThereIsRoom();
     }
+  }
+
+  /** Netty fails a channel that is told to read on after its input has ended. */
+  private void readIfThereIsRoom() {
+    channel.config().setAutoRead(early.hasRoom() && !channel.isInputShutdown());
   }
 
   private void linger() {

@@ -111,11 +111,12 @@ class BidDatesTest extends GatewayFixture {
     owner.hold();
     Socket socket = socket();
     String read = "GET /v1/sales/s HTTP/1.1\r\n\r\n";
+    String bad = bidBy("b").replace("amount", "amoxnt");
     String check = "GET /healthz HTTP/1.1\r\n\r\n";
-    socket.getOutputStream().write((read + check + bidBy("a") + LAST).getBytes(UTF_8));
+    socket.getOutputStream().write((read + bad + check + bidBy("a") + LAST).getBytes(UTF_8));
     owner.heldRequests.acquire(2);
     time.passForRequests(Duration.ofMillis(2500));
-    assertThat(statusesOn(socket)).isEqualTo("503 503 503 200");
+    assertThat(statusesOn(socket)).isEqualTo("503 400 503 503 200");
   }
 
   @Test

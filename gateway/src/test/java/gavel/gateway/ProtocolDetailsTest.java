@@ -73,6 +73,23 @@ class ProtocolDetailsTest extends GatewayFixture {
         .startsWith("HTTP/1.1 201");
   }
 
+  @Test
+  void aClientThatHalfClosesAfterManyBidsGetsEveryAnswer() throws Exception {
+    owner.hold();
+    Socket socket = socket();
+    String bid =
+        "POST /v1/sales/s/lots/1/bids HTTP/1.1\r\nAuthorization: Bearer "
+            + TOKENS.issue("h", "a", Role.BIDDER, Duration.ofHours(1))
+            + "\r\nIdempotency-Key: k\r\nContent-Length: 13\r\n\r\n{\"amount\":20}";
+    socket.getOutputStream().write(bid.repeat(40).getBytes(UTF_8));
+    socket.shutdownOutput();
+    owner.heldRequests.acquire(40);
+    expectNothing(stream());
+    owner.resume();
+    assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8).split("HTTP/1.1 ", -1))
+        .hasSize(41);
+  }
+
   /** The streams' own clock stands still, so only the kernel can give up on this client. */
   @Test
   void aStreamWhoseBytesAreNeverTakenIsEndedByTheKernel() throws Exception {

@@ -123,7 +123,7 @@ public final class LedgerNode implements Link.Listener {
     vetting = new Vetting(name, new Lives(name, loop, random, journal, recovered), agent);
     namesakes = new Namesakes(loop, peers, agent::addressOf);
     divide =
-        new RestoreDivide(agent, () -> replicas.all().stream().anyMatch(r -> r.raft().term() > 0));
+        new RestoreDivide(agent, replicas, () -> peers.sendOnEveryLink(pulseMessage(fellows())));
     replicas.start(this::ticked);
     loop.every(PULSE_MILLIS, this::pulse);
     publisher.name(agent.nodes());

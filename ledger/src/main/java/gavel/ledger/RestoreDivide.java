@@ -1,6 +1,8 @@
 package gavel.ledger;
 
+import gavel.consensus.Raft;
 import gavel.directory.Agent;
+import gavel.directory.Epochs;
 import gavel.ledger.disk.DamagedDiskException;
 import gavel.ports.Link;
 import gavel.protocol.wire.Node;
@@ -8,7 +10,7 @@ import gavel.protocol.wire.Pulse;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,16 +23,30 @@ final class RestoreDivide {
   private static final Logger LOG = LoggerFactory.getLogger(RestoreDivide.class);
 
   private final Agent agent;
-  private final BooleanSupplier hasTakenPart;
+  private final Replicas replicas;
+  private final Runnable announce;
   private final Map<Link, Long> sideOf = new HashMap<>();
 
   /** The side of this disk's logs. It is empty until the node has a directory or an entry. */
   private OptionalLong own;
 
-  RestoreDivide(Agent agent, BooleanSupplier hasTakenPart) {
+  /**
+   * @param announce tells every link of a change of side, for an empty node sends no other pulse
+   */
+  RestoreDivide(Agent agent, Replicas replicas, Runnable announce) {
+    this.announce = announce;
     this.agent = agent;
-    this.hasTakenPart = hasTakenPart;
+    this.replicas = replicas;
     own = agent.restoredIn();
+    // An older release, or a kill, may have let the copy cross without the logs.
+    long newest = rafts().mapToLong(Raft::committedTerm).max().orElse(0);
+    if (newest > 0 && Epochs.of(newest) < own.orElse(0)) {
+      own = OptionalLong.of(Epochs.of(newest));
+    }
+  }
+
+  private Stream<Raft> rafts() {
+    return replicas.all().stream().map(Replica::raft);
   }
 
   void describe(Pulse.Builder pulse) {
@@ -46,10 +62,14 @@ final class RestoreDivide {
     if (own.isPresent() && own.getAsLong() >= side) {
       return;
     }
-    if (own.isPresent() && hasTakenPart.getAsBoolean()) {
+    if (own.isPresent() && rafts().anyMatch(raft -> raft.term() > 0)) {
       throw new DamagedDiskException("the cluster was restored from a backup without this disk");
     }
+    boolean changes = own.isPresent();
     own = OptionalLong.of(side);
+    if (changes) {
+      announce.run();
+    }
   }
 
   /**

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import gavel.directory.DirectoryMachine;
 import gavel.directory.Epochs;
 import gavel.ledger.Restore;
 import gavel.ledger.disk.DamagedDiskException;
@@ -12,6 +13,7 @@ import gavel.ledger.disk.Disk;
 import gavel.ledger.disk.Spaces;
 import gavel.ports.Link;
 import gavel.protocol.directory.Ask;
+import gavel.protocol.directory.Change;
 import gavel.protocol.directory.Fact;
 import gavel.protocol.directory.Pairs;
 import gavel.protocol.directory.Pull;
@@ -86,6 +88,31 @@ class RestoreDivideTest {
   }
 
   @Test
+  void soIsOneWhoseCopyOfTheDirectoryHasCrossedAlready() {
+    Machine old = first.getLast();
+    cluster.machines.forEach(machine -> machine.stop(false));
+    empty(first.getFirst());
+    restoreOn(first.getFirst());
+    // As a release that knows of no sides would have left it.
+    var tool = new SimProcess(world, cluster.network, "copier", Link.Role.TOOL, () -> 0);
+    Database database = old.disk.open(tool).database();
+    var spaces = new Spaces(tool, database, List.copyOf(database.spaces()));
+    new DirectoryMachine(spaces.open(Spaces.LOCAL))
+        .apply(
+            0,
+            0,
+            Epochs.rebuild(EPOCH, facts, first.getFirst().name).stream()
+                .map(Change::toByteString)
+                .toList());
+    spaces.makeDurable(() -> {});
+    world.run(1000);
+
+    old.start();
+
+    assertThatThrownBy(() -> world.run(A_WHILE_MILLIS)).isInstanceOf(DamagedDiskException.class);
+  }
+
+  @Test
   void soAreDisksThatStillMakeUpTheOldDirectory() {
     first.getFirst().stop(true);
     world.run(A_WHILE_MILLIS);
@@ -96,6 +123,28 @@ class RestoreDivideTest {
 
     assertThatThrownBy(() -> world.run(A_WHILE_MILLIS)).isInstanceOf(DamagedDiskException.class);
     assertThat(Cluster.replicasOn(first.getFirst())).hasSize(1 + first.size());
+  }
+
+  @Test
+  void anEmptyNodeThatCopiedTheOldDirectoryFirstStillJoins() {
+    Machine old = first.getLast();
+    Machine blank = later.getFirst();
+    cluster.machines.forEach(machine -> machine.stop(true));
+    cuts.forEach(cluster.network::mend);
+    List.of(first.getFirst(), blank).forEach(RestoreDivideTest::empty);
+    restoreOn(first.getFirst());
+    List.of(old, blank).forEach(Machine::start);
+    var agent = Objects.requireNonNull(blank.running()).node().agent();
+    assertThat(world.poll(() -> agent.restoredIn().isPresent(), A_WHILE_MILLIS)).isTrue();
+    List.of(first.get(1), old).forEach(RestoreDivideTest::empty);
+
+    // With a fourth node there would be a new shard, whose members send pulses anyway.
+    first.getFirst().seeds = List.of(first.get(1).name, blank.name);
+    first.subList(0, 2).forEach(Machine::start);
+    world.run(3 * A_WHILE_MILLIS);
+
+    assertThat(Cluster.replicasOn(blank)).isNotEmpty().allMatch(ReplicaStatus::getProven);
+    assertThat(cluster.unrest()).isNull();
   }
 
   @Test

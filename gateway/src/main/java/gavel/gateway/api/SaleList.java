@@ -1,6 +1,7 @@
 package gavel.gateway.api;
 
 import com.google.protobuf.ByteString;
+import gavel.auction.AuctionMachine;
 import gavel.auction.ImportSteps;
 import gavel.gateway.json.Bids;
 import gavel.gateway.json.Json;
@@ -73,7 +74,8 @@ final class SaleList {
     List<Consumer<Json>> sales = new ArrayList<>();
     for (SaleRecord sale : listed.getSalesList()) {
       if (answers.get(sale.getSale()) instanceof Outcome.Done<ByteString>(ByteString bytes)
-          && !bytes.equals(ImportSteps.WAIT)) {
+          && !bytes.equals(ImportSteps.WAIT)
+          && !bytes.equals(AuctionMachine.AWAITING_BOOKS)) {
         Result result = Bids.result(bytes);
         if (result.hasSummary()) {
           sales.add(out -> SaleJson.sale(out, result.getSummary().getSale()));
