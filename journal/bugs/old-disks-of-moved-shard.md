@@ -28,8 +28,11 @@ had the old addresses in their directory. Now the directory's owner calls every 
 new message. A node that has just started listens for 1.5 s before it believes its disk, takes a caller's newer copy, and so learns of today's members.
 
 That costs up to 1.5 s, counted from a ledger's start, in each recovery that has neither a proven quorum nor a directory's owner. A retired address is dialled four times a second for good, which a firewall may show.
-Give new secrets to any other cluster that uses that address. The first try listened for 1 s, and lost the race in two of three simulated runs: a link to a rebooted machine takes up to a second to be found dead.
+The first try listened for 1 s, and lost the race in two of three simulated runs: a link to a rebooted machine takes up to a second to be found dead.
 `SecondHistoryTest.oldDisksThatNameNoneOfTodaysNodesAreCalledByThem` shows it.
+
+A separately run test of this fix founded a new cluster on retired addresses, with the same secrets. Its empty nodes took the old cluster's copy from the call, and were given live shards.
+An empty node now ignores such a call, and a founder copies from no caller. `SecondHistoryTest.aNewClusterOnRetiredAddressesIsNotDrawnIntoTheOldOne` shows it.
 
 It rests on time, so it narrows the bug and does not end it. It fails if today's directory has no owner, cannot reach the old addresses, is stalled, runs 0.3.0, or has dozens of retired nodes to call in turn.
 

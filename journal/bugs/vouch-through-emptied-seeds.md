@@ -10,7 +10,7 @@ guards held for want of anything to compare.
 
 **Fix.** Four small ones, each of which closes a way of judging from too little:
 
-- An empty node also copies from a ledger that has a copy and calls it.
+- An empty node that is not told to found also copies from a ledger that has a copy and calls it.
 - The command follows newer copies until they name no further node.
 - It refuses if no node that answers knows the members.
 - If the directory has lost its quorum, it waits for every node that holds any replica, or for that to be named as lost.

@@ -148,7 +148,9 @@ public final class Agent {
                     .build());
     Ask ask = control.getAsk();
     if (link.peerRole() == Link.Role.LEDGER && ask.getPull().getSince() > 0) {
-      copier.calledBy(link);
+      if (settings.founders().isEmpty() && !ask.getPull().getToFormerMember()) {
+        copier.calledBy(link);
+      }
       inquiry.calledBy(link, ask.getPull().getSince());
     }
     if (link.peerRole() == Link.Role.GATEWAY

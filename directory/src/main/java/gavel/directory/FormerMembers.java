@@ -33,7 +33,7 @@ final class FormerMembers {
     due = loop.millis() + PERIOD_MILLIS;
     List<NodeRecord> idle =
         copy.nodes().stream().filter(node -> copy.shardsOn(node.getName()).isEmpty()).toList();
-    Ask pull = Ask.newBuilder().setPull(copy.request()).build();
+    Ask pull = Ask.newBuilder().setPull(copy.request().toBuilder().setToFormerMember(true)).build();
     for (int call = 0; call < Math.min(idle.size(), CALLS_AT_ONCE); call++) {
       turn = (turn + 1) % idle.size();
       calls.ask(AddressBook.node(idle.get(turn)), pull, _ -> {});

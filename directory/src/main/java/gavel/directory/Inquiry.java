@@ -93,7 +93,8 @@ final class Inquiry {
 
   /** Takes note of the revision that another ledger node's copy has. */
   void calledBy(Link link, long revision) {
-    if (revision > copy.revision()) {
+    // A node with no copy has no past to be outdated, and may be founding another cluster.
+    if (copy.revision() > 0 && revision > copy.revision()) {
       Node node = Node.newBuilder().setName(link.peer()).setAddress(link.peerAddress()).build();
       caller = new Caller(node, revision, loop.millis() + PATIENCE_MILLIS);
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import gavel.ledger.disk.DamagedDiskException;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.ReplicaStatus;
+import gavel.protocol.wire.Node;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -267,6 +268,33 @@ class SecondHistoryTest {
 
   private static String waitingOf(Machine machine) {
     return Objects.requireNonNull(machine.running()).node().agent().status().getWaiting();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aNewClusterOnRetiredAddressesIsNotDrawnIntoTheOldOne(int seed) {
+    var house = new House(seed, 6).founded().drainTheFirst();
+    house.world.run(A_WHILE_MILLIS);
+    house.c.stopFounding();
+    for (Machine machine : house.first()) {
+      machine.stop(false);
+      machine.disk.wipe();
+      machine.seeds = List.of(house.a.name, house.b.name);
+    }
+    house.a.founders = house.a.seeds;
+    house.b.founders = house.a.seeds;
+
+    house.c.start();
+    house.world.run(A_WHILE_MILLIS);
+    house.first().forEach(Machine::start);
+    house.world.run(A_WHILE_MILLIS);
+
+    for (Machine machine : house.first()) {
+      assertThat(Objects.requireNonNull(machine.running()).node().agent().nodes())
+          .map(Node::getName)
+          .containsExactly(house.a.name, house.b.name, house.c.name);
+      assertThat(Cluster.replicasOn(machine)).isNotEmpty().allMatch(r -> r.getVotersCount() == 3);
+    }
   }
 
   @ParameterizedTest
