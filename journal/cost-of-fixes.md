@@ -24,9 +24,14 @@ All figures are milliseconds, as before and after. No run had a violation, and n
 | `5671bb0`, strangers' share of a turn | 31, 13, 14 and 18, 11, 14 | 181, 164, 176 and 182, 158, 159 | Not kept |
 | `815d35b` and `c64ab46`: those two, places, routes, counted log batches and pipelined bids | 28, 17, 12 and 16, 17, 12 | 177, 183, 162 and 174, 163, 158 | 17, 12, 12 and 13, 14, 11 |
 | 0.3.0 and `2d5ad2b`, with every fix so far | 29, 16, 17 and 17, 11, 16 | 157, 156, 170 and 168, 165, 176 | 11, 9, 14 and 11, 14, 13 |
+| `0afc140` and `bebb0b8`: pipelined reads, relays, the sides of a restore | 38, 18, 15 and 17, 16, 23 | 178, 166, 170 and 170, 161, 171 | 12, 13, 11 and 11, 15, 14 |
+| `bebb0b8` and `0f53d6f`: held bids, counted syncs, paced unwatches | 24, 15, 21 and 14, 198, 13 | 178, 160, 163 and 165, 162, 156 | 14, 12, 9 and 14, 12, 9 |
+| The same, five times more, on a busier host | 37, 19, 23, 18, 14 and 21, 14, 96, 14, 27 | 192, 182, 195, 189, 157 and 189, 177, 209, 154, 180 | 12, 13, 15, 14, 13 and 12, 9, 13, 18, 14 |
 
 From `d159fc8` until `a15fc2a` a busy lot's watchers [froze after 4,096 updates](bugs/close-not-shown.md). This storm has about a thousand, so it never showed that.
 From `01fcec7` until `943e8a0` the load tool [checked no times](bugs/load-allowed-centuries.md), which does not affect these figures.
 
-Receipts are no slower. Bid-to-screen p99 was higher in all three pairs of the first row, by 2 to 18 ms, of `4990d1a`, by 8 to 15 ms, and of the last row, by 5 to 12 ms.
+Receipts are no slower in the middle run. Two of `0f53d6f`'s eight runs had a receipt p99 of 96 and 198 ms, which no earlier build shows here; the cause is not known.
+A page on a busy stream now pings every 2 s instead of every 10, and this storm's watchers do not, so that cost is not measured.
+Bid-to-screen p99 was higher in all three pairs of the first row, by 2 to 18 ms, of `4990d1a`, by 8 to 15 ms, and of `2d5ad2b`, by 5 to 12 ms.
 One build varies by as much between runs. The smaller changes to a bid's path were not timed one by one.
