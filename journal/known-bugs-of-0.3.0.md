@@ -63,9 +63,9 @@ This is where each stands. What those tests showed outright is in [bugs/](bugs).
 | A private client chooses its rate key | [forwarded address forged](bugs/forwarded-address-forged.md) |
 | One token cannot be revoked | That would be a feature |
 | Late errors, prices and failovers under overload; small nodes cannot own a hot lot | [times missed under overload](bugs/times-missed-under-overload.md). The runs on separate machines and at 1,000 nodes were not repeated |
-| Owners change under many large imports | Not rerun |
+| Owners change under many large imports | Did not show at `0afc140`, in one run each of 40 files of 2 MB and of 400,000 overdue lots |
 | Gaps in the rule for slow disks | A 190 ms disk, and one sync of 1.2 s everywhere, gave no error in the simulator. The other two were not tried |
-| A rolling restart cuts off a bid in 200,000; a backlog of closes slows live bids | Not rerun. Each is answered late, not wrongly |
+| A rolling restart cuts off a bid in 200,000; a backlog of closes slows live bids | At `0afc140`, a restart under 70,000 bids cut off none, which is too few to tell. Bids beside 200,000 timers had a p99 of 625 ms, much as before. Each is answered late, not wrongly |
 | Dead runs and long silences of earlier builds, never explained | They did not recur. The benches now keep error output |
 
 ## Did not show
@@ -90,4 +90,4 @@ This is where each stands. What those tests showed outright is in [bugs/](bugs).
 | Imports during a backup, a move or an upgrade; I/O errors; five replicas under power cuts; overload at the owner | Each held in one run. The power cuts dropped only the log's write in hand |
 | Two old nodes form a quorum and return after a restore | Shown, and [fixed](bugs/later-shards-revived-after-restore.md) |
 | A refused watch stays at the owner | No, by reading: only a confirmed watch takes room |
-| HAProxy with TLS, keys fetched over HTTPS, renewing certificates | Not run |
+| HAProxy with TLS, keys fetched over HTTPS, renewing certificates | Held under load at `0afc140`, in one run each |

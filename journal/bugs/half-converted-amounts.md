@@ -30,3 +30,6 @@ files need that option for their estimates, so it says nothing about the 25.
 
 **Tests.** `LostThousandsTest`, `AmountsTest.twoDecimalMarksShowThatASpreadsheetConvertedHalfTheFile`, and in `WorkbookTest`,
 `anyAmountLeftAsTextCastsDoubtOnSmallNumbers` and `aNumberThatIsAThousandthOfItsEstimateMayHaveLostItsThousands`.
+
+Since `250,-` shows a decimal comma, a workbook with an opening of 1.2 and an estimate of `1.000,- - 1.500,-` in another row imports at 1.20. It was refused before only because the estimate
+could not be read. That is the open case of a converted amount whose only sign is a range.

@@ -16,3 +16,6 @@ that points to the button, except for 30 s after the button has printed.
 within those 30 s can still be missed by a second print from the menu. A bidder's own invoice follows the stream, and was left alone.
 
 **Test.** "one buyer's invoice is printed as it stands, or not at all" and "the browser's own Print puts no old invoice on paper", in `web/e2e/crossings.js`.
+
+A separately run test of this fix found that Ctrl+P printed no invoice with Caps Lock on, or on a layout without Latin letters. Both count now. For 30 s after the button, the browser's menu
+still prints the screen as it is.

@@ -12,3 +12,5 @@ Behind a longer backlog the countdown could run long too.
 **Cost.** None. A page whose every trip has been slow still dates early, by the quickest's way back.
 
 **Tests.** "a slow spell does not date later bids early", in `web/e2e/delays.js`, and `clock.test.js`.
+
+A reading can now be kept for hours, so a bid is dated earlier by the drift that its age allows. A second reader saw that this was missing.

@@ -308,12 +308,13 @@ export const CROSSINGS = {
   async "a correction after a save in doubt is not dropped as no edit"(world) {
     const sale = await liveSale(world, "slip-undone");
     await world.cluster.staff.write("PUT", `${sale.api}/bidders/ann`, { limit: 500_000 });
-    for (const [tab, label, slip] of [
-      ["terms", "Buyer's premium", "42"],
-      ["bidders", "Spending limit", "50000"],
+    for (const [tab, label, slip, refusal] of [
+      ["terms", "Buyer's premium", "42", "Not saved: another request has changed the premium"],
+      ["bidders", "Spending limit", "50000", "Not saved: the last save may have been done"],
     ]) {
       const page = await desk(world, `sales/slip-undone/${tab}`);
       if (tab === "bidders") await press(page, "Edit");
+      else await sees(page, "button", "Save terms");
       const box = page.getByLabel(label);
       const meant = await box.inputValue();
       await page.route(/based_on/, (route) => route.fetch().then(() => route.abort()));
@@ -323,7 +324,7 @@ export const CROSSINGS = {
       await page.unrouteAll({ behavior: "wait" });
       await box.fill(meant);
       await press(page, "Save");
-      await sees(page, ".fault", /Not saved: another request has changed the (premium|limit)/);
+      await sees(page, ".fault", refusal);
     }
   },
 
@@ -408,7 +409,7 @@ export const CROSSINGS = {
         window.print = () => void (paper.text = document.body.innerText);
         return paper;
       });
-      await page.keyboard.press("Control+p");
+      await page.keyboard.press(place === "invoices" ? "Control+p" : "Control+P");
       assert.match(await until(() => printed.evaluate(({ text }) => text)), /£111\.60/);
     }
   },

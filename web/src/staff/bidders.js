@@ -122,11 +122,17 @@ function edit(desk, bidder) {
       ...(edited(consignor) && { consignor: consignor.value }),
     };
   };
+  /** What a save in doubt sent. Until that is settled, nobody knows what counts as an edit. */
+  let inDoubt = "";
   ask(bidder ? `Bidder ${bidder.bidder}` : "New bidder", fields, "Save", async () => {
     if (!bidder) return add(desk, id.value, changes());
-    const sent = [...shown.keys()].filter(edited);
+    const sent = JSON.stringify(changes());
+    if (inDoubt && sent !== inDoubt) {
+      await desk.redraw();
+      throw new Error("Not saved: the last save may have been done. Cancel, and press Edit again");
+    }
     await save(desk, bidder, changes()).catch((error) => {
-      if (mayBeSaved(error)) for (const control of sent) shown.delete(control);
+      if (mayBeSaved(error)) inDoubt = sent;
       throw error;
     });
   });

@@ -12,7 +12,9 @@ const PRINTABLE_MS = 30_000;
 // The browser's own Print cannot wait for a read, so its key presses the page's button.
 addEventListener("keydown", (event) => {
   const button = document.querySelector("button.print");
-  const isPrint = event.key === "p" && (event.ctrlKey || event.metaKey);
+  // A layout without Latin letters has the shortcut where P would be.
+  const isP = /^[ -~]$/.test(event.key) ? /^p$/i.test(event.key) : event.code === "KeyP";
+  const isPrint = isP && (event.ctrlKey || event.metaKey);
   if (!isPrint || !(button instanceof HTMLElement)) return;
   event.preventDefault();
   button.click();

@@ -68,7 +68,8 @@ public final class BidderList {
       Pattern.compile(
           "(?i)(?<!un|not|not[ _])(declined|blocked|banned|barred|suspended|bl[ao]ck.?list)");
 
-  private static final Pattern NO_BAR = Pattern.compile("(?i)|no?|false|0|none|n/a|null|[-–—]");
+  private static final Pattern NO_BAR =
+      Pattern.compile("(?i)|no?|f|false|0([.,]0+)?|none|n/?a|null|not blocked|[-–—]");
 
   /** Headings about what a bidder may be sent, such as Declined Marketing. */
   private static final Pattern ABOUT_MESSAGES =

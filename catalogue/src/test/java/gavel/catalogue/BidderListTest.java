@@ -79,7 +79,8 @@ class BidderListTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "No", "n", "FALSE", "0", "-", "N/A", "none"})
+  @ValueSource(
+      strings = {"", "No", "n", "FALSE", "0", "-", "N/A", "none", "f", "0.00", "NA", "Not blocked"})
   void aNoIsNoBar(String mark) throws BadFile {
     assertThat(read("Bidder,Status,Blocked\na,approved," + mark + "\n")).hasSize(1);
   }

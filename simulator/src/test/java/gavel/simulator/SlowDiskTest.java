@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -62,6 +63,24 @@ class SlowDiskTest {
     sale.cluster.machines.forEach(machine -> machine.disk.delay(0));
     sale.world.run(8000);
     assertThat(sale.tokens()).isEqualTo(tokens);
+  }
+
+  /** Expected to fail: with a node down, no quorum without the owner is heard to be as slow. */
+  @Test
+  void withANodeDownAnOwnerStillResignsWhenEverySyncTakesOverASecond() {
+    var sale = new CalmSale(0, 3, true);
+    sale.bidding = false;
+    Machine owner = sale.owner();
+    List<Machine> others = new ArrayList<>(sale.cluster.machines);
+    others.remove(owner);
+    others.getFirst().stop(false);
+    sale.world.run(5000);
+    List<Long> tokens = sale.tokens();
+    sale.cluster.machines.forEach(machine -> machine.disk.delay(1100));
+    sale.world.run(20_000);
+    sale.cluster.machines.forEach(machine -> machine.disk.delay(0));
+    sale.world.run(8000);
+    assertThat(sale.tokens()).isNotEqualTo(tokens);
   }
 
   @ParameterizedTest
