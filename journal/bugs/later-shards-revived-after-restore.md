@@ -12,7 +12,7 @@ token lifted into the new epoch, past the receiver's fence. The jump in a restor
 older side. A node that has taken part in any shard stops and sets its folder aside when its copy of the directory crosses a restore, or a node of its own cluster says that it has.
 
 **Cost.** An old disk that used to be overwritten in place now needs one more start, and is kept. After a restore, an empty node joins only once it has copied the directory.
-Each message between ledgers costs two more map lookups. Releases before 0.4.0 name no restore, and are believed.
+Each message between ledgers costs two more map lookups. A ledger of a release before 0.4.0 can take no part in a cluster that this one restored.
 
 **Two regressions,** both caught by `OperationsIT`, which I had not run and have not changed. `gavel up` ended when such a ledger stopped; it now starts that ledger once more.
 And an empty node that had copied the old directory first crossed to the new side without telling its links, so it was ignored for good; it now sends a pulse on each.
@@ -21,7 +21,10 @@ And an empty node that had copied the old directory first crossed to the new sid
 sold twice after all. A node none of whose logs has committed anything since the restore now counts as from before it, whatever its copy says. One old log is not enough: a stray
 of 0.3.0 could have left that on every sound node.
 
-**Tests.** `RestoreDivideTest`, which is the first to restore inside the simulator. Three of its cases fail without the fix, and one without the gap closed. One guards the first wrong turn below.
+That did not end it. The test's script, rerun, showed that the strays had done just that before they were upgraded, and the copies on the sound nodes became the new shards. A link that
+begins with no pulse, or with one of an older format, now counts as from before every restore.
+
+**Tests.** `RestoreDivideTest`, which is the first to restore inside the simulator. Three of its cases fail without the fix, and one each without the two halves of the gap closed. One guards the first wrong turn below.
 The case of the empty node passes without its pulse too, for no reason that I found, so only `OperationsIT` shows that, and not in every run.
 
 **Wrong turns.** None was built.

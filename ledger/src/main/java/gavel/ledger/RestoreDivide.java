@@ -8,8 +8,10 @@ import gavel.ports.Link;
 import gavel.protocol.wire.Node;
 import gavel.protocol.wire.Pulse;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,10 +24,16 @@ import org.slf4j.LoggerFactory;
 final class RestoreDivide {
   private static final Logger LOG = LoggerFactory.getLogger(RestoreDivide.class);
 
+  /** Releases of an earlier format know of no sides, and so are before every restore. */
+  private static final int FIRST_FORMAT = 3;
+
   private final Agent agent;
   private final Replicas replicas;
   private final Runnable announce;
   private final Map<Link, Long> sideOf = new HashMap<>();
+
+  /** Links whose far end will name its side once it has one. Each begins with a pulse. */
+  private final Set<Link> undecided = new HashSet<>();
 
   /** The side of this disk's logs. It is empty until the node has a directory or an entry. */
   private OptionalLong own;
@@ -77,7 +85,8 @@ final class RestoreDivide {
    * of this cluster, at its own address.
    */
   void heard(Link link, Pulse pulse) {
-    if (!pulse.hasRestoredIn()) {
+    if (!pulse.hasRestoredIn() && pulse.getFormat() >= FIRST_FORMAT) {
+      undecided.add(link);
       return;
     }
     boolean first = sideOf.put(link, pulse.getRestoredIn()) == null;
@@ -99,13 +108,15 @@ final class RestoreDivide {
 
   /** Call before a replica takes a message from this link. */
   void takesPart(Link link) {
+    if (!undecided.contains(link)) {
+      sideOf.putIfAbsent(link, 0L);
+    }
     Long theirs = sideOf.get(link);
     if (own.isEmpty() && theirs != null) {
       join(theirs);
     }
   }
 
-  /** Older releases name no side, and are believed. */
   boolean separates(Link link) {
     Long theirs = sideOf.get(link);
     return theirs != null && own.isPresent() && theirs != own.getAsLong();
@@ -117,5 +128,6 @@ final class RestoreDivide {
 
   void closed(Link link) {
     sideOf.remove(link);
+    undecided.remove(link);
   }
 }

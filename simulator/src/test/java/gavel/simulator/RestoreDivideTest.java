@@ -18,6 +18,7 @@ import gavel.protocol.directory.Fact;
 import gavel.protocol.directory.Pairs;
 import gavel.protocol.directory.Pull;
 import gavel.protocol.directory.ReplicaStatus;
+import gavel.protocol.wire.Message;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -145,6 +146,37 @@ class RestoreDivideTest {
 
     assertThat(Cluster.replicasOn(blank)).isNotEmpty().allMatch(ReplicaStatus::getProven);
     assertThat(cluster.unrest()).isNull();
+  }
+
+  @Test
+  void anOlderReleaseCanLeaveNoLogOnARestoredNode() {
+    Machine restored = first.getFirst();
+    cluster.machines.forEach(machine -> machine.stop(false));
+    empty(restored);
+    restoreOn(restored);
+    restored.start();
+    int lostShard = 9;
+    var message = Message.newBuilder();
+    message.getReplicationBuilder().setShard(lostShard).getRaftBuilder().setTerm(1);
+
+    new SimProcess(world, cluster.network, "stray", Link.Role.LEDGER, () -> 0)
+        .dial(
+            restored.name,
+            new Link.Listener() {
+              @Override
+              public void opened(Link link) {
+                link.send(message.build());
+              }
+
+              @Override
+              public void received(Link link, Message ignored) {}
+
+              @Override
+              public void closed(Link link) {}
+            });
+    world.run(1000);
+
+    assertThat(Cluster.replicasOn(restored)).isNotEmpty().noneMatch(r -> r.getShard() == lostShard);
   }
 
   @Test
