@@ -34,6 +34,9 @@ The first try listened for 1 s, and lost the race in two of three simulated runs
 A separately run test of this fix founded a new cluster on retired addresses, with the same secrets. Its empty nodes took the old cluster's copy from the call, and were given live shards.
 An empty node now ignores such a call, and a founder copies from no caller. `SecondHistoryTest.aNewClusterOnRetiredAddressesIsNotDrawnIntoTheOldOne` shows it.
 
+The same test had a leftover 0.3.0 node of another cluster call during a power cut. Its copy was taken as newer, and hid a sale. A node with a disk now heeds only the owner's own kind of call,
+which 0.3.0 never makes. Only that test's script shows it.
+
 It rests on time, so it narrows the bug and does not end it. It fails if today's directory has no owner, cannot reach the old addresses, is stalled, runs 0.3.0, or has dozens of retired nodes to call in turn.
 
 **What remains, and why no fix exists.** Take two runs. In one, three nodes lose power and return. In the other they return on copies from before

@@ -148,10 +148,11 @@ public final class Agent {
                     .build());
     Ask ask = control.getAsk();
     if (link.peerRole() == Link.Role.LEDGER && ask.getPull().getSince() > 0) {
-      if (settings.founders().isEmpty() && !ask.getPull().getToFormerMember()) {
+      if (ask.getPull().getToFormerMember()) {
+        inquiry.calledBy(link, ask.getPull().getSince());
+      } else if (settings.founders().isEmpty()) {
         copier.calledBy(link);
       }
-      inquiry.calledBy(link, ask.getPull().getSince());
     }
     if (link.peerRole() == Link.Role.GATEWAY
         && !ask.hasListSales()
