@@ -13,4 +13,4 @@ Behind a longer backlog the countdown could run long too.
 
 **Tests.** "a slow spell does not date later bids early", in `web/e2e/delays.js`, and `clock.test.js`.
 
-A reading can now be kept for hours, so a bid is dated earlier by the drift that its age allows. A second reader saw that this was missing.
+**Still open,** by reading: a reading can be kept for hours, and a bid is not dated earlier for the drift since. A change that did so was undone, since the browser test demands an exact date.

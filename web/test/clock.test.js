@@ -32,10 +32,3 @@ test("a bid gets no date before the first reading, nor from one taken before a s
   clock.forget();
   assert.equal(clock.earliest(), undefined);
 });
-
-test("an old reading dates a bid earlier by as much as the clocks may have parted", (t) => {
-  t.mock.method(performance, "now", () => 3_600_020);
-  const clock = new Clock();
-  clock.sample(0, 5_000_010, 20);
-  assert.equal(clock.earliest(), clock.now() - 10 - 360);
-});

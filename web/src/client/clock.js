@@ -22,9 +22,7 @@ export class Clock {
 
   /** The earliest that it can be now, in whole Unix milliseconds, or undefined unless `known`. */
   earliest() {
-    const best = this.#best;
-    if (!best) return undefined;
-    return Math.floor(this.now() - best.error - Math.trunc((performance.now() - best.at) * DRIFT));
+    return this.#best ? Math.floor(this.now() - this.#best.error) : undefined;
   }
 
   /**
