@@ -39,4 +39,6 @@ After a restore or a lost majority, some facts are on no disk that the cluster h
 | A close that was not yet booked | The history in which it happened and one in which it did not leave the same disks and the same books. The lot is open again. Nobody is charged twice, since the id is fixed and the first was never booked |
 | A settlement whose adjustment was booked first | Its figures are gone, and the adjustment replaces them. Invented ones could conflict for good |
 
+`LostHistoryTest.aRecoveryBringsBackAReceiptOfTheLostHistory` shows the first, and is expected to fail.
+
 Telling winners only once the receiver has booked the close would shrink the second to nothing, but would stop a sale whenever the accounts system is down.

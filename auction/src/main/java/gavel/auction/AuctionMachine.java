@@ -13,6 +13,8 @@ import gavel.protocol.auction.Settlement;
 import gavel.protocol.disk.Batch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -152,7 +154,19 @@ public final class AuctionMachine implements StateMachine {
    * undelivered settlement or adjustment that the booking has overruled.
    */
   public static ByteString booked(Settlement settlement) {
-    return command(OwnerCommand.newBuilder().setBooked(settlement));
+    return booked(settlement, Map.of());
+  }
+
+  /**
+   * The same, with an operator's word on voids whose re-offers were lost.
+   *
+   * @param reoffers by a void's settlement id, the lot that last offered its goods, or "" for none
+   */
+  public static ByteString booked(Settlement settlement, Map<String, String> reoffers) {
+    var word = OwnerCommand.LostReoffer.newBuilder();
+    String close = settlement.getAdjusts().isEmpty() ? settlement.getId() : settlement.getAdjusts();
+    Optional.ofNullable(reoffers.get(close)).ifPresent(word::setLot);
+    return command(OwnerCommand.newBuilder().setBooked(settlement).setLostReoffer(word));
   }
 
   /**
@@ -177,13 +191,19 @@ public final class AuctionMachine implements StateMachine {
     return command(OwnerCommand.newBuilder().setBooksGiven(given));
   }
 
+  /** {@link #booksGiven} for a restore, which decides no bid until it is confirmed. */
+  public static ByteString restoreHeld(BooksGiven given) {
+    return booksGiven(
+        given.toBuilder().setRestored(true).setHoldsBids(true).setHoldsBidsInAVouch(true).build());
+  }
+
   /**
    * Delivers the settlements of some of a sale's lots again. The Result has a page of no lots.
    * Unless its {@code next} is empty, go on after that.
    */
   public static ByteString resend(String sale, String after) {
     var resend = OwnerCommand.Resend.newBuilder().setSale(sale).setAfter(after);
-    return command(OwnerCommand.newBuilder().setResend(resend));
+    return command(OwnerCommand.newBuilder().setResend(resend.setLostVoidsFirst(true)));
   }
 
   /** Applies an entry for which nothing was delayed. */
@@ -290,7 +310,7 @@ public final class AuctionMachine implements StateMachine {
 
   /**
    * Whether this follows a settlement that is still to be delivered: the one that it adjusts, or
-   * the void of the lot that it re-offers. A recovery that found only the re-offer in the books
+   * the void of a lot that it may re-offer. A recovery that found only the re-offer in the books
    * would sell the same goods again.
    */
   public boolean awaitsItsSettlement(Settlement pending) {
@@ -298,12 +318,8 @@ public final class AuctionMachine implements StateMachine {
     String sale = pending.getSale();
     String first =
         pending.getAdjusts().isEmpty() ? reoffers.voidOf(sale, pending.getLot()) : pending.getLot();
-    if (first.isEmpty()) {
-      return false;
-    }
-    Lot lot = reoffers.find(sale, first);
-    return outbox.hasKeptCopy(Settlements.id(sale, first))
-        || (lot != null && outbox.hasCloseOf(lot));
+    return (!first.isEmpty() && outbox.hasCloseOf(sale, first))
+        || new LostVoids(books, outbox).holdUp(pending);
   }
 
   public int format() {
@@ -409,7 +425,9 @@ public final class AuctionMachine implements StateMachine {
         }
       }
       case BOOKED -> {
-        return reconciliation.booked(command.getBooked(), installer);
+        return command.hasLostReoffer()
+            ? reconciliation.booked(command.getBooked(), command.getLostReoffer(), installer)
+            : reconciliation.booked(command.getBooked(), installer);
       }
       case GAP -> shard.recordGap(command.getGap());
       case RECONCILED -> reconciliation.reconciled(command.getReconciled());

@@ -60,6 +60,11 @@ final class Keys {
     return new Keys('b').text(sale);
   }
 
+  /** By lot: the id of a void whose re-offer a resend did not know. */
+  static Keys lostVoids(String sale) {
+    return new Keys('v').text(sale);
+  }
+
   /** A SaleRecord. */
   static Keys sale(String sale) {
     return new Keys('S').text(sale);

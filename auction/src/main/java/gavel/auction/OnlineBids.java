@@ -42,7 +42,7 @@ final class OnlineBids {
               .result("the key was used for another amount, kind or lot")
               .toByteString();
     }
-    if (books.shard.state.getBooksGiven().getHoldsBids()) {
+    if (books.shard.holdsBids()) {
       return AuctionMachine.AWAITING_BOOKS;
     }
     if (isRegistrationKey(sale, bidder, command.getKey())) {

@@ -173,6 +173,13 @@ final class Outbox {
         || hasKeptCopy(lot.state.getSettlement().getId());
   }
 
+  /** The same of a lot that may be known only from its booking. */
+  boolean hasCloseOf(String saleId, String id) {
+    Sale sale = books.findSale(saleId);
+    Lot lot = sale == null ? null : books.findLot(sale, id);
+    return hasKeptCopy(Settlements.id(saleId, id)) || (lot != null && hasCloseOf(lot));
+  }
+
   private static void count(Sale sale, int more) {
     sale.state.setUnsettled(sale.state.getUnsettled() + more);
   }

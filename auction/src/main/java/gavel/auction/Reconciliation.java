@@ -6,6 +6,7 @@ import gavel.protocol.auction.Amounts;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.LotStatus;
+import gavel.protocol.auction.OwnerCommand;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.SaleTerms;
 import gavel.protocol.auction.Settlement;
@@ -38,6 +39,7 @@ final class Reconciliation {
   private final Outbox outbox;
   private final KeptBookings kept;
   private final Reoffers reoffers;
+  private final LostVoids lostVoids;
 
   Reconciliation(
       Books books, Timers timers, Registry registry, Settlements settlements, Outbox outbox) {
@@ -49,6 +51,7 @@ final class Reconciliation {
     this.outbox = outbox;
     kept = new KeptBookings(books);
     reoffers = new Reoffers(books);
+    lostVoids = new LostVoids(books, outbox);
   }
 
   /** Refuses a client's command that could contradict the books. The refusal is not recorded. */
@@ -78,6 +81,52 @@ final class Reconciliation {
         : Code.TERMS_FIXED.result(
             "lots of this sale have been booked in %s, so that must be its currency"
                 .formatted(booking.getCurrency()));
+  }
+
+  /** A void whose re-offer is not known gives way only once an operator has named that. */
+  Result booked(Settlement booking, OwnerCommand.LostReoffer reoffer, Installer installer) {
+    if (!contradictsLostVoid(booking)) {
+      return booked(booking, installer);
+    }
+    String sale = booking.getSale();
+    String named = reoffer.getLot();
+    if (!reoffer.hasLot()) {
+      return Code.BOOKING_DIFFERS.result(
+          ("the ledgers have it as void, and have lost which lot re-offered it, so the sale's"
+                  + " charges wait. Vouch with --reoffer %s=LOT to withdraw that lot, or with"
+                  + " nothing after the = if there is none")
+              .formatted(Settlements.id(sale, booking.getLot())));
+    }
+    if (!named.isEmpty() && !mayBeLastOffer(sale, named)) {
+      return Code.BOOKING_DIFFERS.result(
+          "--reoffer must name a lot of the sale that is not void, which %s is not"
+              .formatted(named));
+    }
+    Result result = booked(booking, installer);
+    if (!named.isEmpty() && !result.hasRefusal()) {
+      // The resend may have stopped before it, and only what is queued can be taken back.
+      new Resending(books, outbox).resendChain(sale, named);
+      withdrawReoffer(sale, reoffers.chain(sale, named).getLast());
+    }
+    return result;
+  }
+
+  private boolean contradictsLostVoid(Settlement booking) {
+    if (!lostVoids.mayHaveAny()
+        || !Limits.isId(booking.getSale())
+        || !Limits.isId(booking.getLot())) {
+      return false;
+    }
+    Settlement known = lostVoids.pendingVoid(booking.getSale(), booking.getLot());
+    return known != null
+        && (booking.getOutcome() != LotStatus.VOID || known.getClosedAt() != booking.getClosedAt())
+        && lostVoids.endsInOne(booking.getSale(), booking.getLot());
+  }
+
+  private boolean mayBeLastOffer(String sale, String lot) {
+    return Limits.isId(lot)
+        && (reoffers.find(sale, lot) != null || !kept.of(sale, lot).isEmpty())
+        && !lostVoids.endsInOne(sale, lot);
   }
 
   Result booked(Settlement booking, Installer installer) {

@@ -36,6 +36,10 @@ final class Resending {
     if (!after.isEmpty() && !after.startsWith(AMONG_KEPT)) {
       return resendLots(resend.getSale(), after);
     }
+    var lostVoids = new LostVoids(books, outbox);
+    if (after.isEmpty() && resend.getLostVoidsFirst() && lostVoids.mayHaveAny()) {
+      lostVoids.note(resend.getSale()).forEach(lot -> resendChain(resend.getSale(), lot));
+    }
     List<Settlement> kept =
         new KeptBookings(books).after(resend.getSale(), after.replace(AMONG_KEPT, ""), LOTS_A_STEP);
     if (books.shard.followsLostLots()) {
@@ -91,7 +95,7 @@ final class Resending {
    * Queues the closes of all lots that offered the same goods in one step. A re-offer waits only
    * for a void whose copy is queued, and goes with an overruled void only if its own copy is.
    */
-  private void resendChain(String saleId, String lotId) {
+  void resendChain(String saleId, String lotId) {
     if (queued.contains(lotId)) {
       return;
     }

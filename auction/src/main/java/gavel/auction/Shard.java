@@ -257,6 +257,11 @@ final class Shard {
         .setByMark(given.getByMark() || earlier.getByMark() || next.getRestore().getByMark());
   }
 
+  /** Whether this is a restore that the receiver has yet to confirm, so another may be selling. */
+  boolean holdsBids() {
+    return state.getBooksGiven().getHoldsBids() || state.getHeldRestore().getHoldsBidsInAVouch();
+  }
+
   boolean isHeldByAVouch() {
     return state.getAwaitsBooks() && !state.getBooksGiven().getRestored();
   }

@@ -10,6 +10,7 @@ import static gavel.auction.Saleroom.pounds;
 import static gavel.auction.Saleroom.query;
 import static gavel.auction.Saleroom.terms;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import gavel.ports.MemoryStore;
@@ -110,6 +111,36 @@ class LostHistoryTest {
     accepted(copy.send(staff(copy).setResume(Resume.getDefaultInstance())));
     accepted(copy.ask(read));
     accepted(copy.send(late));
+  }
+
+  @Test
+  void norDoesItDecideOneAfterAVouch() {
+    var given = BooksGiven.newBuilder().setEpoch(EPOCH - 1).setId(1);
+    copy.entry(AuctionMachine.restored(EPOCH - 1), AuctionMachine.restoreHeld(given.build()));
+    var late = copy.bid("bob", "1", pounds(100), BidKind.MAX).setKey("late");
+
+    vouch(copy);
+    assertThat(code(copy.send(late))).isEqualTo("recovering");
+    copy.entry(AuctionMachine.booksGiven(BooksGiven.newBuilder().setEpoch(EPOCH).setId(2).build()));
+    assertThat(code(copy.send(late))).isEqualTo("recovering");
+
+    copy.entry(AuctionMachine.booksRead(EPOCH));
+    accepted(copy.send(staff(copy).setResume(Resume.getDefaultInstance())));
+    accepted(copy.send(late));
+  }
+
+  /** Expected to fail: only the bidder has it. */
+  @Test
+  void aRecoveryBringsBackAReceiptOfTheLostHistory() {
+    var lost = Saleroom.of(terms(), lot("9").setEndsAt(at("23:00:00")));
+    var bid = lost.bid("bob", "9", pounds(100), BidKind.MAX).setKey("lost");
+    Result receipt = accepted(lost.send(bid));
+
+    restore(copy);
+
+    assertThat(code(copy.send(bid))).isEqualTo("paused");
+    assertThatThrownBy(() -> assertThat(copy.send(bid)).isEqualTo(receipt))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

@@ -276,8 +276,11 @@ class OverruledTailTest {
     sellReofferAndSettle("9000");
 
     survivor.entry(AuctionMachine.resend(Saleroom.SALE, ""));
-    settle(real).forEach(booking -> accepted(book(booking)));
 
+    assertThat(survivor.machine.pendingSettlements(0, 1000))
+        .extracting(Settlement::getLot)
+        .contains("1", "9000");
+    settle(real).forEach(booking -> accepted(book(booking)));
     assertThat(survivor.view("9000").getStatus()).isEqualTo(LotStatus.WITHDRAWN);
     assertThat(lines(survivor)).isEqualTo(lines(real));
   }

@@ -10,12 +10,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.protocol.auction.Adjust;
+import gavel.protocol.auction.Command;
 import gavel.protocol.auction.LotStatus;
+import gavel.protocol.auction.OwnerCommand;
 import gavel.protocol.auction.Reoffer;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.Settlement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -138,18 +142,155 @@ class ResentLostLotsTest {
     assertThat(charged(books(old))).isEmpty();
   }
 
-  /** Expected to fail: its booking is the same as that of any other lost lot. */
-  @Test
-  void aLostReofferThatStaffNamedWaitsForItsVoid() {
-    enter("1");
-    give(books(sell(reoffer(history(), "1", "9000"), "9000", "ann")));
+  @ParameterizedTest
+  @CsvSource({"1,", "1,9000", ",", ",1", ",9000", ",1 9000", ",9000 1"})
+  void aLostReofferThatStaffNamedWaitsForItsVoid(String inBackup, String enteredAgain) {
+    enter(inBackup);
+    List<Settlement> lost = reofferedAs9000();
+    restore(lost);
+    enter(enteredAgain);
 
     resend();
 
-    List<String> first = sendable().stream().map(Settlement::getLot).toList();
-    assertThat(first).contains("1");
-    assertThatThrownBy(() -> assertThat(first).doesNotContain("9000"))
-        .isInstanceOf(AssertionError.class);
+    assertThat(sendable()).extracting(Settlement::getLot).containsExactly("1");
+    assertThat(give(toBob).getRefusal().getDetail()).contains("--reoffer " + voidId() + "=LOT");
+    assertThat(sendable()).extracting(Settlement::getLot).containsExactly("1");
+
+    assertThat(name("9000").hasSettlement()).as("overruled").isTrue();
+    assertThat(charged(books(room))).extracting(Settlement::getLot).containsExactly("2");
+    assertThat(charged(resent())).containsExactlyInAnyOrder(toBob.getFirst(), saleOf("2", lost));
+    if (room.machine.view(Saleroom.SALE, "9000") == null) {
+      enter("9000");
+    }
+    assertThat(room.view("9000").getStatus()).isEqualTo(LotStatus.WITHDRAWN);
+  }
+
+  @Test
+  void booksThatTakeALostVoidAreSentAllThatWaitedForIt() {
+    List<Settlement> lost = reofferedAs9000();
+    restore(lost);
+
+    assertThat(resent()).containsExactlyInAnyOrderElementsOf(lost);
+  }
+
+  @Test
+  void anOperatorMaySayThatNoLotReofferedIt() {
+    restore(reofferedAs9000().stream().filter(it -> !it.getLot().equals("9000")).toList());
+    resend();
+
+    accepted(name(""));
+
+    assertThat(charged(books(room))).extracting(Settlement::getLot).containsExactly("2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1", "900", "\t"})
+  void aLotThatCannotBeTheReofferChangesNothing(String lot) {
+    restore(reofferedAs9000());
+    resend();
+
+    assertThat(Saleroom.code(name(lot))).isEqualTo("booking_differs");
+
+    assertThat(sendable()).extracting(Settlement::getLot).containsExactly("1");
+  }
+
+  @Test
+  void aNamedReofferOfAReofferGoesWithTheFirstVoid() {
+    enter("1");
+    restore(books(sell(reoffer(reoffer(history(), "1", ""), "1-R", "9000"), "9000", "ann")));
+    resend();
+    assertThat(Saleroom.code(give(toBob))).isEqualTo("booking_differs");
+
+    accepted(name("9000"));
+
+    assertThat(charged(books(room))).isEmpty();
+    assertThat(charged(resent())).isEqualTo(toBob);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,9000", "9000,1"})
+  void aResendThatStopsAfterOneStepSendsNoNamedReofferAlone(String voided, String reoffer) {
+    IntStream.range(200, 500).forEach(n -> enter("" + n));
+    enter(voided);
+    restore(
+        books(sell(reoffer(Saleroom.of(terms(), lot(voided)), voided, reoffer), reoffer, "ann")));
+    enter(reoffer);
+    Settlement other = books(sell(Saleroom.of(terms(), lot(voided)), voided, "bob")).getFirst();
+
+    resend();
+
+    assertThat(sendable()).extracting(Settlement::getLot).containsExactly(voided);
+    room.entry(AuctionMachine.booked(other, Map.of(other.getId(), reoffer)));
+    assertThat(room.view(reoffer).getStatus()).isEqualTo(LotStatus.WITHDRAWN);
+    assertThat(charged(books(room))).isEmpty();
+  }
+
+  @Test
+  void aBookingThatWasLoggedWithNoWordOnReoffersStillOverrules() {
+    restore(reofferedAs9000());
+    resend();
+    var logged = OwnerCommand.newBuilder().setBooked(toBob.getFirst());
+
+    accepted(room.send(Command.newBuilder().setOwner(logged)));
+
+    assertThat(resent()).contains(toBob.getFirst());
+  }
+
+  @Test
+  void aLostVoidGivesWayToAnotherVoidOnlyWithItsReoffer() {
+    restore(reofferedAs9000());
+    resend();
+    Settlement other = laterVoid().getFirst();
+    assertThat(Saleroom.code(give(List.of(other)))).isEqualTo("booking_differs");
+
+    room.entry(AuctionMachine.booked(other, Map.of(other.getId(), "9000")));
+
+    assertThat(charged(books(room))).extracting(Settlement::getLot).containsExactly("2");
+  }
+
+  /** Expected to fail: both histories have the void, and the books do not name its re-offer. */
+  @Test
+  void aReofferGoesIfTheBooksHaveSoldAnotherOfTheSameLot() {
+    sell(reoffer(room.open(terms(), lot("1")), "1", "9000"), "9000", "ann");
+    assertThat(room.view("9000").getStatus()).isEqualTo(LotStatus.SOLD);
+
+    give(laterVoid());
+
+    List<Settlement> charged = charged(books(room));
+    assertThatThrownBy(() -> assertThat(charged).isEmpty()).isInstanceOf(AssertionError.class);
+  }
+
+  /** Lot 1 is void, and Bob has bought 1-R. */
+  private static List<Settlement> laterVoid() {
+    Saleroom other = history();
+    other.runUntil(other.now + 1000);
+    return books(sell(reoffer(other, "1", ""), "1-R", "bob"));
+  }
+
+  /** Lot 1 is void, and Ann has bought its re-offer and lot 2. */
+  private static List<Settlement> reofferedAs9000() {
+    Saleroom lost = reoffer(Saleroom.of(terms(), lot("1"), lot("2")), "1", "9000");
+    accepted(lost.max("ann", "2", 200));
+    return books(sell(lost, "9000", "ann"));
+  }
+
+  private static Settlement saleOf(String lot, List<Settlement> books) {
+    return books.stream().filter(it -> it.getLot().equals(lot)).findFirst().orElseThrow();
+  }
+
+  private String voidId() {
+    return toBob.getFirst().getId();
+  }
+
+  private void restore(List<Settlement> books) {
+    room.entry(AuctionMachine.restored(1));
+    give(books);
+  }
+
+  /** Gives the books in which Bob has lot 1, with an operator's word on its re-offer. */
+  private Result name(String reoffer) {
+    var booked = AuctionMachine.booked(toBob.getFirst(), Map.of(voidId(), reoffer));
+    return parse(room.entry(booked).getFirst());
   }
 
   private void enter(String lots) {

@@ -94,7 +94,8 @@ final class Reconciler {
     List<Settlement> bookings = request.getBookingsList();
     owner.enqueue(AuctionMachine.overruleFully(), (_, _) -> {});
     List<ByteString> commands = new ArrayList<>();
-    bookings.forEach(booking -> commands.add(AuctionMachine.booked(booking)));
+    bookings.forEach(
+        booking -> commands.add(AuctionMachine.booked(booking, request.getReoffersMap())));
     commands.add(AuctionMachine.reconciled(request.getSale()));
     commands.add(
         request.hasToConfirm() && !hasOwnMark()

@@ -139,9 +139,7 @@ public final class Restore {
   public void booksRead(Optional<BooksGiven> toConfirm) {
     ByteString command =
         toConfirm
-            .map(given -> given.toBuilder().setEpoch(epoch).setRestored(true))
-            .map(given -> given.setHoldsBids(true).build())
-            .map(AuctionMachine::booksGiven)
+            .map(given -> AuctionMachine.restoreHeld(given.toBuilder().setEpoch(epoch).build()))
             .orElse(AuctionMachine.booksRead(epoch));
     homes.forEach(shard -> apply(state(shard), command));
   }

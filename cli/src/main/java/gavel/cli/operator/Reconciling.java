@@ -34,14 +34,16 @@ final class Reconciling {
   private final Ledgers ledgers;
   private final PrintWriter out;
   private final Shortfall shortfall;
+  private final Map<String, String> reoffers;
   private final Owners owners;
   private final Map<Integer, String> failures = new TreeMap<>();
   private final Set<String> remarks = new HashSet<>();
 
-  Reconciling(Ledgers ledgers, PrintWriter out, Shortfall shortfall) {
+  Reconciling(Ledgers ledgers, PrintWriter out, Shortfall shortfall, Map<String, String> reoffers) {
     this.ledgers = ledgers;
     this.out = out;
     this.shortfall = shortfall;
+    this.reoffers = reoffers;
     owners = new Owners(ledgers, ledgers.survey());
   }
 
@@ -102,7 +104,7 @@ final class Reconciling {
       int shard = place(ofSale.getFirst());
       for (List<Settlement> part :
           ofSale.stream().gather(Gatherers.windowFixed(BOOKINGS_A_REQUEST)).toList()) {
-        tell(Reconcile.newBuilder().setShard(shard).addAllBookings(part));
+        tell(Reconcile.newBuilder().setShard(shard).addAllBookings(part).putAllReoffers(reoffers));
       }
     }
     Map<String, Long> settled = new TreeMap<>();

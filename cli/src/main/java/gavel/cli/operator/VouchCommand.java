@@ -11,6 +11,7 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -51,6 +52,13 @@ public final class VouchCommand implements Callable<Integer> {
       paramLabel = "PATH",
       description = Books.HELP + " Required with --ledger.")
   @Nullable Path bookings;
+
+  @Option(
+      names = "--reoffer",
+      paramLabel = "ID=LOT",
+      description =
+          "When a vouch has asked for it: the lot that last offered the goods of the void with this settlement id, or nothing for none. That lot is withdrawn.")
+  Map<String, String> reoffers = new HashMap<>();
 
   @Option(
       names = NO_OLD_DISKS,
@@ -143,7 +151,7 @@ public final class VouchCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     Books books;
     try {
-      books = new Reconciling(ledgers, out, shortfall).finish(source);
+      books = new Reconciling(ledgers, out, shortfall, reoffers).finish(source);
     } catch (Failure failure) {
       throw new Failure(
           "the vouch is not finished: %s. Then run it again, with no --lost"
