@@ -13,4 +13,11 @@ Behind a longer backlog the countdown could run long too.
 
 **Tests.** "a slow spell does not date later bids early", in `web/e2e/delays.js`, and `clock.test.js`.
 
-**Still open,** by reading: a reading can be kept for hours, and a bid is not dated earlier for the drift since. A change that did so was undone, since the browser test demands an exact date.
+**A regression,** found by a second reader. A reading can now be kept for hours, but drift counted only in choosing between trips. A stopwatch that gains dated bids late, by up to the latest
+ping's way out. With one that loses, a slow trip seemed to contradict the good reading and replaced it, which brought the first bug back. `clock.test.js` shows both. A bid's date and the test for a
+contradiction now allow for drift too, so a date is up to 6 ms earlier for each minute of a slow spell.
+
+That allowance was undone once, because the browser test demanded a date with none after 62 s. The test was wrong: a page whose stopwatch had gained 6 ms, and whose ping took 6 ms longer on the
+way out, sees the same pongs, and that date is late for it. The test still demands one exact date, now less those 6 ms.
+
+The Java client's dates already allowed for drift, but [its clock did not](java-clock-ignored-drift.md).

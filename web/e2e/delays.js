@@ -87,6 +87,7 @@ async function keepTheTimeThroughASlowSpell(world) {
   };
   await sale.open("a", page);
   await link.timed();
+  const timedAt = await page.evaluate(() => performance.now());
   slow = true;
   await advance(page, 61_000);
   await until(() => link.held.length);
@@ -96,7 +97,9 @@ async function keepTheTimeThroughASlowSpell(world) {
   const sent = page.waitForRequest(/\/1\/bids$/);
   await bidUpTo(page, "200");
   const [, date] = /made-at=(\d+)/.exec((await sent).headers().accept) ?? [];
-  assert.equal(Number(date) - origin, await page.evaluate(() => performance.now()));
+  const now = await page.evaluate(() => performance.now());
+  // The stopwatch may have gained 6 ms in that minute, which no slow pong would show.
+  assert.equal(Number(date) - origin, now - Math.trunc((now - timedAt) / 10_000));
 }
 
 /** @param {World} world */

@@ -32,3 +32,25 @@ test("a bid gets no date before the first reading, nor from one taken before a s
   clock.forget();
   assert.equal(clock.earliest(), undefined);
 });
+
+for (const gain of [1e-4, -1e-4]) {
+  test(`a stopwatch that gains ${gain} dates no bid late, nor as early as a slow trip would`, (t) => {
+    let now = 20;
+    t.mock.method(performance, "now", () => now);
+    const serverTime = (/** @type {number} */ local) => 5_000_000 + local * (1 - gain);
+    const clock = new Clock();
+    clock.sample(0, serverTime(20), 20);
+    for (const [out, back] of [
+      [1800, 0],
+      [0, 1800],
+    ]) {
+      for (const end = now + 1_800_000; now < end;) {
+        const sent = now + 200;
+        now = sent + out + back;
+        clock.sample(sent, serverTime(sent + out), now);
+        const early = serverTime(now) - (clock.earliest() ?? NaN);
+        assert.ok(early > -1 && early < 730, `${early} ms early after ${now} ms`);
+      }
+    }
+  });
+}

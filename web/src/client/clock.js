@@ -1,6 +1,14 @@
 /** How fast two clocks may part. */
 const DRIFT = 1e-4;
 
+/**
+ * @param {{at: number}} reading
+ * @param {number} now by `performance.now()`
+ */
+function driftSince(reading, now) {
+  return (now - reading.at) * DRIFT;
+}
+
 /** The server's time, whatever this device's clock says. */
 export class Clock {
   /** @type {{offset: number, error: number, at: number} | null} */
@@ -22,7 +30,9 @@ export class Clock {
 
   /** The earliest that it can be now, in whole Unix milliseconds, or undefined unless `known`. */
   earliest() {
-    return this.#best ? Math.floor(this.now() - this.#best.error) : undefined;
+    const best = this.#best;
+    if (!best) return undefined;
+    return Math.floor(this.now() - best.error - Math.trunc(driftSince(best, performance.now())));
   }
 
   /**
@@ -36,11 +46,8 @@ export class Clock {
     const error = (received - sent) / 2;
     const offset = serverTime - (sent + error);
     const best = this.#best;
-    if (
-      !best ||
-      error <= best.error + (received - best.at) * DRIFT ||
-      Math.abs(offset - best.offset) > error + best.error
-    ) {
+    const doubt = best ? best.error + driftSince(best, received) : Infinity;
+    if (!best || error <= doubt || Math.abs(offset - best.offset) > error + doubt) {
       this.#best = { offset, error, at: received };
     }
   }

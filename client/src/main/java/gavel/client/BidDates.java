@@ -34,7 +34,7 @@ final class BidDates {
   private static final Duration REST = Duration.ofSeconds(2);
 
   /** A clock drifts by less than one part in this many. */
-  private static final long DRIFT = 10_000;
+  static final long DRIFT = 10_000;
 
   /** A time that the server had reached by some moment, and the quickest round trip behind it. */
   private record Reading(Moment at, long serverTime, long trip) {

@@ -9,6 +9,7 @@ import java.util.function.Supplier;
  *
  * <p>A pong was stamped between the ping's departure and its own arrival, which bounds the offset
  * on both sides. The bounds of all pongs are intersected, so the quickest round trips decide.
+ * Bounds widen with age, since the two clocks may drift apart.
  */
 public final class ServerClock {
   /** The server rounds its time down to a millisecond. */
@@ -22,23 +23,31 @@ public final class ServerClock {
   /** Where the local clock puts the stopwatch's zero. It moves with a step or a sleep. */
   private final Supplier<Instant> origin;
 
+  private final Stopwatch stopwatch;
+
+  private long nanosAtPong;
   private Instant originAtPong = Instant.EPOCH;
   private Duration least = Duration.ZERO;
   private Duration most = Duration.ZERO;
   private boolean measured;
 
   public ServerClock() {
-    this(() -> Instant.now().minusNanos(System.nanoTime()));
+    this(() -> Instant.now().minusNanos(System.nanoTime()), new Stopwatch());
   }
 
-  ServerClock(Supplier<Instant> origin) {
+  ServerClock(Supplier<Instant> origin, Stopwatch stopwatch) {
     this.origin = origin;
+    this.stopwatch = stopwatch;
   }
 
   /** Takes in one round trip. {@code sent} and {@code received} are by the local clock. */
   public synchronized void observe(Instant sent, Instant serverTime, Instant received) {
     Duration low = Duration.between(received, serverTime);
     Duration high = Duration.between(sent, serverTime).plus(RESOLUTION);
+    Duration drift = drift();
+    least = least.minus(drift);
+    most = most.plus(drift);
+    nanosAtPong = stopwatch.nanos();
     // Bounds that exclude each other mean that a clock has moved, so the old ones are void.
     boolean fresh =
         !measured || hasJumped() || low.compareTo(most) > 0 || high.compareTo(least) < 0;
@@ -59,12 +68,16 @@ public final class ServerClock {
 
   /** How far {@link #offset} may be wrong, either way; centuries before the first pong. */
   public synchronized Duration uncertainty() {
-    return measured ? most.minus(least).dividedBy(2).plus(jump()) : UNBOUNDED;
+    return measured ? most.minus(least).dividedBy(2).plus(drift()).plus(jump()) : UNBOUNDED;
   }
 
   /** Whether the local clock has been set, or the device has slept, since the last pong. */
   synchronized boolean hasJumped() {
     return measured && !jump().isZero();
+  }
+
+  private Duration drift() {
+    return Duration.ofNanos((stopwatch.nanos() - nanosAtPong) / BidDates.DRIFT);
   }
 
   private Duration jump() {

@@ -9,7 +9,8 @@ import org.junit.jupiter.api.Test;
 
 class ServerClockTest {
   private Instant origin = Instant.EPOCH;
-  private final ServerClock clock = new ServerClock(() -> origin);
+  private final ManualStopwatch stopwatch = new ManualStopwatch();
+  private final ServerClock clock = new ServerClock(() -> origin, stopwatch);
 
   @Test
   void claimsNoPrecisionBeforeAPongOrAfterTheLocalClockJumps() {
@@ -27,6 +28,16 @@ class ServerClockTest {
     clock.observe(ofEpochMilli(1_000), ofEpochMilli(11_198), ofEpochMilli(1_200));
     assertThat(clock.offset()).isEqualTo(Duration.ofSeconds(10));
     assertThat(clock.uncertainty()).isEqualTo(Duration.ofMillis(2));
+  }
+
+  @Test
+  void anOldRoundTripAllowsForDrift() {
+    clock.observe(ofEpochMilli(0), ofEpochMilli(10_001), ofEpochMilli(3));
+    stopwatch.pass(Duration.ofHours(1));
+    assertThat(clock.uncertainty()).isEqualTo(Duration.ofMillis(362));
+    clock.observe(ofEpochMilli(3_600_000), ofEpochMilli(3_610_600), ofEpochMilli(3_601_800));
+    assertThat(clock.offset()).isEqualTo(Duration.ofSeconds(10));
+    assertThat(clock.uncertainty()).isEqualTo(Duration.ofMillis(362));
   }
 
   @Test
