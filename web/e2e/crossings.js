@@ -413,4 +413,38 @@ export const CROSSINGS = {
       assert.match(await until(() => printed.evaluate(({ text }) => text)), /£111\.60/);
     }
   },
+
+  async "just after the button, the browser's own Print takes only what is unchanged"(world) {
+    const sale = await soldLot(world, "printed-again");
+    /** @param {number} hammer */
+    const adjust = (hammer) =>
+      world.cluster.staff.write("POST", `${sale.api}/lots/1/adjustments`, { hammer });
+    for (const place of ["invoices", "invoices/a"]) {
+      await adjust(20_000);
+      const page = await desk(world, `sales/printed-again/${place}`);
+      await sees(page, ".due", "£248.00");
+      await page.evaluate(() => {
+        window.print = () => {};
+        // The 30 s never end, however slow the machine is.
+        const later = setTimeout;
+        /** @type {(task: () => void, millis: number) => unknown} */
+        const soon = (task, millis) => millis !== 30_000 && later(task, millis);
+        Object.assign(window, { setTimeout: soon });
+      });
+      /** @param {() => Promise<unknown>} meanwhile */
+      const printByMenu = async (meanwhile) => {
+        await page.emulateMedia({ media: "screen" });
+        await press(page, /^Print/);
+        await page.locator("button.print:enabled").waitFor();
+        await meanwhile();
+        await page.pdf();
+        await page.emulateMedia({ media: "print" });
+        return page.innerText("body");
+      };
+      assert.match(await printByMenu(async () => {}), /£248\.00/);
+      assert.doesNotMatch(await printByMenu(() => adjust(9000)), /£/);
+      assert.match(await printByMenu(async () => {}), /£111\.60/);
+      assert.doesNotMatch(await printByMenu(() => page.context().setOffline(true)), /£/);
+    }
+  },
 };

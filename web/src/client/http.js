@@ -144,6 +144,23 @@ export class Http {
   }
 
   /**
+   * One attempt that holds up the page, for an event that cannot wait.
+   * @param {string} target
+   * @returns {unknown} the body, or undefined after any failure
+   */
+  getBlocking(target) {
+    try {
+      const request = new XMLHttpRequest();
+      request.open("GET", this.gateway + target, false);
+      if (this.token) request.setRequestHeader("authorization", `Bearer ${this.token}`);
+      request.send();
+      return request.status === 200 ? JSON.parse(request.responseText, exactSums) : undefined;
+    } catch {
+      return undefined;
+    }
+  }
+
+  /**
    * Every attempt carries the same key, so the command takes effect at most once.
    * @param {"PUT" | "POST"} method
    * @param {string} target

@@ -20,22 +20,41 @@ addEventListener("keydown", (event) => {
   button.click();
 });
 
-/** @type {WeakMap<HTMLElement, ReturnType<typeof setTimeout>>} */
-const lapses = new WeakMap();
+/**
+ * What the button has just printed, which the browser may lay out again while it is unchanged.
+ * @type {{sheets: HTMLElement, unchanged: () => boolean, lapse: ReturnType<typeof setTimeout>} | null}
+ */
+let printed = null;
+
+addEventListener("beforeprint", () => {
+  if (printed && !(printed.sheets.isConnected && printed.unchanged())) keepOffPaper();
+});
+
+function keepOffPaper() {
+  clearTimeout(printed?.lapse);
+  printed?.sheets.classList.add("unprintable");
+  printed = null;
+}
+
+/** @param {unknown} body */
+function asText(body) {
+  return JSON.stringify(body, (_, value) => (typeof value === "bigint" ? `${value}` : value));
+}
 
 /**
  * Prints invoices that have just been read. At other times the class keeps them off paper.
  * @param {HTMLElement} sheets
+ * @param {Desk["http"]} http
+ * @param {string} target whose answer changes whenever these invoices do
+ * @param {unknown} answer as it was no later than they were read
  */
-function printFresh(sheets) {
+function printFresh(sheets, http, target, answer) {
   if (!sheets.isConnected) return;
-  clearTimeout(lapses.get(sheets));
+  keepOffPaper();
   sheets.classList.remove("unprintable");
   print();
-  lapses.set(
-    sheets,
-    setTimeout(() => sheets.classList.add("unprintable"), PRINTABLE_MS),
-  );
+  const unchanged = () => asText(http.getBlocking(target)) === asText(answer);
+  printed = { sheets, unchanged, lapse: setTimeout(keepOffPaper, PRINTABLE_MS) };
 }
 
 /** @param {Desk} desk */
@@ -56,16 +75,18 @@ export async function invoicesView({ http, sale, money, api, home }) {
   };
   /** @param {() => Promise<void>} work */
   const alone = (work) => async () => {
+    keepOffPaper();
     more.disabled = printAll.disabled = true;
     fault.textContent = await work().then(() => "", explain);
     more.disabled = printAll.disabled = false;
   };
   more.onclick = alone(() => read(INVOICES_SHOWN));
   printAll.onclick = alone(async () => {
+    const summary = await http.get(`${api}/summary`);
     // What is on the screen is as it stood when the page was opened.
     await read(1000, null);
     while (next) await read(1000);
-    printFresh(sheets);
+    printFresh(sheets, http, `${api}/summary`, summary);
   });
   await read(INVOICES_SHOWN);
   if (!sheets.children.length)
@@ -92,16 +113,18 @@ export async function invoiceView({ http, sale, money, api }, bidder) {
   const sheet = h("div", { class: "unprintable" });
   const fault = h("p", { class: "fault", role: "alert" });
   const button = h("button", { class: "print" }, "Print invoice");
-  /** Says whether the bidder has an invoice. */
+  const target = api + path`/invoices/${bidder}`;
+  /** Gives the bidder's invoice, if they have one. */
   const read = async () => {
     try {
-      fill(sheet, invoiceSheet(await http.get(api + path`/invoices/${bidder}`), sale, money));
-      return true;
+      const invoice = await http.get(target);
+      fill(sheet, invoiceSheet(invoice, sale, money));
+      return invoice;
     } catch (error) {
       if (!(error instanceof Problem && error.code === "no_invoice")) throw error;
       fill(sheet, h("p", { class: "card quiet" }, explain(error)));
       button.remove();
-      return false;
+      return null;
     }
   };
   const tools = h("div", { class: "screen-only" }, button, fault);
@@ -109,7 +132,8 @@ export async function invoiceView({ http, sale, money, api }, bidder) {
     button.disabled = true;
     fault.textContent = "";
     try {
-      if (await read()) printFresh(sheet);
+      const invoice = await read();
+      if (invoice) printFresh(sheet, http, target, invoice);
     } catch (error) {
       fault.textContent = explain(error);
     }
