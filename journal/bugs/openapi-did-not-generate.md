@@ -13,7 +13,9 @@ That generator's `native` Java library does not tell alternatives apart by their
 of a `oneOf`, and the list could not be read. It is now an `anyOf`, which means the same, since no item can be both.
 
 A separately run check against the gateway then found twelve bodies that were not marked as required, though a request without one gets 400. They now are.
-It also found that the schema of a list of lots does not require `lot` and refuses a `reserve` of null, unlike the gateway. Those two are unchanged.
+It also found that a list of lots did not require `lot`, that a lot's `reserve` could not be null, that a bid's three conditions had no upper bound, and that health checks ignore unknown parameters.
+The document now says all that, as checked against a gateway. The gateway takes null for other optional fields too. The document says so once, in words, since answers share some of those
+schemas and must not have the nulls.
 
 **Cost.** That library gives an unavailable sale as a `Sale` with only its id.
 

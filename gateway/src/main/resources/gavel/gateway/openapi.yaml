@@ -4,9 +4,11 @@ info:
   version: "1"
   description: >-
     Money is a whole number of minor units. Times are RFC 3339, and come back in UTC with
-    milliseconds. An unknown field or parameter is an error. Each operation's security names the
-    least role that it needs; among staff, admin includes clerk, and clerk includes viewer. The
-    WebSocket at /v1/stream is described in docs/stream.md.
+    milliseconds. An unknown field or parameter is an error, but /healthz and /readyz ignore their
+    parameters. A null in a request counts as left out, whether or not the schema lists it, except
+    that a bidder's limit may not be null. Each operation's security names the least role that it
+    needs; among staff, admin includes clerk, and clerk includes viewer. The WebSocket at
+    /v1/stream is described in docs/stream.md.
 servers:
   - url: /
 
@@ -25,15 +27,15 @@ paths:
         - name: Max-Total
           in: header
           description: What the bidder was told that the amount comes to, with premium and tax. If it is now more, the bid is refused as charges_changed.
-          schema: {type: integer, format: int64, minimum: 1}
+          schema: {type: integer, format: int64, minimum: 1, maximum: 999999999999999999}
         - name: Made-Ago
           in: header
           description: The bid's age in milliseconds as this attempt is sent. It is refused as for a Made-At that long before a gateway read it.
-          schema: {type: integer, format: int64, minimum: 1}
+          schema: {type: integer, format: int64, minimum: 1, maximum: 999999999999999999}
         - name: Made-At
           in: header
           description: When the bid was made, in Unix milliseconds of server time. If a rate of premium or tax rose before a gateway read it, the bid is refused as charges_changed.
-          schema: {type: integer, format: int64, minimum: 1}
+          schema: {type: integer, format: int64, minimum: 1, maximum: 999999999999999999}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Bid"}}}
@@ -1044,9 +1046,12 @@ components:
         high_estimate: {$ref: "#/components/schemas/Money"}
         images: {type: array, items: {type: string}}
         tax_code: {type: string}
-        reserve: {$ref: "#/components/schemas/Money"}
+        reserve: {type: [integer, "null"], format: int64, minimum: 1, maximum: 9007199254740991}
         consignor: {type: string}
-    LotSpecs: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/LotSpec"}}
+    LotSpecs:
+      type: array
+      maxItems: 10000
+      items: {$ref: "#/components/schemas/LotSpec", required: [lot]}
     Imported:
       type: object
       required: [created, updated, unchanged, dry_run]
@@ -1136,7 +1141,7 @@ components:
       required: [reserve]
       additionalProperties: false
       properties:
-        reserve: {type: integer, format: int64}
+        reserve: {type: integer, format: int64, minimum: 0, maximum: 9007199254740991}
         reason: {type: string}
     Why:
       type: object

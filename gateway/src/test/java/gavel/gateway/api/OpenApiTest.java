@@ -1,6 +1,7 @@
 package gavel.gateway.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
@@ -40,6 +41,27 @@ class OpenApiTest {
           .extracting(each -> OpenApi.resolve(each).get("type"))
           .doesNotHaveDuplicates();
     }
+  }
+
+  @Test
+  void aListedLotNeedsItsIdAndMayHaveANullReserve() {
+    JsonNode body = OpenApi.DOCUMENT.at("/paths/~1v1~1sales~1{sale}~1lots/post/requestBody");
+    var lots = JsonNodeFactory.instance.arrayNode();
+    var lot = lots.addObject().put("lot", "1").put("title", "Jug").put("opening", 100);
+    lot.putNull("reserve");
+    OpenApi.check(body, "application/json", lots);
+    lot.remove("lot");
+    assertThatThrownBy(() -> OpenApi.check(body, "application/json", lots))
+        .hasMessageContaining("'lot'");
+  }
+
+  @Test
+  void aBidsConditionsHaveAtMostEighteenDigits() {
+    JsonNode bids = OpenApi.DOCUMENT.get("paths").get("/v1/sales/{sale}/lots/{lot}/bids");
+    assertThat(bids.at("/post/parameters").findValues("maximum"))
+        .extracting(JsonNode::asLong)
+        .hasSize(3)
+        .containsOnly(999_999_999_999_999_999L);
   }
 
   @Test
