@@ -5,8 +5,9 @@ import java.net.http.HttpClient;
 import java.net.http.WebSocket;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
@@ -25,8 +26,10 @@ final class Connection implements WebSocket.Listener {
   static final Duration CHECK_EVERY = Duration.ofMillis(100);
   static final Duration TIMEOUT = Duration.ofSeconds(10);
 
-  /** A busy stream is pinged only for the clock's sake. */
-  private static final Duration PING_AT_LEAST = Duration.ofSeconds(10);
+  /** A pong that is this many checks late is behind states that are as old. */
+  private static final long LAG = Duration.ofSeconds(2).dividedBy(CHECK_EVERY);
+
+  private record Ping(Instant sent, long check) {}
 
   /** Its gateway's place in the client's list. */
   final int through;
@@ -35,7 +38,7 @@ final class Connection implements WebSocket.Listener {
   private final Events events;
   private final CompletableFuture<WebSocket> opened = new CompletableFuture<>();
   private final StringBuilder text = new StringBuilder();
-  private final Map<Long, Instant> pings = new HashMap<>();
+  private final NavigableMap<Long, Ping> pings = new TreeMap<>();
   // A WebSocket takes one message at a time, so sends are chained.
   private CompletableFuture<WebSocket> sending = opened;
   private long nextPing;
@@ -44,6 +47,12 @@ final class Connection implements WebSocket.Listener {
   // Counted in checks, so that a pause of this process does not pass for the gateway's.
   private int quietChecks;
   private int checksSincePing;
+  private long checks;
+
+  /**
+   * How many checks the last pong took, or -1 before the first, which only first states precede.
+   */
+  private long lastTrip = -1;
 
   Connection(int through, Executor thread, Events events) {
     this.through = through;
@@ -70,7 +79,7 @@ final class Connection implements WebSocket.Listener {
 
   void ping() {
     checksSincePing = 0;
-    pings.put(++nextPing, Instant.now());
+    pings.put(++nextPing, new Ping(Instant.now(), checks));
     send(Map.of("type", "ping", "id", nextPing));
   }
 
@@ -88,16 +97,28 @@ final class Connection implements WebSocket.Listener {
 
   /** When the ping that a pong answers was sent, if it was. */
   @Nullable Instant takePing(long id) {
-    return pings.remove(id);
+    Ping ping = pings.get(id);
+    if (ping == null) {
+      return null;
+    }
+    pings.headMap(id, true).clear();
+    lastTrip = checks - ping.check();
+    return ping.sent();
+  }
+
+  /** Whether what arrives has waited long on its way. */
+  boolean isLagging() {
+    long waited = pings.isEmpty() ? 0 : checks - pings.firstEntry().getValue().check();
+    return lastTrip >= 0 && Math.max(lastTrip, waited) >= LAG;
   }
 
   /** Makes one check, with a ping if one is due. */
   boolean isSilent() {
-    if (++quietChecks == LotStream.QUIET.dividedBy(CHECK_EVERY)
-        || ++checksSincePing >= PING_AT_LEAST.dividedBy(CHECK_EVERY)) {
+    checks++;
+    if (++checksSincePing >= LotStream.QUIET.dividedBy(CHECK_EVERY)) {
       ping();
     }
-    return quietChecks >= LotStream.SILENCE.dividedBy(CHECK_EVERY);
+    return ++quietChecks >= LotStream.SILENCE.dividedBy(CHECK_EVERY);
   }
 
   void abort() {

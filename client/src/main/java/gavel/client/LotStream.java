@@ -49,7 +49,7 @@ public final class LotStream implements AutoCloseable {
     }
   }
 
-  /** A stream that has been quiet for this long is pinged. */
+  /** A stream is pinged this often, even while it is busy, since only a pong shows a backlog. */
   public static final Duration QUIET = Duration.ofSeconds(2);
 
   /** A stream that has been quiet for this long, in spite of the ping, may be dead. */
@@ -72,7 +72,13 @@ public final class LotStream implements AutoCloseable {
 
   private static final class Watch {
     long version = -1;
+    @Nullable LotState shown;
+
+    /** Whether the gateway has yet to confirm the state. */
     boolean stale;
+
+    /** Whether the listener was last told {@code stale}, for that reason or for a backlog. */
+    boolean warned;
 
     /** How often in a row this connection has had no room for it. */
     int refusals;
@@ -259,16 +265,21 @@ public final class LotStream implements AutoCloseable {
     return message;
   }
 
-  private void show(LotState state) {
+  private void show(LotState state, boolean lagging) {
     LotId id = new LotId(state.sale(), state.lot());
     Watch watch = watches.get(id);
     if (watch != null
         && (state.version() > watch.version || (watch.stale && state.version() == watch.version))) {
       watch.version = state.version();
+      watch.shown = state;
       watch.stale = false;
+      watch.warned = false;
       watch.refusals = 0;
       unheard.remove(id);
       listener.lot(state);
+      if (lagging) {
+        warn(id, watch);
+      }
       if (watch.trailing != null) {
         watch.trailing.put("version", state.version()).put("price", state.price());
         reportUnseenLead(id, watch);
@@ -281,14 +292,42 @@ public final class LotStream implements AutoCloseable {
     if (watch != null && !watch.stale) {
       watch.stale = true;
       unheard.add(id);
-      try {
-        listener.stale(id.sale(), id.lot());
-      } catch (RuntimeException e) {
-        // Thrown on, it would end the periodic checks for good.
-        Thread.currentThread()
-            .getUncaughtExceptionHandler()
-            .uncaughtException(Thread.currentThread(), e);
-      }
+      warn(id, watch);
+    }
+  }
+
+  private void warn(LotId id, Watch watch) {
+    if (!watch.warned) {
+      watch.warned = true;
+      tellSafely(() -> listener.stale(id.sale(), id.lot()));
+    }
+  }
+
+  /** A backlog is the link's fault, so the connection is kept and no other gateway is asked. */
+  private void followBacklog(boolean lagging) {
+    watches.forEach(
+        (id, watch) -> {
+          LotState shown = watch.shown;
+          if (shown == null || watch.stale) {
+            return;
+          }
+          if (lagging) {
+            warn(id, watch);
+          } else if (watch.warned) {
+            watch.warned = false;
+            tellSafely(() -> listener.lot(shown));
+          }
+        });
+  }
+
+  private static void tellSafely(Runnable call) {
+    try {
+      call.run();
+    } catch (RuntimeException e) {
+      // Thrown on, it would end the periodic checks for good.
+      Thread.currentThread()
+          .getUncaughtExceptionHandler()
+          .uncaughtException(Thread.currentThread(), e);
     }
   }
 
@@ -376,6 +415,7 @@ public final class LotStream implements AutoCloseable {
       if (clock.hasJumped() && !connection.awaitsPong()) {
         connection.ping();
       }
+      followBacklog(connection.isLagging());
     }
 
     @Override
@@ -385,6 +425,8 @@ public final class LotStream implements AutoCloseable {
 
     @Override
     public void chosen(Connection connection) {
+      // A new connection's prompt pongs say nothing of what came behind the old one's backlog.
+      watches.values().forEach(watch -> watch.stale |= watch.warned);
       watches.forEach((id, watch) -> connection.send(watchMessage(id, watch.version)));
     }
 
@@ -400,7 +442,7 @@ public final class LotStream implements AutoCloseable {
       switch (message.path("type").asString()) {
         case "lot" -> {
           connection.pingAtFirstState();
-          show(Json.MAPPER.treeToValue(message, LotState.class));
+          show(Json.MAPPER.treeToValue(message, LotState.class), connection.isLagging());
         }
         case "stale" -> markStale(id);
         case "standing" -> takeStanding(id, (ObjectNode) message);

@@ -288,6 +288,37 @@ class LotStreamTest implements LotStream.Listener {
   }
 
   @Test
+  void statesBehindABacklogAreStaleUntilAPongIsPrompt() throws Exception {
+    pong(3);
+    send(first, 2);
+    assertThat(take(1)).containsExactly("version 2");
+    // The next ping is due in 1 s, and is late 2 s after that.
+    for (int version = 3; version <= 4; version++) {
+      thread.advance(Duration.ofSeconds(1));
+      send(first, version);
+      assertThat(take(1)).containsExactly("version " + version);
+    }
+    thread.advance(Duration.ofSeconds(1));
+    assertThat(heard.poll()).isEqualTo("stale");
+
+    pong(4);
+    send(first, 5);
+    assertThat(take(2)).containsExactly("version 5", "stale");
+    thread.advance(Duration.ofSeconds(1));
+    assertThat(heard).isEmpty();
+
+    pong(5);
+    send(first, json("{'type':'won'}"));
+    assertThat(take(1)).containsExactly("won");
+    thread.advance(Duration.ofSeconds(1));
+    assertThat(heard).containsExactly("version 5");
+  }
+
+  private void pong(int id) throws IOException {
+    send(first, json("{'type':'pong','id':%d,'server_time':'2029-01-01T00:00:00Z'}".formatted(id)));
+  }
+
+  @Test
   void showsThatALotsClockHasStopped() throws Exception {
     send(first, state("1", 2).replace("}", json(",'paused_at':'2029-01-01T00:00:00.000Z'}")));
     assertThat(heard.take()).isEqualTo("version 2, paused");
