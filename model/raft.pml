@@ -154,6 +154,7 @@ inline vote(c) {
   r[c].heard = r[c].heard | BIT(ME)
 }
 
+/* A candidacy has no timeout: late votes count until the term rises or a leader is heard. */
 #define HAS_WON (r[ME].role == CANDIDATE && QUORUM(r[ME].heard, entry[r[ME].log].voters))
 inline lead() {
   assert(tip[r[ME].term] == 0); /* one leader in a term */

@@ -47,6 +47,7 @@ MUTATIONS = {
         "reachedByQuorum(log.lastIndex(),",
     ),
     "vote before the sync": ("Outbox", "sendAfter(hardStateSaveId,", "sendAfter(0,"),
+    "pre-votes pass for late votes": ("Candidate", "preVote ? lateVotes : granted", "granted"),
     "commit earlier terms by counting": ("Leader", "index >= firstIndex", "true"),
 }
 

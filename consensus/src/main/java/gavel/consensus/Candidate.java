@@ -15,10 +15,13 @@ final class Candidate implements Conduct {
   private final boolean preVote;
   private final boolean byTransfer;
   private final Set<String> granted = new HashSet<>();
+  // The votes of this term's candidacy, if it has timed out. More may be waiting for slow disks.
+  private final Set<String> lateVotes = new HashSet<>();
   // Others who stand in this same term.
   private final Set<String> rivals = new HashSet<>();
   private long deadline;
   private long nextAsk;
+  private boolean hasYielded;
   // Including the tick under way.
   private int ticksWithQuorum = 1;
 
@@ -69,8 +72,15 @@ final class Candidate implements Conduct {
       ticksWithQuorum++;
       advance();
     } else if (replica.now() >= deadline) {
-      replica.become(canvassing(replica));
+      canvassAgain(false);
     }
+  }
+
+  private void canvassAgain(boolean afterYielding) {
+    Candidate next = canvassing(replica);
+    next.lateVotes.addAll(preVote ? lateVotes : granted);
+    next.hasYielded = afterYielding;
+    replica.become(next);
   }
 
   @Override
@@ -107,10 +117,13 @@ final class Candidate implements Conduct {
   public void receive(String from, RaftMessage message) {
     if (message.hasVoteReply()) {
       VoteReply reply = message.getVoteReply();
-      if (reply.getGranted()
-          && reply.getPreVote() == preVote
-          && reply.getAskedTerm() == replica.term()) {
+      if (!reply.getGranted() || reply.getAskedTerm() != replica.term()) {
+        return;
+      }
+      if (reply.getPreVote() == preVote) {
         count(from);
+      } else if (!lateVotes.isEmpty()) {
+        countLate(from);
       }
     } else if (message.hasVoteRequest() && !preVote && message.getTerm() == replica.term()) {
       noteRival(from, message.getVoteRequest());
@@ -135,19 +148,34 @@ final class Candidate implements Conduct {
     }
   }
 
+  /** The term, the log and the members are still those that it stood with, so a vote holds. */
+  private void countLate(String voter) {
+    lateVotes.add(voter);
+    if (isQuorum(lateVotes)) {
+      replica.become(new Leader(replica, false));
+    }
+  }
+
   /**
    * With the pre-vote won, it first lets each stronger rival call the vote, so as not to split it.
+   * Then it asks again, since a rival that is still syncing its own vote would not now agree.
    */
   private void advance() {
     if (!preVote) {
       replica.become(new Leader(replica, byTransfer));
+    } else if (hasYielded || replica.favourites() == 0) {
+      replica.become(new Candidate(replica, false, false));
     } else if (ticksWithQuorum
         >= replica.favourites() * YIELD_HEARTBEATS * replica.settings.heartbeatTicks()) {
-      replica.become(new Candidate(replica, false, false));
+      canvassAgain(true);
     }
   }
 
   private boolean hasQuorum() {
-    return replica.mayStand() && Members.isQuorum(replica.log.membership(), granted::contains);
+    return isQuorum(granted);
+  }
+
+  private boolean isQuorum(Set<String> voters) {
+    return replica.mayStand() && Members.isQuorum(replica.log.membership(), voters::contains);
   }
 }

@@ -89,6 +89,11 @@ final class Follower implements Conduct {
 
   @Override
   public void tick() {
+    if (leader == null && replica.now() < leaseEnd && !replica.outbox.isHardStateSynced()) {
+      // The vote has not left yet, so its candidate has had no chance to win.
+      leaseEnd++;
+      deadline++;
+    }
     if (replica.now() < deadline) {
       return;
     }

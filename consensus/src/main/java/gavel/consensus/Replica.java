@@ -279,7 +279,10 @@ final class Replica {
                 ? !stalled && !conduct.objectsTo(from)
                 : state.getVote().isEmpty() || state.getVote().equals(from));
     if (granted && !request.getPreVote()) {
-      update(state.toBuilder().setVote(from));
+      // Saving it again for each repeated request would hold up the answers to its heartbeats.
+      if (state.getVote().isEmpty()) {
+        update(state.toBuilder().setVote(from));
+      }
       follow().votedFor(from);
     } else if (granted && !outranks(from, request)) {
       favourites.add(from);

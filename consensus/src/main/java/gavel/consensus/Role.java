@@ -20,7 +20,8 @@ public enum Role {
       case PRE_CANDIDATE -> this == FOLLOWER || this == PRE_CANDIDATE || this == CANDIDATE;
       // A follower skips the pre-vote only when its leader hands over.
       case CANDIDATE -> this == PRE_CANDIDATE || this == FOLLOWER;
-      case LEADER -> this == CANDIDATE;
+      // A pre-candidate wins only by late votes for the candidacy that it came from.
+      case LEADER -> this == CANDIDATE || this == PRE_CANDIDATE;
       case REMOVED -> this != REMOVED;
     };
   }

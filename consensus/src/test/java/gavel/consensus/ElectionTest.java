@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import gavel.consensus.Group.Packet;
 import gavel.protocol.raft.RaftMessage;
+import gavel.protocol.raft.Signal;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -218,13 +219,15 @@ class ElectionTest {
     return five;
   }
 
-  /** Both win the pre-vote, and the weaker gives up waiting for the other's real request. */
+  /** Both call a vote in the same term, and their requests are still on the way. */
   private static void standTogether(Group group, String rivals) {
-    group.running().forEach(machine -> machine.raft().peerLost("A"));
-    group.delayed = packet -> packet.message().hasVoteReply();
-    group.run(3 * HEARTBEAT_TICKS, rivals);
     group.delayed = packet -> isVote(packet.message()) || packet.between("CD", "E");
-    group.run(6 * HEARTBEAT_TICKS, rivals.substring(1));
+    for (String rival : Group.names(rivals)) {
+      Raft raft = group.raft(rival);
+      var takeOver = RaftMessage.newBuilder().setTakeOver(Signal.getDefaultInstance());
+      raft.step("A", takeOver.setTerm(raft.term()).build());
+    }
+    group.settle();
     assertThat(Group.names(rivals)).allMatch(name -> group.raft(name).role() == Role.CANDIDATE);
   }
 
@@ -273,6 +276,49 @@ class ElectionTest {
     group.slowDisks = "B";
     group.raft("C").peerLost("A");
     group.run(5 * ELECTION_TICKS, "B");
+
+    group.slowDisks = "";
+    group.settle();
+
+    assertThat(group.leaders()).isEqualTo("B");
+    assertThat(group.raft("B").term()).isEqualTo(term + 1);
+  }
+
+  @Test
+  void aVoteWhoseSyncOutlastsTheTimeoutStillCounts() {
+    long term = group.raft("A").term();
+    group.machine("A").crash();
+    group.slowDisks = "C";
+    group.run(6 * ELECTION_TICKS);
+
+    group.slowDisks = "";
+    group.settle();
+
+    assertThat(group.leaders()).isEqualTo("B");
+    assertThat(group.raft("B").term()).isEqualTo(term + 1);
+  }
+
+  @Test
+  void aSlowVoterSyncsOnceAndBacksItsCandidateMeanwhile() {
+    group.machine("A").crash();
+    group.slowDisks = "C";
+
+    group.run(6 * ELECTION_TICKS);
+
+    assertThat(group.machine("C").savesUnsynced()).isOne();
+    assertThat(group.raft("C").role()).isEqualTo(Role.FOLLOWER);
+  }
+
+  @Test
+  void aRivalWhoseSyncOutlastsTheWaitForItIsNotOpposed() {
+    long term = group.raft("A").term();
+    group.machine("A").crash();
+    group.running().forEach(machine -> machine.raft().peerLost("A"));
+    group.delayed = packet -> packet.message().hasVoteReply();
+    group.run(HEARTBEAT_TICKS);
+    group.slowDisks = "B";
+    group.delayed = _ -> false;
+    group.run(5 * ELECTION_TICKS);
 
     group.slowDisks = "";
     group.settle();

@@ -69,15 +69,16 @@ final class DiskHealth {
     return reports.containsKey(peer) && now - lastBehind.getOrDefault(peer, 0L) >= BEHIND_TICKS;
   }
 
-  boolean isStalled() {
+  private boolean isStalled() {
     return race.ticksInThisSync() >= STALL_TICKS;
   }
 
   /**
-   * Whether a quorum that syncs in this many is known to take at least half as long as this sync.
+   * Whether the disk has stalled, while a quorum of the other voters is heard to sync in under half
+   * the time. Without such a quorum the shard has nothing to gain by doing without this node.
    */
-  boolean isMatchedBy(int rival) {
-    return rival != SyncRace.NO_RIVAL && rival >= race.ticksInThisSync() / 2;
+  boolean isAloneStalled(List<String> voters) {
+    return isStalled() && quorumTicks(voters.size(), voters) < race.ticksInThisSync() / 2;
   }
 
   /** Whether a leader should resign in this tick, to a quorum that syncs in this many. */

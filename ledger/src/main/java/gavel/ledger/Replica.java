@@ -167,7 +167,7 @@ final class Replica {
     int withGrace = (services.settings().electionMillis() + grace) / Replicas.TICK_MILLIS;
     raft.setElectionTicks(Math.max(electionTicks, withGrace));
     raft.setStalled(
-        (disk.isStalled() && !(raft.role() == Role.LEADER && disk.isMatchedBy(rivalTicks(disk))))
+        disk.isAloneStalled(raft.membership().getVotersList())
             || disk.isAloneBehind(raft.membership().getVotersCount(), this::countingVoters)
             || (raft.role() == Role.LEADER && disk.yieldsTo(() -> rivalTicks(disk))));
     receiver.tick(!raft.isSurveying());

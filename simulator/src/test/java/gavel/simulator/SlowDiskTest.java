@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -65,22 +64,61 @@ class SlowDiskTest {
     assertThat(sale.tokens()).isEqualTo(tokens);
   }
 
-  /** Expected to fail: with a node down, no quorum without the owner is heard to be as slow. */
-  @Test
-  void withANodeDownAnOwnerStillResignsWhenEverySyncTakesOverASecond() {
-    var sale = new CalmSale(0, 3, true);
+  @ParameterizedTest
+  @MethodSource("clusters")
+  void nobodyIsReplacedWhenABareQuorumTakesOverASecond(int seed, int replicas) {
+    var sale = new CalmSale(seed, replicas, true);
     sale.bidding = false;
-    Machine owner = sale.owner();
     List<Machine> others = new ArrayList<>(sale.cluster.machines);
-    others.remove(owner);
-    others.getFirst().stop(false);
+    others.remove(sale.owner());
+    others.subList(0, replicas / 2).forEach(machine -> machine.stop(false));
     sale.world.run(5000);
     List<Long> tokens = sale.tokens();
     sale.cluster.machines.forEach(machine -> machine.disk.delay(1100));
     sale.world.run(20_000);
     sale.cluster.machines.forEach(machine -> machine.disk.delay(0));
     sale.world.run(8000);
-    assertThat(sale.tokens()).isNotEqualTo(tokens);
+    assertThat(sale.tokens()).isEqualTo(tokens);
+  }
+
+  static Stream<Arguments> losses() {
+    return IntStream.range(0, 16)
+        .mapToObj(
+            seed ->
+                Arguments.of(
+                    seed,
+                    seed % 2 == 0 ? 3 : 5,
+                    seed % 4 < 2,
+                    List.of(400, 700, 1300, 3000).get(seed / 4)));
+  }
+
+  /** Of five, a second node is lost too, and one disk may be faster. */
+  @ParameterizedTest
+  @MethodSource("losses")
+  void slowDisksElectASuccessorAndKeepIt(int seed, int replicas, boolean hung, int syncMillis) {
+    var sale = new CalmSale(seed, replicas, true);
+    sale.bidding = false;
+    long shards = owned(sale.cluster.machines);
+    Machine owner = sale.owner();
+    List<Machine> left = new ArrayList<>(sale.cluster.machines);
+    left.remove(owner);
+    left.forEach(machine -> machine.disk.delay(syncMillis));
+    sale.world.pick(left).disk.delay(syncMillis / sale.world.between(1, 3));
+    if (replicas == 5) {
+      left.remove(sale.world.between(0, 3)).stop(false);
+    }
+    if (hung) {
+      owner.disk.stall();
+    } else {
+      owner.stop(false);
+    }
+
+    assertThat(sale.world.poll(() -> owned(left) == shards, 10 * syncMillis)).isTrue();
+    // Shards may then be handed over to even out the owners.
+    sale.world.run(20 * syncMillis);
+    List<Long> tokens = sale.tokens();
+    sale.world.run(20_000);
+    assertThat(sale.tokens()).isEqualTo(tokens);
   }
 
   @ParameterizedTest
