@@ -126,7 +126,6 @@ On three one-core machines with no sale, each disk in turn was capped at 10 oper
 ## What remains
 
 - A disk whose syncs stay just under 200 ms keeps its shards. The race of entries, which timed two syncs, could catch it.
-- A single sync of 1 s still ends an owner if no quorum without it is heard from. [If one is, and is as slow, the owner stays](bugs/all-disks-over-a-second.md).
 - When all disks are slow, bids are judged fairly but screens lag, and no time is given back for that.
 - A suspect node can win an election. It then loses the shard again within a second.
 

@@ -16,5 +16,4 @@ With the same fault on real processes, the token did not change, and five bids o
 
 **Tests.** `SlowDiskTest.nobodyIsReplacedWhenEverySyncTakesOverASecond` and `anOwnerThatStaysStalledIsReplacedOnceTheOthersRecover`.
 
-**What remains.** A stalled owner that hears no quorum without itself, as with one of three nodes down, resigns as before: nothing
-says that the others are as slow. A stalled follower still does not stand, so an owner that dies among such disks is slow to be replaced.
+**What remained.** With a node down the owner still resigned, and a stalled follower did not stand. [Both were fixed later](no-election-on-slow-disks.md).

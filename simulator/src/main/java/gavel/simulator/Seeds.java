@@ -15,8 +15,7 @@ public final class Seeds {
              simulate SEED          replay one seed, printing every message and fault""";
 
   /** Expected to fail, by journal/bugs/gateway-that-looks-dead.md. Each is still reported. */
-  private static final Map<Long, Check> OPEN_BUGS =
-      Map.of(1057L, Check.IN_TIME, 2686L, Check.IN_TIME);
+  private static final Map<Long, Check> OPEN_BUGS = Map.of(2686L, Check.IN_TIME);
 
   private Seeds() {}
 

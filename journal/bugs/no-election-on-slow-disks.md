@@ -1,0 +1,29 @@
+# On slow disks, no owner was ever elected
+
+**Found by** a separately run test that hung an owner's disk while the other two took 700 ms a sync.
+
+**How it showed.** On three real ledgers, with `strace` delaying syncs, no bid got a receipt in the 30 s after the owner was killed
+or its disk hung. With one node down and the others at 1.1 s, the owner resigned and nobody followed it.
+
+**Causes.** Each is enough for some disks.
+
+| Cause | Fix |
+|---|---|
+| A candidate timed out before a voter had synced, and then ignored that vote | It counts that term's votes while it canvasses again. The model's candidates always did |
+| A voter's backing ran out before its vote had left, so it helped the next candidate | Its timers stop until the vote is synced |
+| A voter saved its vote again for each repeated request. Its answers to heartbeats waited for that, so the winner resigned | It saves the vote once |
+| The weaker of two candidates waited 300 ms for the stronger, which was still syncing. Among a bare quorum every vote was split | After the wait it must win the pre-vote again |
+| A node that was 1 s into a sync resigned, did not stand and refused pre-votes, even if no quorum could do without it | It does so only if a quorum of the others is heard to be twice as fast |
+
+With the fixes, the first receipt came 4.2 s after the kill and 5.9 s after the hang. With a node down, no owner changed and 14 bids of 14 got receipts.
+
+**Wrong guess.** The first three and the last looked complete. The simulator found the fourth, with five replicas of which three could vote.
+A timeout that doubles was not built: each failed round costs three syncs.
+
+**Cost.** A candidate that has waited for a rival in vain needs one more round trip. An owner whose disk hangs while its shard has no other
+quorum keeps the shard, so bids time out where they were refused at once.
+
+**Tests.** `SlowDiskTest.slowDisksElectASuccessorAndKeepIt` and `nobodyIsReplacedWhenABareQuorumTakesOverASecond`, and three in `ElectionTest` from
+`aVoteWhoseSyncOutlastsTheTimeoutStillCounts` on. That class's split votes were set up by the fourth cause, and now begin with two hand-overs.
+
+**What remains.** A bid may wait for two syncs, so from about 1.15 s a sync many get 503 and must be retried.
