@@ -113,9 +113,9 @@ class SlowDiskTest {
       owner.stop(false);
     }
 
-    assertThat(sale.world.poll(() -> owned(left) == shards, 10 * syncMillis)).isTrue();
+    assertThat(sale.world.poll(() -> owned(left) == shards, 10L * syncMillis)).isTrue();
     // Shards may then be handed over to even out the owners.
-    sale.world.run(20 * syncMillis);
+    sale.world.run(20L * syncMillis);
     List<Long> tokens = sale.tokens();
     sale.world.run(20_000);
     assertThat(sale.tokens()).isEqualTo(tokens);
