@@ -78,9 +78,9 @@ final class Call {
     return bytes.size();
   }
 
-  /** Whether its refusal says nothing of the owner's room for bids. */
+  /** A long command, whose refusal says nothing of the owner's room for bids. */
   boolean isBulk() {
-    return size() >= StateMachine.BULK_COMMAND_BYTES;
+    return kind == Kind.COMMAND && size() >= StateMachine.BULK_COMMAND_BYTES;
   }
 
   Request.Builder request() {

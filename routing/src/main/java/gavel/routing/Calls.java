@@ -55,6 +55,7 @@ final class Calls implements Locator.Listener {
   private final Shards shards;
   private final Locator locator;
   private final Watermarks watermarks;
+  private final BulkWindow bulk = new BulkWindow();
 
   /** In the order made, so that a tick looks only at the old ones and no call needs a timer. */
   private final Map<Long, Call> bySerial = new LinkedHashMap<>();
@@ -149,7 +150,9 @@ final class Calls implements Locator.Listener {
         }
       }
       case OVERLOADED -> {
-        if (call.kind == Call.Kind.COMMAND && link.equals(shard.owner) && !call.isBulk()) {
+        if (call.isBulk()) {
+          bulk.refused(link, loop.millis());
+        } else if (call.kind == Call.Kind.COMMAND && link.equals(shard.owner)) {
           shard.window.refused(loop.millis());
         }
         call.link = null;
@@ -214,7 +217,7 @@ final class Calls implements Locator.Listener {
     }
     return shard.owner == null
         ? !isInOutage(shard, now) || shard.window.waiting() < MAX_HELD_IN_OUTAGE
-        : !shard.window.isFull(now);
+        : !shard.window.isFull(now) && (!call.isBulk() || bulk.admits(shard.owner, now));
   }
 
   private void route(Call call, Shard shard, long now) {
@@ -222,6 +225,8 @@ final class Calls implements Locator.Listener {
     shard.window.entered(call);
     if (call.isBid) {
       shard.bids.add(call);
+    } else if (call.isBulk()) {
+      bulk.entered(call);
     }
     shards.use(shard, call.sale, now);
     forward(call, shard);
@@ -271,6 +276,9 @@ final class Calls implements Locator.Listener {
     bytes -= call.size();
     if (call.shard != null) {
       call.shard.window.left(call);
+    }
+    if (call.isBulk()) {
+      bulk.left(call);
     }
   }
 
