@@ -17,7 +17,20 @@ Putting bids ahead of saves in the queue was rejected, since entries are stamped
 
 **Test.** `BacklogTest.longCommandsShareOneSmallRoomOnTheNodeAndLeaveBidsTheirs`.
 
-**Still open: the flood makes other bids late.** In four runs of four, on a shared machine with 1.5 to 3 times more work than cores, another sale of the shard
-had no decision for 3.5 to 5.5 s and got one or two `outcome_unknown`. No node died. In the one run whose logs were read, no ledger's thread was held up.
-With 60 connections instead of 1,200, as many saves were stored, none was refused, and the longest wait was 1.2 s. So the wait grows with the saves that are
-refused. The likely cause, not traced, is that a bid queues behind them in the gateway or on its link, before the owner can refuse them. No fix was tried, and no quiet machine.
+## The flood still made other bids late
+
+**How it showed.** No node died, but another sale of the shard had no decision for 3.5 to 5.5 s and got `outcome_unknown`. That was first put down to a busy machine. A quiet one showed it too.
+
+**Cause.** Each lane forwarded up to 64 MB of saves, of which the owner had room for 8 MB. It had to read all the rest to refuse them, and bids waited behind that. The first guess was that a
+bid queued in its own gateway. A bidder on a gateway that took no part in the flood waited as long, so the wait was at the ledger.
+
+**Failed attempts.** A fixed 8 MB for each lane changed little (3.7 s), since six lanes still sent six times the owner's room. A fixed 1 MB worked (1.3 s), but would refuse
+saves that an idle ledger has room for. Queueing saves in the lane was not built: short commands would overtake them.
+
+**Fix.** `BulkWindow`: a lane has at most 8 MB of long commands waiting on one ledger, and 1 MB until 3 s after the last refusal, its own or the ledger's.
+
+**Cost.** While a ledger is flooded, other long commands to it are refused sooner. On a quiet 32-core machine, alternated, the longest time with no decision was 4.4 and 1.6 s before, and 1.4 and 1.1 s after.
+More saves were stored, not fewer. In a third pair the script hung on both builds, with no output. Bids through a flooded gateway still take about 0.7 s, and with three times more work than cores one run
+of two still had `outcome_unknown`. That is the [general miss under overload](times-missed-under-overload.md).
+
+**Test.** `BulkRoutingTest`.
