@@ -18,7 +18,9 @@ from datetime import datetime, timezone
 from pathlib import Path
 from typing import Any, NamedTuple, NoReturn
 
-GAVEL = Path(__file__).resolve().parent.parent / "cli/target/dist/gavel"
+ROOT = Path(__file__).resolve().parent.parent
+GAVEL = ROOT / "cli/target/dist/gavel"
+RELEASES = {"0.2.0": "36cf306", "0.3.0": "465736a"}
 SHOWN = "BUG: "
 PORTS = 20
 
@@ -63,6 +65,7 @@ class Site:
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.tokens: dict[str, str] = {}
         self.admin = ""
+        self.gavel = GAVEL
 
     @property
     def seeds(self) -> str:
@@ -85,12 +88,24 @@ class Site:
         self.ledgers = [*self.ledgers, *names]
         self.wait_healthy()
 
+    def use(self, version: str) -> None:
+        """Builds an earlier release from the git history. Whatever starts from now on runs it."""
+        home = self.dir / version
+        subprocess.run(["git", "clone", "-qn", ROOT, home], check=True)
+        subprocess.run(["git", "-C", home, "checkout", "-q", RELEASES[version]], check=True)
+        self.gavel = home / "gavel"
+        self.run("--version")
+
     def address(self, name: str) -> str:
         return f"127.0.0.1:{self.ports[name]}"
 
     def run(self, *words: str | Path, check: bool = True) -> subprocess.CompletedProcess[str]:
         done = subprocess.run(
-            [GAVEL, *words], stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=90
+            [self.gavel, *words],
+            stdin=subprocess.DEVNULL,
+            capture_output=True,
+            text=True,
+            timeout=90,
         )
         need(done.returncode == 0 or not check, f"gavel {words[0]}: {done.stderr or done.stdout}")
         return done
@@ -116,7 +131,7 @@ class Site:
             words += ["--listen", self.address(name), "--secrets", str(self.secrets), *more]
             with open(f"{data}.log", "ab") as log:
                 self.processes[name] = subprocess.Popen(
-                    [GAVEL, *words], stdin=subprocess.DEVNULL, stdout=log, stderr=log
+                    [self.gavel, *words], stdin=subprocess.DEVNULL, stdout=log, stderr=log
                 )
 
     def send(self, number: signal.Signals, *names: str) -> None:

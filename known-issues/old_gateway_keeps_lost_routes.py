@@ -1,14 +1,9 @@
-"""After a vouch, every gateway must find a lost sale that has been entered again.
+"""After a vouch, every gateway must find a lost sale that has been entered again."""
 
-It can judge only if OLD_GAVEL names the `gavel` script of a built 0.3.0.
-"""
-
-import os
 import signal
-import subprocess
 import time
 
-from kit import Site, main, need, within
+from kit import GAVEL, Site, main, need, within
 
 SALES = [f"/v1/sales/s{n}" for n in range(4)]
 
@@ -19,12 +14,9 @@ def enter(site: Site, sales: list[str]) -> None:
 
 
 def check(site: Site) -> str | None:
-    need("OLD_GAVEL" in os.environ, "OLD_GAVEL is not set")
-    words = ["gateway", "--name", "g2", "--ledger", site.seeds, "--lanes", "1", "--no-warm-up"]
-    words += ["--listen", site.address("g2"), "--secrets", str(site.secrets)]
-    with open(site.dir / "g2.log", "ab") as log:
-        command = [os.environ["OLD_GAVEL"], *words]
-        site.processes["g2"] = subprocess.Popen(command, stdout=log, stderr=log)
+    site.use("0.3.0")
+    site.start("g2")
+    site.gavel = GAVEL
     time.sleep(1)
     site.kill("l3", by=signal.SIGTERM)
     enter(site, SALES)

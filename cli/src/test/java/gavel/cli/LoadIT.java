@@ -34,6 +34,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Real processes under {@code gavel load}. {@code -Dgavel.faults=a,b} picks other faults. */
 @Tag("faults")
+@Tag("timed")
 class LoadIT {
   private static final long SEED = Long.getLong("gavel.seed", 1);
   private static final Duration BYSTANDER_PAUSE = Duration.ofMillis(100);

@@ -1,0 +1,40 @@
+"""A keyed command must get its first answer again, even if 0.2.0 gave that answer."""
+
+import signal
+
+from kit import GAVEL, Answer, Site, main, need, within
+
+
+def check(site: Site) -> str | None:
+    def decided(path: str, body: object, token: str) -> Answer:
+        def attempt() -> Answer:
+            return site.call("POST", f"/v1/sales/s/{path}", body, token, key=path)
+
+        need(within(30, lambda: attempt().status not in (0, 503)), f"{path} was not decided")
+        return attempt()
+
+    def upgrade(name: str) -> None:
+        site.kill(name, by=signal.SIGTERM)
+        site.start(name)
+        site.wait_healthy()
+
+    def catalogue() -> Answer:
+        return decided("catalogue", b"Lot,Title,Opening\n1,Vase,10\n", site.admin)
+
+    def late_bid() -> Answer:
+        return decided("lots/1/bids", {"amount": 1000}, site.token("ann"))
+
+    site.use("0.2.0")
+    site.found()
+    site.sale(kind="live")
+    first = {catalogue: catalogue()}
+    site.do("POST", "/v1/sales/s/lots/1/withdraw", {})
+    site.gavel = GAVEL
+    upgrade("l1")
+    first[late_bid] = late_bid()
+    upgrade("g1")
+    differing = [send.__name__ for send, answer in first.items() if send() != answer]
+    return f"a retry got another answer: {differing}" if differing else None
+
+
+main(check, ledgers=1, founded=False)
