@@ -59,6 +59,12 @@ public final class BidderList {
           Amounts.CURRENCY);
   private static final Set<String> NO_LIMIT = Set.of("none", "no limit", "unlimited");
 
+  private static final Pattern NO_CONSIGNOR = Pattern.compile("(?i)n/a|none|null|[-–—]+");
+
+  /** Marks that may say whether the bidder sells, and not under which code. */
+  private static final Pattern YES_OR_NO =
+      Pattern.compile("(?i)y(es)?|no?|na|true|false|x|0([.,]0+)?");
+
   /** Headings that may be a status, but may as well be a date or a name. */
   private static final Pattern LIKE_STATUS =
       Pattern.compile("(?i)approv|registration|declin|block|banned|suspend");
@@ -136,7 +142,7 @@ public final class BidderList {
       bidder.setHalfName(true).setHalf(first ? BidderSpec.Half.FIRST : BidderSpec.Half.LAST);
     }
     table.value(row, PADDLE, cell -> bidder.setPaddle(paddle(cell, row)));
-    table.value(row, CONSIGNOR, cell -> bidder.setConsignor(Ids.code(cell)));
+    table.value(row, CONSIGNOR, cell -> withConsignor(bidder, cell));
     table.value(row, STATUS, cell -> bidder.setStatus(status(cell)));
     table.value(
         row,
@@ -157,6 +163,19 @@ public final class BidderList {
       }
     }
     return bidder.build();
+  }
+
+  /** A placeholder would match the catalogue's, and make the bidder the seller of those lots. */
+  private static BidderSpec.Builder withConsignor(BidderSpec.Builder bidder, Cell cell)
+      throws Unreadable {
+    if (YES_OR_NO.matcher(cell.text()).matches()) {
+      throw new Unreadable(
+          "may be a yes or no; give the catalogue's code for this seller, clear this, or rename"
+              + " the column");
+    }
+    return NO_CONSIGNOR.matcher(cell.text()).matches()
+        ? bidder
+        : bidder.setConsignor(Ids.code(cell));
   }
 
   private boolean isHalfName(Row row) {

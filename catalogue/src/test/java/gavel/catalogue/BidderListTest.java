@@ -16,6 +16,23 @@ class BidderListTest {
     return BidderList.read(file.getBytes(UTF_8), Samples.LIVE, Samples.hints()).items();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"N/A", "-", "--", "–", "None", "NULL"})
+  void aPlaceholderNamesNoConsignor(String mark) throws BadFile {
+    assertThat(read("Bidder,Consignor\na," + mark + "\nb,V12\n"))
+        .map(BidderSpec::hasConsignor)
+        .containsExactly(false, true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Yes", "no", "Y", "N", "TRUE", "false", "0", "0.00", "NA", "x"})
+  void aConsignorThatMayBeAYesOrNoIsRefused(String mark) {
+    assertThat(faults(() -> read("Bidder,Consignor\na," + mark + "\n")))
+        .singleElement()
+        .asString()
+        .startsWith("B2");
+  }
+
   @Test
   void readsEveryColumn() throws BadFile {
     String file =
