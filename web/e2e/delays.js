@@ -216,6 +216,16 @@ async function stopBiddingAtAnothersLink(world) {
   assert.equal(await page.getByRole("button").count(), 0);
 }
 
+/** @param {World} world */
+async function offerNoSignInAfterBack(world) {
+  const sale = await liveSale(world, "gone-back");
+  const page = await sale.open("a");
+  await page.evaluate(() => void (location.hash = "link=another"));
+  await sees(page, "button", "Sign in on this device");
+  await page.evaluate(() => history.back());
+  await sees(page, ".panel h2", "Jug");
+}
+
 /** The bidder's page keeps up with slow links, and with what is done elsewhere. */
 export const DELAYS = {
   "a waiting maximum with no date is not charged a premium that rose after it": ageAnUndatedBid,
@@ -226,4 +236,5 @@ export const DELAYS = {
   "My bids lists those that were made on another device": listBidsMadeElsewhere,
   "a sign-out reaches the tabs of other sales": signOutOfEverySale,
   "a new link stops the page at once, though its reload hangs": stopBiddingAtAnothersLink,
+  "Back from a link leaves no button that would sign in as the last bidder": offerNoSignInAfterBack,
 };

@@ -24,14 +24,22 @@ import {
 /** Followed by a sale's id, the name under which its token is saved. */
 const TOKENS = "gavel.bidder.";
 
-/** A mail scanner may load a link and run its scripts, but presses nothing. */
-function awaitPerson() {
-  return new Promise((pressed) => {
+/**
+ * A mail scanner may load a link and run its scripts, but presses nothing.
+ * @param {Http} http
+ */
+async function awaitPerson(http) {
+  // After Back there is no link to use, and a press would show whoever was signed in before.
+  const withdraw = () => leave(http);
+  addEventListener("hashchange", withdraw);
+  await new Promise((pressed) => {
     const button = h("button", { class: "primary", onclick: pressed }, "Sign in on this device");
     const why = "This link works once. Use it on the device from which you will bid.";
     alone(h("h1", {}, "Sign in to bid"), h("p", {}, why), button);
     button.focus();
-  }).then(() => alone(h("h1", {}, "Signing in")));
+  });
+  removeEventListener("hashchange", withdraw);
+  alone(h("h1", {}, "Signing in"));
 }
 
 /**
@@ -43,7 +51,7 @@ function awaitPerson() {
  */
 async function useLink(http, sale, name) {
   const unanswered = `gavel.link.${sale}`;
-  if (new URLSearchParams(location.hash.slice(1)).get("link")) await awaitPerson();
+  if (new URLSearchParams(location.hash.slice(1)).get("link")) await awaitPerson(http);
   const link = takeFragment("link");
   const earlier = JSON.parse(sessionStorage.getItem(unanswered) ?? "null");
   const body = link ? { link, device: earlier?.device ?? newKey() } : earlier;
