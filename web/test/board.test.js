@@ -151,3 +151,14 @@ test("a cut maximum is known until the bidder bids again, or it goes further", (
   tell(board, true, state(3, 160));
   assert.deepEqual([board.cutTo("1"), board.standing("1")], [undefined, "leading"]);
 });
+
+test("a paddle that only a hammer named has not been outbid when the lot is reopened", () => {
+  for (const ledBefore of [false, true]) {
+    const board = new Board();
+    tell(board, ledBefore, state(2, 100));
+    tell(board, true, state(3, 100, { status: "hammered" }));
+    assert.equal(board.standing("1"), "leading");
+    tell(board, false, state(ledBefore ? 5 : 4, ledBefore ? 110 : 100));
+    assert.equal(board.standing("1"), ledBefore ? "outbid" : null);
+  }
+});

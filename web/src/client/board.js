@@ -15,7 +15,10 @@ export class Board {
   #lots = new Map();
   /** The server's latest word on whether this bidder leads. @type {Map<string, Required<Word>>} */
   #words = new Map();
-  /** The bidder's latest bid on each lot. @type {Map<string, {version: number, amount?: number}>} */
+  /**
+   * The bidder's latest bid on each lot. It is `named` if they have led only under a hammer.
+   * @type {Map<string, {version: number, amount?: number, named?: boolean}>}
+   */
   #mine = new Map();
   /** Lots that may have changed hands with no new version. @type {Set<string>} */
   #doubted = new Set();
@@ -92,6 +95,10 @@ export class Board {
       this.current = state.lot;
     }
     if (state.version > (this.#lots.get(state.lot)?.version ?? 0)) this.#lots.set(state.lot, state);
+    const [word, mine] = [this.#words.get(state.lot), this.#mine.get(state.lot)];
+    if (mine && word?.leads && word.version === state.version) {
+      mine.named = state.status === "hammered" && (mine.named ?? mine.amount === undefined);
+    }
     this.onchange();
   }
 
@@ -119,6 +126,8 @@ export class Board {
     if (!known || (version - known.version || adjustments - known.adjustments) > 0) {
       this.#words.set(lot, { lot, version, leads, adjustments });
       if (leads && !this.#mine.has(lot)) this.#mine.set(lot, { version: 0 });
+      // Reopening takes back the paddle that a hammer named. Nobody has bid over it.
+      if (!leads && this.#mine.get(lot)?.named) this.#mine.delete(lot);
     }
     this.onchange();
   }
