@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Money, parseDecimal } from "../src/common/money.js";
+import { Money, parseDecimal, parsePercent } from "../src/common/money.js";
 
 /** @param {[from: number, bps: number][]} tiers */
 function pounds(tiers, tax_bps = 2000) {
@@ -58,4 +58,15 @@ test("an amount with two readings is refused", () => {
   assert.throws(() => money("KWD", 3, "fr").parse("1.500"), /is not an amount/);
   assert.throws(() => money("GBP", 2, "de").parse("1,500"), /like 1200,00/);
   assert.throws(() => money("GBP", 2, "en").parse("12 50"), /is not an amount/);
+});
+
+test("a sign of another unit is refused, and not dropped", () => {
+  for (const text of ["10%", "$5,000", "5000 €"]) {
+    assert.throws(() => money("GBP", 2, "en-GB").parse(text), /is not an amount/, text);
+    assert.throws(() => parseDecimal(text, 2, "GBP"), /is not an amount/, text);
+  }
+  assert.equal(money("USD", 2, "en-GB").parse("$5,000"), 500_000);
+  assert.equal(money("JPY", 0, "ja").parse("¥500"), 500);
+  assert.throws(() => parsePercent("£5"), /is not a percentage/);
+  for (const text of ["25", "25%", " 25 % ", "%25"]) assert.equal(parsePercent(text), 2500);
 });

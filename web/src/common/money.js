@@ -96,11 +96,20 @@ function rounded(inBasisPoints) {
 }
 
 /**
- * Reads a number as this device writes money, for a form that has no currency yet.
+ * Reads a number as this device writes money, for a form that has no sale yet.
  * @param {string} text
  * @param {number} digits
  */
-export function parseDecimal(text, digits) {
-  const format = new Intl.NumberFormat(undefined, { style: "currency", currency: "XXX" });
+export function parseDecimal(text, digits, currency = "XXX") {
+  const format = new Intl.NumberFormat(undefined, { style: "currency", currency });
   return readDecimal(text, digits, format);
+}
+
+/**
+ * In basis points.
+ * @param {string} text
+ */
+export function parsePercent(text) {
+  if (/\p{Sc}/u.test(text)) throw new Error(`“${text}” is not a percentage. Write it like 25`);
+  return parseDecimal(text.replace(/^\s*[%％]|[%％]\s*$/, ""), 2);
 }

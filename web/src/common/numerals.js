@@ -40,6 +40,18 @@ function notation(format) {
   };
 }
 
+/**
+ * Whether a sign may stand for a format's currency, as $ does for any dollar. XXX is any currency.
+ * @param {string} sign
+ * @param {Intl.NumberFormat} format
+ */
+function isOwnSign(sign, format) {
+  const { currency } = format.resolvedOptions();
+  const narrow = { style: "currency", currency, currencyDisplay: "narrowSymbol" };
+  const written = (0).toLocaleString("en", /** @type {Intl.NumberFormatOptions} */ (narrow));
+  return currency === "XXX" || tidy(written + format.format(0)).includes(sign);
+}
+
 /** @param {Intl.NumberFormat} format */
 export function decimalMark(format) {
   return notation(format).decimal;
@@ -75,7 +87,9 @@ export function readDecimal(text, digits, format) {
       /\p{Nd}/gu,
       (digit) => `${local.digits.includes(digit) ? local.digits.indexOf(digit) : digit}`,
     )
-    .replace(/^[\s\p{Sc}%]+|[\s\p{Sc}%]+$/gu, "");
+    .replace(/^[\s\p{Sc}]+|[\s\p{Sc}]+$/gu, (edge) =>
+      [...edge].filter((sign) => sign.trim() && !isOwnSign(sign, format)).join(""),
+    );
   const own = split(bare, local);
   const readings = own.length ? own : COMMON.flatMap((marks) => split(bare, marks));
   const values = new Set(
