@@ -33,6 +33,7 @@ final class Replicas {
   Replicas(Services services, Recovered recovered) {
     this.services = services;
     logMemory = new LogMemory(services.settings().logMemoryBytes(), services.snapshots());
+    services.spaces().numberFrom(services.loop().wallMillis());
     recovered.shards().forEach(this::open);
   }
 

@@ -36,6 +36,7 @@ public final class RestoredFolder implements AutoCloseable {
     folder = new DataFolder(root);
     database = new RocksDatabase(folder.state(), tasks::add, this::fail);
     spaces = new Spaces(new Inline(), database, List.of());
+    spaces.numberFrom(System.currentTimeMillis());
     restore = new Restore(node, spaces);
   }
 

@@ -13,6 +13,7 @@ public final class Spaces {
   /** The space for what belongs to the node itself, not to a shard. */
   public static final long LOCAL = 0;
 
+  private static final long IDS_A_MILLI = 10_000;
   private static final long REPLAY_BYTES = 4L << 20;
   private static final long GATHER_NANOS = 20_000_000;
 
@@ -43,6 +44,14 @@ public final class Spaces {
         database.clear(id);
       }
     }
+  }
+
+  /**
+   * Numbers new spaces from the time of this start. A database that comes from another folder then
+   * has none of the spaces that this log names, and so cannot give a shard another's data.
+   */
+  public void numberFrom(long wallMillis) {
+    lastId = Math.max(lastId, wallMillis * IDS_A_MILLI);
   }
 
   /** The number of an empty space. */

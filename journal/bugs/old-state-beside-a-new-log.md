@@ -1,0 +1,20 @@
+# An old state database gave shards each other's data
+
+**Found by** reading the code, and then by a separately run test that put a node's `state/` back from before a wipe, beside its current `log/`.
+
+**How it showed.** In four runs on real ledgers, one node came back healthy and then answered a bid's retry with 404 `no_such_sale`. Another
+stopped at every start with "time goes back". Two were unharmed.
+
+**Cause.** The log names each shard's space in the database by a number. Every folder counted from 1, in the order in which its shards came,
+so the same number meant another shard in the old database. Only the applied index was checked, and it lay within the log.
+
+**Fix.** Each start and each restore numbers new spaces from its time. A database from another folder then has none that the log names. The node
+replays a log that begins at the first entry, and otherwise sets the folder aside as damaged.
+
+Naming the shard beside the applied index was not built. It would change bytes that snapshots and backups carry, and miss the same shard of another cluster.
+
+**Cost.** Seven more bytes in each save. No format changes.
+
+**Test.** `OldStateTest`.
+
+**What remains.** Spaces keep their numbers, so a log and a database that earlier builds both began can still be mixed up.
