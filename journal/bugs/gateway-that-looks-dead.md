@@ -17,8 +17,8 @@ In 14 it had long heard no majority of the shard's replicas. In one it reached o
 One was [another bug](relays-tried-one-by-one.md). The traces are of the simulator alone.
 
 **Test.** `FinalEndTest.aGatewayThatReachesOnlyACutOffLedgerIsKnownToLoseItsBidders` and `aGatewayThatWakesAndIsSlowToLinkIsKnownToLoseItsBidders`
-pin what happens. Seed 2686, the only one of the gate's 3,000 that shows it, is listed in `Seeds` as expected to fail. It was traced to a gateway that had heard no majority for over 2 s.
-So was seed 1057, until [a change to elections](no-election-on-slow-disks.md) sent that run another way.
+pin what happens. Seeds 1057 and 2686 showed it too, and were traced to a gateway that had heard no majority for over 2 s.
+Changes to [elections](no-election-on-slow-disks.md) and to [the size of saves](old-state-beside-a-new-log.md) sent those runs another way, so none of the gate's 3,000 now does.
 
 **Wrong turn.** At first `IN_TIME` was widened to excuse both kinds, so that the gate would pass. That weakened a check after it had failed, and could have hidden
 other losses, so it was undone. The price is that a change which shifts the random draws can move the failure to another seed.

@@ -14,8 +14,8 @@ public final class Seeds {
       usage: simulate FIRST COUNT   run COUNT seeds from FIRST, on every core, until one fails
              simulate SEED          replay one seed, printing every message and fault""";
 
-  /** Expected to fail, by journal/bugs/gateway-that-looks-dead.md. Each is still reported. */
-  private static final Map<Long, Check> OPEN_BUGS = Map.of(2686L, Check.IN_TIME);
+  /** The gate's seeds that show an open bug, and are expected to fail. Each is still reported. */
+  private static final Map<Long, Check> OPEN_BUGS = Map.of();
 
   private Seeds() {}
 
