@@ -148,6 +148,28 @@ test("a bid is abandoned at 60 s and no sooner, or when its bidder says", async 
   await Promise.all(placed);
 });
 
+test("abandoning a bid cancels the attempts that the browser may not have sent yet", async (t) => {
+  const { heard, visit } = device(t, []);
+  /** @type {AbortSignal[]} */
+  const offers = [];
+  globalThis.fetch = async (_, init) => {
+    if (JSON.parse(`${init?.body}`).abandon) return problem(409, "abandoned");
+    const signal = /** @type {AbortSignal} */ (init?.signal);
+    offers.push(signal);
+    return new Promise((_, fail) => signal.addEventListener("abort", fail));
+  };
+  const outbox = visit("a");
+  outbox.place(BID);
+  t.mock.timers.tick(700);
+  outbox.abandon(outbox.pending[0].key);
+  assert.deepEqual(
+    offers.map(({ aborted }) => aborted),
+    [true, true],
+  );
+  await letRetriesRun(t);
+  assert.deepEqual([heard, offers.length], [["abandoned"], 2]);
+});
+
 test("'not recorded' is said of no read, and of no write that an earlier attempt left in doubt", async (t) => {
   const noQuorum = () => problem(503, "no_quorum");
   device(t, [null, ...Array.from({ length: 7 }, noQuorum)]);

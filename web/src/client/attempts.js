@@ -64,6 +64,11 @@ export class Attempts {
     return this.#final ?? Promise.race([wait, new Promise((end) => (this.#onfinal = end))]);
   }
 
+  /** Ends the open attempts as a timeout would. */
+  cut() {
+    for (const stop of this.#open) stop.abort();
+  }
+
   close() {
     this.#cancel([...this.#open]);
   }

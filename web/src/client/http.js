@@ -20,6 +20,7 @@ const SUMS = ["hammer", "premium", "tax", "total"];
  * @property {number} [attempts]
  * @property {number} [copies] how many may join an unanswered attempt, each through the next gateway
  * @property {() => Promise<unknown>} [beforeRetry] holds back each further attempt until it resolves
+ * @property {AbortSignal} [outdated] cuts short the attempts then open; later ones are still made
  */
 
 /** An RFC 9457 problem from a gateway, or with status 0, no answer at all. */
@@ -215,13 +216,15 @@ export class Http {
    * @param {{headers?: () => Record<string, string>, body?: () => string}} request
    * @param {Retrying} retrying
    */
-  async #send(method, target, request, { attempts = ATTEMPTS, copies = 0, beforeRetry } = {}) {
+  async #send(method, target, request, retrying = {}) {
+    const { attempts = ATTEMPTS, copies = 0, beforeRetry, outdated } = retrying;
     const made = new Attempts(async (turn, signal) => {
       const gateway = this.gateways[turn % this.gateways.length];
       const answer = await this.#attempt(method, gateway + target, request, signal);
       if (!isPassing(answer)) return { turn, answer, kind: "final" };
       return { turn, answer, kind: answer.status === 0 ? "none" : "passing" };
     });
+    outdated?.addEventListener("abort", () => made.cut());
     let inDoubt = false;
     try {
       for (let failures = 1; ; failures++) {

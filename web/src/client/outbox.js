@@ -8,7 +8,7 @@ const PATIENCE_MS = 60_000;
 
 /**
  * @typedef {KeyedBid & {waited: number, abandoned: boolean}} Waiting
- * @typedef {{bid: KeyedBid, since: number, abandoned: boolean}} Attempt
+ * @typedef {{bid: KeyedBid, since: number, offer: AbortController}} Attempt
  */
 
 /**
@@ -80,12 +80,12 @@ export class Outbox {
   }
 
   /**
-   * Stops offering a bid. A copy that is already on its way may still be placed.
+   * Stops offering a bid, and cancels copies that the browser still holds. One that has left it
+   * may still be placed.
    * @param {string} key
    */
   abandon(key) {
-    const attempt = this.#sending.get(key);
-    if (attempt) attempt.abandoned = true;
+    this.#sending.get(key)?.offer.abort();
   }
 
   /**
@@ -96,7 +96,11 @@ export class Outbox {
     const keyed = { ...bid, key: newKey() };
     // One item for each bid, so that two tabs never overwrite each other's.
     this.#storage.setItem(this.#prefix + keyed.key, JSON.stringify(keyed));
-    const delivered = this.#deliver({ bid: keyed, since: Date.now(), abandoned: false });
+    const delivered = this.#deliver({
+      bid: keyed,
+      since: Date.now(),
+      offer: new AbortController(),
+    });
     holding(this.#prefix + keyed.key, () => delivered);
     return delivered;
   }
@@ -109,7 +113,9 @@ export class Outbox {
     const bid = JSON.parse(this.#storage.getItem(name) ?? "null");
     if (!bid) return;
     this.#storage.setItem(name, JSON.stringify({ ...bid, abandoned: true }));
-    this.#left.push({ bid, since: 0, abandoned: true });
+    const offer = new AbortController();
+    offer.abort();
+    this.#left.push({ bid, since: 0, offer });
     if (this.#resumed) this.resume();
   }
 
@@ -120,7 +126,8 @@ export class Outbox {
   #isAbandoned(attempt) {
     const saved = JSON.parse(this.#storage.getItem(this.#prefix + attempt.bid.key) ?? "{}");
     const expired = Math.abs(Date.now() - attempt.since) >= PATIENCE_MS;
-    return (attempt.abandoned ||= expired || Boolean(saved.abandoned));
+    if (expired || saved.abandoned) attempt.offer.abort();
+    return attempt.offer.signal.aborted;
   }
 
   /** @param {Attempt} attempt */
@@ -145,9 +152,10 @@ export class Outbox {
       if (!turn) [turn, this.#retried] = [this.#retried, answered];
       return turn;
     };
+    const retrying = { attempts: Infinity, copies: 2, beforeRetry, outdated: attempt.offer.signal };
     /** @type {Promise<any>} */
     const answered = this.#http
-      .write("POST", target, body, { key, more, attempts: Infinity, copies: 2, beforeRetry })
+      .write("POST", target, body, { key, more, ...retrying })
       .catch((/** @type {Problem} */ problem) => problem);
     const answer = await answered;
     this.#sending.delete(key);
