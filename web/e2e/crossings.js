@@ -328,6 +328,23 @@ export const CROSSINGS = {
     }
   },
 
+  async "terms that were typed during a save are not called saved"(world) {
+    const sale = await liveSale(world, "typed-late");
+    const page = await desk(world, "sales/typed-late/terms");
+    await sees(page, "button", "Save terms");
+    const box = page.getByLabel("Buyer's premium");
+    await page.route(/based_on/, (route) => box.fill("25").then(() => route.continue()), {
+      times: 1,
+    });
+    await box.fill("52");
+    await press(page, "Save terms");
+    await sees(page, ".fault, .note", /saved/i);
+    assert.match(await page.innerText(".fault"), /typed meanwhile is not saved/);
+    await press(page, "Save terms");
+    await sees(page, ".note", "Saved.");
+    assert.equal((await world.cluster.staff.get(sale.api)).premium[0].bps, 2500);
+  },
+
   async "a staff page that must load again first stops acting for anyone"(world) {
     const { gateways, staff } = world.cluster;
     await liveSale(world, "left-desk");

@@ -1,0 +1,13 @@
+# Terms that were typed during a save showed under "Saved."
+
+**Found by** a separately run test of the pages in Chromium.
+
+**How it showed.** A premium of 42 was saved through a stalled gateway, and corrected to 24 meanwhile. The form showed 24 and "Saved.", and buyers were charged 42%.
+
+**Cause.** A busy form ignores a second Save. It kept the correction, but spoke only of the first.
+
+**Fix.** If the form differs from what was saved, it says that this is not saved yet.
+
+**What remains.** A dialog, or the form of a new sale, closes on success, and drops what was typed while it waited.
+
+**Test.** "terms that were typed during a save are not called saved", in `web/e2e/crossings.js`.
