@@ -36,6 +36,12 @@ final class AddressBook {
     return node.getName().equals(settings.name()) || node.getAddress().equals(settings.address());
   }
 
+  /** Whether it is a founder or a seed. */
+  boolean isConfigured(String name, String address) {
+    return configured.stream()
+        .anyMatch(node -> node.getName().equals(name) || node.getAddress().equals(address));
+  }
+
   @Nullable Node node(String name) {
     if (name.equals(settings.name())) {
       return self;

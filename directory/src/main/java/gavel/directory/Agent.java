@@ -143,9 +143,7 @@ public final class Agent {
     Consumer<Answer> reply =
         answer ->
             link.send(
-                Message.newBuilder()
-                    .setControl(Control.newBuilder().setId(control.getId()).setAnswer(answer))
-                    .build());
+                envelope(Control.newBuilder().setId(control.getId()).setAnswer(answer).build()));
     Ask ask = control.getAsk();
     if (link.peerRole() == Link.Role.LEDGER && ask.getPull().getSince() > 0) {
       if (ask.getPull().getToFormerMember()) {
@@ -177,6 +175,13 @@ public final class Agent {
     } else {
       host.send(to, control);
     }
+  }
+
+  /** A control message that names this node's cluster, if it knows it. */
+  public Message envelope(Control control) {
+    Message.Builder message = Message.newBuilder().setControl(control);
+    foundedAt().ifPresent(message::setFoundedAt);
+    return message.build();
   }
 
   private void serve(Ask ask, Consumer<Answer> reply) {
@@ -301,15 +306,27 @@ public final class Agent {
     return policy == null ? OptionalLong.empty() : OptionalLong.of(policy.getFoundedAt());
   }
 
+  /**
+   * Whether this cluster was founded by a release that dates it, and is at this format or later.
+   */
+  public boolean isDatedAndAt(int least) {
+    return foundedAt().orElse(0) != 0 && copy.agreedFormat() >= least;
+  }
+
+  /** Whether this caller may be left over from an earlier cluster, for all this node knows yet. */
+  public boolean isWaryOf(Link link) {
+    return beginning.isFounding() && !book.isConfigured(link.peer(), link.peerAddress());
+  }
+
   /** The epoch of the last restore or 0, once this node has a copy of the directory. */
   public OptionalLong restoredIn() {
     Policy policy = copy.policy();
     return policy == null ? OptionalLong.empty() : OptionalLong.of(policy.getRestoredIn());
   }
 
-  /** Whether no other node has joined, as far as this node's copy says. */
+  /** Whether no other node has joined, as far as this node's copy says, or founds with it. */
   public boolean isOnlyNode() {
-    return copy.nodes().size() <= 1;
+    return copy.nodes().size() <= 1 && !beginning.hasFellowFounders();
   }
 
   /** Whether this node's copy says that a shard was given up before it could hold a sale. */

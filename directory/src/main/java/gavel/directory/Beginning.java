@@ -29,6 +29,7 @@ final class Beginning {
   private final List<String> founders;
   private final long startedAt;
   private boolean toFound;
+  private boolean hasFounded;
   private boolean warned;
   private String waiting = "";
 
@@ -46,6 +47,15 @@ final class Beginning {
             .toList();
     toFound = copy.revision() == 0 && founders.contains(settings.name());
     startedAt = loop.millis();
+  }
+
+  boolean hasFellowFounders() {
+    return founders.size() > 1;
+  }
+
+  /** Whether it has begun a cluster that has no date yet, and so cannot be told from another. */
+  boolean isFounding() {
+    return hasFounded && copy.policy() == null;
   }
 
   /** Whom it is waiting for and what an operator can do, or "". */
@@ -89,6 +99,7 @@ final class Beginning {
               + String.join(", ", unheard));
     } else if (!sole || settings.replicas() == 1 || loop.millis() - startedAt >= LISTEN_MILLIS) {
       toFound = false;
+      hasFounded = true;
       host.found(Shards.DIRECTORY, founders);
     }
   }

@@ -163,6 +163,10 @@ final class Director {
 
   private void report(NodeStatus status, Consumer<Answer> reply) {
     Policy policy = records.policy();
+    if (policy == null && status.getRevision() > 0) {
+      reply.accept(Answers.unavailable("this cluster is new, so that copy is of another one"));
+      return;
+    }
     if (policy != null && Epochs.of(status.getRevision()) < policy.getRestoredIn()) {
       // Its replicas may be the lost cluster's, which it finds out by copying the directory.
       reply.accept(Answers.unavailable("this node has yet to hear of the last restore"));

@@ -17,21 +17,24 @@ import gavel.protocol.wire.Reply.Status;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Lets the control plane see and steer this node's replicas. */
 final class DirectoryHost implements Host {
   private final Replicas replicas;
   private final Peers peers;
+  private final Function<Control, Message> envelope;
 
-  DirectoryHost(Replicas replicas, Peers peers) {
+  DirectoryHost(Replicas replicas, Peers peers, Function<Control, Message> envelope) {
+    this.envelope = envelope;
     this.replicas = replicas;
     this.peers = peers;
   }
 
   @Override
   public void send(Node to, Control control) {
-    peers.send(to, Message.newBuilder().setControl(control).build());
+    peers.send(to, envelope.apply(control));
   }
 
   @Override

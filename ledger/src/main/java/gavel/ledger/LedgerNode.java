@@ -3,6 +3,7 @@ package gavel.ledger;
 import gavel.auction.Cache;
 import gavel.consensus.Raft;
 import gavel.directory.Agent;
+import gavel.directory.Shards;
 import gavel.ledger.disk.Database;
 import gavel.ledger.disk.Disk;
 import gavel.ledger.disk.Journal;
@@ -116,7 +117,7 @@ public final class LedgerNode implements Link.Listener {
     largeEntries = new LargeEntries(name, replicas, peers);
     exports = new Exports(replicas, settings.snapshotChunkBytes());
     relays = new Relays(loop, peers, this);
-    var host = new DirectoryHost(replicas, peers);
+    var host = new DirectoryHost(replicas, peers, control -> agent().envelope(control));
     agent = new Agent(loop, random, settings.place(), spaces.open(Spaces.LOCAL), host);
     agent.setFormat(format);
     agent.start();
@@ -235,7 +236,7 @@ public final class LedgerNode implements Link.Listener {
 
   /** One that is not may still ask the directory, which is how a second process learns to stop. */
   private boolean isBelieved(Link link, Message message) {
-    if (isAcrossARestore(link, message)) {
+    if (mayBeOfAnEarlierCluster(link, message) || isAcrossARestore(link, message)) {
       return false;
     }
     if (message.hasPulse()) {
@@ -260,6 +261,17 @@ public final class LedgerNode implements Link.Listener {
       sendPulses();
     }
     return !vetting.isOutlived(link);
+  }
+
+  /** The directory is taken from anyone: if its members can lead, their cluster is alive. */
+  private boolean mayBeOfAnEarlierCluster(Link link, Message message) {
+    int shard =
+        switch (message.getBodyCase()) {
+          case REPLICATION -> message.getReplication().getShard();
+          case SNAPSHOT_CHUNK -> message.getSnapshotChunk().getShard();
+          default -> Shards.DIRECTORY;
+        };
+    return shard != Shards.DIRECTORY && agent.isWaryOf(link);
   }
 
   private boolean isAcrossARestore(Link link, Message message) {

@@ -24,9 +24,6 @@ import org.slf4j.LoggerFactory;
 final class RestoreDivide {
   private static final Logger LOG = LoggerFactory.getLogger(RestoreDivide.class);
 
-  /** Releases of an earlier format know of no sides, and so are before every restore. */
-  private static final int FIRST_FORMAT = 3;
-
   private final Agent agent;
   private final Replicas replicas;
   private final Runnable announce;
@@ -85,7 +82,8 @@ final class RestoreDivide {
    * of this cluster, at its own address.
    */
   void heard(Link link, Pulse pulse) {
-    if (!pulse.hasRestoredIn() && pulse.getFormat() >= FIRST_FORMAT) {
+    // Releases of an earlier format know of no sides, and so are before every restore.
+    if (!pulse.hasRestoredIn() && pulse.getFormat() >= Vetting.FIRST_FORMAT) {
       undecided.add(link);
       return;
     }

@@ -2,22 +2,28 @@ package gavel.ledger;
 
 import gavel.directory.Agent;
 import gavel.ports.Link;
+import gavel.protocol.directory.Ask;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Pulse;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Decides whether the ledger at the other end of a link is to be believed: it may be of another
  * cluster, or an earlier life of its name. A link's first message is a pulse, which says both.
- * Older releases say neither, and are believed.
+ * Older releases say neither, and are believed unless the cluster is too new to have them.
  */
 final class Vetting {
   private static final Logger LOG = LoggerFactory.getLogger(Vetting.class);
+
+  /** The format of the first release that says who it is. */
+  static final int FIRST_FORMAT = 3;
 
   /** What a pulse has changed. */
   enum News {
@@ -35,6 +41,9 @@ final class Vetting {
   private final Agent agent;
   private final Map<Link, Long> lifeOf = new HashMap<>();
   private final Map<Link, Long> foundingOf = new HashMap<>();
+
+  private final Set<Link> ofOlderRelease = new HashSet<>();
+  private final Set<Link> ignored = new HashSet<>();
 
   /** Whether any pulse on a link has told of as many syncs as that life is known to have made. */
   private final Map<Link, Boolean> level = new HashMap<>();
@@ -62,26 +71,54 @@ final class Vetting {
 
   /** Whether the message comes from another cluster that has the same secret. */
   boolean isForeign(Link link, Message message) {
-    Pulse pulse = message.getPulse();
-    boolean first = pulse.hasFoundedAt() && foundingOf.put(link, pulse.getFoundedAt()) == null;
-    Long theirs = foundingOf.get(link);
+    Long theirs = foundingOf(link, message);
     OptionalLong ours = agent.foundedAt();
     if (theirs == null || ours.isEmpty() || theirs == ours.getAsLong()) {
       return false;
     }
-    if (theirs < ours.getAsLong() && pulse.containsLives(self) && agent.isOnlyNode()) {
+    boolean older = ofOlderRelease.contains(link);
+    boolean callsAMember =
+        older ? message.hasReplication() : message.getPulse().containsLives(self);
+    if (theirs < ours.getAsLong() && callsAMember && agent.isOnlyNode()) {
       throw new IllegalStateException(
           "%s founded a new cluster, but is a member of the older one that %s is in; to rejoin that,"
                   .formatted(self, link.peer())
               + " start it on an empty folder without --found");
     }
-    if (first) {
+    if (ignored.add(link)) {
       LOG.atError()
           .addKeyValue("node", link.peer())
           .addKeyValue("address", link.peerAddress())
-          .log("ignoring a ledger node of another cluster");
+          .log(
+              older
+                  ? "ignoring a ledger node whose release is older than this cluster"
+                  : "ignoring a ledger node of another cluster");
     }
     return true;
+  }
+
+  /** Null if it is not known. Older releases found clusters with no date, which reads as 0. */
+  private @Nullable Long foundingOf(Link link, Message message) {
+    if (message.getPulse().hasFoundedAt()) {
+      foundingOf.put(link, message.getPulse().getFoundedAt());
+    } else if (message.hasFoundedAt()) {
+      foundingOf.put(link, message.getFoundedAt());
+    } else if (!foundingOf.containsKey(link) && showsOlderRelease(link, message)) {
+      ofOlderRelease.add(link);
+    }
+    return ofOlderRelease.contains(link) && agent.isDatedAndAt(FIRST_FORMAT)
+        ? Long.valueOf(0)
+        : foundingOf.get(link);
+  }
+
+  /** Such a node may report before its first pulse. */
+  private boolean showsOlderRelease(Link link, Message message) {
+    Ask ask = message.getControl().getAsk();
+    return message.hasPulse()
+        ? message.getPulse().getFormat() < FIRST_FORMAT && message.getPulse().getLivesCount() == 0
+        : ask.hasReport()
+            && ask.getReport().getFormat() < FIRST_FORMAT
+            && !lifeOf.containsKey(link);
   }
 
   /** Notes the sender's own life, even if nothing else that it says is believed yet. */
@@ -168,5 +205,7 @@ final class Vetting {
     lifeOf.remove(link);
     level.remove(link);
     foundingOf.remove(link);
+    ofOlderRelease.remove(link);
+    ignored.remove(link);
   }
 }
