@@ -324,6 +324,12 @@ public final class Agent {
     return policy == null ? OptionalLong.empty() : OptionalLong.of(policy.getRestoredIn());
   }
 
+  /** When that restore was run, or 0 if that is not known. */
+  public long restoredAt() {
+    Policy policy = copy.policy();
+    return policy == null ? 0 : policy.getRestoredAt();
+  }
+
   /** Whether no other node has joined, as far as this node's copy says, or founds with it. */
   public boolean isOnlyNode() {
     return copy.nodes().size() <= 1 && !beginning.hasFellowFounders();

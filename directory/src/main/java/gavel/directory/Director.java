@@ -32,6 +32,9 @@ import org.slf4j.LoggerFactory;
 final class Director {
   private static final Logger LOG = LoggerFactory.getLogger(Director.class);
 
+  /** The format of the first release that keeps the two sides of a restore apart. */
+  private static final int RESTORE_FORMAT = 3;
+
   private final Loop loop;
   private final Settings settings;
   private final Host host;
@@ -170,6 +173,11 @@ final class Director {
     if (policy != null && Epochs.of(status.getRevision()) < policy.getRestoredIn()) {
       // Its replicas may be the lost cluster's, which it finds out by copying the directory.
       reply.accept(Answers.unavailable("this node has yet to hear of the last restore"));
+      return;
+    }
+    if (policy != null && policy.getRestoredIn() > 0 && status.getFormat() < RESTORE_FORMAT) {
+      // Its logs count as the lost cluster's, so a shard that was placed on it would be lost too.
+      reply.accept(Answers.unavailable("this node's release is older than the last restore"));
       return;
     }
     NodeRecord known = records.node(status.getNode().getName());

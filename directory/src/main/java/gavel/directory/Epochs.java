@@ -71,12 +71,13 @@ public final class Epochs {
   }
 
   /** The changes that give an empty directory these sales and shards, all on one node. */
-  public static List<Change> rebuild(long epoch, List<Fact> facts, String node) {
+  public static List<Change> rebuild(long epoch, Instant now, List<Fact> facts, String node) {
     List<Change> changes = new ArrayList<>();
     changes.add(Change.newBuilder().setEpoch(epoch).build());
     facts.stream()
         .filter(Fact::hasPolicy)
         .map(fact -> fact.getPolicy().toBuilder().setRestoredIn(epoch))
+        .map(policy -> policy.setRestoredAt(now.toEpochMilli()))
         .forEach(policy -> changes.add(Change.newBuilder().setPolicy(policy).build()));
     for (ShardRecord shard : shards(facts)) {
       int id = shard.getShard();

@@ -10,6 +10,7 @@ import gavel.protocol.directory.ListSales;
 import gavel.protocol.directory.NodeRecord;
 import gavel.protocol.directory.SaleRecord;
 import gavel.protocol.directory.ShardRecord;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -122,7 +123,10 @@ class RecordsTest {
             .mapToObj(
                 id -> Fact.newBuilder().setShard(ShardRecord.newBuilder().setShard(id)).build())
             .toList();
-    machine.apply(1, 0, Epochs.rebuild(1, shards, "n").stream().map(Change::toByteString).toList());
+    machine.apply(
+        1,
+        0,
+        Epochs.rebuild(1, Instant.EPOCH, shards, "n").stream().map(Change::toByteString).toList());
     List<String> sole = new ArrayList<>();
     for (String house : List.of("north", "north", "south", "north")) {
       var sale = SaleRecord.newBuilder().setSale("s" + sole.size()).setHouse(house).setShard(1);

@@ -121,10 +121,12 @@ public final class LedgerNode implements Link.Listener {
     agent = new Agent(loop, random, settings.place(), spaces.open(Spaces.LOCAL), host);
     agent.setFormat(format);
     agent.start();
-    vetting = new Vetting(name, new Lives(name, loop, random, journal, recovered), agent);
+    var lives = new Lives(name, loop, random, journal, recovered);
+    vetting = new Vetting(name, lives, agent);
     namesakes = new Namesakes(loop, peers, agent::addressOf);
     divide =
-        new RestoreDivide(agent, replicas, () -> peers.sendOnEveryLink(pulseMessage(fellows())));
+        new RestoreDivide(
+            name, lives, agent, replicas, () -> peers.sendOnEveryLink(pulseMessage(fellows())));
     replicas.start(this::ticked);
     loop.every(PULSE_MILLIS, this::pulse);
     publisher.name(agent.nodes());
@@ -202,7 +204,8 @@ public final class LedgerNode implements Link.Listener {
 
   @Override
   public void received(Link link, Message message) {
-    if (link.peerRole() == Link.Role.LEDGER && vetting.isForeign(link, message)) {
+    if (link.peerRole() == Link.Role.LEDGER
+        && (vetting.isForeign(link, message) || divide.isRival(link, message))) {
       return;
     }
     Publisher.Gateway gateway = publisher.gateway(link);

@@ -22,6 +22,7 @@ import gavel.protocol.disk.Checkpoint;
 import gavel.protocol.disk.ShardSave;
 import gavel.protocol.disk.WalBatch;
 import gavel.protocol.raft.Entry;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -74,10 +75,10 @@ public final class Restore {
   }
 
   /** Rebuilds the directory and pauses every sale. {@code breathe} lets the disk keep up. */
-  public void begin(long newEpoch, List<Fact> facts, Runnable breathe) {
+  public void begin(long newEpoch, Instant now, List<Fact> facts, Runnable breathe) {
     epoch = newEpoch;
     ShardState directory = open(Shards.DIRECTORY);
-    for (Change change : Epochs.rebuild(epoch, facts, node)) {
+    for (Change change : Epochs.rebuild(epoch, now, facts, node)) {
       apply(directory, change.toByteString());
       breathe.run();
     }

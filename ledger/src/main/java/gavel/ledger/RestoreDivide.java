@@ -5,6 +5,7 @@ import gavel.directory.Agent;
 import gavel.directory.Epochs;
 import gavel.ledger.disk.DamagedDiskException;
 import gavel.ports.Link;
+import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Node;
 import gavel.protocol.wire.Pulse;
 import java.util.HashMap;
@@ -19,11 +20,13 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps the histories before and after a restore apart. Shards that were made after the backup get
  * their numbers again, so a log from before it could pass for a new shard's. A side is named by the
- * epoch of its last restore.
+ * epoch of its last restore. The later side prevails, unless its restore was abandoned.
  */
 final class RestoreDivide {
   private static final Logger LOG = LoggerFactory.getLogger(RestoreDivide.class);
 
+  private final String self;
+  private final Lives lives;
   private final Agent agent;
   private final Replicas replicas;
   private final Runnable announce;
@@ -32,13 +35,17 @@ final class RestoreDivide {
   /** Links whose far end will name its side once it has one. Each begins with a pulse. */
   private final Set<Link> undecided = new HashSet<>();
 
+  private final Set<Link> rivals = new HashSet<>();
+
   /** The side of this disk's logs. It is empty until the node has a directory or an entry. */
   private OptionalLong own;
 
   /**
    * @param announce tells every link of a change of side, for an empty node sends no other pulse
    */
-  RestoreDivide(Agent agent, Replicas replicas, Runnable announce) {
+  RestoreDivide(String self, Lives lives, Agent agent, Replicas replicas, Runnable announce) {
+    this.self = self;
+    this.lives = lives;
     this.announce = announce;
     this.agent = agent;
     this.replicas = replicas;
@@ -56,6 +63,43 @@ final class RestoreDivide {
 
   void describe(Pulse.Builder pulse) {
     own.ifPresent(pulse::setRestoredIn);
+    pulse.setRestoredAt(agent.restoredAt());
+  }
+
+  /**
+   * Whether the far end follows another restore of this epoch, or a later one that was abandoned.
+   * Not even its directory may be copied.
+   */
+  boolean isRival(Link link, Message message) {
+    Pulse pulse = message.getPulse();
+    if (!pulse.hasRestoredIn() || own.isEmpty()) {
+      return rivals.contains(link);
+    }
+    long ours = agent.restoredAt();
+    long theirs = pulse.getRestoredAt();
+    int order = Long.compare(pulse.getRestoredIn(), own.getAsLong());
+    boolean twin = order == 0 && ours != 0 && theirs != 0 && ours != theirs;
+    if ((twin || order < 0)
+        && isAbandoned(ours, pulse.getLivesOrDefault(self, 0))
+        && agent.isOnlyNode()) {
+      throw new IllegalStateException(
+          "%s has run in the cluster of %s since this folder was restored; to rejoin that, start it on an empty folder, or to go on from this restore, stop that cluster first"
+              .formatted(self, link.peer()));
+    }
+    if (!twin && !(order > 0 && isAbandoned(theirs, lives.of(link.peer())))) {
+      rivals.remove(link);
+    } else if (rivals.add(link)) {
+      LOG.atError()
+          .addKeyValue("node", link.peer())
+          .addKeyValue("address", link.peerAddress())
+          .log("ignoring a ledger node from a restore that this cluster does not follow");
+    }
+    return rivals.contains(link);
+  }
+
+  /** A restore was passed over if its node has since begun a life in another history. */
+  private static boolean isAbandoned(long restoredAt, long lifeElsewhere) {
+    return restoredAt != 0 && lifeElsewhere >= Lives.firstAt(restoredAt);
   }
 
   /** Stops the node if its copy of the directory has crossed a restore that its logs have not. */
@@ -127,5 +171,6 @@ final class RestoreDivide {
   void closed(Link link) {
     sideOf.remove(link);
     undecided.remove(link);
+    rivals.remove(link);
   }
 }

@@ -19,6 +19,8 @@ import gavel.protocol.directory.Pairs;
 import gavel.protocol.directory.Pull;
 import gavel.protocol.directory.ReplicaStatus;
 import gavel.protocol.wire.Message;
+import gavel.protocol.wire.Node;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -102,7 +104,8 @@ class RestoreDivideTest {
         .apply(
             0,
             0,
-            Epochs.rebuild(EPOCH, facts, first.getFirst().name).stream()
+            Epochs.rebuild(EPOCH, Instant.ofEpochMilli(world.time()), facts, first.getFirst().name)
+                .stream()
                 .map(Change::toByteString)
                 .toList());
     spaces.makeDurable(() -> {});
@@ -159,13 +162,71 @@ class RestoreDivideTest {
     var message = Message.newBuilder();
     message.getReplicationBuilder().setShard(lostShard).getRaftBuilder().setTerm(1);
 
+    callFromAStray(restored, message.build());
+
+    assertThat(Cluster.replicasOn(restored)).isNotEmpty().noneMatch(r -> r.getShard() == lostShard);
+  }
+
+  @Test
+  void norCanItJoinByCopyingTheRestoredDirectory() {
+    Machine restored = first.getFirst();
+    cluster.machines.forEach(machine -> machine.stop(false));
+    empty(restored);
+    // As in a backup by an older release.
+    facts.replaceAll(
+        fact ->
+            fact.hasPolicy()
+                ? fact.toBuilder().setPolicy(fact.getPolicy().toBuilder().clearFoundedAt()).build()
+                : fact);
+    restoreOn(restored);
+    restored.start();
+    world.run(A_WHILE_MILLIS);
+    var message = Message.newBuilder();
+    var report = message.getControlBuilder().getAskBuilder().setDirect(true).getReportBuilder();
+    report.setFormat(2).setRevision(Epochs.start(EPOCH)).getNodeBuilder().setName("stray");
+
+    callFromAStray(restored, message.build());
+
+    assertThat(Objects.requireNonNull(restored.running()).node().agent().nodes())
+        .map(Node::getName)
+        .containsExactly(restored.name);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {EPOCH, EPOCH + 1})
+  void aNodeOnAnAbandonedRestoreStopsAndTheOthersGoOn(long abandonedEpoch) {
+    Machine chosen = first.getFirst();
+    Machine mistaken = first.get(1);
+    first.forEach(RestoreDivideTest::empty);
+    restoreOn(chosen);
+    restoreOn(mistaken, abandonedEpoch);
+    SimDisk.Image abandoned = mistaken.disk.backUp();
+    empty(mistaken);
+    first.forEach(Machine::start);
+    world.run(3 * A_WHILE_MILLIS);
+    mistaken.stop(false);
+    mistaken.disk.restore(abandoned);
+
+    mistaken.start();
+
+    assertThatThrownBy(() -> world.run(A_WHILE_MILLIS))
+        .hasMessageContaining(mistaken.name + " has run in the cluster");
+    empty(mistaken);
+    world.run(A_WHILE_MILLIS);
+    assertThat(first.stream().flatMap(machine -> Cluster.replicasOn(machine).stream()))
+        .allMatch(replica -> Epochs.of(replica.getToken()) == EPOCH)
+        .filteredOn(ReplicaStatus::getOwner)
+        .hasSize(1 + first.size());
+  }
+
+  private void callFromAStray(Machine machine, Message message) {
     new SimProcess(world, cluster.network, "stray", Link.Role.LEDGER, () -> 0)
         .dial(
-            restored.name,
+            machine.name,
             new Link.Listener() {
               @Override
               public void opened(Link link) {
-                link.send(message.build());
+                link.send(message);
               }
 
               @Override
@@ -175,8 +236,6 @@ class RestoreDivideTest {
               public void closed(Link link) {}
             });
     world.run(1000);
-
-    assertThat(Cluster.replicasOn(restored)).isNotEmpty().noneMatch(r -> r.getShard() == lostShard);
   }
 
   @Test
@@ -203,12 +262,16 @@ class RestoreDivideTest {
   }
 
   private void restoreOn(Machine machine) {
+    restoreOn(machine, EPOCH);
+  }
+
+  private void restoreOn(Machine machine, long epoch) {
     var tool = new SimProcess(world, cluster.network, "restore", Link.Role.TOOL, () -> 0);
     Disk disk = machine.disk.open(tool);
     var spaces = new Spaces(tool, disk.database(), List.of());
     var restore = new Restore(machine.name, spaces);
     states.forEach(restore::load);
-    restore.begin(EPOCH, facts, () -> {});
+    restore.begin(epoch, Instant.ofEpochMilli(world.time()), facts, () -> {});
     restore.booksRead(Optional.empty());
     disk.wal().replay(_ -> {});
     spaces.makeDurable(() -> disk.wal().append(restore.finish(MARK), () -> {}));
