@@ -1,13 +1,30 @@
-# A node of an earlier cluster spoils a new one
+# A node of an earlier cluster spoilt a new one
 
-**Found by** two separately run tests of the operator's tools. **Still open,** and no fix has been tried.
+**Found by** two separately run tests of the operator's tools. **Fixed for founders, and still open for a node that only joins.**
 
-**How it shows.** A cluster is founded afresh with the secrets and addresses of an earlier one, a node of which still runs. The new one lists that node in shards that have no owner, and says
-NOT SERVING even after the node is stopped. If the leftover node runs 0.3.0, a sale can answer 404 after a power cut. It does not show in every run.
+**How it showed.** A cluster was founded afresh with the secrets and addresses of an earlier one, a node of which still ran. In about one run of two, the new one listed that node in shards
+that had no owner, and said NOT SERVING even after the node was stopped. If the leftover ran 0.3.0, it was listed every time. After a power cut, the new cluster's sales then
+answered 503, or were routed by the old directory.
 
-**Likely cause,** from reading only. Clusters are told apart by their founding time, which an empty node does not have yet and 0.3.0 never states. Until then the old node's reports and its
-copy of the directory are believed.
+**Cause.** Clusters are told apart by their founding time, which founders do not have until the directory's first entry, and which 0.3.0 never states.
+Until then the directory's owner registered any node that reported, and founders took any shard's log. A registered node is asked for its copy after a power cut, and the higher revision wins.
 
-**What avoids it.** New secrets for a new cluster.
+**Fix.**
 
-**Test.** `known-issues/earlier_cluster_spoils_a_new_one.py`, for the first form.
+- A directory with no policy takes no report from a node that has a copy.
+- A node that has founded a cluster, and has no copy yet, takes a data shard's messages only from founders and seeds.
+- A cluster that has a founding time and is at format 3 ignores releases before 0.4.0. A sole founder stops if one calls it as a member, as it does for 0.4.0.
+- Control messages state the founding time too, because a link can open before a node knows it.
+- One of several founders no longer stops as "a new cluster of one" just because the others have yet to register. The simulator found that.
+
+The directory's own shard is still taken from anyone. A leftover that holds it looks just like a live cluster whose founders were wiped, so they may join it and found nothing.
+
+**Cost.** An empty 0.3.0 node that is pointed at a cluster founded by 0.4.0 is missing from the status, and shows only in the logs. Control messages grow by eight bytes.
+
+**Tests.** `EarlierClusterTest`. Both forms were also run with real processes, the second with 0.3.0 itself.
+
+**What remains.** An empty node without `--found`, at an address that leftovers still call, can take the log of a shard that two of them lead. It can also copy their directory before its seeds
+answer, and is then ignored. `theyAreKnownToLeaveOneOnANodeThatOnlyJoins` pins the first. New secrets for a new cluster avoid both.
+
+**Tried for that.** Such a node ignored callers other than its seeds until it had a copy, for up to 10 s. That passed 150 simulated runs. It was left out because it also delays every ordinary
+join and rebuild, which shifted the simulator's runs: seed 277 then broke `IN_TIME`, and was not traced.

@@ -1,0 +1,13 @@
+# Nodes of 0.3.0 were given shards of a restored cluster
+
+**Found by** a separately run test of the core.
+
+**How it showed.** Three nodes of the lost cluster returned on their old disks, still on 0.3.0, and the restored cluster grew. After their upgrade, a shard had no owner for good.
+
+**Cause.** Their logs were ignored, but their reports counted once they had copied the new directory. So a new shard could be placed on those three alone, and each set its folder aside when it was upgraded.
+
+**Fix.** A restored directory takes no report from a release before 0.4.0.
+
+**Cost.** The status does not show such a node as up. The other nodes' logs name it.
+
+**Test.** `RestoreDivideTest.norCanItJoinByCopyingTheRestoredDirectory`.
