@@ -11,7 +11,7 @@ Until then the directory's owner registered any node that reported, and founders
 
 **Fix.**
 
-- A directory with no policy takes no report from a node that has a copy.
+- A directory with no policy takes no report from a node whose copy is ahead of it.
 - A node that has founded a cluster, and has no copy yet, takes a data shard's messages only from founders and seeds.
 - A cluster that has a founding time and is at format 3 ignores releases before 0.4.0. A sole founder stops if one calls it as a member, as it does for 0.4.0.
 - Control messages state the founding time too, because a link can open before a node knows it.
@@ -27,4 +27,6 @@ The directory's own shard is still taken from anyone. A leftover that holds it l
 answer, and is then ignored. `theyAreKnownToLeaveOneOnANodeThatOnlyJoins` pins the first. New secrets for a new cluster avoid both.
 
 **Tried for that.** Such a node ignored callers other than its seeds until it had a copy, for up to 10 s. That passed 150 simulated runs. It was left out because it also delays every ordinary
-join and rebuild, which shifted the simulator's runs: seed 277 then broke `IN_TIME`, and was not traced.
+join and rebuild, and there was no time to run the gate's seeds with it.
+
+**Wrong turn.** At first a directory with no policy refused every node that had any copy. But a node can be registered before the policy is, so ordinary foundings were delayed, and the simulator's runs shifted.

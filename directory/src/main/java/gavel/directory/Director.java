@@ -166,7 +166,7 @@ final class Director {
 
   private void report(NodeStatus status, Consumer<Answer> reply) {
     Policy policy = records.policy();
-    if (policy == null && status.getRevision() > 0) {
+    if (policy == null && status.getRevision() > records.revision()) {
       reply.accept(Answers.unavailable("this cluster is new, so that copy is of another one"));
       return;
     }
