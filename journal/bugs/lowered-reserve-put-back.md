@@ -12,3 +12,16 @@ the catalogued reserve was rejected: a later `PUT` of 900 would have been answer
 **Cost.** A file cannot restore exactly that reserve until it has given another; a `PUT` can.
 
 **Tests.** `CrossingEditsApiTest.aLoweredReserveOutlastsAnEditAndTheSameFile`.
+
+## Again, when the edit itself lowered it
+
+**Found by** a separately run test of the clients. Import 900, `PUT` the lot with 500, import the same file: 900.
+
+**Cause.** Only a reserve that `L/reserve` had lowered was remembered.
+
+**Fix.** A lot remembers the reserve in the last file, as a bidder remembers the last row, and a file that repeats it raises nothing. That also ends the cost above.
+Remembering whatever an edit lowered was rejected: a file whose cell had changed to that figure would have been ignored. An owner's first entry, or the step to format 3, turns the rule on, so earlier logs replay as before.
+
+**Cost.** A file that changes no lot is still installed if a reserve's cell is new. A lot that an earlier release imported is covered from its next file.
+
+**Tests.** `aReserveThatAnEditLoweredStaysWhileTheCellSaysTheSame` and `aDryRunIsNotTheLastFile`, in the same class.

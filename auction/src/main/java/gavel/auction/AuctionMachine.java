@@ -95,7 +95,12 @@ public final class AuctionMachine implements StateMachine {
 
   /** A new owner's first command. Unless planned, the time since the last entry is a gap. */
   public static ByteString takeOver(boolean planned) {
-    return command(OwnerCommand.newBuilder().setTakeOver(planned));
+    return takeOver(planned, false);
+  }
+
+  /** The same. A shard that an earlier build took to format 3 gets that format's later rules. */
+  public static ByteString takeOver(boolean planned, boolean inThirdFormat) {
+    return command(OwnerCommand.newBuilder().setTakeOver(planned).setListReserves(inThirdFormat));
   }
 
   /**
@@ -116,7 +121,7 @@ public final class AuctionMachine implements StateMachine {
   }
 
   public static ByteString upgrade(int format) {
-    return command(OwnerCommand.newBuilder().setUpgrade(format));
+    return command(OwnerCommand.newBuilder().setUpgrade(format).setListReserves(format >= 3));
   }
 
   /**
@@ -439,6 +444,9 @@ public final class AuctionMachine implements StateMachine {
       case OVERRULE_FULLY -> shard.overruleFully(command.getFollowLostLots());
       case UPGRADE -> shard.upgrade(command.getUpgrade());
       case BODY_NOT_SET -> {}
+    }
+    if (command.getListReserves()) {
+      shard.listReserves();
     }
     return Result.getDefaultInstance();
   }

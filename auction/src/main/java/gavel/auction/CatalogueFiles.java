@@ -30,13 +30,20 @@ final class CatalogueFiles {
       Problems problems) {
     LotSpec.Builder spec = given.toBuilder().setLot(id).clearDistinct();
     LotSpec before = Catalogue.lastGiven(books, sale, id);
+    long listed = before == null ? 0 : books.lot(sale, id).state.getListedReserve();
+    if (books.shard.listsReserves()
+        && !file.getAbsentList().contains(LotSpec.RESERVE_FIELD_NUMBER)
+        && given.getReserve() != listed) {
+      row.setListedReserve(given.getReserve());
+      sale.state.getImportBuilder().setRelists(true);
+    }
     if (before != null) {
       keepUnsaid(file, before, spec);
       if (books.shard.hasThirdRules()) {
         Respellings.consignor(spec.getConsignor(), before.getConsignor(), problems);
       }
-      if (spec.getReserve() > before.getReserve()
-          && spec.getReserve() == books.lot(sale, id).state.getSupersededReserve()) {
+      long lastCell = listed != 0 ? listed : books.lot(sale, id).state.getSupersededReserve();
+      if (spec.getReserve() > before.getReserve() && spec.getReserve() == lastCell) {
         spec.setReserve(before.getReserve());
       }
       row.setMergedWith(digest(before));

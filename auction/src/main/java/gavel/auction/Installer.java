@@ -102,6 +102,11 @@ final class Installer {
     if (sale.isInstalling() && row.hasListed()) {
       bidderFiles.remember(sale, row.getListed());
     }
+    if (sale.isInstalling() && row.hasListedReserve()) {
+      Lot lot = books.lot(sale, id);
+      lot.state.setListedReserve(row.getListedReserve());
+      sale.changed(lot);
+    }
     records.delete(Keys.importRow(sale.id, id));
     if (row.getBidder().getPaddle() != 0) {
       records.delete(Keys.importPaddle(sale.id, row.getBidder().getPaddle()));

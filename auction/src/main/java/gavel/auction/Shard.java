@@ -76,6 +76,15 @@ final class Shard {
     }
   }
 
+  /** Whether a lot remembers its reserve in the last file. At first format 3 did not. */
+  boolean listsReserves() {
+    return state.getListsReserves();
+  }
+
+  void listReserves() {
+    state.setListsReserves(hasThirdRules());
+  }
+
   void upgrade(int format) {
     if (format <= state.getFormat() || format > FORMAT) {
       return;

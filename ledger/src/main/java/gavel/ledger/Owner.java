@@ -72,7 +72,8 @@ final class Owner {
       settler = new Settler(auction, replica, services);
       replica.watches().serve(auction, token, settler::created);
       enqueue(
-          AuctionMachine.takeOver(replica.wasHandedOver()),
+          AuctionMachine.takeOver(
+              replica.wasHandedOver(), auction.format() >= 3 || auction.isNewVouch(token)),
           (status, _) -> established = status == Status.OK);
       if (auction.isNewVouch(token) || auction.awaitsBooks()) {
         enqueue(AuctionMachine.overruleFully(), (_, _) -> {});

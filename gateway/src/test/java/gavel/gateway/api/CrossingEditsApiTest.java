@@ -131,6 +131,23 @@ class CrossingEditsApiTest extends ApiFixture {
   }
 
   @Test
+  void aReserveThatAnEditLoweredStaysWhileTheCellSaysTheSame() {
+    put(LOT, admin, "{'title':'Vase','opening':10000,'reserve':50000}").is(200);
+    post(SALE + "/catalogue", admin, LOTS).is(200, "unchanged=2");
+    post(SALE + "/catalogue", admin, LOTS.replace("900", "500")).is(200, "unchanged=2");
+    get(LOT + "/entry", admin).is(200, "reserve=50000");
+    post(SALE + "/catalogue", admin, LOTS).is(200);
+    get(LOT + "/entry", admin).is(200, "reserve=90000");
+  }
+
+  @Test
+  void aDryRunIsNotTheLastFile() {
+    put(LOT, admin, "{'title':'Vase','opening':10000,'reserve':50000}").is(200);
+    post(SALE + "/catalogue?dry_run=true", admin, LOTS.replace("900", "800")).is(200);
+    post(SALE + "/catalogue", admin, LOTS).is(200, "unchanged=2");
+  }
+
+  @Test
   void aNameOrEmailCanBeCleared() {
     put(ANN, admin, "{'name':'Ann','email':'a@example.com'}").is(200);
     put(ANN, admin, "{'clear_email':true}").is(200, "name=Ann", "email=null");
