@@ -11,9 +11,11 @@
 A held one still answered from its backup, so it showed a sold lot unsold, and told a bid that had a receipt elsewhere that the sale was paused. Now no held shard shows a lot, and a held restore
 decides no new bid. Both get 503 `recovering`. The same was wrong after a vouch, where a booked lot was shown as open until the books were read, so that withholds its lots too.
 
+A read of one lot is served by a watch, whose refusal had no code for this, so it said `overloaded`. That refusal now carries the reason, which older gateways ignore.
+
 **Cost.** Screens are stale for as long as any recovery is held. With a house's own receiver that is until the second export. The path of a bid reads one more flag.
 
-**Still open.** A read of one lot is served by a watch, whose refusal has no code for this, so it says `overloaded`. The nodes do not tell each other apart. A held one still shows a sale's terms as of the backup, and lacks later sales. On two machines, a node was also seen to stop on a broken Raft invariant.
+**Still open.** The nodes do not tell each other apart. A held one still shows a sale's terms as of the backup, and lacks later sales. On two machines, a node was also seen to stop on a broken Raft invariant.
 With `--incomplete-bookings` no restore is held, so each can sell. The restore's id could travel in the nodes' pulses, which has not been tried. It would not help a node that starts while the
 others are down: that looks the same as the only restore, and the receiver is the one party that could tell.
 

@@ -171,6 +171,8 @@ class RecoveryIT {
     awaitTrouble("another recovery has reached this one's epoch");
     assertIsHeld();
     assertThat(staff.api().get(LOT).status()).isEqualTo(503);
+    assertThat(Poll.until(PATIENCE, () -> code(staff.api().get(LOT)).equals("recovering")))
+        .isTrue();
     assertThat(bidAnswer()).isEqualTo("recovering");
     assertThat(staff.get("/v1/sales").body().findValues("unavailable")).isNotEmpty();
   }

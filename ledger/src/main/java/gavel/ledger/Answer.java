@@ -3,7 +3,10 @@ package gavel.ledger;
 import com.google.protobuf.ByteString;
 import gavel.protocol.wire.Reply;
 
-/** Hears, exactly once, how a command or a read ended. The result is empty unless it is OK. */
+/**
+ * Hears, exactly once, how a command or a read ended. The result is empty unless it is OK, or a
+ * recovery withholds a watch.
+ */
 interface Answer {
   void give(Reply.Status status, ByteString result);
 

@@ -32,7 +32,7 @@ final class GatewayRequests {
     Replica replica = shard == Shards.DIRECTORY ? null : replicas.get(shard);
     Owner owner = replica == null ? null : replica.owner();
     if (replica == null || owner == null || gateway.lane.isOvertaken(request)) {
-      refuse(gateway, shard, id, Status.NOT_OWNER);
+      refuse(gateway, shard, Reply.newBuilder().setId(id).setStatus(Status.NOT_OWNER));
       return;
     }
     Answer answer =
@@ -40,7 +40,8 @@ final class GatewayRequests {
           if (status == Status.OK) {
             reply(gateway, Reply.newBuilder().setId(id).setToken(owner.token()).setResult(result));
           } else {
-            refuse(gateway, shard, id, status);
+            refuse(
+                gateway, shard, Reply.newBuilder().setId(id).setStatus(status).setResult(result));
           }
         };
     switch (request.getBodyCase()) {
@@ -83,7 +84,8 @@ final class GatewayRequests {
           if (status != Status.OK) {
             answer.fail(status);
           } else if (watches.areWithheld()) {
-            answer.fail(Status.OVERLOADED);
+            // An older gateway reads only the status, and must try again.
+            answer.give(Status.OVERLOADED, AuctionMachine.AWAITING_BOOKS);
           } else if (watches.add(topic, gateway, isMissing(topic, view))
               || isMissing(topic, view)) {
             answer.give(status, view);
@@ -114,8 +116,7 @@ final class GatewayRequests {
     }
   }
 
-  private void refuse(Publisher.Gateway gateway, int shard, long id, Status status) {
-    Reply.Builder reply = Reply.newBuilder().setId(id).setStatus(status);
+  private void refuse(Publisher.Gateway gateway, int shard, Reply.Builder reply) {
     Replica replica = replicas.get(shard);
     String leader = replica == null ? null : replica.raft().leader();
     if (leader != null) {

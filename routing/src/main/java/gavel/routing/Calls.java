@@ -156,7 +156,8 @@ final class Calls implements Locator.Listener {
           shard.window.refused(loop.millis());
         }
         call.link = null;
-        fail(call, Failure.OVERLOADED);
+        boolean withheld = call.kind != Call.Kind.COMMAND && !reply.getResult().isEmpty();
+        fail(call, withheld ? Failure.RECOVERING : Failure.OVERLOADED);
       }
       case NOT_OWNER, UNKNOWN, UNRECOGNIZED -> {
         call.earlierInDoubt |= reply.getStatus() != Reply.Status.NOT_OWNER;

@@ -8,6 +8,8 @@ public enum Failure {
   NO_QUORUM,
   /** A queue was full, here or at the owner. */
   OVERLOADED,
+  /** A recovery withholds the lot. Only a read or a watch of one lot ends this way. */
+  RECOVERING,
   /** The command may be in the log, and may yet commit. Reads never end this way. */
   OUTCOME_UNKNOWN
 }

@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 final class Rounds {
   static final int IN_FLIGHT = 128;
 
-  /** After an owner has said that it is overloaded. */
+  /** After an owner has said that it is overloaded or recovering. */
   static final long REST_MILLIS = 250;
 
   /** A topic that has changed this lately goes ahead of its sale's quiet ones. */
@@ -93,7 +93,8 @@ final class Rounds {
     sale.inFlight--;
     if (outcome instanceof Outcome.Done) {
       sale.servedAt = loop.millis();
-    } else if (outcome.equals(new Outcome.Failed<>(Failure.OVERLOADED))) {
+    } else if (outcome instanceof Outcome.Failed<?>(Failure why)
+        && (why == Failure.OVERLOADED || why == Failure.RECOVERING)) {
       sale.restsUntil = loop.millis() + REST_MILLIS;
       resting.add(id);
     }

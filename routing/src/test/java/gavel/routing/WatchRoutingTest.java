@@ -126,6 +126,14 @@ class WatchRoutingTest extends RouterFixture implements Watcher {
   }
 
   @Test
+  void aReadThatARecoveryWithholdsSaysSo() {
+    router.confirm(LOT, this::hear);
+    var refusal = Reply.newBuilder().setStatus(Reply.Status.OVERLOADED);
+    a.reply(theRequestAt(a), refusal.setResult(ByteString.copyFromUtf8("held")));
+    assertThat(heard).containsExactly("RECOVERING");
+  }
+
+  @Test
   void triesARefusedWatchAgain() {
     router.watch(LOT, this);
     a.reply(theRequestAt(a), Reply.newBuilder().setStatus(Reply.Status.OVERLOADED));

@@ -49,6 +49,9 @@ public final class Problem extends RuntimeException {
               503, "no_quorum", "the ledgers have no quorum, and this attempt was not recorded");
       case OVERLOADED ->
           new Problem(503, "overloaded", "a queue is full, and this attempt was not recorded");
+      case RECOVERING ->
+          new Problem(
+              503, "recovering", "the sale is held until an operator has finished a recovery");
       case OUTCOME_UNKNOWN ->
           new Problem(
               503, "outcome_unknown", "this attempt may yet be recorded; retry with the same key");
