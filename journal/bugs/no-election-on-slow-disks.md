@@ -23,7 +23,8 @@ A timeout that doubles was not built: each failed round costs three syncs.
 **Cost.** A candidate that has waited for a rival in vain needs one more round trip. An owner whose disk hangs while its shard has no other
 quorum keeps the shard, so bids time out where they were refused at once.
 
-**Tests.** `SlowDiskTest.slowDisksElectASuccessorAndKeepIt` and `nobodyIsReplacedWhenABareQuorumTakesOverASecond`, and three in `ElectionTest` from
+**Tests.** `SlowDiskTest.slowDisksElectASuccessorAndKeepIt` and `nobodyIsReplacedWhenABareQuorumTakesOverASecond`, and four in `ElectionTest` from
 `aVoteWhoseSyncOutlastsTheTimeoutStillCounts` on. That class's split votes were set up by the fourth cause, and now begin with two hand-overs.
+The storms do not notice a pre-vote that is counted as a late vote, so `aLateVoteAndAPreVoteMakeNoQuorum` does.
 
 **What remains.** A bid may wait for two syncs, so from about 1.15 s a sync many get 503 and must be retried.

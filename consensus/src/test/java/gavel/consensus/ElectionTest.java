@@ -222,11 +222,7 @@ class ElectionTest {
   /** Both call a vote in the same term, and their requests are still on the way. */
   private static void standTogether(Group group, String rivals) {
     group.delayed = packet -> isVote(packet.message()) || packet.between("CD", "E");
-    for (String rival : Group.names(rivals)) {
-      Raft raft = group.raft(rival);
-      var takeOver = RaftMessage.newBuilder().setTakeOver(Signal.getDefaultInstance());
-      raft.step("A", takeOver.setTerm(raft.term()).build());
-    }
+    Group.names(rivals).forEach(rival -> takeOver(group.raft(rival)));
     group.settle();
     assertThat(Group.names(rivals)).allMatch(name -> group.raft(name).role() == Role.CANDIDATE);
   }
@@ -299,6 +295,21 @@ class ElectionTest {
   }
 
   @Test
+  void aLateVoteAndAPreVoteMakeNoQuorum() {
+    Group five = twoOfFiveLost();
+    five.raft("E").peerLost("A");
+    five.slowDisks = "D";
+    five.delayed = packet -> isVote(packet.message()) && packet.to().equals("E");
+    takeOver(five.raft("C"));
+    five.run(6 * ELECTION_TICKS, "C");
+
+    five.slowDisks = "";
+    five.settle();
+
+    assertThat(five.leaders()).isEmpty();
+  }
+
+  @Test
   void aSlowVoterSyncsOnceAndBacksItsCandidateMeanwhile() {
     group.machine("A").crash();
     group.slowDisks = "C";
@@ -365,6 +376,11 @@ class ElectionTest {
 
     assertThat(lone.await(lone::isLevel)).isLessThanOrEqualTo(2);
     assertThat(lone.raft("A").appliedIndex()).isEqualTo(index + 1);
+  }
+
+  private static void takeOver(Raft raft) {
+    var order = RaftMessage.newBuilder().setTakeOver(Signal.getDefaultInstance());
+    raft.step("A", order.setTerm(raft.term()).build());
   }
 
   private static boolean isVote(RaftMessage message) {
