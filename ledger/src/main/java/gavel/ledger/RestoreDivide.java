@@ -40,6 +40,9 @@ final class RestoreDivide {
   /** The side of this disk's logs. It is empty until the node has a directory or an entry. */
   private OptionalLong own;
 
+  /** The logs' highest term at the start. It dates a disk that has lost its directory. */
+  private final long termAtStart;
+
   /**
    * @param announce tells every link of a change of side, for an empty node sends no other pulse
    */
@@ -50,6 +53,7 @@ final class RestoreDivide {
     this.agent = agent;
     this.replicas = replicas;
     own = agent.restoredIn();
+    termAtStart = rafts().mapToLong(Raft::term).max().orElse(0);
     // An older release, or a kill, may have let the copy cross without the logs.
     long newest = rafts().mapToLong(Raft::committedTerm).max().orElse(0);
     if (newest > 0 && Epochs.of(newest) < own.orElse(0)) {
@@ -111,7 +115,11 @@ final class RestoreDivide {
     if (own.isPresent() && own.getAsLong() >= side) {
       return;
     }
-    if (own.isPresent() && rafts().anyMatch(raft -> raft.term() > 0)) {
+    boolean hasEarlierLogs =
+        own.isPresent()
+            ? rafts().anyMatch(raft -> raft.term() > 0)
+            : termAtStart > 0 && Epochs.of(termAtStart) < side;
+    if (hasEarlierLogs) {
       throw new DamagedDiskException("the cluster was restored from a backup without this disk");
     }
     boolean changes = own.isPresent();

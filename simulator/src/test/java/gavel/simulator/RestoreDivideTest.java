@@ -91,6 +91,25 @@ class RestoreDivideTest {
   }
 
   @Test
+  void soIsOneThatHasItsLogButHasLostItsState() {
+    cuts.forEach(cluster.network::mend);
+    world.run(2 * A_WHILE_MILLIS);
+    cluster.machines.forEach(machine -> machine.stop(true));
+    first.forEach(RestoreDivideTest::empty);
+    restoreOn(first.getFirst());
+    first.forEach(Machine::start);
+    world.run(A_WHILE_MILLIS);
+    Machine old = later.getFirst();
+    old.disk.restore(new SimDisk.Image(old.disk.backUp().log(), new SimDatabase.Contents()));
+
+    old.start();
+
+    assertThatThrownBy(() -> world.run(A_WHILE_MILLIS))
+        .isInstanceOf(DamagedDiskException.class)
+        .hasMessageContaining("restored from a backup without this disk");
+  }
+
+  @Test
   void soIsOneWhoseCopyOfTheDirectoryHasCrossedAlready() {
     Machine old = first.getLast();
     cluster.machines.forEach(machine -> machine.stop(false));
