@@ -419,6 +419,7 @@ public final class LedgerNode implements Link.Listener {
 
   private Beat.Builder beat() {
     Beat.Builder beat = Beat.newBuilder().setNode(name);
+    agent.restoredIn().ifPresent(beat::setRestoredIn);
     var times = LongStream.builder();
     for (Replica replica : replicas.all()) {
       if (replica.clock().isSet()) {

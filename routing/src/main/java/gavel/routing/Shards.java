@@ -24,7 +24,7 @@ final class Shards {
   /** A sale that a vouch or a restore has lost may be entered again, in another shard. */
   static final long ROUTE_MILLIS = 5000;
 
-  private static final int EPOCH_SHIFT = 32;
+  static final int EPOCH_SHIFT = 32;
 
   private record Route(Shard shard, long askedAt) {}
 

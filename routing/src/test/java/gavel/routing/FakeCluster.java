@@ -108,6 +108,7 @@ final class FakeCluster implements Loop, Network {
     @Nullable Wire wire;
     long token;
     long clockError;
+    long restoredIn;
     boolean silent;
 
     /** How far its monotonic clock is ahead of the router's, if it asks for watermarks. */
@@ -128,6 +129,7 @@ final class FakeCluster implements Loop, Network {
 
     void beat() {
       Beat.Builder beat = Beat.newBuilder().setNode(name).setTime(EPOCH + millis() + clockError);
+      beat.setRestoredIn(restoredIn);
       if (uptime != null) {
         beat.setClock(uptime + millis());
       }
