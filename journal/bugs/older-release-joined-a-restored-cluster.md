@@ -4,7 +4,7 @@
 
 **How it showed.** Three nodes of the lost cluster returned on their old disks, still on 0.3.0, and the restored cluster grew. After their upgrade, a shard had no owner for good.
 
-**Cause.** Their logs were ignored, but their reports counted once they had copied the new directory. So a new shard could be placed on those three alone, and each set its folder aside when it was upgraded.
+**Cause.** Their logs were ignored, but their reports counted once they had copied the new directory. One that owned a lost shard so had the new shard of that number recorded as formed, with the old members, and its founders were never told to found it.
 
 **Fix.** A restored directory takes no report from a release before 0.4.0.
 
