@@ -28,6 +28,9 @@ public final class AuctionMachine implements StateMachine {
   /** The newest format of a shard's records and rules. */
   public static final int FORMAT = Shard.FORMAT;
 
+  /** The last epoch that a shard can enter. */
+  public static final long MAX_EPOCH = Shard.MAX_EPOCH;
+
   /** The answer to staff while {@link #awaitsBooks}. */
   public static final ByteString AWAITING_BOOKS = Reconciliation.AWAITING_BOOKS.toByteString();
 

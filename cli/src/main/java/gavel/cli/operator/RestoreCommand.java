@@ -108,6 +108,7 @@ public final class RestoreCommand implements Callable<Integer> {
       Contents backup = load(disk);
       long last = digest(() -> disk.restore().lastEpoch(backup.facts));
       long epoch = Epochs.forRestore(Math.max(known, last), Instant.now());
+      EpochLimit.check(epoch);
       digest(() -> disk.restore().begin(epoch, Instant.now(), backup.facts, disk::breathe));
       int unknown = 0;
       for (Settlement booking : booked) {

@@ -128,6 +128,7 @@ public final class VouchCommand implements Callable<Integer> {
 
   private void vouch(Vouching vouching, Ledgers ledgers, PrintWriter out)
       throws InterruptedException {
+    EpochLimit.check(vouching.epoch());
     out.printf("Vouching for shards %s as epoch %d.%n", vouching.shards(), vouching.epoch());
     if (!Poll.until(Ledgers.OWNER_WAIT, () -> repeat(vouching, ledgers))) {
       throw new Failure(
