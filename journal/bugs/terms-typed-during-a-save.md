@@ -8,6 +8,8 @@
 
 **Fix.** If the form differs from what was saved, it says that this is not saved yet.
 
-**What remains.** A dialog, or the form of a new sale, closes on success, and drops what was typed while it waited.
+A dialog closes on success, and would drop a correction likewise, so while it waits it takes no typing, and says why.
 
-**Test.** "terms that were typed during a save are not called saved", in `web/e2e/crossings.js`.
+**What remains.** A choice from a dialog's list, or anything in the form of a new sale, is still dropped if it is changed during the wait. The page then goes on with what was saved.
+
+**Test.** "terms that were typed during a save are not called saved", in `web/e2e/crossings.js`, and "a dialog whose request has gone takes no correction" beside it.

@@ -345,6 +345,23 @@ export const CROSSINGS = {
     assert.equal((await world.cluster.staff.get(sale.api)).premium[0].bps, 2500);
   },
 
+  async "a dialog whose request has gone takes no correction"(world) {
+    const sale = await liveSale(world, "late-correction");
+    await world.cluster.staff.write("PUT", `${sale.api}/bidders/ann`, { limit: 500_000 });
+    const page = await desk(world, "sales/late-correction/bidders");
+    await press(page, "Edit");
+    const box = page.getByLabel("Spending limit");
+    await box.fill("70");
+    const save = await holdUp(page, "ann", "request");
+    await press(page, "Save");
+    await save.reached();
+    await box.press("0");
+    assert.equal(await box.inputValue(), "70");
+    await sees(page, "dialog [role=status]", "too late to change");
+    await save.release();
+    await page.getByRole("dialog").waitFor({ state: "detached" });
+  },
+
   async "a staff page that must load again first stops acting for anyone"(world) {
     const { gateways, staff } = world.cluster;
     await liveSale(world, "left-desk");

@@ -199,6 +199,12 @@ export function ask(title, body, verb, action, { cancellable = false } = {}) {
     // A browser lets a page refuse only the first of two cancel events in a row.
     if (acting && event.key === "Escape") cancel(event);
   };
+  // A correction would seem to be saved when the dialog closed.
+  dialog.addEventListener("beforeinput", (event) => {
+    if (!acting) return;
+    event.preventDefault();
+    setText(tooLate, "It is too late to change this. Waiting for the answer…");
+  });
   const confirm = async () => {
     acting = !cancellable;
     try {
