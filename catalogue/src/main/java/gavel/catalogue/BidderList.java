@@ -40,10 +40,7 @@ public final class BidderList {
       Field.of("limit", GUARDED, "Limit, Spending Limit, Credit Limit, Bid Limit, Bidding Limit");
   private static final Field CONSIGNOR =
       Field.of(
-          "consignor",
-          OPTIONAL,
-          "Consignor, Consigner, Consignor Code, Consignor No, Consignor ID, Seller Code, Seller No,"
-              + " Seller ID, Vendor Code, Vendor No, Vendor ID");
+          "consignor", OPTIONAL, "Consignor, Consigner, Seller Code, " + Catalogue.CODE_HEADINGS);
 
   private static final Headings HEADINGS =
       new Headings(
@@ -72,7 +69,8 @@ public final class BidderList {
   /** Headings under which any mark but a no may keep a bidder out. */
   private static final Pattern LIKE_BAR =
       Pattern.compile(
-          "(?i)(?<!un|not|not[ _])(declined|blocked|banned|barred|suspended|bl[ao]ck.?list)");
+          "(?i)(?<!un|not|not[ _])(declined|rejected|denied|refused|blocked|banned|barred|suspended"
+              + "|bl[ao]ck.?list|(not|non|un|dis).?approved|do.?not.?bid|(?<![a-z])ban(?![a-z]))");
 
   private static final Pattern NO_BAR =
       Pattern.compile("(?i)|no?|f|false|0([.,]0+)?|none|n/?a|null|not blocked|[-–—]");

@@ -26,6 +26,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a sale's lots from a house's spreadsheet. */
 public final class Catalogue {
+  /** More headings for a seller's code, here and in a list of bidders. */
+  static final String CODE_HEADINGS =
+      "Consignor Code, Consignor No, Consignor ID, Seller No, Seller ID, Vendor Code, Vendor No,"
+          + " Vendor ID";
+
   private static final Field LOT =
       Field.of("lot", REQUIRED, "Lot, LotNum, Lot Number, Lot No, Lot Nr");
   private static final Field TITLE =
@@ -63,6 +68,7 @@ public final class Catalogue {
       Field.of("condition", OPTIONAL, "Condition, Condition Report");
   private static final Field CONSIGNOR =
       Field.of("consignor", OPTIONAL, "Consignor, Consigner, Seller, Vendor, Seller Code");
+  private static final Field CONSIGNOR_CODE = Field.of("consignor_code", OPTIONAL, CODE_HEADINGS);
   private static final Field TAX_CODE = Field.of("tax_code", OPTIONAL, "Tax Code, VAT Code");
   private static final Field IMAGES =
       Field.of("images", REPEATED, "Image, Images, ImageFile, Image URL, Photo, Picture");
@@ -81,6 +87,7 @@ public final class Catalogue {
           DESCRIPTION,
           CONDITION,
           CONSIGNOR,
+          CONSIGNOR_CODE,
           TAX_CODE,
           IMAGES,
           ZONE,
@@ -92,12 +99,17 @@ public final class Catalogue {
   private final Amounts amounts;
   private final ClosingTimes times;
   private final Ids ids;
+  private final Field seller;
 
   private Catalogue(Table table, SaleView sale, Hints hints) {
     this.table = table;
     amounts = new Amounts(table, List.of(OPENING, RESERVE, LOW, HIGH, ESTIMATE), sale, hints);
     times = new ClosingTimes(table.cells(List.of(ENDS, END_DATE)), zone(sale, hints), hints);
     ids = new Ids(table, LOT, /* lots= */ true);
+    seller = table.has(CONSIGNOR) ? CONSIGNOR : CONSIGNOR_CODE;
+    if (table.has(CONSIGNOR)) {
+      table.ignore(CONSIGNOR_CODE);
+    }
     if (table.has(LOW) && table.has(HIGH)) {
       table.ignore(ESTIMATE);
     } else if (table.has(ESTIMATE) && (table.has(LOW) || table.has(HIGH))) {
@@ -146,7 +158,8 @@ public final class Catalogue {
     var about = CatalogueFile.newBuilder().setImageColumns(table.count(IMAGES));
     boolean range = table.has(ESTIMATE) && !table.has(LOW) && !table.has(HIGH);
     for (Field field : List.of(RESERVE, LOW, HIGH, DESCRIPTION, CONDITION, CONSIGNOR, TAX_CODE)) {
-      if (!table.has(field) && !(range && List.of(LOW, HIGH).contains(field))) {
+      if (!table.has(field.equals(CONSIGNOR) ? seller : field)
+          && !(range && List.of(LOW, HIGH).contains(field))) {
         about.addAbsent(LotSpec.getDescriptor().findFieldByName(field.name()).getNumber());
       }
     }
@@ -167,7 +180,7 @@ public final class Catalogue {
             .setReserve(amount(row, RESERVE, amounts::optional))
             .setDescription(table.text(row, DESCRIPTION))
             .setCondition(table.text(row, CONDITION))
-            .setConsignor(Objects.requireNonNullElse(table.value(row, CONSIGNOR, Ids::code), ""))
+            .setConsignor(Objects.requireNonNullElse(table.value(row, seller, Ids::code), ""))
             .setTaxCode(table.text(row, TAX_CODE))
             .addAllImages(table.texts(row, IMAGES));
     if (table.has(LOW) || table.has(HIGH)) {

@@ -110,6 +110,30 @@ class BidderListTest {
   }
 
   @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Rejected",
+        "Denied",
+        "Refused",
+        "Not Approved",
+        "not_approved",
+        "Unapproved",
+        "Ban",
+        "Do Not Bid"
+      })
+  void otherWordsForABarCountToo(String heading) throws BadFile {
+    assertThat(faults(() -> read("Bidder,Status," + heading + "\na,approved,yes\n"))).hasSize(1);
+    assertThat(faults(() -> read("Bidder," + heading + "\na,x\n"))).hasSize(1);
+    assertThat(read("Bidder,Status," + heading + "\na,approved,no\nb,declined,yes\n")).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Bank", "IBAN", "Price Band", "Approved By", "Email Rejected"})
+  void aHeadingThatOnlyResemblesABarIsNone(String heading) throws BadFile {
+    assertThat(read("Bidder,Status," + heading + "\na,approved,x\n")).hasSize(1);
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"Unblocked", "Not Banned"})
   void theOppositeOfABarIsNone(String heading) throws BadFile {
     assertThat(read("Bidder,Status," + heading + "\na,approved,yes\n")).hasSize(1);

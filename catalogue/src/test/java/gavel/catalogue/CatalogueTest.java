@@ -50,6 +50,21 @@ class CatalogueTest {
               .setOpening(5_050)
               .build());
 
+  @ParameterizedTest
+  @ValueSource(strings = {"Vendor Code", "Vendor No", "Consignor No", "Consignor ID", "Seller ID"})
+  void aSellersCodeIsTheConsignorUnlessAnotherColumnIs(String heading) throws BadFile {
+    byte[] alone = ("Lot,Title,Opening," + heading + "\n1,Vase,10,V7\n").getBytes(UTF_8);
+    var listing = Catalogue.read(alone, LIVE, hints());
+    assertThat(listing.items().getFirst().getConsignor()).isEqualTo("V7");
+    assertThat(listing.command().getPutLots().getFile().getAbsentList())
+        .doesNotContain(LotSpec.CONSIGNOR_FIELD_NUMBER);
+
+    byte[] both = ("Lot,Title,Opening," + heading + ",Vendor\n1,Vase,10,V7,sam\n").getBytes(UTF_8);
+    listing = Catalogue.read(both, LIVE, hints());
+    assertThat(listing.items().getFirst().getConsignor()).isEqualTo("sam");
+    assertThat(listing.ignoredColumns()).containsExactly(heading);
+  }
+
   static Stream<Arguments> spellings() {
     String header = CLEAN.lines().findFirst().orElseThrow();
     return Stream.of(
