@@ -44,6 +44,12 @@ final class Hammers {
   private final Publisher publisher;
   private final Loop loop;
   private final long ownedAt;
+
+  /**
+   * Whether lots were open before this owner, so that its node's start may have ended an outage.
+   */
+  private final boolean inheritedLots;
+
   private final List<Held> held = new ArrayList<>();
 
   /** For commands that were told to try again. */
@@ -58,6 +64,7 @@ final class Hammers {
     publisher = services.publisher();
     loop = services.loop();
     ownedAt = loop.millis();
+    inheritedLots = auction.openLots() > 0;
   }
 
   static boolean endsALot(ByteString command) {
@@ -136,7 +143,7 @@ final class Hammers {
   private long survey(Owner owner, long now) {
     Roll roll = publisher.roll();
     // Time in which no lane was a way in gave nobody a chance to retry or to move.
-    long reopenedAt = roll.reopenedAt();
+    long reopenedAt = Math.max(roll.reopenedAt(), inheritedLots ? roll.openedAt() : Long.MIN_VALUE);
     long heard = roll.isGathering() || now - reopenedAt < RETRY_MILLIS ? Long.MIN_VALUE : now;
     List<Roll.Lane> turningAway = new ArrayList<>();
     int sound = 0;

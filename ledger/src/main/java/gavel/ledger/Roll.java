@@ -70,6 +70,7 @@ final class Roll {
   private long heardAt = Long.MIN_VALUE;
   private long gatheredAt = Long.MIN_VALUE;
   private long servedAt = LaneReport.NEVER;
+  private long openedAt = LaneReport.NEVER;
   private long reopenedAt = LaneReport.NEVER;
   private long changes;
 
@@ -105,6 +106,7 @@ final class Roll {
 
   private void noteWayIn(Lane lane, Watermark watermark) {
     if (LaneReport.serves(watermark)) {
+      openedAt = servedAt == LaneReport.NEVER ? loop.millis() : openedAt;
       reopenedAt = isShut() ? loop.millis() : reopenedAt;
       servedAt = loop.millis();
     } else if (isShut()) {
@@ -115,6 +117,11 @@ final class Roll {
   /** Whether the lanes that took clients have all left or fallen silent. */
   private boolean isShut() {
     return servedAt != LaneReport.NEVER && loop.millis() - servedAt >= Hearing.WAIT_MILLIS;
+  }
+
+  /** When bidders first had a way in to this node since it started. */
+  long openedAt() {
+    return openedAt;
   }
 
   /** When bidders last had no way in to this node, which may be now. */

@@ -108,6 +108,15 @@ class LiveHammerTest extends ClosingLot {
   }
 
   @Test
+  void aHammerWaitsForRetriesWhenGatewaysComeBackToLedgersThatRestarted() {
+    at(-9000, () -> cluster.machines.forEach(machine -> machine.stop(true)));
+    at(-8000, () -> cluster.gateways.forEach(gateway -> gateway.process.kill(false)));
+    at(-7000, () -> cluster.machines.forEach(Machine::start));
+    at(-1, () -> cluster.gateways.replaceAll(old -> cluster.newGateway(old.process.name + "b")));
+    assertTheBidComesFirst(bidAt(1700, 1));
+  }
+
+  @Test
   void aRetriedHammerWaitsForBidsThatWereReadSinceItsFirstAttempt() {
     lagBehind(2100);
     ByteString hammer = command(Rostrum.Action.HAMMER);
