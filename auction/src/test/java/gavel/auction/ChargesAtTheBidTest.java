@@ -169,6 +169,20 @@ class ChargesAtTheBidTest {
         .isInstanceOf(AssertionError.class);
   }
 
+  /** Expected to fail, for this bug is open: a lot keeps the terms of its leading bid alone. */
+  @Test
+  void anUnderbidderWhoIsGivenTheLotIsStillChargedARiseSinceTheirBid() {
+    accepted(room.max("A", "1", 100));
+    setPremium(30);
+    accepted(room.max("B", "1", 200));
+    room.runUntil(at("20:00:00"));
+    var toUnderbidder = Adjust.newBuilder().setLot("1").setBidder("A").setHammer(pounds(100));
+    accepted(room.send(room.staff().setAdjust(toUnderbidder)));
+    long charged = total("1");
+    assertThatThrownBy(() -> assertThat(charged).isEqualTo(pounds(110)))
+        .isInstanceOf(AssertionError.class);
+  }
+
   private Result bidReadAt(long readAt, Command.Builder bid) {
     var entry = Batch.newBuilder().setStamp(room.now).addCommands(bid.build().toByteString());
     entry.addWaitedMs((int) (room.now - readAt));
