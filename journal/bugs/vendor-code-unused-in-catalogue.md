@@ -8,7 +8,7 @@
 
 **Fix.** They share the headings for codes. A catalogue reads such a column if it has no Consignor, Seller or Vendor.
 
-**Cost.** Importing such a file again gives its lots consignors, so it changes lots that it used to leave alone. A code that is also another bidder's id names that bidder,
+**Cost.** Importing such a file again gives its lots consignors, and is refused if one of them has closed. A code that is also another bidder's id names that bidder,
 as under any heading. Two columns of codes are refused until one is renamed.
 
 **Test.** `CatalogueTest.aSellersCodeIsTheConsignorUnlessAnotherColumnIs`.
