@@ -34,4 +34,6 @@ Found by reading, and shown by a unit test. The ledgers have an undelivered void
 
 Asking the operator whenever two voids meet was considered and not built. That is the usual end of a lost tail, where the clerk's retry made the same re-offer, so it would leave a conflict after ordinary vouches.
 
+One more lead has only been read. A void that a restore by 0.3.0 recovered has no sequence, so a conflict on its resend counts as booked, which would release the sale's charges.
+
 **Tests.** `ResentLostLotsTest.aLostReofferWaitsForItsVoidAndGoesWithIt`, `aLostReofferThatStaffNamedWaitsForItsVoid` and their neighbours. `aReofferGoesIfTheBooksHaveSoldAnotherOfTheSameLot` is expected to fail.

@@ -3,7 +3,7 @@
 **Found by** a separately run test of the operator's tools. **Still open.**
 
 **How it shows.** After an upgrade from 0.2.0, a copy of a keyed import gets 422 `key_reused`, a sale's answer gains `"edition":0`, and a
-`closed` that an old gateway gave gains `received_at`. Nothing is applied twice.
+`closed` that an old gateway gave gains `received_at`. Nothing is applied twice. After 0.1.0, a sale's answer gains the edition too, and a keyed import is run afresh.
 
 **Cause.** An import's digest covers what the gateway builds from the file, which changed in 0.3.0. Stored answers are rendered by
 the present gateway.

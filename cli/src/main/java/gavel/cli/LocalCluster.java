@@ -68,7 +68,11 @@ public final class LocalCluster {
   /** Launches the nodes without waiting for any of them, and returns them with their pids. */
   synchronized List<Node> launch(List<Node> nodes) throws IOException {
     // An interrupted command must not exit between starting a process and recording it.
-    Runtime.getRuntime().addShutdownHook(new Thread(this::launched));
+    try {
+      Runtime.getRuntime().addShutdownHook(new Thread(this::launched));
+    } catch (IllegalStateException shuttingDown) {
+      throw new Failure("interrupted");
+    }
     // Founding stays out of the options file: a ledger that later loses its disk must not do it.
     List<String> founding =
         file.formed() ? List.of() : List.of("--found", NodeConfig.named(file.nodes(Role.LEDGER)));

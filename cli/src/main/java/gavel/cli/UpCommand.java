@@ -127,13 +127,13 @@ final class UpCommand implements Callable<Integer> {
   private Poll.Condition whileAllRun(
       LocalCluster cluster, NodeProcesses processes, Poll.Condition condition) {
     return () -> {
-      for (Node node : owned) {
-        if (processes.isRunning(node)) {
-          continue;
-        }
+      for (Node node : cluster.stopped()) {
         if (!LedgerProcess.willSetAside(folder.dataDir(node.name()))
             || !restarted.add(node.name())) {
-          processes.requireRunning(node);
+          if (owned.contains(node)) {
+            processes.requireRunning(node);
+          }
+          continue;
         }
         System.out.println(node.name() + " sets its data folder aside, and starts empty.");
         try {

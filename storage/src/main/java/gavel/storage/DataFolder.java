@@ -74,6 +74,12 @@ final class DataFolder implements AutoCloseable {
     Folders.sync(root);
   }
 
+  /** For a folder whose damaged data an operator has removed. */
+  void unmark() throws IOException {
+    Files.deleteIfExists(marker());
+    Folders.sync(root);
+  }
+
   /**
    * Leaves the folder empty. A crash part of the way leaves it marked, so the next start ends it.
    */

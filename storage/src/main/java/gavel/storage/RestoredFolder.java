@@ -34,6 +34,7 @@ public final class RestoredFolder implements AutoCloseable {
     this.node = node;
     RocksDatabase.loadLibrary();
     folder = new DataFolder(root);
+    folder.unmark();
     database = new RocksDatabase(folder.state(), tasks::add, this::fail);
     spaces = new Spaces(new Inline(), database, List.of());
     spaces.numberFrom(System.currentTimeMillis());
