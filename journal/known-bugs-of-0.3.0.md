@@ -64,7 +64,7 @@ This is where each stands. What those tests showed outright is in [bugs/](bugs).
 | One token cannot be revoked | That would be a feature |
 | Late errors, prices and failovers under overload; small nodes cannot own a hot lot | [times missed under overload](bugs/times-missed-under-overload.md). The runs on separate machines and at 1,000 nodes were not repeated |
 | Owners change under many large imports | Did not show at `0afc140`, in one run each of 40 files of 2 MB and of 400,000 overdue lots |
-| Gaps in the rule for slow disks | A 190 ms disk gave no error in the simulator. With every sync over 1 s owners kept changing, which is fixed unless a node is also down. The other two were not tried |
+| Gaps in the rule for slow disks | A 190 ms disk gave no error in the simulator. With every sync over 1 s owners kept changing, which is [fixed](bugs/no-election-on-slow-disks.md). The other two were not tried |
 | A rolling restart cuts off a bid in 200,000; a backlog of closes slows live bids | At `0afc140`, a restart under 70,000 bids cut off none, which is too few to tell. Bids beside 200,000 timers had a p99 of 625 ms, much as before. Each is answered late, not wrongly |
 | Dead runs and long silences of earlier builds, never explained | They did not recur. The benches now keep error output |
 
