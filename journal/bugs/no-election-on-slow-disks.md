@@ -20,8 +20,10 @@ With the fixes, the first receipt came 4.2 s after the kill and 5.9 s after the 
 **Wrong guess.** The first three and the last looked complete. The simulator found the fourth, with five replicas of which three could vote.
 A timeout that doubles was not built: each failed round costs three syncs.
 
-**Cost.** A candidate that has waited for a rival in vain needs one more round trip. An owner whose disk hangs while its shard has no other
-quorum keeps the shard, so bids time out where they were refused at once.
+**Cost.** A candidate that has waited for a rival in vain needs one more round trip.
+
+**A regression,** found by a separately run test of the fix. The last row kept a hung owner that could not hear one follower, though both followers were sound, and its heartbeats
+stopped their election. An owner now takes voters that it cannot hear to be fast: `aHungOwnerIsReplacedThoughItCannotHearSomeFollowers`.
 
 **Tests.** `SlowDiskTest.slowDisksElectASuccessorAndKeepIt` and `nobodyIsReplacedWhenABareQuorumTakesOverASecond`, and four in `ElectionTest` from
 `aVoteWhoseSyncOutlastsTheTimeoutStillCounts` on. That class's split votes were set up by the fourth cause, and now begin with two hand-overs.

@@ -81,6 +81,17 @@ final class DiskHealth {
     return isStalled() && quorumTicks(voters.size(), voters) < race.ticksInThisSync() / 2;
   }
 
+  /**
+   * Whether that may be so, if the voters that it cannot hear are well. A leader must assume it,
+   * since its heartbeats keep those that it does hear from electing another.
+   */
+  boolean mayBeAloneStalled(List<String> voters) {
+    int half = race.ticksInThisSync() / 2;
+    long slow =
+        voters.stream().map(reports::get).filter(r -> r != null && r.syncTicks() >= half).count();
+    return isStalled() && voters.size() - 1 - slow > voters.size() / 2;
+  }
+
   /** Whether a leader should resign in this tick, to a quorum that syncs in this many. */
   boolean yieldsTo(IntSupplier rival) {
     return outrun && race.isOutrunBy(rival.getAsInt());

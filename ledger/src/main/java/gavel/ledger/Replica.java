@@ -166,10 +166,12 @@ final class Replica {
     int grace = services.crowding().graceFor(raft.leader(), raft.membership().getVotersList());
     int withGrace = (services.settings().electionMillis() + grace) / Replicas.TICK_MILLIS;
     raft.setElectionTicks(Math.max(electionTicks, withGrace));
+    List<String> voters = raft.membership().getVotersList();
     raft.setStalled(
-        disk.isAloneStalled(raft.membership().getVotersList())
-            || disk.isAloneBehind(raft.membership().getVotersCount(), this::countingVoters)
-            || (raft.role() == Role.LEADER && disk.yieldsTo(() -> rivalTicks(disk))));
+        disk.isAloneStalled(voters)
+            || disk.isAloneBehind(voters.size(), this::countingVoters)
+            || (raft.role() == Role.LEADER
+                && (disk.mayBeAloneStalled(voters) || disk.yieldsTo(() -> rivalTicks(disk)))));
     receiver.tick(!raft.isSurveying());
     drive(Raft::tick);
   }

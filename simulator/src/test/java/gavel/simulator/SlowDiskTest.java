@@ -135,6 +135,23 @@ class SlowDiskTest {
     assertThat(sale.world.poll(() -> owned(others) == shards, 1500)).isTrue();
   }
 
+  @ParameterizedTest
+  @MethodSource("clusters")
+  void aHungOwnerIsReplacedThoughItCannotHearSomeFollowers(int seed, int replicas) {
+    var sale = new CalmSale(seed, replicas, true);
+    Machine owner = sale.owner();
+    List<Machine> others = new ArrayList<>(sale.cluster.machines);
+    others.remove(owner);
+    long shards = owned(sale.cluster.machines);
+    List<String> unheard = others.stream().limit(replicas / 2).map(each -> each.name).toList();
+    sale.cluster.network.cut(new SimNetwork.Cut(List.of(owner.name), unheard));
+    sale.cluster.network.cut(new SimNetwork.Cut(unheard, List.of(owner.name)));
+    sale.world.run(3000);
+    assertThat(sale.owner()).isSameAs(owner);
+    owner.disk.stall();
+    assertThat(sale.world.poll(() -> owned(others) == shards, 2500)).isTrue();
+  }
+
   /** Of five, two are slow. The seed picks them, so they may own only shards without a sale. */
   @ParameterizedTest
   @MethodSource("busyAndQuiet")
