@@ -8,8 +8,8 @@
 
 **Fix.** If the form differs from what was saved, it says that this is not saved yet.
 
-A dialog closes on success, and would drop a correction likewise, so while it waits it takes no typing, and says why.
+A dialog, and the forms of a new sale, a registration and a sign-in, leave the page on success, and would drop a correction likewise. While one waits it undoes any change, and says why. An import says that a change made during it is not imported.
 
-**What remains.** A choice from a dialog's list, or anything in the form of a new sale, is still dropped if it is changed during the wait. The page then goes on with what was saved.
+**Failed attempt.** Refusing only typing, in dialogs, missed their lists and the other forms.
 
-**Test.** "terms that were typed during a save are not called saved", in `web/e2e/crossings.js`, and "a dialog whose request has gone takes no correction" beside it.
+**Test.** "terms that were typed during a save are not called saved", in `web/e2e/crossings.js`, and the four tests after it.

@@ -362,6 +362,52 @@ export const CROSSINGS = {
     await page.getByRole("dialog").waitFor({ state: "detached" });
   },
 
+  async "a dialog whose request has gone takes no other choice"(world) {
+    const sale = await liveSale(world, "late-choice");
+    await world.cluster.staff.write("PUT", `${sale.api}/bidders/ann`, { limit: 500_000 });
+    const page = await desk(world, "sales/late-choice/bidders");
+    await press(page, "Edit");
+    const status = page.getByRole("dialog").getByLabel("Status");
+    await status.selectOption("approved");
+    await page.getByLabel("Spending limit").fill("70");
+    const save = await holdUp(page, "ann", "request");
+    await press(page, "Save");
+    await save.reached();
+    await status.selectOption("declined");
+    assert.equal(await status.inputValue(), "approved");
+    await sees(page, "dialog [role=status]", "too late to change");
+    await save.release();
+    await page.getByRole("dialog").waitFor({ state: "detached" });
+  },
+
+  async "a new sale whose request has gone takes no correction"(world) {
+    const page = await desk(world, "sales");
+    const [id, kind] = [page.getByLabel(/^Id/), page.getByLabel("Kind")];
+    await id.fill("late-new");
+    await page.getByLabel("Title").fill("Late");
+    const save = await holdUp(page, "late-new", "request");
+    await press(page, "Create sale");
+    await save.reached();
+    await id.press("2");
+    await kind.selectOption("live");
+    assert.deepEqual([await id.inputValue(), await kind.inputValue()], ["late-new", "timed"]);
+    await sees(page, "form [role=status]", "too late to change");
+    await save.release();
+    await sees(page, "h3", "Catalogue");
+  },
+
+  async "a file that is chosen during an import is not called imported"(world) {
+    await liveSale(world, "late-file");
+    const page = await desk(world, "sales/late-file/import");
+    await check(page, 900);
+    await page.route(/dry_run=false/, (route) => choose(page, 500).then(() => route.continue()), {
+      times: 1,
+    });
+    await press(page, "Import 1 lot");
+    await sees(page, ".note", "Imported");
+    assert.equal(await page.getByText("That change is not imported").count(), 1);
+  },
+
   async "a staff page that must load again first stops acting for anyone"(world) {
     const { gateways, staff } = world.cluster;
     await liveSale(world, "left-desk");

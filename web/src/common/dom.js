@@ -165,6 +165,36 @@ export function form(action, ...children) {
 }
 
 /**
+ * A form that leaves the page once its action has succeeded. A change made during the wait would
+ * seem to have been saved, so it is undone, and the note says why.
+ * @param {() => unknown} action
+ * @param {(Child | Child[])[]} children
+ */
+export function finalForm(action, children, tooLate = pendingNote()) {
+  const act = async () => {
+    /** @type {NodeListOf<HTMLInputElement>} */
+    const controls = element.querySelectorAll("input, select, textarea");
+    const sent = new Map([...controls].map((control) => [control, control.value]));
+    element.oninput = () => {
+      for (const [control, value] of sent) if (control.value !== value) control.value = value;
+      setText(tooLate, "It is too late to change this. Waiting for the answer…");
+    };
+    try {
+      await action();
+    } finally {
+      element.oninput = null;
+      setText(tooLate, "");
+    }
+  };
+  const element = form(act, ...children, tooLate);
+  return element;
+}
+
+function pendingNote() {
+  return h("p", { class: "note", role: "status", "data-tone": "pending" });
+}
+
+/**
  * Asks in a modal dialog, which closes once the action has succeeded. A request that has been sent
  * cannot be called back, so until the action ends the dialog stays open, and says why.
  * @param {string} title
@@ -175,7 +205,7 @@ export function form(action, ...children) {
  */
 export function ask(title, body, verb, action, { cancellable = false } = {}) {
   const dialog = h("dialog", { "aria-label": title });
-  const tooLate = h("p", { class: "note", role: "status", "data-tone": "pending" });
+  const tooLate = pendingNote();
   let acting = false;
   const dismiss = () => {
     if (!dialog.isConnected) return;
@@ -199,19 +229,12 @@ export function ask(title, body, verb, action, { cancellable = false } = {}) {
     // A browser lets a page refuse only the first of two cancel events in a row.
     if (acting && event.key === "Escape") cancel(event);
   };
-  // A correction would seem to be saved when the dialog closed.
-  dialog.addEventListener("beforeinput", (event) => {
-    if (!acting) return;
-    event.preventDefault();
-    setText(tooLate, "It is too late to change this. Waiting for the answer…");
-  });
   const confirm = async () => {
     acting = !cancellable;
     try {
       await action(dialog);
     } finally {
       acting = false;
-      setText(tooLate, "");
     }
     dismiss();
   };
@@ -221,7 +244,7 @@ export function ask(title, body, verb, action, { cancellable = false } = {}) {
     h("button", { type: "button", onclick: cancel }, "Cancel"),
     h("button", { class: "primary" }, verb),
   );
-  dialog.append(form(confirm, h("h2", {}, title), ...body, buttons, tooLate));
+  dialog.append(finalForm(confirm, [h("h2", {}, title), ...body, buttons], tooLate));
   document.body.append(dialog);
   dialog.showModal();
   return dialog;

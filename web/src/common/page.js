@@ -1,6 +1,6 @@
 import { backoff } from "../client/backoff.js";
 import { Http, isPassing, path, Problem } from "../client/http.js";
-import { explain, field, fill, form, h, ignoreHeldEnter, setText } from "./dom.js";
+import { explain, field, fill, finalForm, h, ignoreHeldEnter, setText } from "./dom.js";
 
 /** @import { Stream } from "../client/stream.js" */
 /** @import { Me, Sale } from "../client/types.js" */
@@ -173,7 +173,11 @@ export async function signInStaff(http) {
     const hint = "On a local cluster, it is staff_token in cluster.json.";
     const button = h("button", { class: "primary" }, "Sign in");
     const why = fault && h("p", { class: "fault", role: "alert" }, fault);
-    alone(h("h1", {}, "Staff sign-in"), why, form(submit, field("Token", token, hint), button));
+    alone(
+      h("h1", {}, "Staff sign-in"),
+      why,
+      finalForm(submit, [field("Token", token, hint), button]),
+    );
     token.focus();
   });
 }
