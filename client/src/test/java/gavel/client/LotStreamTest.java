@@ -136,6 +136,21 @@ class LotStreamTest implements LotStream.Listener {
     }
   }
 
+  /** Expected to fail: a standing does not say why a lead ended. This pins what happens instead. */
+  @Test
+  void callsAPaddleOutbidThatReopeningTookBackBetweenConnections() throws Exception {
+    send(first, standing(2, true));
+    send(first, state("1", 2).replace("open", "hammered"));
+    assertThat(heard.take()).isEqualTo("version 2");
+    send(first, json("{'type':'reconnect'}"));
+    first.getInputStream().readAllBytes();
+    try (Socket second = upgrade(acceptAfter(Backoff.DEFAULT.first()))) {
+      send(second, standing(3, false));
+      send(second, 3);
+      assertThat(take(3)).containsExactly("stale", "outbid", "version 3");
+    }
+  }
+
   @Test
   void reportsOnceALeadThatOnlyAReceiptShowed() throws Exception {
     signIn();
