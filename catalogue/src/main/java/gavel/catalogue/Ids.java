@@ -30,6 +30,14 @@ final class Ids {
   private static final Pattern NOT_AN_ID =
       Pattern.compile("(?i)(grand |sub-? ?)?totals?:?|n/a|nan|null|[^\\p{L}\\p{N}]+");
 
+  private static final Pattern COUNT =
+      Pattern.compile(
+          "(?i)((grand )?total |(total )?(number|no\\.?) of )(lots|items|bidders|clients)\\b.*");
+
+  /** A bidder's id may be a firm's name, so only a lot's is refused for having the word in it. */
+  private static final Pattern TOTAL_OF_LOTS =
+      Pattern.compile("(?i)(.* )?(sub-?)?totals?([ :].*)?");
+
   private final Table table;
   private final Field field;
   private final boolean lots;
@@ -72,7 +80,9 @@ final class Ids {
       throw new Unreadable("is over " + Limits.MAX_ID + " characters");
     }
     String id = table.isExport() ? unchanged(cell, cell.text()) : code(cell);
-    if (NOT_AN_ID.matcher(id).matches()) {
+    if (NOT_AN_ID.matcher(id).matches()
+        || COUNT.matcher(id).matches()
+        || (lots && TOTAL_OF_LOTS.matcher(id).matches())) {
       throw new Unreadable("is not an id; delete any row of totals or notes");
     }
     if (table.header().width() == 1 && id.endsWith(";")) {

@@ -163,6 +163,13 @@ class BidderListTest {
   }
 
   @Test
+  void aCountOfBiddersIsNoBidderButAFirmCalledTotalIs() throws BadFile {
+    assertThat(faults(() -> read("Bidder,Limit\nann,5\nTotal bidders,1")))
+        .containsExactly("A3: \"Total bidders\" is not an id; delete any row of totals or notes");
+    assertThat(read("Bidder,Limit\nTotal Antiques,5")).hasSize(1);
+  }
+
+  @Test
   void aRowOfTotalsIsNoBidder() {
     assertThat(faults(() -> read("Bidder,Limit\nann,5\nTotal,5")))
         .containsExactly("A3: \"Total\" is not an id; delete any row of totals or notes");

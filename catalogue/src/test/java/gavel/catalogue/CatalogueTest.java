@@ -65,6 +65,28 @@ class CatalogueTest {
     assertThat(listing.ignoredColumns()).containsExactly(heading);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Total lots",
+        "TOTAL LOTS: 1",
+        "Grand total (GBP)",
+        "Day 1 subtotal",
+        "No. of lots"
+      })
+  void aRowOfTotalsIsNoLot(String label) {
+    byte[] file = ("Lot,Title,Opening\n1,Vase,50\n" + label + ",1,50\n").getBytes(UTF_8);
+    assertThat(faults(() -> Catalogue.read(file, LIVE, hints())))
+        .containsExactly("A3: \"" + label + "\" is not an id; delete any row of totals or notes");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"TOTAL-1", "Total1", "Lot 1", "Teetotal 2"})
+  void anIdMayResembleATotal(String id) throws BadFile {
+    byte[] file = ("Lot,Title,Opening\n" + id + ",Total lots,50\n").getBytes(UTF_8);
+    assertThat(Catalogue.read(file, LIVE, hints()).items().getFirst().getLot()).isEqualTo(id);
+  }
+
   static Stream<Arguments> spellings() {
     String header = CLEAN.lines().findFirst().orElseThrow();
     return Stream.of(
