@@ -25,6 +25,10 @@ A timeout that doubles was not built: each failed round costs three syncs.
 **A regression,** found by a separately run test of the fix. The last row kept a hung owner that could not hear one follower, though both followers were sound, and its heartbeats
 stopped their election. An owner now takes voters that it cannot hear to be fast: `aHungOwnerIsReplacedThoughItCannotHearSomeFollowers`.
 
+**A gap,** found by a separate reading and shown on real processes. Of five, one was down and one unproven, and the longest log was on a slow disk. That node left the election to a faster quorum
+that needed the unproven node, so nobody won. A follower cannot know who is proven, so it now stands anyway after 5 s with no owner: `theLongestLogOnASlowDiskWinsIfAFasterQuorumNeedsAnUnprovenNode`.
+That reading also found that no test noticed a vote of the term before, which `aLateVoteDoesNotCountInTheNextTerm` now does.
+
 **Tests.** `SlowDiskTest.slowDisksElectASuccessorAndKeepIt` and `nobodyIsReplacedWhenABareQuorumTakesOverASecond`, and four in `ElectionTest` from
 `aVoteWhoseSyncOutlastsTheTimeoutStillCounts` on. That class's split votes were set up by the fourth cause, and now begin with two hand-overs.
 The storms do not notice a pre-vote that is counted as a late vote, so `aLateVoteAndAPreVoteMakeNoQuorum` does.

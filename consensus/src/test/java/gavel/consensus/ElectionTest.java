@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import gavel.consensus.Group.Packet;
 import gavel.protocol.raft.RaftMessage;
 import gavel.protocol.raft.Signal;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -305,6 +306,28 @@ class ElectionTest {
 
     five.slowDisks = "";
     five.settle();
+
+    assertThat(five.leaders()).isEmpty();
+  }
+
+  @Test
+  void aLateVoteDoesNotCountInTheNextTerm() {
+    Group five = twoOfFiveLost();
+    Raft candidate = five.raft("C");
+    five.delayed =
+        packet -> packet.message().hasVoteReply() && !packet.message().getVoteReply().getPreVote();
+    takeOver(candidate);
+    five.settle();
+    List<Packet> votes = List.copyOf(five.network);
+    assertThat(votes).hasSize(2);
+    long term = candidate.term();
+    for (int tick = 0; tick < 20 * ELECTION_TICKS && candidate.term() == term; tick++) {
+      five.run(1, "C");
+    }
+    assertThat(candidate.term()).isEqualTo(term + 1);
+    assertThat(candidate.role()).isEqualTo(Role.CANDIDATE);
+
+    votes.forEach(five::deliver);
 
     assertThat(five.leaders()).isEmpty();
   }

@@ -40,6 +40,9 @@ final class Replica {
   /** A follower of a busy shard always has some committed entries still to apply. */
   private static final int USUAL_LAG = 256;
 
+  /** A faster quorum that has elected nobody in this time may hold a node that cannot vote. */
+  private static final int DEFER_TICKS = 5000 / Replicas.TICK_MILLIS;
+
   private final int shard;
   private final Services services;
   private final Consumer<Replica> scheduler;
@@ -59,6 +62,7 @@ final class Replica {
   private long appliedTerm;
   private long commandTerm;
   private long commands;
+  private long leaderlessTicks;
   private boolean wasProven;
   private boolean crammed;
   private boolean abandoned;
@@ -167,8 +171,9 @@ final class Replica {
     int withGrace = (services.settings().electionMillis() + grace) / Replicas.TICK_MILLIS;
     raft.setElectionTicks(Math.max(electionTicks, withGrace));
     List<String> voters = raft.membership().getVotersList();
+    leaderlessTicks = raft.leader() == null ? leaderlessTicks + 1 : 0;
     raft.setStalled(
-        disk.isAloneStalled(voters)
+        (disk.isAloneStalled(voters) && leaderlessTicks < DEFER_TICKS)
             || disk.isAloneBehind(voters.size(), this::countingVoters)
             || (raft.role() == Role.LEADER
                 && (disk.mayBeAloneStalled(voters) || disk.yieldsTo(() -> rivalTicks(disk)))));

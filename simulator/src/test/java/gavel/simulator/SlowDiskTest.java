@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scripted runs in which disks are slow but never stall. All times are simulated. */
 class SlowDiskTest {
@@ -150,6 +151,26 @@ class SlowDiskTest {
     assertThat(sale.owner()).isSameAs(owner);
     owner.disk.stall();
     assertThat(sale.world.poll(() -> owned(others) == shards, 2500)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void theLongestLogOnASlowDiskWinsIfAFasterQuorumNeedsAnUnprovenNode(int seed) {
+    var sale = new CalmSale(seed, 5, true);
+    Machine slow = sale.owner();
+    List<Machine> others = new ArrayList<>(sale.cluster.machines);
+    others.remove(slow);
+    long shards = owned(sale.cluster.machines);
+    others.subList(0, 2).forEach(machine -> machine.stop(false));
+    sale.world.run(3000);
+    others.subList(2, 4).forEach(machine -> machine.stop(true));
+    sale.world.run(200);
+    sale.bidding = false;
+    slow.disk.delay(1500);
+    others.get(1).start();
+    sale.world.run(5000);
+    others.subList(2, 4).forEach(Machine::start);
+    assertThat(sale.world.poll(() -> owned(sale.cluster.machines) == shards, 30_000)).isTrue();
   }
 
   /** Of five, two are slow. The seed picks them, so they may own only shards without a sale. */
