@@ -6,6 +6,7 @@ import gavel.ports.StateMachine;
 import gavel.ports.Store;
 import gavel.protocol.auction.BooksGiven;
 import gavel.protocol.auction.Command;
+import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.OwnerCommand;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Result;
@@ -326,8 +327,13 @@ public final class AuctionMachine implements StateMachine {
     String sale = pending.getSale();
     String first =
         pending.getAdjusts().isEmpty() ? reoffers.voidOf(sale, pending.getLot()) : pending.getLot();
-    return (!first.isEmpty() && outbox.hasCloseOf(sale, first))
-        || new LostVoids(books, outbox).holdUp(pending);
+    var lostVoids = new LostVoids(books, outbox);
+    if (first.isEmpty() || !outbox.hasCloseOf(sale, first)) {
+      return lostVoids.holdUp(pending);
+    }
+    // Charges wait for voids, so a void waits only for an earlier void, and no wait is circular.
+    return pending.getOutcome() != LotStatus.VOID
+        || (lostVoids.pendingVoid(sale, first) != null && !reoffers.isCircular(sale, first));
   }
 
   public int format() {

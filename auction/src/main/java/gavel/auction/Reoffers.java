@@ -63,6 +63,11 @@ final class Reoffers {
     return chain;
   }
 
+  /** Whether no lot of the chain is its first, as when a re-offer was given a lost void's id. */
+  boolean isCircular(String sale, String lot) {
+    return !voidOf(sale, chain(sale, lot).getFirst()).isEmpty();
+  }
+
   @Nullable Lot find(String saleId, String lot) {
     Sale sale = books.findSale(saleId);
     return sale == null ? null : books.findLot(sale, lot);

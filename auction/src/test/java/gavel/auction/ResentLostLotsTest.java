@@ -248,6 +248,37 @@ class ResentLostLotsTest {
     assertThat(charged(books(room))).extracting(Settlement::getLot).containsExactly("2");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aLostVoidDoesNotWaitForAChargeThatItHoldsUp(int knownVoids) {
+    Saleroom lost = history();
+    enter("1");
+    String last = "1";
+    for (int i = 0; i < knownVoids; i++, last += "-R") {
+      reoffer(room, last, "");
+      reoffer(lost, last, "");
+    }
+    books(room);
+    restore(books(reoffer(lost, last, "")));
+    resend();
+    accepted(name(""));
+    books(room);
+
+    resend();
+
+    assertThat(charged(sendable())).isEmpty();
+    assertThat(charged(books(room))).isEqualTo(toBob);
+  }
+
+  @Test
+  void voidsThatSeemToReofferEachOtherAreSent() {
+    restore(books(reoffer(history(), "1", "")));
+    enter("1-R");
+    reoffer(room, "1-R", "1");
+
+    assertThat(resent()).extracting(Settlement::getLot).containsExactlyInAnyOrder("1", "1-R");
+  }
+
   /** Expected to fail: both histories have the void, and the books do not name its re-offer. */
   @Test
   void aReofferGoesIfTheBooksHaveSoldAnotherOfTheSameLot() {
