@@ -34,8 +34,9 @@ public final class DrainCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     PrintWriter out = spec.commandLine().getOut();
     try (Ledgers ledgers = target.connect()) {
-      ledgers.askDirectory(
-          Ask.newBuilder().setDrain(Drain.newBuilder().setNode(node).setUndo(undo)).build());
+      new Owners(ledgers, ledgers.survey())
+          .askDirectory(
+              Ask.newBuilder().setDrain(Drain.newBuilder().setNode(node).setUndo(undo)).build());
       if (undo || detach) {
         out.println(node + (undo ? " may hold replicas again." : " is draining."));
         return 0;

@@ -39,7 +39,7 @@ public final class Ledgers implements AutoCloseable {
   /** How long a command waits for a shard that is between owners. */
   static final Duration OWNER_WAIT = Duration.ofSeconds(30);
 
-  private static final Answer SILENCE =
+  static final Answer SILENCE =
       Answer.newBuilder().setStatus(Answer.Status.UNAVAILABLE).setDetail("no answer").build();
 
   /** Hundreds of handshakes at once would all time out together on a small machine. */
@@ -119,26 +119,6 @@ public final class Ledgers implements AutoCloseable {
 
   private static Ask inspection(boolean statusOnly) {
     return Ask.newBuilder().setInspect(Inspect.newBuilder().setStatusOnly(statusOnly)).build();
-  }
-
-  /**
-   * Asks the directory through any node that can reach it, and fails unless it agrees. While nodes
-   * answer that it has no owner, they are asked again.
-   */
-  Answer askDirectory(Ask ask) {
-    long deadline = System.nanoTime() + OWNER_WAIT.toNanos();
-    Answer excuse;
-    do {
-      excuse = SILENCE;
-      for (String seed : seeds) {
-        Answer answer = ask(seed, ask).join();
-        if (answer.getStatus() != Answer.Status.UNAVAILABLE) {
-          return accepted(answer);
-        }
-        excuse = answer.equals(SILENCE) ? excuse : answer;
-      }
-    } while (!excuse.equals(SILENCE) && System.nanoTime() - deadline < 0);
-    throw new Failure(excuse.getDetail());
   }
 
   static Answer accepted(Answer answer) {

@@ -29,6 +29,17 @@ final class Owners {
     return Ledgers.accepted(last);
   }
 
+  /** Waits only while there are nodes that answer, and the directory has no owner among them. */
+  Answer askDirectory(Ask ask) throws InterruptedException {
+    Poll.until(
+        Ledgers.OWNER_WAIT,
+        () ->
+            attempt(Shards.DIRECTORY, ask)
+                || last.getStatus() != Answer.Status.UNAVAILABLE
+                || survey.statuses().isEmpty());
+    return Ledgers.accepted(survey.statuses().isEmpty() ? Ledgers.SILENCE : last);
+  }
+
   /** Every sale that the directory has placed. */
   List<SaleRecord> sales() throws InterruptedException {
     List<SaleRecord> sales = new ArrayList<>();
@@ -46,6 +57,7 @@ final class Owners {
         survey.cluster().getShardsList().stream()
             .filter(view -> view.getRecord().getShard() == shard)
             .map(ShardView::getOwner)
+            .filter(owner -> !survey.isFromBeforeTheRestore(owner))
             .flatMap(owner -> survey.node(owner).stream())
             .findFirst()
             .map(owner -> ledgers.ask(owner.getNode().getAddress(), ask).join())

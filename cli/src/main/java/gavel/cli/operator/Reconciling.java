@@ -129,9 +129,9 @@ final class Reconciling {
   /**
    * A sale that the directory has lost is given the shard in which staff will find its bookings.
    */
-  private int place(Settlement booking) {
+  private int place(Settlement booking) throws InterruptedException {
     var find = FindSale.newBuilder().setSale(booking.getSale()).setHouse(booking.getHouse());
-    return ledgers
+    return owners
         .askDirectory(Ask.newBuilder().setFindSale(find.setPlace(true).setBooked(true)).build())
         .getFacts()
         .getFactsList()

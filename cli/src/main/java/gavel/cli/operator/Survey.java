@@ -1,5 +1,6 @@
 package gavel.cli.operator;
 
+import gavel.directory.Epochs;
 import gavel.directory.Overview;
 import gavel.directory.Shards;
 import gavel.protocol.directory.Answer;
@@ -17,6 +18,7 @@ public final class Survey {
   private final ClusterStatus cluster;
   private final List<ShardRecord> shards;
   private final long replicas;
+  private final long restoredIn;
 
   Survey(List<NodeStatus> answered, Answer.Inspection newest) {
     for (NodeStatus status : answered) {
@@ -27,6 +29,7 @@ public final class Survey {
     }
     cluster = Overview.of(newest.getNodesList(), newest.getShardsList(), statuses);
     shards = newest.getShardsList();
+    restoredIn = newest.getPolicy().getRestoredIn();
     // A node that answers but has yet to be registered counts too: it is about to get replicas.
     long active = cluster.getNodesList().stream().filter(n -> !n.getNode().getDraining()).count();
     replicas = Math.min(newest.getPolicy().getReplicas(), active);
@@ -70,6 +73,12 @@ public final class Survey {
 
   boolean hasOwner(int shard) {
     return view(shard).filter(view -> !view.getOwner().isEmpty()).isPresent();
+  }
+
+  /** Such nodes may elect owners of their own, for whom the same numbers mean other shards. */
+  boolean isFromBeforeTheRestore(String node) {
+    NodeStatus status = statuses.get(node);
+    return status != null && Epochs.of(status.getRevision()) < restoredIn;
   }
 
   /** Why the receiver takes nothing from the shard, or "". */
