@@ -12,4 +12,4 @@
 
 **What is left.** A command that reaches no restored node cannot know of the restore.
 
-**Test.** `DrainCommandTest`. The finder's script passed once.
+**Test.** `DrainAndVouchTest.aDrainAsksNoDirectoryFromBeforeARestore`. The finder's script passed once.

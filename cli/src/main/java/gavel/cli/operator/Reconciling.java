@@ -78,6 +78,11 @@ final class Reconciling {
     }
   }
 
+  /** Whether a shard has said that it needs this option to take a booking. */
+  boolean wasAskedFor(String option) {
+    return remarks.stream().anyMatch(remark -> remark.contains(option + " "));
+  }
+
   private static boolean awaitsAnotherExport(Survey survey, Set<Integer> held) {
     return !held.isEmpty()
         && held.stream().map(survey::settlementTrouble).allMatch(Marks.AWAITS_EXPORT::equals);

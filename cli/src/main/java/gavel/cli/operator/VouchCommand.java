@@ -34,6 +34,7 @@ import picocli.CommandLine.Spec;
     })
 public final class VouchCommand implements Callable<Integer> {
   private static final String NO_OLD_DISKS = "--no-old-disks";
+  private static final String REOFFER = "--reoffer";
 
   @Spec CommandSpec spec;
   @Mixin Target target;
@@ -54,7 +55,7 @@ public final class VouchCommand implements Callable<Integer> {
   @Nullable Path bookings;
 
   @Option(
-      names = "--reoffer",
+      names = REOFFER,
       paramLabel = "ID=LOT",
       description =
           "When a vouch has asked for it: the lot that last offered the goods of the void with this settlement id, or nothing for none. That lot is withdrawn.")
@@ -152,7 +153,11 @@ public final class VouchCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     Books books;
     try {
-      books = new Reconciling(ledgers, out, shortfall, reoffers).finish(source);
+      var reconciling = new Reconciling(ledgers, out, shortfall, reoffers);
+      books = reconciling.finish(source);
+      if (reconciling.wasAskedFor(REOFFER)) {
+        throw new Failure("a sale's charges wait. Add " + REOFFER + " as asked above");
+      }
     } catch (Failure failure) {
       throw new Failure(
           "the vouch is not finished: %s. Then run it again, with no --lost"

@@ -2,6 +2,7 @@ package gavel.cli.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.auction.AuctionMachine;
 import gavel.directory.Epochs;
 import gavel.directory.Shards;
 import gavel.ports.Link;
@@ -9,7 +10,6 @@ import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Control;
 import gavel.protocol.directory.NodeRecord;
 import gavel.protocol.directory.NodeStatus;
-import gavel.protocol.directory.ReplicaStatus;
 import gavel.protocol.directory.ShardRecord;
 import gavel.protocol.wire.Message;
 import gavel.transport.Identity;
@@ -28,19 +28,21 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
-/** The command against two scripted ledgers, one on each side of a restore. */
+/** The commands against scripted ledgers. */
 @Timeout(120)
-class DrainCommandTest {
+class DrainAndVouchTest {
   private static final String SECRET = "secret".repeat(8);
 
   private final EventLoopGroup loops = Sockets.loops("ledgers", 1);
   private final List<String> asked = new CopyOnWriteArrayList<>();
+  private final List<String> remarks = new CopyOnWriteArrayList<>();
   @TempDir Path temp;
 
   @AfterEach
@@ -50,8 +52,7 @@ class DrainCommandTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 2})
-  void asksNoDirectoryFromBeforeARestore(int looksBeforeTheElection) throws Exception {
-    Path secrets = Files.writeString(temp.resolve("secrets"), "cluster=" + SECRET);
+  void aDrainAsksNoDirectoryFromBeforeARestore(int looksBeforeTheElection) throws Exception {
     String seeds =
         new Ledger("old", 0, 0).address
             + ","
@@ -60,13 +61,42 @@ class DrainCommandTest {
     int status =
         new CommandLine(new DrainCommand())
             .setOut(new PrintWriter(new StringWriter()))
-            .execute("any", "--detach", "--ledger=" + seeds, "--secrets=" + secrets);
+            .execute("any", "--detach", "--ledger=" + seeds, secrets());
 
     assertThat(status).isZero();
     assertThat(asked).containsExactly("restored");
   }
 
-  /** Owns a directory of its own, and agrees to anything. */
+  @Test
+  void aVouchIsNotFinishedWhileAShardAsksForAReoffer() throws Exception {
+    Path books = temp.resolve("books");
+    String[] options = {
+      "--bookings=" + books, "--ledger=" + new Ledger("a", 0, 0).address, secrets()
+    };
+    var printed = new StringWriter();
+    var vouch = new CommandLine(new VouchCommand());
+    vouch.setOut(new PrintWriter(printed)).setErr(new PrintWriter(printed, true));
+    Files.writeString(
+        books,
+        """
+        {"id":"st_1","adjusts":null,"sequence":1,"house":"north","sale":"spring","lot":"1",\
+        "outcome":"sold","currency":"GBP","buyer":"ann","paddle":7,"hammer":100,"premium":0,\
+        "tax":0,"total":100,"at":"2030-03-17T17:46:40.000Z"}
+        """);
+    remarks.add("Vouch with --reoffer st_1=LOT");
+
+    assertThat(vouch.execute(options)).isOne();
+    assertThat(printed.toString()).contains("st_1=LOT", "not finished").doesNotContain("resume");
+
+    remarks.clear();
+    assertThat(vouch.execute(options)).isZero();
+  }
+
+  private String secrets() throws IOException {
+    return "--secrets=" + Files.writeString(temp.resolve("secrets"), "cluster=" + SECRET);
+  }
+
+  /** Owns a directory and a shard of its own, and agrees to anything. */
   private final class Ledger implements Link.Listener {
     final String address;
     private final String name;
@@ -94,6 +124,8 @@ class DrainCommandTest {
         answer.setInspection(inspection());
       } else {
         asked.add(name);
+        answer.addAllRemarks(remarks);
+        answer.getFactsBuilder().addFactsBuilder().getSaleBuilder().setShard(1);
       }
       var control = Control.newBuilder().setId(message.getControl().getId()).setAnswer(answer);
       link.send(Message.newBuilder().setControl(control).build());
@@ -102,14 +134,17 @@ class DrainCommandTest {
     private Answer.Inspection.Builder inspection() {
       long first = Epochs.start(epoch) + 1;
       var node = NodeRecord.newBuilder().setName(name).setAddress(address);
-      var replica = ReplicaStatus.newBuilder().setShard(Shards.DIRECTORY).setToken(first);
-      replica.setOwner(looksBeforeTheElection-- <= 0).setLeader(name);
-      var shard = ShardRecord.newBuilder().setShard(Shards.DIRECTORY).addVoters(name);
+      var status = NodeStatus.newBuilder().setNode(node).setRevision(first);
       var inspection = Answer.Inspection.newBuilder().addNodes(node);
       inspection.getPolicyBuilder().setRestoredIn(epoch);
-      return inspection
-          .addShards(shard.setState(ShardRecord.State.FORMED))
-          .setStatus(NodeStatus.newBuilder().setNode(node).setRevision(first).addReplicas(replica));
+      boolean owner = looksBeforeTheElection-- <= 0;
+      for (int shard : List.of(Shards.DIRECTORY, 1)) {
+        var replica = status.addReplicasBuilder().setShard(shard).setToken(first);
+        replica.setOwner(owner).setLeader(name).setProven(true).addVoters(name);
+        var record = inspection.addShardsBuilder().setShard(shard).setIndex(1);
+        record.setState(ShardRecord.State.FORMED).addVoters(name);
+      }
+      return inspection.setStatus(status.setFormat(AuctionMachine.FORMAT));
     }
 
     @Override
