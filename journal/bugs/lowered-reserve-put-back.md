@@ -25,3 +25,6 @@ Remembering whatever an edit lowered was rejected: a file whose cell had changed
 **Cost.** A file that changes no lot is still installed if a reserve's cell is new. A lot that an earlier release imported is covered from its next file.
 
 **Tests.** `aReserveThatAnEditLoweredStaysWhileTheCellSaysTheSame` and `aDryRunIsNotTheLastFile`, in the same class.
+
+**A regression,** found by a separately run test of that fix. A `PUT` that corrected a title and left the reserve out removed it, the same file no longer restored it, and the lot sold under it.
+A file now restores a reserve that an edit removed, as it did before: `aReserveThatAnEditLeftOutComesBackWithTheFile`.

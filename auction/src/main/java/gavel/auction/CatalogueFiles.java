@@ -42,7 +42,9 @@ final class CatalogueFiles {
       if (books.shard.hasThirdRules()) {
         Respellings.consignor(spec.getConsignor(), before.getConsignor(), problems);
       }
-      long lastCell = listed != 0 ? listed : books.lot(sale, id).state.getSupersededReserve();
+      // An edit that left the reserve out may not have meant to remove it, so a file restores that.
+      boolean kept = listed != 0 && before.getReserve() > 0;
+      long lastCell = kept ? listed : books.lot(sale, id).state.getSupersededReserve();
       if (spec.getReserve() > before.getReserve() && spec.getReserve() == lastCell) {
         spec.setReserve(before.getReserve());
       }

@@ -141,6 +141,13 @@ class CrossingEditsApiTest extends ApiFixture {
   }
 
   @Test
+  void aReserveThatAnEditLeftOutComesBackWithTheFile() {
+    put(LOT, admin, "{'title':'Blue vase','opening':10000}").is(200);
+    post(SALE + "/catalogue", admin, LOTS).is(200);
+    get(LOT + "/entry", admin).is(200, "reserve=90000");
+  }
+
+  @Test
   void aDryRunIsNotTheLastFile() {
     put(LOT, admin, "{'title':'Vase','opening':10000,'reserve':50000}").is(200);
     post(SALE + "/catalogue?dry_run=true", admin, LOTS.replace("900", "800")).is(200);
