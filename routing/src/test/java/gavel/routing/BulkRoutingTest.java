@@ -38,6 +38,16 @@ class BulkRoutingTest extends RouterFixture {
   }
 
   @Test
+  void aFewRefusalsAmongManySavesDoNotKeepItNarrow() {
+    a.reply(saves(1).getFirst(), Reply.newBuilder().setStatus(Reply.Status.OVERLOADED));
+    for (int second = 0; second < 3; second++) {
+      saves(5).forEach(request -> a.answer(request, "saved"));
+      cluster.pass(1000);
+    }
+    assertThat(saves(20)).hasSize(20);
+  }
+
+  @Test
   void anotherLedgerHasItsOwnShare() {
     saves(100).forEach(request -> a.answer(request, "saved"));
     b.own(2);
