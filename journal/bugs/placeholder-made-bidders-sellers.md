@@ -12,3 +12,5 @@ With `Yes` and `No` in that column, a real seller could bid on their own lot.
 **Cost.** A real code such as `Y` or `0` must be given in a request. A placeholder that an earlier import saved stays until staff remove it. Other wordings, such as `Unknown`, are still codes.
 
 **Tests.** `BidderListTest.aPlaceholderNamesNoConsignor` and `aConsignorThatMayBeAYesOrNoIsRefused`.
+
+A later test added `n.a.`, `nil`, `Not applicable` and `?`. Other words, such as `TBC`, cannot be told from a code.

@@ -228,6 +228,17 @@ test("a gateway that has lost a lot is left, but only for one that has it", (t) 
   );
 });
 
+test("a gateway that is still sending the lots that it owes is kept", (t) => {
+  const { stream, sockets, passAnswered } = connected(t);
+  const lots = Array.from({ length: 10 }, (_, n) => `${n + 2}`);
+  stream.watch(lots);
+  for (const lot of lots) {
+    passAnswered(1);
+    sockets[0].say({ type: "lot", lot, version: 1 });
+  }
+  assert.deepEqual([sockets.length, stream.stale], [1, false]);
+});
+
 test("a page with no lot to watch still leaves a gateway that has lost the sale", (t) => {
   const { stream, sockets, passAnswered } = connected(t);
   stream.watchSale(() => {});

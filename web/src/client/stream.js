@@ -354,6 +354,8 @@ export class Stream {
     }
     const watch = message.turn ? CURRENT : (message.lot ?? CURRENT);
     if (message.type === "lot") {
+      // On a thin link the other stale lots may only be queued behind this one.
+      if (this.#stale.has(watch)) this.#scout.stop();
       this.#settle(watch);
       const word = this.#standings.get(watch);
       if (word && word.lot === message.lot)

@@ -56,7 +56,8 @@ public final class BidderList {
           Amounts.CURRENCY);
   private static final Set<String> NO_LIMIT = Set.of("none", "no limit", "unlimited");
 
-  private static final Pattern NO_CONSIGNOR = Pattern.compile("(?i)n/a|none|null|[-–—]+");
+  private static final Pattern NO_CONSIGNOR =
+      Pattern.compile("(?i)n/a|n\\.a\\.?|not applicable|none|null|nil|[-–—?]+");
 
   /** Marks that may say whether the bidder sells, and not under which code. */
   private static final Pattern YES_OR_NO =

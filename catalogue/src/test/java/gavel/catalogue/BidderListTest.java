@@ -17,7 +17,8 @@ class BidderListTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"N/A", "-", "--", "–", "None", "NULL"})
+  @ValueSource(
+      strings = {"N/A", "-", "--", "–", "None", "NULL", "n.a.", "Nil", "Not applicable", "?"})
   void aPlaceholderNamesNoConsignor(String mark) throws BadFile {
     assertThat(read("Bidder,Consignor\na," + mark + "\nb,V12\n"))
         .map(BidderSpec::hasConsignor)

@@ -84,6 +84,11 @@ final class Dialler implements Connection.Events {
     failures = 0;
   }
 
+  /** Notes that a stale lot is current again. The rest may only be queued, on a thin link. */
+  void catchingUp() {
+    stopScouting();
+  }
+
   void abortAll() {
     if (connection != null) {
       connection.abort();

@@ -275,7 +275,9 @@ public final class LotStream implements AutoCloseable {
       watch.stale = false;
       watch.warned = false;
       watch.refusals = 0;
-      unheard.remove(id);
+      if (unheard.remove(id)) {
+        dialler.catchingUp();
+      }
       listener.lot(state);
       if (lagging) {
         warn(id, watch);

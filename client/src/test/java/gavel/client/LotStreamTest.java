@@ -2,6 +2,7 @@ package gavel.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
 import java.io.BufferedReader;
@@ -13,6 +14,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.security.MessageDigest;
@@ -277,6 +279,23 @@ class LotStreamTest implements LotStream.Listener {
       send(scout, 7);
       assertThat(heard.take()).isEqualTo("version 7");
     }
+  }
+
+  @Test
+  void keepsAGatewayThatIsStillSendingTheLotsThatItOwes() throws Exception {
+    List<String> lots = List.of("2", "3", "4", "5", "6", "7");
+    lots.forEach(lot -> stream.watch("s", lot));
+    for (String lot : lots) {
+      send(first, json("{'type':'stale','sale':'s','lot':'%s'}".formatted(lot)));
+      assertThat(heard.take()).isEqualTo("stale");
+    }
+    for (String lot : lots) {
+      send(first, state(lot, 1));
+      while (!heard.take().equals("version 1")) {}
+      thread.advance(Duration.ofSeconds(1));
+    }
+    gateway.setSoTimeout(500);
+    assertThatThrownBy(gateway::accept).isInstanceOf(SocketTimeoutException.class);
   }
 
   @Test
