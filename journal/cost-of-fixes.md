@@ -27,11 +27,13 @@ All figures are milliseconds, as before and after. No run had a violation, and n
 | `0afc140` and `bebb0b8`: pipelined reads, relays, the sides of a restore | 38, 18, 15 and 17, 16, 23 | 178, 166, 170 and 170, 161, 171 | 12, 13, 11 and 11, 15, 14 |
 | `bebb0b8` and `0f53d6f`: held bids, counted syncs, paced unwatches | 24, 15, 21 and 14, 198, 13 | 178, 160, 163 and 165, 162, 156 | 14, 12, 9 and 14, 12, 9 |
 | The same, five times more, on a busier host | 37, 19, 23, 18, 14 and 21, 14, 96, 14, 27 | 192, 182, 195, 189, 157 and 189, 177, 209, 154, 180 | 12, 13, 15, 14, 13 and 12, 9, 13, 18, 14 |
+| 0.3.0 and `e61259e`: all the fixes of 0.4.0 that touch a bid's path | 33, 18, 16 and 20, 14, 14 | 175, 151, 156 and 174, 151, 147 | 11, 10, 12 and 19, 10, 10 |
 
 From `d159fc8` until `a15fc2a` a busy lot's watchers [froze after 4,096 updates](bugs/close-not-shown.md). This storm has about a thousand, so it never showed that.
 From `01fcec7` until `943e8a0` the load tool [checked no times](bugs/load-allowed-centuries.md), which does not affect these figures.
 
-Receipts are no slower in the middle run. Two of `0f53d6f`'s eight runs had a receipt p99 of 96 and 198 ms, which no earlier build shows here; the cause is not known.
+Receipts are no slower in the middle run. Two of `0f53d6f`'s eight runs had a receipt p99 of 96 and 198 ms, and a separately run test then took eight storms each of `bebb0b8` and `cc2bf81`. Both gave 12 to 24 ms when the host
+seldom kept their processors waiting, and 61 to 556 ms when it often did, so the host is the likely cause.
 A page on a busy stream now pings every 2 s instead of every 10, and this storm's watchers do not, so that cost is not measured.
 Bid-to-screen p99 was higher in all three pairs of the first row, by 2 to 18 ms, of `4990d1a`, by 8 to 15 ms, and of `2d5ad2b`, by 5 to 12 ms.
 One build varies by as much between runs. The smaller changes to a bid's path were not timed one by one.

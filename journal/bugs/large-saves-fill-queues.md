@@ -30,7 +30,7 @@ saves that an idle ledger has room for. Queueing saves in the lane was not built
 **Fix.** `BulkWindow`: a lane has at most 8 MB of long commands waiting on one ledger, and 1 MB for 3 s after the ledger's refusal, or while the lane itself refuses more than it sends.
 
 **A regression,** found by a separately run test of the fix. At first any refusal by the lane kept its share narrow. After one burst, 1 to 3% of steady saves that the ledger had room for went on being refused.
-Widening the share with each answer ended that, and the benefit too: the longest wait was 2.3 s in three runs, against 2.1 to 2.6 s with no fix. The figures below are of the first form, which acts the same in a flood.
+Widening the share with each answer ended that, and the benefit too: the longest wait was 2.3 s in three runs, against 2.1 to 2.6 s with no fix. The figures below are of the first form, which should act the same in a flood; one run of the last, on a shared machine, gave 2.0 s.
 
 **Cost.** While a ledger is flooded, other long commands to it are refused sooner. On a quiet 32-core machine, alternated, the longest time with no decision was 4.4 and 1.6 s before, and 1.4 and 1.1 s after.
 More saves were stored, not fewer. In a third pair the script hung on both builds, with no output. Bids through a flooded gateway still take about 0.7 s, and with three times more work than cores one run

@@ -99,7 +99,12 @@ public final class BidderList {
       if (bar && ABOUT_MESSAGES.matcher(table.name(column)).find()) {
         continue;
       }
-      if (!table.has(STATUS) && mayBeStatus(column)) {
+      boolean likeStatus = !table.has(STATUS) && mayBeStatus(column);
+      if (likeStatus && bar) {
+        table.refuseHeading(
+            column,
+            "may be the Status reversed; write approved or declined under Status, or rename this");
+      } else if (likeStatus) {
         table.refuseNearMiss(column, STATUS);
       } else if (bar) {
         bars.add(column);

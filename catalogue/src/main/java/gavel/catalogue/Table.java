@@ -131,10 +131,12 @@ final class Table {
   }
 
   void refuseNearMiss(int column, Field meant) {
-    refuse(
-        header,
-        column,
-        "may be the %s; call it just that, or something else".formatted(meant.label()));
+    refuseHeading(
+        column, "may be the %s; call it just that, or something else".formatted(meant.label()));
+  }
+
+  void refuseHeading(int column, String why) {
+    refuse(header, column, why);
   }
 
   void refuseSplitAmounts(List<Field> amounts) {

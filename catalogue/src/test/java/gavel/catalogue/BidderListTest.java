@@ -104,6 +104,15 @@ class BidderListTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"Not Approved", "Unapproved", "Blocked", "Declined", "Suspended"})
+  void aBarIsNotOfferedTheNameStatus(String heading) {
+    assertThat(faults(() -> read("Bidder," + heading + "\nsam,Yes\nann,No\n")))
+        .singleElement()
+        .asString()
+        .contains("write approved or declined");
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"Declined Marketing", "Email Blocked", "sms_blocked"})
   void aColumnAboutMessagesBarsNobody(String heading) throws BadFile {
     assertThat(read("Bidder,Status," + heading + "\na,approved,yes\n")).hasSize(1);

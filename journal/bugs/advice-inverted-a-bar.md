@@ -1,0 +1,13 @@
+# An import's advice turned a bar round
+
+**Found by** a separately run test of imports.
+
+**How it showed.** A list with yes and no under `Not Approved` or `Blocked`, and no Status, was refused with the advice to call that column Status. Done so, it approved the barred and declined the rest.
+
+**Cause.** Every heading that resembles the status got one message.
+
+**Fix.** Under a bar's heading the message asks for `approved` or `declined`. The same files are refused as before.
+
+**Failed attempt.** Treating such a column as any other bar let in one that held only no, which an existing test wants refused.
+
+**Test.** `BidderListTest.aBarIsNotOfferedTheNameStatus`.
