@@ -17,7 +17,7 @@ final class FreePorts {
    * The first of a cluster's ports, all free, and below those that outgoing connections take. The
    * last one, which only a fiftieth ledger would need, is held to keep other test runs out.
    */
-  static int range() throws IOException {
+  static synchronized int range() throws IOException {
     for (int first = 10_000; first < 20_000; first += Ports.RANGE) {
       try {
         CLAIMS.add(occupy(first + Ports.RANGE - 1));

@@ -18,6 +18,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import picocli.CommandLine;
 import tools.jackson.databind.JsonNode;
 
@@ -26,6 +28,7 @@ import tools.jackson.databind.JsonNode;
  * nodes' folders, so nothing depends on a race.
  */
 @Tag("faults")
+@Execution(ExecutionMode.CONCURRENT)
 class RecoveryIT {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final List<String> LEDGERS = List.of("ledger-1", "ledger-2", "ledger-3");
