@@ -17,3 +17,5 @@ not count, or a run of closing lots could put a pause off for ever.
 
 **Wrong turns.** Dating the pause at its stamp would refuse delayed bids as `paused`, and a paused sale takes no gaps, so a
 bid that had been turned away would lose its time.
+
+The finder's script waits for the pause's answer before it wakes the gateway, so with the fix the stall grows into a gap, which rightly gives time back. With the pause sent from a thread, the script fails on 0.3.0 and holds on 0.4.0.
