@@ -28,6 +28,11 @@ final class FormatGate {
     if (known >= AuctionMachine.FORMAT) {
       return true;
     }
+    // A vouch is such a step too, and an older owner would not hold the sales.
+    if (state.machine() instanceof AuctionMachine auction
+        && auction.isNewVouch(message.getTerm())) {
+      return false;
+    }
     return switch (message.getBodyCase()) {
       case HEARTBEAT -> canRead(known, state);
       case APPEND -> canRead(known, state, message.getAppend());

@@ -117,6 +117,37 @@ class UpgradeTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void anOldNodeThatStartsDuringAVouchTakesNoPartUntilItIsUpgraded(int seed) {
+    cluster = begin(seed, 3);
+    Machine survivor = cluster.machines.getFirst();
+    upgrade(survivor);
+    List<Machine> lost = cluster.machines.subList(1, 3);
+    for (Machine machine : lost) {
+      machine.stop(false);
+      machine.disk.wipe();
+      machine.stopFounding();
+    }
+    survivor.stop(false);
+    survivor.start();
+    world.run(5000);
+    new Operator(cluster.network, Scenario.calm(3).ledgers())
+        .vouch(lost.stream().map(machine -> machine.name).toList(), () -> true);
+    world.run(3000);
+
+    Machine old = lost.getLast();
+    old.start();
+    world.run(15_000);
+    assertThat(sales(old)).noneMatch(ReplicaStatus::getProven);
+
+    upgrade(old);
+    world.run(15_000);
+    assertThat(sales(old))
+        .hasSameSizeAs(sales(survivor))
+        .allMatch(replica -> replica.getProven() && replica.getFormat() == AuctionMachine.FORMAT);
+  }
+
   private Cluster begin(int seed, int nodes) {
     world = new World(seed, null);
     var begun = new Cluster(world, Scenario.calm(3, nodes), new Evidence(world, true));

@@ -1,0 +1,14 @@
+# A ledger of 0.3.0 that started during a vouch owned the vouched shards
+
+**Found by** a separate reading, and shown by a separately run test of the core.
+
+**How it showed.** In mid-upgrade, two of three disks were lost. While the vouch waited, one of those nodes was started empty, still on 0.3.0. It became the owner, paused nothing, and gave receipts
+that upgraded replicas later turned into `paused`.
+
+**Cause.** A vouch steps a shard to format 3 by its token alone. `FormatGate` looked only at the state and the entries, and the command checks releases only before it begins.
+
+**Fix.** No message of a shard's new vouch goes to an older release.
+
+**Cost.** The shard waits until that node is upgraded.
+
+**Test.** `UpgradeTest.anOldNodeThatStartsDuringAVouchTakesNoPartUntilItIsUpgraded`.
