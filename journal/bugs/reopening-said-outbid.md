@@ -8,10 +8,10 @@
 
 **Fix.** A lead that showed only under a hammer is forgotten when it ends. The page then says nothing of where they stand, as after a reload.
 
-The gateway also sent `outbid`, which the Java client passed on. It now holds that notice back while the lot has no named leader and no more bids than at the hammer.
+**Still open.** The stream sends `outbid`, and the Java client passes it on or makes its own from the standing. On the page, a bidder who had an earlier, beaten bid on the lot is still shown as outbid.
 
-**Cost.** A client that reads no standings, and whose paddle was named by a slip, last heard `leading` until the next bid, hammer or close.
+**Tried, and undone.** The gateway held the notice back while the lot had no named leader and no more bids than at the hammer. A separately run test then showed a beaten bidder, whom the hammer had named by a slip,
+left on `leading`. The gateway cannot tell a slip from the true bidder, and a false `leading` stops someone from bidding, which is worse. A right answer needs a new kind of notice.
 
-**What remains.** If the Java client reconnects or signs in again between the hammer and the next bid, it makes its own `outbid` from the standing, which does not say why a lead ended. `LotStreamTest.callsAPaddleOutbidThatReopeningTookBackBetweenConnections` pins that. On the page, a bidder who had an earlier, beaten bid on the lot is still shown as outbid.
-
-**Test.** "a paddle that only a hammer named has not been outbid when the lot is reopened", in `web/test/board.test.js`, and the tests of a paddle in `StreamNoticeTest`.
+**Test.** "a paddle that only a hammer named has not been outbid when the lot is reopened", in `web/test/board.test.js`. `StreamNoticeTest.aPaddleThatReopeningTakesBackIsCalledOutbid` and
+`LotStreamTest.callsAPaddleOutbidThatReopeningTookBackBetweenConnections` pin what is left.

@@ -45,49 +45,14 @@ class StreamNoticeTest extends GatewayFixture {
     expectNothing(a);
   }
 
+  /** Expected to fail: no notice says that a paddle was taken back. This pins what is sent. */
   @Test
-  void aPaddleThatReopeningTakesBackIsOutbidOnlyByAnotherBid() throws IOException {
-    BlockingStream a = namedAndReopened();
-    owner.change(lot("1", 4).setBids(1));
-    expect(a, "lot 1 v4");
-    owner.change(lot("1", 5).setBids(2));
-    expect(a, "lot 1 v5", "outbid 1 v5");
-    expectNothing(a);
-  }
-
-  @Test
-  void aPaddleThatReopeningTakesBackHearsOfAnotherBeingNamed() throws IOException {
-    BlockingStream a = namedAndReopened();
-    owner.change(lot("1", 4).setBids(1).setLeader("b").setStatus(LotStatus.HAMMERED));
-    expect(a, "lot 1 v4", "outbid 1 v4");
-    expectNothing(a);
-  }
-
-  @Test
-  void aPaddleThatIsNamedAgainWins() throws IOException {
-    BlockingStream a = namedAndReopened();
-    owner.change(lot("1", 4).setBids(1).setLeader("a").setStatus(LotStatus.SOLD));
-    expect(a, "lot 1 v4", "won 1 v4");
-    expectNothing(a);
-  }
-
-  @Test
-  void aPaddleThatReopeningTakesBackHearsOfAWithdrawal() throws IOException {
-    BlockingStream a = namedAndReopened();
-    owner.change(lot("1", 4).setBids(1).setStatus(LotStatus.WITHDRAWN));
-    expect(a, "lot 1 v4", "withdrawn 1 v4");
-    expectNothing(a);
-  }
-
-  /** The hammer names a's paddle for the room's one bid, and the clerk reopens the lot. */
-  private BlockingStream namedAndReopened() throws IOException {
+  void aPaddleThatReopeningTakesBackIsCalledOutbid() throws IOException {
     BlockingStream a = watching(bidder("a"), "1");
     owner.change(lot("1", 2).setBids(1).setLeader("a").setStatus(LotStatus.HAMMERED));
     expect(a, "lot 1 v2", "leading 1 v2");
     owner.change(lot("1", 3).setBids(1));
-    expect(a, "lot 1 v3");
-    expectNothing(a);
-    return a;
+    expect(a, "lot 1 v3", "outbid 1 v3");
   }
 
   @Test

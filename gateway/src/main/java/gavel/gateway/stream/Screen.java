@@ -350,11 +350,7 @@ final class Screen {
       return;
     }
     boolean closed = isClosed(view.getStatus());
-    boolean unbeaten = leads || isTakenBack(watch, view);
-    if (leads && view.getStatus() == LotStatus.HAMMERED) {
-      watch.hammeredBids = view.getBids();
-    }
-    if (!unbeaten) {
+    if (!leads) {
       tell(watch, "outbid", view);
     } else if (closed
         && (view.getVersion() > watch.standingVersion
@@ -364,16 +360,8 @@ final class Screen {
     } else if (!closed && !watch.leading) {
       tell(watch, "leading", view);
     }
-    watch.leading = unbeaten && !closed;
+    watch.leading = leads && !closed;
     watch.won = leads && view.getStatus() == LotStatus.SOLD;
-  }
-
-  /** Reopening takes back a paddle that only the hammer named, though nobody has bid over it. */
-  private static boolean isTakenBack(Watch watch, LotView view) {
-    return watch.hammeredBids > 0
-        && watch.hammeredBids == view.getBids()
-        && view.getLeader().isEmpty()
-        && view.getStatus() != LotStatus.SOLD;
   }
 
   private void tell(Watch watch, String type, LotView view) {

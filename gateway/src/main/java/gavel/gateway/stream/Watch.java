@@ -34,9 +34,6 @@ final class Watch {
   /** Whether the client last heard that it leads. */
   boolean leading;
 
-  /** The lot's count of bids when the client last led under a hammer, or 0. */
-  long hammeredBids;
-
   /** Whether the client last heard that it has won. */
   boolean won;
 
@@ -76,7 +73,6 @@ final class Watch {
   /** Forgets what a bidder was told, and owed. */
   void forgetBidder() {
     leading = false;
-    hammeredBids = 0;
     won = false;
     bidOn = false;
     standingVersion = 0;
