@@ -28,3 +28,4 @@ Remembering whatever an edit lowered was rejected: a file whose cell had changed
 
 **A regression,** found by a separately run test of that fix. A `PUT` that corrected a title and left the reserve out removed it, the same file no longer restored it, and the lot sold under it.
 A file now restores a reserve that an edit removed, as it did before: `aReserveThatAnEditLeftOutComesBackWithTheFile`.
+That in turn put back one that had been edited and then lowered to nothing, which a third test found: `aReserveThatWasLoweredToNothingStaysAway`.

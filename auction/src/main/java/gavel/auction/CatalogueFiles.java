@@ -43,8 +43,9 @@ final class CatalogueFiles {
         Respellings.consignor(spec.getConsignor(), before.getConsignor(), problems);
       }
       // An edit that left the reserve out may not have meant to remove it, so a file restores that.
-      boolean kept = listed != 0 && before.getReserve() > 0;
-      long lastCell = kept ? listed : books.lot(sale, id).state.getSupersededReserve();
+      long superseded = books.lot(sale, id).state.getSupersededReserve();
+      boolean leftOut = before.getReserve() == 0 && superseded == 0;
+      long lastCell = listed != 0 && !leftOut ? listed : superseded;
       if (spec.getReserve() > before.getReserve() && spec.getReserve() == lastCell) {
         spec.setReserve(before.getReserve());
       }

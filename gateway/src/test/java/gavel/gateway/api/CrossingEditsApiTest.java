@@ -148,6 +148,15 @@ class CrossingEditsApiTest extends ApiFixture {
   }
 
   @Test
+  void aReserveThatWasLoweredToNothingStaysAway() {
+    put(LOT, admin, "{'title':'Vase','opening':10000,'reserve':50000}").is(200);
+    post(LOT + "/reserve", admin, "{'reserve':0}").is(200);
+    put(LOT, admin, "{'title':'Blue vase','opening':10000}").is(200);
+    post(SALE + "/catalogue", admin, LOTS).is(200);
+    get(LOT + "/entry", admin).is(200, "reserve=null");
+  }
+
+  @Test
   void aDryRunIsNotTheLastFile() {
     put(LOT, admin, "{'title':'Vase','opening':10000,'reserve':50000}").is(200);
     post(SALE + "/catalogue?dry_run=true", admin, LOTS.replace("900", "800")).is(200);
