@@ -153,7 +153,7 @@ class CrossingEditsApiTest extends ApiFixture {
     post(LOT + "/reserve", admin, "{'reserve':0}").is(200);
     put(LOT, admin, "{'title':'Blue vase','opening':10000}").is(200);
     post(SALE + "/catalogue", admin, LOTS).is(200);
-    get(LOT + "/entry", admin).is(200, "reserve=null");
+    get(LOT + "/entry", admin).is(200, "reserve=");
   }
 
   @Test
