@@ -7,7 +7,10 @@ that upgraded replicas later turned into `paused`.
 
 **Cause.** A vouch steps a shard to format 3 by its token alone. `FormatGate` looked only at the state and the entries, and the command checks releases only before it begins.
 
-**Fix.** No message of a shard's new vouch goes to an older release.
+**Fix.** Under a new vouch's token, an older release is sent no entry, snapshot, heartbeat or vote.
+
+**Failed attempt.** At first it was sent nothing at all. A node whose format has not been heard counts as old, and a blank one names its format only after a survey's answer, so the two waited
+for each other. Seed 178 of the simulator found that.
 
 **Cost.** The shard waits until that node is upgraded.
 

@@ -15,7 +15,7 @@ final class FormatGate {
   private FormatGate() {}
 
   /** Whether a node that knows formats up to {@code known} can read this state and its log. */
-  static boolean canRead(int known, ShardState state) {
+  private static boolean canRead(int known, ShardState state) {
     return switch (state.machine()) {
       case AuctionMachine auction -> auction.format() <= known;
       case DirectoryMachine directory -> directory.format() <= known;
@@ -29,14 +29,14 @@ final class FormatGate {
       return true;
     }
     // A vouch is such a step too, and an older owner would not hold the sales.
-    if (state.machine() instanceof AuctionMachine auction
-        && auction.isNewVouch(message.getTerm())) {
-      return false;
-    }
+    boolean vouched =
+        state.machine() instanceof AuctionMachine auction && auction.isNewVouch(message.getTerm());
     return switch (message.getBodyCase()) {
-      case HEARTBEAT -> canRead(known, state);
-      case APPEND -> canRead(known, state, message.getAppend());
-      case FETCH_REPLY -> canRead(known, state, message.getFetchReply().getAppend());
+      case VOTE_REPLY -> !vouched;
+      case HEARTBEAT, SNAPSHOT -> !vouched && canRead(known, state);
+      case APPEND -> !vouched && canRead(known, state, message.getAppend());
+      case FETCH_REPLY -> !vouched && canRead(known, state, message.getFetchReply().getAppend());
+      // A blank node names its format only once its survey has been answered.
       default -> true;
     };
   }

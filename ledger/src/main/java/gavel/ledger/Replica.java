@@ -266,8 +266,9 @@ final class Replica {
       owner.confirmed(ready.reads());
     }
     for (String peer : ready.snapshotsWanted()) {
-      if (FormatGate.canRead(formatOf(peer), state)) {
-        services.snapshots().start(shard, peer, state, raft.snapshotMessage(), isRepair(peer));
+      RaftMessage install = raft.snapshotMessage();
+      if (FormatGate.canRead(formatOf(peer), state, install)) {
+        services.snapshots().start(shard, peer, state, install, isRepair(peer));
       }
     }
   }
