@@ -11,3 +11,6 @@
 **Failed attempt.** Treating such a column as any other bar let in one that held only no, which an existing test wants refused.
 
 **Test.** `BidderListTest.aBarIsNotOfferedTheNameStatus`.
+
+**Still open,** as a later test found, for headings that are not known as bars, such as `Block` or `Not Yet Approved`. Giving every such column the new advice has not been tried.
+`anUnknownBarIsStillOfferedTheNameStatus` pins it.

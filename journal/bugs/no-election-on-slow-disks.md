@@ -34,3 +34,4 @@ That reading also found that no test noticed a vote of the term before, which `a
 The storms do not notice a pre-vote that is counted as a late vote, so `aLateVoteAndAPreVoteMakeNoQuorum` does.
 
 **What remains.** A bid may wait for two syncs, so from about 1.15 s a sync many get 503 and must be retried.
+With one of three nodes dead, a later test saw a failover take 17 s at 1.2 s a sync, and no receipt in 25 s with one disk at 2.5 s. Neither was traced.

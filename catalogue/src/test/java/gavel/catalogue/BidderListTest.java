@@ -112,6 +112,16 @@ class BidderListTest {
         .contains("write approved or declined");
   }
 
+  /** Expected to fail: that advice would approve sam. This pins it. */
+  @ParameterizedTest
+  @ValueSource(strings = {"Block", "Not Yet Approved", "Awaiting Approval"})
+  void anUnknownBarIsStillOfferedTheNameStatus(String heading) {
+    assertThat(faults(() -> read("Bidder," + heading + "\nsam,Yes\nann,No\n")))
+        .singleElement()
+        .asString()
+        .contains("call it just that");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"Declined Marketing", "Email Blocked", "sms_blocked"})
   void aColumnAboutMessagesBarsNobody(String heading) throws BadFile {
