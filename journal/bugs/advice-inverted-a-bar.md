@@ -6,11 +6,8 @@
 
 **Cause.** Every heading that resembles the status got one message.
 
-**Fix.** Under a bar's heading the message asks for `approved` or `declined`. The same files are refused as before.
+**Fix.** The message asks for `approved` or `declined`. At first it did so only under headings known as bars, and a second test found `Block` and `Not Yet Approved`. The same files are refused as before.
 
 **Failed attempt.** Treating such a column as any other bar let in one that held only no, which an existing test wants refused.
 
 **Test.** `BidderListTest.aBarIsNotOfferedTheNameStatus`.
-
-**Still open,** as a later test found, for headings that are not known as bars, such as `Block` or `Not Yet Approved`. Giving every such column the new advice has not been tried.
-`anUnknownBarIsStillOfferedTheNameStatus` pins it.

@@ -29,6 +29,5 @@ Remembering whatever an edit lowered was rejected: a file whose cell had changed
 **A regression,** found by a separately run test of that fix. A `PUT` that corrected a title and left the reserve out removed it, the same file no longer restored it, and the lot sold under it.
 A file now restores a reserve that an edit removed, as it did before: `aReserveThatAnEditLeftOutComesBackWithTheFile`.
 That in turn put back one that had been edited and then lowered to nothing, which a third test found: `aReserveThatWasLoweredToNothingStaysAway`.
-
-**Still open,** found by a fourth test. File 900, lower it to nothing, save the lot, import an empty cell, import 900: the lot keeps no reserve, and can sell under 900. A remembered cell of 0 also means that none is
-remembered, so the superseded figure counts. Clearing that figure when a file empties the cell has not been tried. `aRemovedReserveIsStillIgnoredAfterAFileWithAnEmptyCell` pins it.
+A fourth found that after such a lowering, and a file with the cell empty, the old figure was still ignored, since a remembered 0 also means that nothing is remembered. An emptied cell now clears
+the superseded figure: `aRemovedReserveReturnsWithACellThatWasEmptyLastTime`.

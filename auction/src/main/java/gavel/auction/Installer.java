@@ -105,6 +105,10 @@ final class Installer {
     if (sale.isInstalling() && row.hasListedReserve()) {
       Lot lot = books.lot(sale, id);
       lot.state.setListedReserve(row.getListedReserve());
+      if (row.getListedReserve() == 0) {
+        // Otherwise it would count in place of the empty cell.
+        lot.state.clearSupersededReserve();
+      }
       sale.changed(lot);
     }
     records.delete(Keys.importRow(sale.id, id));

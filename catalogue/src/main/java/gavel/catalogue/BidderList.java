@@ -99,13 +99,11 @@ public final class BidderList {
       if (bar && ABOUT_MESSAGES.matcher(table.name(column)).find()) {
         continue;
       }
-      boolean likeStatus = !table.has(STATUS) && mayBeStatus(column);
-      if (likeStatus && bar) {
+      if (!table.has(STATUS) && mayBeStatus(column)) {
         table.refuseHeading(
             column,
-            "may be the Status reversed; write approved or declined under Status, or rename this");
-      } else if (likeStatus) {
-        table.refuseNearMiss(column, STATUS);
+            "may be the Status, or its reverse; write approved or declined under Status, or rename"
+                + " this");
       } else if (bar) {
         bars.add(column);
       }

@@ -130,7 +130,7 @@ final class Table {
     }
   }
 
-  void refuseNearMiss(int column, Field meant) {
+  private void refuseNearMiss(int column, Field meant) {
     refuseHeading(
         column, "may be the %s; call it just that, or something else".formatted(meant.label()));
   }

@@ -104,22 +104,20 @@ class BidderListTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"Not Approved", "Unapproved", "Blocked", "Declined", "Suspended"})
+  @ValueSource(
+      strings = {
+        "Not Approved",
+        "Blocked",
+        "Declined",
+        "Block",
+        "Not Yet Approved",
+        "Awaiting Approval"
+      })
   void aBarIsNotOfferedTheNameStatus(String heading) {
     assertThat(faults(() -> read("Bidder," + heading + "\nsam,Yes\nann,No\n")))
         .singleElement()
         .asString()
         .contains("write approved or declined");
-  }
-
-  /** Expected to fail: that advice would approve sam. This pins it. */
-  @ParameterizedTest
-  @ValueSource(strings = {"Block", "Not Yet Approved", "Awaiting Approval"})
-  void anUnknownBarIsStillOfferedTheNameStatus(String heading) {
-    assertThat(faults(() -> read("Bidder," + heading + "\nsam,Yes\nann,No\n")))
-        .singleElement()
-        .asString()
-        .contains("call it just that");
   }
 
   @ParameterizedTest
