@@ -11,3 +11,5 @@
 **Failed attempt.** Treating such a column as any other bar let in one that held only no, which an existing test wants refused.
 
 **Test.** `BidderListTest.aBarIsNotOfferedTheNameStatus`.
+
+**Still open,** as a third test found: `Table` refuses a heading such as `Blocked Status` first, with the old advice. No fix was tried. `aBarWithStatusInItsHeadingIsStillOfferedThatName` pins it.

@@ -31,3 +31,6 @@ A file now restores a reserve that an edit removed, as it did before: `aReserveT
 That in turn put back one that had been edited and then lowered to nothing, which a third test found: `aReserveThatWasLoweredToNothingStaysAway`.
 A fourth found that after such a lowering, and a file with the cell empty, the old figure was still ignored, since a remembered 0 also means that nothing is remembered. An emptied cell now clears
 the superseded figure: `aRemovedReserveReturnsWithACellThatWasEmptyLastTime`.
+
+**Still open,** found by a fifth test: if no file ever gave a reserve, an empty cell is no change, and clears nothing. A figure that was typed, lowered to nothing and saved so is then ignored in a file, and the lot can
+sell under it. `aTypedReserveThatWasRemovedIsStillIgnoredInAFile` pins it. Each patch has left a narrower case, because two remembered figures stand in for a record of what the last file said.

@@ -120,6 +120,13 @@ class BidderListTest {
         .contains("write approved or declined");
   }
 
+  /** Expected to fail: that advice would approve sam. This pins it. */
+  @Test
+  void aBarWithStatusInItsHeadingIsStillOfferedThatName() {
+    assertThat(faults(() -> read("Bidder,Blocked Status\nsam,Yes\nann,No\n")))
+        .anyMatch(fault -> fault.contains("call it just that"));
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"Declined Marketing", "Email Blocked", "sms_blocked"})
   void aColumnAboutMessagesBarsNobody(String heading) throws BadFile {
