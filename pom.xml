@@ -9,23 +9,23 @@
 
   <!-- Each module depends only on modules listed before it. -->
   <modules>
-    <module>protocol</module>
-    <module>ports</module>
-    <module>consensus</module>
-    <module>auction</module>
-    <module>directory</module>
-    <module>routing</module>
-    <module>transport</module>
-    <module>ledger</module>
-    <module>files</module>
-    <module>storage</module>
+    <module>common/protocol</module>
+    <module>common/ports</module>
+    <module>ledger/consensus</module>
+    <module>ledger/auction</module>
+    <module>ledger/directory</module>
+    <module>gateway/routing</module>
+    <module>common/transport</module>
+    <module>ledger/node</module>
+    <module>common/files</module>
+    <module>ledger/server</module>
     <module>accounts</module>
-    <module>catalogue</module>
-    <module>web</module>
-    <module>gateway</module>
-    <module>client</module>
-    <module>load</module>
-    <module>simulator</module>
+    <module>gateway/catalogue</module>
+    <module>clients/web</module>
+    <module>gateway/server</module>
+    <module>clients/java</module>
+    <module>testing/load</module>
+    <module>testing/simulator</module>
     <module>cli</module>
   </modules>
 

@@ -32,7 +32,7 @@ the tombstones happened to answer first.
 
 ## The model
 
-So the recovery rule's evidence is the scripts and `model/check`. Its nine safe searches cover 0.7 to
+So the recovery rule's evidence is the scripts and `testing/model/check`. Its nine safe searches cover 0.7 to
 15.6 million states each, and all 17 searches took 2 min 52 s, four at a time on a busy 32-core
 machine. The bounds and omissions are in [docs/consensus.md](../docs/consensus.md). They are small.
 

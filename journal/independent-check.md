@@ -1,7 +1,7 @@
 # A check from outside
 
 The server, its simulator and `gavel load` were written side by side, so one misreading
-of a promise could sit in all three. `checker/` was written from the promises, the docs and the OpenAPI document alone.
+of a promise could sit in all three. `testing/checker/` was written from the promises, the docs and the OpenAPI document alone.
 Its README lists what it checks, and its tests plant a violation of every check.
 
 Runs 1 to 14 and 49 were on one machine. [The others](#on-separate-machines) were on separate machines. [The newest](#runs-43-to-49) are at the end.
@@ -298,7 +298,7 @@ cause. Run 15 stands as a failure until the timetable passes with 2,000.
 ## With 2,000 watchers again
 
 The timetables of runs 15 to 26 were lost, so they were rebuilt from this page, and are now in
-[`checker/drill`](../checker/README.md#faults-on-separate-machines). Each phase has its aim in the code, and a program lists
+[`testing/checker/drill`](../testing/checker/README.md#faults-on-separate-machines). Each phase has its aim in the code, and a program lists
 the misses. They are stricter than the old ones in these ways:
 
 - Storms have 2,000 watchers and run through every fault. The last long one lasts 210 s, where it was 140.
@@ -698,7 +698,7 @@ Within the aims, but worse than one would like:
 
 ### The test's changes before them
 
-No limit, aim, timing, load or seed changed. The first two have unit tests in `checker/tests/test_net.py`.
+No limit, aim, timing, load or seed changed. The first two have unit tests in `testing/checker/tests/test_net.py`.
 
 | Change | Was the old test wrong? | As strict? |
 |---|---|---|

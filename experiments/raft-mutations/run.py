@@ -57,11 +57,11 @@ with tempfile.TemporaryDirectory() as scratch:
     copy = pathlib.Path(scratch, "gavel")
     shutil.copytree(root, copy, ignore=shutil.ignore_patterns(".git", "target", "node_modules"))
     for name, (owner, rule, broken) in MUTATIONS.items():
-        source = copy / f"consensus/src/main/java/gavel/consensus/{owner}.java"
+        source = copy / f"ledger/consensus/src/main/java/gavel/consensus/{owner}.java"
         original = source.read_text()
         assert original.count(rule) == 1, f"{name}: the rule has moved"
         source.write_text(original.replace(rule, broken))
-        command = ["mvn", "-q", "-B", "-pl", "consensus", "-am", "test", f"-Dstorm.runs={runs}"]
+        command = ["mvn", "-q", "-B", "-pl", ":consensus", "-am", "test", f"-Dstorm.runs={runs}"]
         output = subprocess.run(command, cwd=copy, capture_output=True, text=True).stdout
         source.write_text(original)
         assert "COMPILATION ERROR" not in output, output

@@ -3,7 +3,7 @@
 # Usage: JAVA_HOME=<a JDK 25> experiments/rules-speed/run.sh [bids|rules-alone|closes|restart]
 set -euo pipefail
 cd "$(dirname "$0")/../.."
-mvn -q -B -pl storage -am compile dependency:build-classpath -Dmdep.outputFile=target/classpath
+mvn -q -B -pl ledger/server -am compile dependency:build-classpath -Dmdep.outputFile=target/classpath
 exec "$JAVA_HOME/bin/java" -XX:+UseZGC -Xms2g -Xmx2g --enable-native-access=ALL-UNNAMED \
-  --sun-misc-unsafe-memory-access=allow -cp "storage/target/classes:$(cat storage/target/classpath)" \
+  --sun-misc-unsafe-memory-access=allow -cp "ledger/server/target/classes:$(cat ledger/server/target/classpath)" \
   experiments/rules-speed/RulesSpeed.java "${1:-bids}"

@@ -11,4 +11,4 @@ to the buyer whom staff had since corrected.
 
 **Cost.** The console reads the summary when such a dialog opens.
 
-**Tests.** Two in `web/e2e/crossings.js`.
+**Tests.** Two in `clients/web/e2e/crossings.js`.

@@ -12,4 +12,4 @@ been saved.
 
 **Cost.** Two more reads for each save.
 
-**Tests.** `web/e2e/crossings.js` and `CrossingEditsApiTest`.
+**Tests.** `clients/web/e2e/crossings.js` and `CrossingEditsApiTest`.

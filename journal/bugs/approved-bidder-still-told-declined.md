@@ -12,5 +12,5 @@ shows the form to register now asks every 3 s too. An answer that crosses the fo
 
 **Cost.** One more read a minute for each such page, and one every 3 s for each that shows the form.
 
-**Test.** "a declined bidder's page shows an approval, and then a new limit", in `web/e2e/truths.js`, and
+**Test.** "a declined bidder's page shows an approval, and then a new limit", in `clients/web/e2e/truths.js`, and
 "a bidder who has not registered is soon shown an approval", in `delays.js`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** "Back from a link leaves no button that would sign in as the last bidder", in `web/e2e/delays.js`.
+**Test.** "Back from a link leaves no button that would sign in as the last bidder", in `clients/web/e2e/delays.js`.

@@ -13,4 +13,4 @@ the connection: the link is at fault, and under overload a move would be a stamp
 
 **What remains.** The prices are marked, but no sooner.
 
-**Tests.** "prices that arrive behind a backlog are marked", in `web/e2e/delays.js`, and `stream.test.js`, where a test that demanded the rarer pings was replaced.
+**Tests.** "prices that arrive behind a backlog are marked", in `clients/web/e2e/delays.js`, and `stream.test.js`, where a test that demanded the rarer pings was replaced.

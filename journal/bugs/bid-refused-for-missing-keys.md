@@ -21,4 +21,4 @@ put aside.
 open until it can be judged, so does the second, for the whole outage. Any bound on that loses the true bidder in a longer outage. With the provider up, a
 true bid in the last moment needs the close to wait for a fetch, so a forged one gets that wait too. Ending the wait at the first fetch that lacks the key
 would cut it to about 1 s, but lose bidders whose provider publishes a key a moment late. A late close takes no bid and changes no winner, so it is the lesser harm.
-`provider_down_loses_bid.py` and `forged_token_delays_close.py` in `known-issues/` show the two.
+`provider_down_loses_bid.py` and `forged_token_delays_close.py` in `testing/known-issues/` show the two.

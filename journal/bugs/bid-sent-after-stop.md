@@ -10,4 +10,4 @@
 
 **Cost.** A receipt that was on its way comes by that further request. A copy that had left the browser can still be placed, and the page then says so.
 
-**Test.** "abandoning a bid cancels the attempts that the browser may not have sent yet", in `web/test/outbox.test.js`.
+**Test.** "abandoning a bid cancels the attempts that the browser may not have sent yet", in `clients/web/test/outbox.test.js`.

@@ -15,4 +15,4 @@ they still are.
 
 **Cost.** With no gateway answering, a dialog can stay for about half a minute.
 
-**Test.** `web/e2e/keys.js`.
+**Test.** `clients/web/e2e/keys.js`.

@@ -14,5 +14,5 @@ a meant bid in silence.
 
 **Cost.** A bid that is meant within 400 ms of a Cancel or a Dismiss takes one more tap.
 
-**Test.** The first three in `web/e2e/slips.js`. The test of the 400 ms in `pages.test.js` had required that a tap 1 ms after Cancel places a bid. It
+**Test.** The first three in `clients/web/e2e/slips.js`. The test of the 400 ms in `pages.test.js` had required that a tap 1 ms after Cancel places a bid. It
 now requires the question at 399 ms, and the bid at 400.

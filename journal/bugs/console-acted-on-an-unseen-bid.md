@@ -10,4 +10,4 @@
 
 **Cost.** The clerk presses again.
 
-**Test.** "nor does a pass, or a hammer that names a paddle", in `web/e2e/keys.js`.
+**Test.** "nor does a pass, or a hammer that names a paddle", in `clients/web/e2e/keys.js`.

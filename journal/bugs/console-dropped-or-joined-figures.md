@@ -17,4 +17,4 @@ Emptying the boxes at such a moment was rejected: the rest of the figure would t
 
 **Cost.** `250 H` is refused, even if £250 is the price.
 
-**Tests.** `web/e2e/keys.js`.
+**Tests.** `clients/web/e2e/keys.js`.

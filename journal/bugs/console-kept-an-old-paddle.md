@@ -16,4 +16,4 @@ The same poll reads the entry again while it is behind the lot's state. An old a
 
 **Cost.** One more read for each bid that a console shows.
 
-**Test.** `web/e2e/keys.js`.
+**Test.** `clients/web/e2e/keys.js`.

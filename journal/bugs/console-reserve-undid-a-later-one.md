@@ -12,4 +12,4 @@ closes, or the next would be refused for the clerk's own.
 
 **Cost.** A correction takes two more reads. One that is begun in the second after a colleague saved the lot is refused.
 
-**Test.** "L does not undo a reserve that the screen had yet to show", in `web/e2e/keys.js`.
+**Test.** "L does not undo a reserve that the screen had yet to show", in `clients/web/e2e/keys.js`.

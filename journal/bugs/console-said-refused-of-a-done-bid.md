@@ -8,4 +8,4 @@
 
 **Fix.** The problem carries `inDoubt`, and the log then says "No answer, so check the lot".
 
-**Test.** "a bid whose answer was lost is not called refused when the token expires", in `web/e2e/keys.js`.
+**Test.** "a bid whose answer was lost is not called refused when the token expires", in `clients/web/e2e/keys.js`.

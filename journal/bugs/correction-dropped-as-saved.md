@@ -13,7 +13,7 @@ what the ledger has. The correction can then be made.
 **Cost.** The correction is typed once more. Taking one's own earlier value for no clash would spare that, but
 [two such attempts](own-save-called-a-clash.md) had each switched off a guard.
 
-**Test.** "a correction after a save in doubt is not dropped as no edit", in `web/e2e/crossings.js`.
+**Test.** "a correction after a save in doubt is not dropped as no edit", in `clients/web/e2e/crossings.js`.
 
 **A regression,** found by a separately run test of this fix. In a bidder's dialog the old figure may be the sale's own limit, so sending it after a save that had in fact failed made it the bidder's
 for good. And if that save had worked, every correction was refused with no way out shown. That dialog now takes no other values after a save in doubt, and says to open it again.

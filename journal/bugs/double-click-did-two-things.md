@@ -10,4 +10,4 @@
 
 **Cost.** Two clicks that are both meant must be as far apart as the system's double-click time. Keys are not affected. The console logs each click that it drops: at first it did not, and a quick second floor bid vanished.
 
-**Test.** "a double click neither ends its own pause nor approves the next bidder", in `web/e2e/crossings.js`.
+**Test.** "a double click neither ends its own pause nor approves the next bidder", in `clients/web/e2e/crossings.js`.

@@ -14,4 +14,4 @@ dialog says that no bid was sent, and stays. Maximums are treated alike. Moving 
 **A wrong turn.** The tests first skipped the 400 ms by moving the page's stopwatch on. That dated a bid after a rise in the premium which it had
 preceded, so it was rightly taken. They now wait if the stopwatch is running.
 
-**Test.** "a second tap does not confirm a price that there was no time to read", in `web/e2e/slips.js`.
+**Test.** "a second tap does not confirm a price that there was no time to read", in `clients/web/e2e/slips.js`.

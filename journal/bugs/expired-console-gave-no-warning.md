@@ -10,4 +10,4 @@ reads were dropped.
 **Fix.** After a 401 the banner says why, the reserve and the pause are taken off the screen, and keys are refused with that reason. The page stays,
 since its log may tell of a command in doubt. If the reads fail or hang in any other way for 4 s, the banner says that those three may be out of date.
 
-**Test.** The two whose names begin "a console whose", in `web/e2e/keys.js`.
+**Test.** The two whose names begin "a console whose", in `clients/web/e2e/keys.js`.

@@ -11,4 +11,4 @@ waiting bid. The next answer then replaced both.
 
 **Cost.** None.
 
-**Tests.** "a bid's failure is not hidden by another's wait or receipt", in `web/e2e/delays.js`.
+**Tests.** "a bid's failure is not hidden by another's wait or receipt", in `clients/web/e2e/delays.js`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** "a sign of another unit is refused, and not dropped", in `web/test/money.test.js`.
+**Test.** "a sign of another unit is refused, and not dropped", in `clients/web/test/money.test.js`.

@@ -10,4 +10,4 @@ loopback or private address can. Bids and all else that needs a token are counte
 **Why it is not fixed.** Only the operator knows which peers are balancers. An option that names them, with none trusted by default, would put all
 visitors behind today's balancers under one allowance at the upgrade. A cap on each peer's total would do the same to them.
 
-**Test.** `known-issues/forwarded_address_forged.py`.
+**Test.** `testing/known-issues/forwarded_address_forged.py`.

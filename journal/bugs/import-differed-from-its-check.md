@@ -13,4 +13,4 @@ changed meanwhile is thrown away, and an unreadable file is asked for again.
 
 **Cost.** The page holds a copy of the file. An edit to any listed lot between Check and Import needs another Check.
 
-**Tests.** Two in `web/e2e/crossings.js`.
+**Tests.** Two in `clients/web/e2e/crossings.js`.

@@ -25,4 +25,4 @@ pause that was not yet on the screen, and an Enter held down gave Withdraw its s
 
 **Limit.** The console cannot tell whether the clerk looked. A key pressed after these pauses acts on what is drawn.
 
-**Tests.** `web/e2e/keys.js`. The evening's `B B B` now waits for each ask.
+**Tests.** `clients/web/e2e/keys.js`. The evening's `B B B` now waits for each ask.

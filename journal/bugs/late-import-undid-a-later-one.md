@@ -12,4 +12,4 @@ with no sign of life sends the file through the next one under the same key. A p
 
 **Cost.** One more read for each import. Of two imports of a catalogue started at once, the second is refused.
 
-**Tests.** `web/e2e/crossings.js` and `CrossingEditsApiTest.aFileIsNotImportedOverLaterWork`.
+**Tests.** `clients/web/e2e/crossings.js` and `CrossingEditsApiTest.aFileIsNotImportedOverLaterWork`.

@@ -14,4 +14,4 @@ would still confirm whatever hammer it met.
 **Cost.** Two fields in the log. While an upgrade from 0.3.0 is incomplete the console leaves them out, since they would be refused, and N
 is unguarded as before. So is a program that does not send them.
 
-**Tests.** `RostrumTest.aLateOpenConfirmsNoHammerThatItsClerkNeverSaw` and `web/e2e/keys.js`.
+**Tests.** `RostrumTest.aLateOpenConfirmsNoHammerThatItsClerkNeverSaw` and `clients/web/e2e/keys.js`.

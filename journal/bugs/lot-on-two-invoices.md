@@ -14,6 +14,6 @@ who owes what. "Print all" reads everything afresh.
 **Cost.** One index entry for each former buyer. A cursor is 128 digits longer, so that a gateway of 0.3.0 refuses it rather than take it
 for an id and end the list early.
 
-**Tests.** `OneMomentApiTest` and `web/e2e/crossings.js`.
+**Tests.** `OneMomentApiTest` and `clients/web/e2e/crossings.js`.
 
 **Rejected.** Starting again whenever a close or an adjustment intervenes would never finish while a large sale is closing.

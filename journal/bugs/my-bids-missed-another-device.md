@@ -10,4 +10,4 @@
 
 **Cost.** Those reads, each with one of the registration.
 
-**Tests.** "My bids lists those that were made on another device", in `web/e2e/delays.js`.
+**Tests.** "My bids lists those that were made on another device", in `clients/web/e2e/delays.js`.

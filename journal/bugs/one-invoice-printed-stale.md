@@ -15,7 +15,7 @@ that points to the button, except for 30 s after the button has printed.
 **Rejected.** Ending that window at `afterprint`. Phones are reported to fire it before they lay out the paper, and none was at hand to try. For the same reason a second
 `beforeprint` does not end it. A bidder's own invoice follows the stream, and was left alone.
 
-**Test.** "one buyer's invoice is printed as it stands, or not at all" and "the browser's own Print puts no old invoice on paper", in `web/e2e/crossings.js`.
+**Test.** "one buyer's invoice is printed as it stands, or not at all" and "the browser's own Print puts no old invoice on paper", in `clients/web/e2e/crossings.js`.
 
 A separately run test of this fix found that Ctrl+P printed no invoice with Caps Lock on, or on a layout without Latin letters. Both count now.
 
@@ -25,4 +25,4 @@ or for the list, of the sale's summary. Unless the answer is what the button rea
 **Cost.** A gateway that freezes within those 30 s holds up a print from the menu, and the page with it. A phone that lays out its paper late gets the pointer if the sale has moved on meanwhile.
 Only desktop Chromium was tried.
 
-**Test.** "just after the button, the browser's own Print takes only what is unchanged", in `web/e2e/crossings.js`.
+**Test.** "just after the button, the browser's own Print takes only what is unchanged", in `clients/web/e2e/crossings.js`.

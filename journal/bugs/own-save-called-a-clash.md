@@ -10,4 +10,4 @@
 present currency, so it would have switched off the guard on amounts; only the edits count. The second took a limit of 0 for one already cleared, since 0 is falsy, and so undid a
 colleague's bar on a bidder. A separately run test of this fix found that.
 
-**Test.** "a save whose answer was lost is no clash with itself", in `web/e2e/crossings.js`.
+**Test.** "a save whose answer was lost is no clash with itself", in `clients/web/e2e/crossings.js`.

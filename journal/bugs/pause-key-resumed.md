@@ -12,4 +12,4 @@ that follows the screen was rejected: a pause drawn just before the key falls wo
 
 **Cost.** Each console reads the summary once a second, and clerks have one more key to learn.
 
-**Tests.** `web/e2e/crossings.js` and `CrossingEditsApiTest.aLateResumeDoesNotEndAPauseThatWasConfirmedSince`.
+**Tests.** `clients/web/e2e/crossings.js` and `CrossingEditsApiTest.aLateResumeDoesNotEndAPauseThatWasConfirmedSince`.

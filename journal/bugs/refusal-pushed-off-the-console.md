@@ -11,4 +11,4 @@ worked.
 
 **Cost.** The rest of such a title is not shown there.
 
-**Test.** `web/e2e/keys.js`.
+**Test.** `clients/web/e2e/keys.js`.

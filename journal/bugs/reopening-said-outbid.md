@@ -13,5 +13,5 @@
 **Tried, and undone.** The gateway held the notice back while the lot had no named leader and no more bids than at the hammer. A separately run test then showed a beaten bidder, whom the hammer had named by a slip,
 left on `leading`. The gateway cannot tell a slip from the true bidder, and a false `leading` stops someone from bidding, which is worse. A right answer needs a new kind of notice.
 
-**Test.** "a paddle that only a hammer named has not been outbid when the lot is reopened", in `web/test/board.test.js`. `StreamNoticeTest.aPaddleThatReopeningTakesBackIsCalledOutbid` and
+**Test.** "a paddle that only a hammer named has not been outbid when the lot is reopened", in `clients/web/test/board.test.js`. `StreamNoticeTest.aPaddleThatReopeningTakesBackIsCalledOutbid` and
 `LotStreamTest.callsAPaddleOutbidThatReopeningTookBackBetweenConnections` pin what is left.

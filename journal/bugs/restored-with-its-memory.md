@@ -17,7 +17,7 @@ every link. A trusted disk never has fewer, so a node that does begins a new lif
 **Test.** `SecondHistoryTest.aNodeWhoseWitnessWentBackTooIsFoundOutByAnyPeerThatHeardItSince`.
 
 **What remains.** No fix exists if C was already away at the snapshot. Take two runs in which B then falls silent. In one, A was paused. In the other, A and B committed a bid and A was
-put back to just before it. A and C hold the same bytes in both. They must go on in the first, so they lose the receipt in the second. `known-issues/restored_with_its_memory.py` shows it.
+put back to just before it. A and C hold the same bytes in both. They must go on in the first, so they lose the receipt in the second. `testing/known-issues/restored_with_its_memory.py` shows it.
 
 A third reader found no gap in that. A witness could note its own file's identity, but that would catch only the script's copying, and no real snapshot. A hypervisor's generation id would tell the runs
 apart, but not every machine has one, and it was not tried.

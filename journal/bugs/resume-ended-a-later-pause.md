@@ -13,4 +13,4 @@ colleague's pause alone.
 
 **Cost.** If staff save anything in the second before S, a U that is typed ahead is refused, and must be pressed again.
 
-**Test.** "U does not end a colleague's pause, just before or after the clerk's S", in `web/e2e/keys.js`.
+**Test.** "U does not end a colleague's pause, just before or after the clerk's S", in `clients/web/e2e/keys.js`.

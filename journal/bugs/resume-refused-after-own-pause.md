@@ -9,4 +9,4 @@ to come, and so went by the revision from before it. The first guess was that th
 
 **Fix.** The pause was counted after that read. [A later fix](resume-ended-a-later-pause.md) does without the read.
 
-**Test.** "U ends the clerk's own pause although the screen has yet to show it", in `web/e2e/keys.js`, which holds the read.
+**Test.** "U ends the clerk's own pause although the screen has yet to show it", in `clients/web/e2e/keys.js`, which holds the read.

@@ -10,6 +10,6 @@
 
 **Cost.** A bidder who signs out needs a new link for each of their sales.
 
-**Tests.** "a sign-out reaches the tabs of other sales", in `web/e2e/delays.js`.
+**Tests.** "a sign-out reaches the tabs of other sales", in `clients/web/e2e/delays.js`.
 
 A separately run test of this fix saw a bid that waited in another sale's tab given up with no warning. The dialog now always says so.

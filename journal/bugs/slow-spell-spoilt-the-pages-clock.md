@@ -11,7 +11,7 @@ Behind a longer backlog the countdown could run long too.
 
 **Cost.** None. A page whose every trip has been slow still dates early, by the quickest's way back.
 
-**Tests.** "a slow spell does not date later bids early", in `web/e2e/delays.js`, and `clock.test.js`.
+**Tests.** "a slow spell does not date later bids early", in `clients/web/e2e/delays.js`, and `clock.test.js`.
 
 **A regression,** found by a second reader. A reading can now be kept for hours, but drift counted only in choosing between trips. A stopwatch that gains dated bids late, by up to the latest
 ping's way out. With one that loses, a slow trip seemed to contradict the good reading and replaced it, which brought the first bug back. `clock.test.js` shows both. A bid's date and the test for a

@@ -26,4 +26,4 @@ seem to have the bidder's own address, as behind a TCP balancer, or have one add
 | A cap for each address | A saleroom or a mobile carrier puts thousands of real bidders behind one. This was first taken to rule out using addresses at all, but they do no harm if they count only when the gateway is full |
 | Admitting a stream on probation | A client takes an open stream for a working gateway, and stops looking for one with room |
 
-**Tests.** `PlacesTest`, `FullGatewayTest` and `ExposedNodesIT.idleConnectionsKeepNoCheckFromTheMonitor`. `known-issues/strangers_fill_connections.py` shows the rest.
+**Tests.** `PlacesTest`, `FullGatewayTest` and `ExposedNodesIT.idleConnectionsKeepNoCheckFromTheMonitor`. `testing/known-issues/strangers_fill_connections.py` shows the rest.

@@ -10,4 +10,4 @@
 
 **Cost.** The page must be reloaded.
 
-**Test.** "a tab that was drawn in another currency or zone saves nothing", in `web/e2e/crossings.js`.
+**Test.** "a tab that was drawn in another currency or zone saves nothing", in `clients/web/e2e/crossings.js`.

@@ -12,4 +12,4 @@ A dialog, and the forms of a new sale, a registration and a sign-in, leave the p
 
 **Failed attempt.** Refusing only typing, in dialogs, missed their lists and the other forms.
 
-**Test.** "terms that were typed during a save are not called saved", in `web/e2e/crossings.js`, and the four tests after it.
+**Test.** "terms that were typed during a save are not called saved", in `clients/web/e2e/crossings.js`, and the four tests after it.

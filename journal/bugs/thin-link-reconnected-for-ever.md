@@ -11,4 +11,4 @@ so the client moved there and asked for every lot again. The pages' client had t
 
 **Cost.** A client leaves a gateway that has lost one shard only once its other lots have stopped coming back.
 
-**Tests.** `LotStreamTest.keepsAGatewayThatIsStillSendingTheLotsThatItOwes`, and its twin in `web/test/stream.test.js`.
+**Tests.** `LotStreamTest.keepsAGatewayThatIsStillSendingTheLotsThatItOwes`, and its twin in `clients/web/test/stream.test.js`.

@@ -8,4 +8,4 @@
 
 **Fix.** The stream forgets the current lot when it stops watching it.
 
-**Test.** "the current lot is forgotten once it is no longer watched", in `web/test/stream.test.js`.
+**Test.** "the current lot is forgotten once it is no longer watched", in `clients/web/test/stream.test.js`.

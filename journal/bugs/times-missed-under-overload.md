@@ -23,6 +23,6 @@ So the tool is late too, but it is not only the tool: a bystander in its own pro
 No bound on time can hold once requests come faster than they can be read. Refusing sooner does not help, since it brings each retry round sooner, and a stream that is closed
 unread comes back as a new connection. The bundled clients keep one retry in flight, and do not bring this about.
 
-**Tests.** In `known-issues/`, `errors_late_under_overload.py` and `prices_late_under_overload.py` keep 2,000 streams of one lane full of retries, and time a bystander.
+**Tests.** In `testing/known-issues/`, `errors_late_under_overload.py` and `prices_late_under_overload.py` keep 2,000 streams of one lane full of retries, and time a bystander.
 `failover_late_under_overload.py` makes the ledgers share a core with 40 busy programs. Each passes without its crowd. The first used to run `bench/outages`,
 which passed with one outage and ran out of time with two.

@@ -13,4 +13,4 @@
 
 **What remains.** An age misses a delay to the attempt that carries it, and a sleep after the bid: [the open part of the older bug](premium-rises-on-waiting-bid.md).
 
-**Tests.** "a waiting maximum with no date is not charged a premium that rose after it", in `web/e2e/delays.js`.
+**Tests.** "a waiting maximum with no date is not charged a premium that rose after it", in `clients/web/e2e/delays.js`.

@@ -10,4 +10,4 @@
 
 **Cost.** A browser that does not give `JSON.parse` the source text still rounds.
 
-**Tests.** `web/e2e/crossings.js`.
+**Tests.** `clients/web/e2e/crossings.js`.

@@ -39,7 +39,7 @@ What remains is a founder that has lost the note too, could not write it, or has
 **Why the rest has no fix.** A sole founder with no other seed, on an empty machine, has exactly the inputs of its first start, which had to found a
 cluster and serve. Only something outside the command line could differ. The note is lost with the machine. Serving nothing until three
 nodes have joined would end clusters of one, and founding by a separate command would break every documented first start.
-`known-issues/wiped_founder_serves_nothing.py` shows it.
+`testing/known-issues/wiped_founder_serves_nothing.py` shows it.
 
 A second reader agreed, and found that the claim needs its condition: there is no fix *that keeps a first start serving by itself*. Any option is repeated with the command
 line. What could differ is this.

@@ -20,10 +20,10 @@
         <!-- What those pages link to. -->
         <include>journal/**</include>
         <include>bench/**/README.md</include>
-        <include>checker/README.md</include>
+        <include>testing/checker/README.md</include>
         <include>experiments/**/README.md</include>
-        <include>known-issues/expected-failures.txt</include>
-        <include>model/README.md</include>
+        <include>testing/known-issues/expected-failures.txt</include>
+        <include>testing/model/README.md</include>
       </includes>
     </fileSet>
   </fileSets>
