@@ -11,7 +11,7 @@ import java.util.List;
 /**
  * Says which format a command needs. A replica skips a field that it does not know, and would then
  * differ from the others for good. A field's or enum value's number tells when it came: 50 to 299
- * with format 2, and 300 or more with format 3.
+ * with format 2, 300 to 499 with format 3, and 500 or more with format 4.
  */
 public final class Formats {
   /** The answer to a command that its shard's format cannot hold yet. Nothing was recorded. */
@@ -22,6 +22,7 @@ public final class Formats {
 
   private static final int FIRST_OF_SECOND = 50;
   private static final int FIRST_OF_THIRD = 300;
+  private static final int FIRST_OF_FOURTH = 500;
 
   private Formats() {}
 
@@ -99,6 +100,9 @@ public final class Formats {
   }
 
   private static int ofNumber(int number) {
+    if (number >= FIRST_OF_FOURTH) {
+      return 4;
+    }
     return number >= FIRST_OF_THIRD ? 3 : number >= FIRST_OF_SECOND ? 2 : 1;
   }
 }

@@ -18,7 +18,7 @@ final class Shard {
   private static final long VOUCHED = 1L << (REVISION_BITS - 1);
 
   /** A shard begins in the first format, and takes on the newest once all its replicas know it. */
-  static final int FORMAT = 3;
+  static final int FORMAT = Rules.NEWEST;
 
   private static final int FIRST_FORMAT = 1;
 
@@ -44,6 +44,10 @@ final class Shard {
               + state.getFormat()
               + ", which this version cannot read");
     }
+  }
+
+  Rules rules() {
+    return new Rules(state.getFormat());
   }
 
   /**
