@@ -64,7 +64,7 @@ final class Answers {
     var record = CommandRecord.newBuilder().setDigest(digest(command));
     var rest = result.toBuilder();
     var bulk = Result.newBuilder();
-    if (books.shard.hasThirdRules()) {
+    if (books.shard.rules().knowsRequestsAsSent()) {
       record.setAsSent(command.getAsSent()).setReason(command.getActor().getReason());
       if (result.getSale().getTerms().getSerializedSize() > LONG_BYTES) {
         bulk.getSaleBuilder().setTerms(result.getSale().getTerms());
@@ -88,11 +88,11 @@ final class Answers {
 
   /** Answers are kept for good, so a program that loops could otherwise fill the disk. */
   boolean isOverAllowance(Command command) {
-    return books.shard.hasThirdRules() && used(command) >= ALLOWANCE_BYTES;
+    return books.shard.rules().capsStoredAnswers() && used(command) >= ALLOWANCE_BYTES;
   }
 
   void countAgainstAllowance(Command command, int bytes) {
-    if (books.shard.hasThirdRules()) {
+    if (books.shard.rules().capsStoredAnswers()) {
       long used = used(command) + OVERHEAD_BYTES + bytes;
       books.records.put(sender(command), StaffRecord.newBuilder().setBytes(used).build());
     }

@@ -27,7 +27,7 @@ public final class AuctionMachine implements StateMachine {
   public static final long OUTAGE_MILLIS = Shard.LONG_GAP_MS;
 
   /** The newest format of a shard's records and rules. */
-  public static final int FORMAT = Shard.FORMAT;
+  public static final int FORMAT = Rules.NEWEST;
 
   /** The last epoch that a shard can enter. */
   public static final long MAX_EPOCH = Shard.MAX_EPOCH;
@@ -340,9 +340,9 @@ public final class AuctionMachine implements StateMachine {
     return shard.state.getFormat();
   }
 
-  /** Whether the shard is still in format 1, whose ends are final as soon as they pass. */
-  public boolean hasFirstRules() {
-    return shard.hasFirstRules();
+  /** False in format 1, whose ends are final as soon as they pass. */
+  public boolean waitsForWatermarks() {
+    return shard.rules().waitsForWatermarks();
   }
 
   public long epoch() {
@@ -403,7 +403,7 @@ public final class AuctionMachine implements StateMachine {
   private ByteString apply(ByteString bytes, long readAt, boolean entryFull) {
     Command command;
     try {
-      command = Command.parseFrom(bytes);
+      command = Formats.read(bytes, format());
     } catch (InvalidProtocolBufferException _) {
       return Code.INVALID.result("the command cannot be decoded").toByteString();
     }

@@ -46,7 +46,7 @@ final class BidderFiles {
       open.setRelists(true);
     }
     BidderSpec news = news(sale, written, last);
-    if (books.shard.hasThirdRules()) {
+    if (books.shard.rules().catchesRespellings()) {
       Respellings.consignor(news.getConsignor(), present.getConsignor(), problems);
     }
     if (isDeclined(sale, id) && liftsDecline(written) && !liftsDecline(news)) {
@@ -78,7 +78,8 @@ final class BidderFiles {
       news.clearStatus();
     }
     news.setDeclinedByFile(
-        books.shard.hasThirdRules() && news.getStatus() == RegistrationStatus.DECLINED);
+        books.shard.rules().guardsEditsFromFiles()
+            && news.getStatus() == RegistrationStatus.DECLINED);
     return news.setBidder(row.getBidder()).build();
   }
 
@@ -107,7 +108,7 @@ final class BidderFiles {
    * Whether format 1 may have saved the bidder from a file, and staff have not edited them since.
    */
   private boolean mayHaveUnrecordedFile(Sale sale, String id) {
-    return books.shard.hasThirdRules()
+    return books.shard.rules().guardsEditsFromFiles()
         && sale.isFromFirstRules()
         && books.bidder(sale, id).state.getEdited() == 0;
   }
@@ -132,7 +133,7 @@ final class BidderFiles {
   /** Before format 2 nothing kept what files said, so an echo cannot be told from a change. */
   private boolean mayBeOldLimit(Sale sale, BidderSpec row, BidderSpec last) {
     var present = books.bidder(sale, row.getBidder()).state;
-    return books.shard.hasThirdRules()
+    return books.shard.rules().guardsEditsFromFiles()
         && present.getEdited() == 0
         && present.hasLimit()
         && !last.hasLimit()
@@ -141,7 +142,7 @@ final class BidderFiles {
   }
 
   private boolean isFilesDecline(Sale sale, BidderSpec last) {
-    return books.shard.hasThirdRules()
+    return books.shard.rules().guardsEditsFromFiles()
         ? books.bidder(sale, last.getBidder()).state.getDeclinedByFile()
         : last.getStatus() == RegistrationStatus.DECLINED;
   }

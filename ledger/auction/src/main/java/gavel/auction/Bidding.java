@@ -106,7 +106,7 @@ final class Bidding {
   /** Nobody is told of a close while the books may yet undo it. */
   private boolean mayBeOverruled(Lot lot) {
     return books.shard.state.getAwaitsBooks()
-        && books.shard.overrulesFully()
+        && books.shard.rules().overrulesFully()
         && lot.isClosed()
         && !new Outbox(books).isDelivered(lot.state.getSettlement().getSequence());
   }

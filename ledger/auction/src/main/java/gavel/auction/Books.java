@@ -71,7 +71,7 @@ final class Books {
   Sale createSale(String id, SaleRecord record) {
     records.put(Keys.sale(id), record);
     var state = SaleState.newBuilder().setOutages(shard.state.getOutages());
-    if (!shard.hasFirstRules()) {
+    if (shard.rules().tracksExtensions()) {
       state.setExtendedThrough(0);
     }
     records.put(Keys.saleState(id), state.build());

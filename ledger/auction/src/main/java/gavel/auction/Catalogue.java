@@ -132,7 +132,7 @@ final class Catalogue {
 
   private void file(Sale sale, Lot lot, LotSpec spec, Command command) {
     books.records.put(Keys.spec(sale.id, lot.id()), spec);
-    if (!books.shard.hasFirstRules()) {
+    if (books.shard.rules().barsSellers()) {
       lot.state.setConsignor(spec.getConsignor());
     }
     sale.state.setLots(sale.state.getLots() + 1);
@@ -151,7 +151,7 @@ final class Catalogue {
   private void update(Sale sale, LotSpec spec, Command command, boolean fromFile) {
     LotSpec before = books.records.get(Keys.spec(sale.id, spec.getLot()), LotSpec.parser());
     Lot lot = books.lot(sale, spec.getLot());
-    if (books.shard.hasThirdRules() && spec.getReserve() != before.getReserve()) {
+    if (books.shard.rules().guardsEditsFromFiles() && spec.getReserve() != before.getReserve()) {
       if (fromFile || spec.getReserve() != lot.state.getReserve()) {
         lot.state.clearSupersededReserve();
       } else if (lot.state.getSupersededReserve() == 0) {
@@ -170,7 +170,7 @@ final class Catalogue {
   }
 
   private void noteEndGiven(Sale sale, Lot lot) {
-    if (books.shard.hasThirdRules()) {
+    if (books.shard.rules().shiftsTimetables()) {
       lot.state.setShiftWhenGiven(
           sale.isInstalling() ? sale.state.getImport().getShift() : sale.state.getShift());
     }

@@ -31,7 +31,7 @@ final class CatalogueFiles {
     LotSpec.Builder spec = given.toBuilder().setLot(id).clearDistinct();
     LotSpec before = Catalogue.lastGiven(books, sale, id);
     long listed = before == null ? 0 : books.lot(sale, id).state.getListedReserve();
-    if (books.shard.listsReserves()
+    if (books.shard.rules().listsReserves()
         && !file.getAbsentList().contains(LotSpec.RESERVE_FIELD_NUMBER)
         && given.getReserve() != listed) {
       row.setListedReserve(given.getReserve());
@@ -39,7 +39,7 @@ final class CatalogueFiles {
     }
     if (before != null) {
       keepUnsaid(file, before, spec);
-      if (books.shard.hasThirdRules()) {
+      if (books.shard.rules().catchesRespellings()) {
         Respellings.consignor(spec.getConsignor(), before.getConsignor(), problems);
       }
       // An edit that left the reserve out may not have meant to remove it, so a file restores that.
@@ -93,14 +93,14 @@ final class CatalogueFiles {
       LotSpec.Builder spec,
       Problems problems) {
     Timetable.Builder table = sale.state.getImportBuilder().getTimetableBuilder();
-    boolean thirdRules = books.shard.hasThirdRules();
+    boolean shifts = books.shard.rules().shiftsTimetables();
     if (row.getIndex() == 0 && file.hasFirstClose()) {
       table.setNext(file.getFirstClose());
-      table.setShift(before == null || thirdRules ? 0 : file.getFirstClose() - before.getEndsAt());
+      table.setShift(before == null || shifts ? 0 : file.getFirstClose() - before.getEndsAt());
     }
     if (spec.getEndsAt() != 0) {
       table.clearLastLot();
-      if (thirdRules && !file.hasFirstClose() && !file.hasGapMs()) {
+      if (shifts && !file.hasFirstClose() && !file.hasGapMs()) {
         table.setNext(spec.getEndsAt()).setLastLot(before == null ? "" : spec.getLot());
       }
     } else if (before != null) {
@@ -115,14 +115,14 @@ final class CatalogueFiles {
         long end = books.lot(sale, table.getLastLot()).state.getEndsAt();
         table.setNext(Math.max(table.getNext(), end + gap(file, table))).clearLastLot();
       }
-      if (thirdRules && !file.hasGapMs() && (table.getBegun() || !file.hasFirstClose())) {
+      if (shifts && !file.hasGapMs() && (table.getBegun() || !file.hasFirstClose())) {
         row.setSlippedIn(slipIn(sale, spec.getLot(), gap(file, table), table, problems));
       }
       if (file.getGuardsTurn() && row.getIndex() == 0) {
         checkNewFirstLot(sale, file, spec.getLot(), problems);
       }
       spec.setEndsAt(table.getNext());
-      table.setBegun(thirdRules);
+      table.setBegun(shifts);
     }
     if (table.hasNext()) {
       table.setNext(table.getNext() + gap(file, table));
@@ -190,7 +190,7 @@ final class CatalogueFiles {
   /** The end to give a lot that the sale has. One that stays where it is keeps the end it had. */
   private long reschedule(Sale sale, CatalogueFile file, LotSpec before, Timetable.Builder table) {
     long planned = planned(sale, before);
-    if (books.shard.hasThirdRules()) {
+    if (books.shard.rules().shiftsTimetables()) {
       // Its turn is the one that it was given, from which only pauses and outages have moved it.
       if (table.hasNext() && table.getNext() == before.getEndsAt()) {
         table.setNext(planned);
@@ -208,7 +208,7 @@ final class CatalogueFiles {
 
   /** A lot's end with the pauses and outages since it was given, but without its extensions. */
   private long planned(Sale sale, LotSpec given) {
-    if (!books.shard.hasThirdRules() || sale.state.getShift() == 0) {
+    if (!books.shard.rules().shiftsTimetables() || sale.state.getShift() == 0) {
       return given.getEndsAt();
     }
     Lot lot = books.lot(sale, given.getLot());

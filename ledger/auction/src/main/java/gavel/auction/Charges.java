@@ -35,7 +35,7 @@ final class Charges {
   void replace(Sale sale, SaleTerms next) {
     var state = sale.state;
     SaleTerms present = only(sale.terms());
-    if (books.shard.hasThirdRules() && state.getLots() > 0 && !present.equals(only(next))) {
+    if (books.shard.rules().guardsCharges() && state.getLots() > 0 && !present.equals(only(next))) {
       books.records.put(
           Keys.formerTerms(sale.id, state.getChargeChanges()),
           FormerCharges.newBuilder()
@@ -48,7 +48,7 @@ final class Charges {
 
   /** Call before the lot takes this code. Its first bid may be on its way. */
   void replaceTaxCode(Sale sale, Lot lot, String next) {
-    if (books.shard.hasThirdRules() && !next.equals(lot.state.getTaxCode())) {
+    if (books.shard.rules().guardsCharges() && !next.equals(lot.state.getTaxCode())) {
       long at = sale.isInstalling() ? sale.state.getImport().getCommittedAt() : books.shard.now();
       lot.state.setTaxCodeChange(
           LotRecord.TaxCodeChange.newBuilder()
@@ -71,7 +71,7 @@ final class Charges {
       return Code.CHARGES_CHANGED.refusal("the premium or tax rose while the bid was on its way");
     }
     long maxTotal = consent.maxTotal();
-    if (maxTotal == 0 || !books.shard.hasThirdRules()) {
+    if (maxTotal == 0 || !books.shard.rules().guardsCharges()) {
       return null;
     }
     long total =

@@ -107,7 +107,7 @@ final class Clerk {
     if (last.is(LotStatus.OPEN)) {
       return Code.BLOCK_OCCUPIED.refusal("lot " + Limits.quote(last.id()) + " is on the block");
     }
-    if (books.shard.hasThirdRules() && isUnseen(last, command.getRostrum())) {
+    if (books.shard.rules().checksLastLot() && isUnseen(last, command.getRostrum())) {
       return Code.STALE_VERSION
           .refusal("the last lot, " + Limits.quote(last.id()) + ", is not as it was seen")
           .setVersion(books.shard.version(lot));
@@ -138,7 +138,7 @@ final class Clerk {
   private void noteRefusedBid(
       Sale sale, Lot lot, @Nullable Bidder bidder, Command command, Refusal.Builder refusal) {
     boolean wellFormed = !sale.isTimed() && Limits.isAmount(command.getRostrum().getAmount());
-    if (wellFormed && books.shard.hasThirdRules()) {
+    if (wellFormed && books.shard.rules().recordsRostrumRefusals()) {
       var event = bidEvent(Event.Type.BID_REFUSED, command).setCode(refusal.getCode());
       books.history.add(sale, lot, event.setBidder(bidder == null ? "" : bidder.id));
     }
@@ -193,7 +193,7 @@ final class Clerk {
         return refusal;
       }
       bidding.lead(sale, lot, buyer, price);
-      if (books.shard.hasThirdRules()) {
+      if (books.shard.rules().marksNamedBuyers()) {
         lot.state.setNamedAtHammer(true);
       } else {
         bidding.remember(sale, lot, buyer, price, BidKind.EXACT);

@@ -72,7 +72,7 @@ final class ClockChanges {
     for (ClockChange change : unsaved) {
       records.put(
           Keys.clockChange(sale, ++number),
-          shard.hasFirstRules() ? change.toBuilder().clearBefore().build() : change);
+          !shard.rules().tracksExtensions() ? change.toBuilder().clearBefore().build() : change);
     }
     unsaved.clear();
   }

@@ -68,7 +68,7 @@ final class Clocks {
     long from = sale.state.getPausedAt();
     long lost = shard.now() - from;
     long grace = Math.min(lost, MAX_GRACE_MS);
-    long first = ends.first(sale, from, from + grace, shard.hasFirstRules()).end();
+    long first = ends.first(sale, from, from + grace, !shard.rules().tracksExtensions()).end();
     long amount = lost + grace - (first - from);
     sale.state.clearPausedAt();
     shift(sale, ClockChange.Kind.RESUME, from, amount);
@@ -118,7 +118,8 @@ final class Clocks {
     } else {
       long grace = Math.min(length, MAX_GRACE_MS);
       // A read may have folded it already, so the rules are those of when it was recorded.
-      boolean firstRules = shard.hasFirstRules() || number <= shard.state.getFirstRulesOutages();
+      boolean firstRules =
+          !shard.rules().tracksExtensions() || number <= shard.state.getFirstRulesOutages();
       long until = to + grace;
       Ends.First first = ends.first(sale, from, until + 1, firstRules);
       if (first.end() > until) {

@@ -61,8 +61,7 @@ final class Commands {
   }
 
   ByteString apply(Command logged, long readAt) {
-    Command command =
-        books.shard.hasThirdRules() || logged.hasBid() ? logged : Formats.beforeThird(logged);
+    Command command = Formats.beforeThird(logged, books.shard.rules().format());
     Result refusal = check(command);
     if (refusal != null) {
       return refusal.toByteString();
@@ -81,7 +80,7 @@ final class Commands {
       return once(sale, command, readAt);
     }
     installer.prepareForBid(sale, command.getBid().getLot(), command.getActor().getSubject());
-    if (sale.isInstalling() && !books.shard.hasFirstRules()) {
+    if (sale.isInstalling() && books.shard.rules().cutsMaximums()) {
       prepareLeader(sale, command.getBid().getLot());
     }
     return onlineBids.bid(sale, command, readAt);
@@ -150,7 +149,7 @@ final class Commands {
     if (command.hasRegister() && onlineBids.isBidKey(sale, command)) {
       return KEY_REUSED;
     }
-    boolean urgent = command.hasPause() && books.shard.hasThirdRules();
+    boolean urgent = command.hasPause() && books.shard.rules().runsDuringImports();
     if ((sale.isInstalling() && !urgent)
         || (command.hasImportStep() && staging.mustWait(sale, command))) {
       return ImportSteps.WAIT;

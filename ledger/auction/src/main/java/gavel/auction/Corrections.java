@@ -98,7 +98,7 @@ final class Corrections {
 
   /** The time on the lots' clocks, which a pause stops until the resume gives it all back. */
   private long clock(Sale sale) {
-    return sale.isPaused() && books.shard.hasThirdRules()
+    return sale.isPaused() && books.shard.rules().correctsByPausedClock()
         ? sale.state.getPausedAt()
         : books.shard.now();
   }

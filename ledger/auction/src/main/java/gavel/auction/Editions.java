@@ -32,7 +32,7 @@ public final class Editions {
           case SALE_CHANGED, LOT_CREATED, LOT_CHANGED, ADJUSTED -> true;
           default -> false;
         };
-    if (!revises || shard.hasFirstRules()) {
+    if (!revises || !shard.rules().countsEditions()) {
       return;
     }
     var state = sale.state;

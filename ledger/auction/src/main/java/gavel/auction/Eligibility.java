@@ -44,13 +44,14 @@ final class Eligibility {
   }
 
   boolean sells(Sale sale, Lot lot, Bidder bidder) {
-    if (books.shard.hasFirstRules()) {
+    if (!books.shard.rules().barsSellers()) {
       return false;
     }
     String consignor = consignor(sale, lot);
     // An id may begin or end with a space.
     boolean byExactId = bidder.state.getConsignor().isEmpty() && bidder.id.equals(consignor);
-    return bidder.isConsignor(consignor) || (byExactId && books.shard.hasThirdRules());
+    return bidder.isConsignor(consignor)
+        || (byExactId && books.shard.rules().matchesSellersExactly());
   }
 
   /** It happens only if staff name the seller after the bid. */
@@ -63,7 +64,7 @@ final class Eligibility {
   @Nullable MaximumCut dueCut(Sale sale, Lot lot) {
     long price = lot.state.getPrice();
     long maximum = lot.state.getMaximum();
-    if (maximum == price || books.shard.hasFirstRules()) {
+    if (maximum == price || !books.shard.rules().cutsMaximums()) {
       return null;
     }
     Bidder leader = books.bidder(sale, lot.state.getLeader());
@@ -74,7 +75,7 @@ final class Eligibility {
     long room = leader.limit(sale) - (leader.state.getCommitted() - maximum);
     boolean mayBidLess = refusal.getCode().equals(Code.OVER_LIMIT.word());
     long affordable = mayBidLess ? sale.increments().floor(room) : 0;
-    if (affordable < lot.ask(sale) && books.shard.hasThirdRules()) {
+    if (affordable < lot.ask(sale) && books.shard.rules().cutsUselessMaximums()) {
       affordable = price;
     }
     return MaximumCut.newBuilder()
@@ -107,7 +108,7 @@ final class Eligibility {
    * Spares later bids a read, if the lot was created in the first format. It must then be saved.
    */
   void upgrade(Sale sale, Lot lot) {
-    if (!lot.state.hasConsignor() && !books.shard.hasFirstRules()) {
+    if (!lot.state.hasConsignor() && books.shard.rules().barsSellers()) {
       lot.state.setConsignor(consignor(sale, lot));
     }
   }

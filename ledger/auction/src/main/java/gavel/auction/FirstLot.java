@@ -23,7 +23,9 @@ final class FirstLot {
 
   /** Moves on from a lot that was withdrawn or voided, if there is one to move to. */
   static void passWithdrawn(Books books, Sale sale) {
-    if (sale.isTimed() || sale.state.getStarted() || !books.shard.hasThirdRules()) {
+    if (sale.isTimed()
+        || sale.state.getStarted()
+        || !books.shard.rules().passesWithdrawnFirstLot()) {
       return;
     }
     Lot current = books.lot(sale, sale.state.getCurrentLot());

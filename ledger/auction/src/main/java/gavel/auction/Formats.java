@@ -1,7 +1,6 @@
 package gavel.auction;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.UnknownFieldSet;
@@ -26,12 +25,13 @@ public final class Formats {
 
   private Formats() {}
 
-  /** The oldest format whose every replica understands all of a client's command. */
+  /**
+   * The oldest format in which a client's command may be logged. A bid never waits for a format
+   * after the second: until then every replica ignores its newer fields alike.
+   */
   public static int neededBy(ByteString command) {
-    // Every replica of an older format ignores a bid's total and date, and bids must not wait for
-    // an upgrade.
-    return neededByValue(
-        parse(command).toBuilder().clearMaxTotal().clearMadeAt().clearMadeAgo().build());
+    var numbers = FieldNumbers.of(command);
+    return ofNumber(numbers.isBid() ? numbers.highestBelow(FIRST_OF_THIRD) : numbers.highest());
   }
 
   /** The format to which a command moves its shard, or 0. */
@@ -40,22 +40,35 @@ public final class Formats {
   }
 
   /**
-   * A command as a replica that predates format 3 reads it. Such an owner logs whatever a newer
-   * gateway sends. The newer fields stay as unknown ones, since digests cover those.
+   * Decodes a logged command. Before format 4 it is read as 0.4.0 reads it, since an owner of that
+   * release logs whatever a newer gateway sends.
    */
+  static Command read(ByteString logged, int format) throws InvalidProtocolBufferException {
+    Command command = Command.parseFrom(logged);
+    return format >= 4 || FieldNumbers.of(logged).highest() < FIRST_OF_FOURTH
+        ? command
+        : unknownFrom(FIRST_OF_FOURTH, command);
+  }
+
+  /** Likewise before format 3, except that the rules themselves ignore a bid's newer fields. */
+  static Command beforeThird(Command command, int format) {
+    return format >= 3 || command.hasBid() ? command : unknownFrom(FIRST_OF_THIRD, command);
+  }
+
+  /** Turns the fields from this number up into unknown ones, which digests still cover. */
   @SuppressWarnings("unchecked") // A builder builds its own type.
-  static <M extends Message> M beforeThird(M message) {
+  private static <M extends Message> M unknownFrom(int first, M message) {
     Message.Builder known = message.toBuilder();
     Message.Builder newer = message.newBuilderForType();
     message
         .getAllFields()
         .forEach(
             (field, value) -> {
-              if (field.getNumber() >= FIRST_OF_THIRD) {
+              if (field.getNumber() >= first) {
                 known.clearField(field);
                 newer.setField(field, value);
               } else {
-                known.setField(field, valueBeforeThird(value));
+                known.setField(field, valueUnknownFrom(first, value));
               }
             });
     try {
@@ -66,10 +79,10 @@ public final class Formats {
     }
   }
 
-  private static Object valueBeforeThird(Object value) {
+  private static Object valueUnknownFrom(int first, Object value) {
     return switch (value) {
-      case Message message -> beforeThird(message);
-      case List<?> list -> list.stream().map(Formats::valueBeforeThird).toList();
+      case Message message -> unknownFrom(first, message);
+      case List<?> list -> list.stream().map(each -> valueUnknownFrom(first, each)).toList();
       default -> value;
     };
   }
@@ -81,22 +94,6 @@ public final class Formats {
     } catch (InvalidProtocolBufferException _) {
       return Command.getDefaultInstance();
     }
-  }
-
-  private static int neededByValue(Object value) {
-    return switch (value) {
-      case Message message ->
-          message.getAllFields().entrySet().stream()
-              .mapToInt(
-                  field ->
-                      Math.max(
-                          ofNumber(field.getKey().getNumber()), neededByValue(field.getValue())))
-              .max()
-              .orElse(1);
-      case List<?> list -> list.stream().mapToInt(Formats::neededByValue).max().orElse(1);
-      case EnumValueDescriptor constant -> ofNumber(constant.getNumber());
-      default -> 1;
-    };
   }
 
   private static int ofNumber(int number) {

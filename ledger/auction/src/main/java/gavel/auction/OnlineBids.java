@@ -70,12 +70,13 @@ final class OnlineBids {
   /** Whether the sender has used the command's key for a bid, and that bars its other uses. */
   boolean isBidKey(Sale sale, Command command) {
     Keys key = Keys.bidKey(sale.id, command.getActor().getSubject(), command.getKey());
-    return books.shard.hasThirdRules() && books.records.store().get(key.bytes()) != null;
+    return books.shard.rules().sharesBiddersKeys()
+        && books.records.store().get(key.bytes()) != null;
   }
 
   /** A sign-in link's key is in the same table, but not among the bidder's hashes. */
   private boolean isRegistrationKey(Sale sale, Bidder bidder, String key) {
-    if (!books.shard.hasThirdRules() || !bidder.mayHaveUsed(key)) {
+    if (!books.shard.rules().sharesBiddersKeys() || !bidder.mayHaveUsed(key)) {
       return false;
     }
     var known =
@@ -108,7 +109,7 @@ final class OnlineBids {
             ? abandon(sale, lot, bidder, event)
             : bidding.place(sale, lot, bidder, event, consent);
     if (refusal != null) {
-      if (!books.shard.hasFirstRules() && lot.isOver(sale, event.getAt())) {
+      if (books.shard.rules().datesLateBids() && lot.isOver(sale, event.getAt())) {
         refusal.setReceivedAt(readAt);
       }
       return Code.result(
@@ -163,6 +164,6 @@ final class OnlineBids {
   /** With the epoch, it cannot repeat that of a receipt which a restore or a vouch has lost. */
   private long serial(Bidder bidder) {
     long keys = bidder.state.getKeys();
-    return books.shard.hasFirstRules() ? keys : books.shard.version(keys);
+    return !books.shard.rules().followsEpochs() ? keys : books.shard.version(keys);
   }
 }

@@ -19,7 +19,7 @@ final class OpenEnds {
    */
   boolean holdUp(Sale sale, Command command, long readAt) {
     Shard shard = books.shard;
-    if (!shard.hasThirdRules() || shard.heard() >= shard.now() || !sale.isTimed()) {
+    if (!shard.rules().holdsStaffAtOpenEnds() || shard.heard() >= shard.now() || !sale.isTimed()) {
       return false;
     }
     if (command.hasPause()) {

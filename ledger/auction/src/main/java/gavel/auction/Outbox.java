@@ -18,7 +18,7 @@ final class Outbox {
 
   /** Gives a settlement its sequences and its time, and queues it. */
   Settlement add(Sale sale, Settlement.Builder draft) {
-    if (shard.hasThirdRules()) {
+    if (shard.rules().numbersSettlementsBySale()) {
       sale.state.setPublicSequence(shard.next(lastTold(sale)));
       draft.setPublicSequence(sale.state.getPublicSequence());
     }
@@ -62,7 +62,7 @@ final class Outbox {
    * Queues a kept booking as it was booked. Its sale may not exist, so only the shard counts it.
    */
   void addKept(Settlement booking) {
-    if (shard.followsLostLots()) {
+    if (shard.rules().followsLostLots()) {
       records.putId(Keys.keptCopy(booking.getId()), booking.getId());
     }
     Settlement queued = queue(booking.toBuilder().setPublicSequence(booking.getSequence()));
@@ -98,7 +98,7 @@ final class Outbox {
 
   /** A copy that was queued while the lot was lost is not counted in its sale. */
   List<Settlement> pendingOf(Sale sale, Lot lot) {
-    boolean mayHaveAny = sale.state.getUnsettled() > 0 || shard.followsLostLots();
+    boolean mayHaveAny = sale.state.getUnsettled() > 0 || shard.rules().followsLostLots();
     return mayHaveAny ? pendingOf(sale.id, lot.id()) : List.of();
   }
 

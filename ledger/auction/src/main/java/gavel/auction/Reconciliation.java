@@ -132,15 +132,15 @@ final class Reconciliation {
   Result booked(Settlement booking, Installer installer) {
     Sale sale = books.findSaleToChange(booking.getSale());
     if (sale == null) {
-      return shard.hasThirdRules() ? keep(booking) : Access.noSuchSale(booking.getSale());
+      return shard.rules().defersToBooks() ? keep(booking) : Access.noSuchSale(booking.getSale());
     }
-    if (shard.hasThirdRules() && !booking.getHouse().equals(sale.record().getHouse())) {
+    if (shard.rules().defersToBooks() && !booking.getHouse().equals(sale.record().getHouse())) {
       return Code.SALE_ID_TAKEN.result("another house has a sale with this id");
     }
     installer.finish(sale);
     Lot lot = books.findLot(sale, booking.getLot());
     if (lot == null) {
-      return shard.hasThirdRules() ? keep(booking) : Code.noSuchLot(booking.getLot());
+      return shard.rules().defersToBooks() ? keep(booking) : Code.noSuchLot(booking.getLot());
     }
     return isSound(booking) ? apply(sale, lot, booking) : unsound();
   }
@@ -149,7 +149,7 @@ final class Reconciliation {
   void created(Sale sale, Lot lot) {
     kept.take(sale, lot).forEach(booking -> apply(sale, lot, booking));
     // Whichever of a lost void and its re-offer is entered first.
-    if (shard.followsLostLots() && lot.is(LotStatus.VOID)) {
+    if (shard.rules().followsLostLots() && lot.is(LotStatus.VOID)) {
       lot.state.setReofferLost(true);
     }
   }
@@ -157,7 +157,7 @@ final class Reconciliation {
   /** A sale that staff had paused before the history was lost stays so. */
   void reconciled(String id) {
     Sale sale = books.findSaleToChange(id);
-    long pausedAt = shard.hasThirdRules() ? shard.pausedAllAt() : shard.now();
+    long pausedAt = shard.rules().datesRecoveries() ? shard.pausedAllAt() : shard.now();
     if (sale != null
         && sale.isPaused()
         && isFinished(sale)
@@ -171,7 +171,7 @@ final class Reconciliation {
     if (!Limits.isId(booking.getSale()) || !Limits.isId(booking.getLot()) || !isSound(booking)) {
       return unsound();
     }
-    if (shard.followsLostLots()) {
+    if (shard.rules().followsLostLots()) {
       for (Settlement known : kept.of(booking.getSale(), booking.getLot())) {
         if (known.getId().equals(booking.getId())
             && (!chargesAlike(known, booking) || differsInForm(known, booking))) {
@@ -201,7 +201,7 @@ final class Reconciliation {
   }
 
   private Result apply(Sale sale, Lot lot, Settlement booking) {
-    if (shard.overrulesFully() && hasAnotherBody(lot, booking)) {
+    if (shard.rules().overrulesFully() && hasAnotherBody(lot, booking)) {
       takeUpResentCopies(sale, lot, booking.getId());
     }
     if (!booking.getAdjusts().isEmpty()) {
@@ -270,13 +270,13 @@ final class Reconciliation {
    * had replaced, or was decided anew in ignorance of a booking.
    */
   private boolean mayOverrule(Settlement known) {
-    return shard.hasThirdRules() && !outbox.isDelivered(known.getSequence());
+    return shard.rules().defersToBooks() && !outbox.isDelivered(known.getSequence());
   }
 
   /** Whether the books have the same charge in other bytes, or have a sequence that was lost. */
   private boolean takesBookedForm(Settlement known, Settlement booking) {
     if (Outbox.told(known) == 0) {
-      return shard.hasThirdRules() && known.getClosedAt() == booking.getClosedAt();
+      return shard.rules().defersToBooks() && known.getClosedAt() == booking.getClosedAt();
     }
     return mayOverrule(known) && differsInForm(known, booking);
   }
@@ -338,7 +338,7 @@ final class Reconciliation {
 
   /** A re-offer waits for its void, as does a resent copy, so no delivery is under way. */
   private void takeBackIfUnsent(Sale sale, Lot lot) {
-    if (shard.followsLostLots() && outbox.hasCloseOf(lot)) {
+    if (shard.rules().followsLostLots() && outbox.hasCloseOf(lot)) {
       outbox.drop(sale.id, lot.id(), 0);
       settlements.takeBack(sale, lot);
       return;
@@ -347,7 +347,7 @@ final class Reconciliation {
     if (!outbox.isDelivered(lot.state.getResentAs())) {
       takeUpResentCopies(sale, lot, lot.state.getSettlement().getId());
     }
-    if ((shard.overrulesFully() || shard.state.getAwaitsBooks())
+    if ((shard.rules().overrulesFully() || shard.state.getAwaitsBooks())
         && mayOverrule(lot.state.getSettlement())) {
       settlements.takeBack(sale, lot);
     }
@@ -363,7 +363,8 @@ final class Reconciliation {
 
   /** The history shows it at the booking's time, unless that would be before a recorded event. */
   private void record(Settlement booking, Runnable change) {
-    long at = shard.hasThirdRules() ? Math.max(shard.now(), booking.getClosedAt()) : shard.now();
+    long at =
+        shard.rules().defersToBooks() ? Math.max(shard.now(), booking.getClosedAt()) : shard.now();
     shard.asOf(
         at,
         () -> {
@@ -385,7 +386,7 @@ final class Reconciliation {
     }
     // A lot that the sale had before the void is not its re-offer.
     lot.state.setReofferLost(
-        shard.followsLostLots()
+        shard.rules().followsLostLots()
             && booking.getOutcome() == LotStatus.VOID
             && books.findLot(sale, Reoffers.usualId(lot.id())) == null);
     record(booking, () -> settlements.recordClose(sale, lot, recover(sale, booking), event()));
@@ -439,7 +440,7 @@ final class Reconciliation {
   private boolean replacesTheLast(Lot lot, Settlement booking) {
     var known = lot.state.getAdjustmentsList();
     long told = known.isEmpty() ? 0 : Outbox.told(asSent(lot, known.getLast()));
-    return (shard.overrulesFully() && told != 0)
+    return (shard.rules().overrulesFully() && told != 0)
         ? Outbox.told(booking) > told
         : Settlements.adjustmentRank(booking.getId()) > Settlements.lastAdjustment(lot);
   }
@@ -477,7 +478,7 @@ final class Reconciliation {
   private boolean chargesAlike(Settlement known, Settlement booking) {
     return booking.getBuyer().equals(known.getBuyer())
         && Settlements.amounts(booking).equals(Settlements.amounts(known))
-        && (booking.getOutcome() == known.getOutcome() || !shard.hasThirdRules());
+        && (booking.getOutcome() == known.getOutcome() || !shard.rules().defersToBooks());
   }
 
   private static Result differs() {
@@ -489,7 +490,7 @@ final class Reconciliation {
     if (booking.getOutcome() == LotStatus.SOLD) {
       registry.recover(sale, booking.getBuyer(), booking.getPaddle());
     }
-    long told = shard.hasThirdRules() ? Outbox.told(booking) : 0;
+    long told = shard.rules().numbersSettlementsBySale() ? Outbox.told(booking) : 0;
     outbox.outrank(sale, told);
     return booking.toBuilder().clearSequence().setPublicSequence(told).build();
   }

@@ -65,7 +65,8 @@ final class Registry {
     if (!bidder.isRegistered()) {
       boolean free = isPaddle(paddle) && holder(sale, paddle).isEmpty();
       boolean open =
-          books.shard.hasThirdRules() && sale.terms().getRegistration() == SaleTerms.Admission.OPEN;
+          books.shard.rules().defersToBooks()
+              && sale.terms().getRegistration() == SaleTerms.Admission.OPEN;
       var status = open ? RegistrationStatus.APPROVED : RegistrationStatus.PENDING;
       enrol(sale, bidder, status, free ? paddle : 0);
     }
@@ -78,7 +79,7 @@ final class Registry {
     problems.line("name", request.getName());
     problems.line("email", request.getEmail());
     Bidder bidder = books.bidder(sale, id);
-    if (books.shard.hasThirdRules()) {
+    if (books.shard.rules().guardsBiddersDetails()) {
       requireSame("name", bidder.state.getName(), request.getName(), problems);
       requireSame("email", bidder.state.getEmail(), request.getEmail(), problems);
     }
@@ -208,7 +209,7 @@ final class Registry {
   private BidderRecord merge(BidderRecord present, BidderSpec spec) {
     var wanted = present.toBuilder();
     // A long list's rows come back from the store with every field.
-    boolean mayClear = books.shard.hasThirdRules();
+    boolean mayClear = books.shard.rules().guardsBiddersDetails();
     if (!spec.getName().isEmpty() || (mayClear && spec.getClearName())) {
       wanted.setName(spec.getName());
     }
@@ -272,7 +273,7 @@ final class Registry {
   private int nextPaddle(Sale sale) {
     while (!skipTaken(sale, PADDLE_STRIDE)) {
       // Staff may have given out hundreds of thousands, which is too many to try one by one.
-      while (!books.shard.hasFirstRules()
+      while (books.shard.rules().skipsPaddlesInStrides()
           && !holder(sale, sale.state.getLastPaddle() + PADDLE_STRIDE).isEmpty()) {
         sale.state.setLastPaddle(sale.state.getLastPaddle() + PADDLE_STRIDE);
       }

@@ -74,7 +74,7 @@ final class Reoffers {
   }
 
   private boolean isKeptVoid(String sale, String lot) {
-    return books.shard.followsLostLots()
+    return books.shard.rules().followsLostLots()
         && kept.of(sale, lot).stream().anyMatch(it -> it.getOutcome() == LotStatus.VOID);
   }
 }

@@ -29,7 +29,7 @@ final class Resending {
 
   /** Kept bookings come first, so that none is missed if its lot is entered between two steps. */
   Result step(OwnerCommand.Resend resend) {
-    if (!books.shard.hasThirdRules() || !Limits.isId(resend.getSale())) {
+    if (!books.shard.rules().resendsSettlements() || !Limits.isId(resend.getSale())) {
       return Result.getDefaultInstance();
     }
     String after = resend.getAfter();
@@ -42,7 +42,7 @@ final class Resending {
     }
     List<Settlement> kept =
         new KeptBookings(books).after(resend.getSale(), after.replace(AMONG_KEPT, ""), LOTS_A_STEP);
-    if (books.shard.followsLostLots()) {
+    if (books.shard.rules().followsLostLots()) {
       kept.forEach(booking -> resendChain(resend.getSale(), booking.getLot()));
     } else {
       kept.forEach(outbox::addKept);
@@ -75,9 +75,9 @@ final class Resending {
    */
   private void resendLot(Sale sale, LotRecord lot) {
     Settlement close = lot.getSettlement();
-    if (books.shard.followsLostLots()) {
+    if (books.shard.rules().followsLostLots()) {
       resendChain(sale.id, lot.getLot());
-    } else if (books.shard.overrulesFully()) {
+    } else if (books.shard.rules().overrulesFully()) {
       resendWithItsVoids(sale, books.lot(sale, lot.getLot()));
     } else if (!isStandIn(lot)) {
       outbox.addAgain(sale, close, 1);

@@ -77,7 +77,7 @@ public final class Respellings {
 
   /** In a sale that has 1.1 and 1.10, a row for either comes back from a spreadsheet as 1.1. */
   private boolean mayBeItsTwin(LotSpec row, LotSpec known) {
-    return books.shard.hasThirdRules()
+    return books.shard.rules().catchesRespellings()
         && !row.getDistinct()
         && !row.getTitle().equals(known.getTitle())
         && DECIMAL.matcher(row.getLot()).matches();

@@ -25,7 +25,7 @@ final class Revisions {
 
   /** The sale's revision, or 0 if its shard keeps none yet. */
   long of(Sale sale) {
-    return books.shard.hasThirdRules() ? revision(sale.state.getEdits().getLast()) : 0;
+    return books.shard.rules().keepsRevisions() ? revision(sale.state.getEdits().getLast()) : 0;
   }
 
   /**
@@ -68,7 +68,7 @@ final class Revisions {
           case BID, REGISTER, USE_LINK, MAKE_LINK, ROSTRUM -> false;
           default -> !result.hasRefusal() && !result.hasProgress();
         };
-    if (!wrote || result.getImported().getDryRun() || !books.shard.hasThirdRules()) {
+    if (!wrote || result.getImported().getDryRun() || !books.shard.rules().keepsRevisions()) {
       return;
     }
     Edits.Builder edits = sale.state.getEditsBuilder();

@@ -1,9 +1,203 @@
 package gavel.auction;
 
+import gavel.protocol.auction.store.ShardRecordOrBuilder;
+
 /**
  * The features of a shard's format. An entry's answers may have been given before an upgrade, so
  * every later release must apply it as the one that logged it did.
+ *
+ * <p>In format 3, commands of the owner switch on the last three. Format 4 always has them.
+ *
+ * @param overrulesFully whether what follows from an overruled close goes with it
+ * @param followsLostLots whether that holds for kept bookings too, and for a resend that stops
+ *     between two steps
+ * @param listsReserves whether a lot remembers its reserve in the last file
  */
-record Rules(int format) {
+record Rules(int format, boolean overrulesFully, boolean followsLostLots, boolean listsReserves) {
+  static final int OLDEST = 1;
   static final int NEWEST = 4;
+
+  static Rules of(ShardRecordOrBuilder shard) {
+    boolean always = shard.getFormat() >= 4;
+    return new Rules(
+        shard.getFormat(),
+        always || shard.getOverrulesFully(),
+        always || shard.getFollowsLostLots(),
+        always || shard.getListsReserves());
+  }
+
+  /** An end is final only once every gateway has been heard, and a gap moves what was due in it. */
+  boolean waitsForWatermarks() {
+    return format >= 2;
+  }
+
+  /** A sale tracks its extended lots, so that a pause or a gap finds its true first end. */
+  boolean tracksExtensions() {
+    return format >= 2;
+  }
+
+  /** A sweep for due lots counts every timer that it reads, and goes on where it stopped. */
+  boolean boundsSweeps() {
+    return format >= 2;
+  }
+
+  /** A seller may not bid on their own lot. */
+  boolean barsSellers() {
+    return format >= 2;
+  }
+
+  /** A maximum is cut when its bidder may no longer bid that much. */
+  boolean cutsMaximums() {
+    return format >= 2;
+  }
+
+  /** A sale counts the editions of its catalogue. */
+  boolean countsEditions() {
+    return format >= 2;
+  }
+
+  /** The refusal of a late bid says when the bid was received. */
+  boolean datesLateBids() {
+    return format >= 2;
+  }
+
+  /** A shard enters its owner's epoch, and receipts carry it. */
+  boolean followsEpochs() {
+    return format >= 2;
+  }
+
+  /** The search for a free paddle leaps over long runs of taken ones. */
+  boolean skipsPaddlesInStrides() {
+    return format >= 2;
+  }
+
+  /** A key's record holds the request's digest as sent, and shares long answers. */
+  boolean knowsRequestsAsSent() {
+    return format >= 3;
+  }
+
+  /** Each member of staff has an allowance of stored answers. */
+  boolean capsStoredAnswers() {
+    return format >= 3;
+  }
+
+  /** A bidder cannot use one key for both a bid and a registration. */
+  boolean sharesBiddersKeys() {
+    return format >= 3;
+  }
+
+  /** A sale keeps revisions, by which crossing edits are refused. */
+  boolean keepsRevisions() {
+    return format >= 3;
+  }
+
+  /** An import refuses ids that a spreadsheet may have respelt. */
+  boolean catchesRespellings() {
+    return format >= 3;
+  }
+
+  /** A file that repeats an old value does not undo what staff have set since. */
+  boolean guardsEditsFromFiles() {
+    return format >= 3;
+  }
+
+  /** An import's timetable allows for the pauses and gaps since each end was given. */
+  boolean shiftsTimetables() {
+    return format >= 3;
+  }
+
+  /** Lots close, and a sale can be paused, while a long list is being imported. */
+  boolean runsDuringImports() {
+    return format >= 3;
+  }
+
+  /** A bid is refused if the premium or tax rose while it was on its way. */
+  boolean guardsCharges() {
+    return format >= 3;
+  }
+
+  /** The rostrum opens a lot only if the clerk has seen how the last one ended. */
+  boolean checksLastLot() {
+    return format >= 3;
+  }
+
+  /** A lot's history shows the bids that the rostrum turned away. */
+  boolean recordsRostrumRefusals() {
+    return format >= 3;
+  }
+
+  /** A buyer who is named at the hammer is not recorded as having bid. */
+  boolean marksNamedBuyers() {
+    return format >= 3;
+  }
+
+  /** A live sale that has not started moves on from a withdrawn lot. */
+  boolean passesWithdrawnFirstLot() {
+    return format >= 3;
+  }
+
+  /** A correction during a pause reckons from the time at which the lots' clocks stopped. */
+  boolean correctsByPausedClock() {
+    return format >= 3;
+  }
+
+  /** A seller is known by an id that begins or ends with a space. */
+  boolean matchesSellersExactly() {
+    return format >= 3;
+  }
+
+  /** A maximum that is cut below the next bid falls to the price. */
+  boolean cutsUselessMaximums() {
+    return format >= 3;
+  }
+
+  /** Staff's commands wait for an end that has passed but is not yet final. */
+  boolean holdsStaffAtOpenEnds() {
+    return format >= 3;
+  }
+
+  /** A failover extends even a lot that has had its three short gaps. */
+  boolean extendsForEveryFailover() {
+    return format >= 3;
+  }
+
+  /** An outage shifts a whole sale only for a lot that is known to be due. */
+  boolean shiftsOnlyForKnownEnds() {
+    return format >= 3;
+  }
+
+  /** Registering again cannot change a bidder's name or address, and staff can clear them. */
+  boolean guardsBiddersDetails() {
+    return format >= 3;
+  }
+
+  /** Settlements have a public sequence in their sale. */
+  boolean numbersSettlementsBySale() {
+    return format >= 3;
+  }
+
+  /** Public counts carry the epoch, so they outrank those that a recovery lost. */
+  boolean outranksLostCounts() {
+    return format >= 3;
+  }
+
+  /** A recovery records its epoch, and pauses the sales from the last time that was final. */
+  boolean datesRecoveries() {
+    return format >= 3;
+  }
+
+  /** A recovery keeps the bookings of lost lots, and lets bookings overrule undelivered closes. */
+  boolean defersToBooks() {
+    return format >= 3;
+  }
+
+  /** A sale's settlements can be delivered again. */
+  boolean resendsSettlements() {
+    return format >= 3;
+  }
+
+  /** A lot stays on its buyer's invoice after an adjustment takes it away. */
+  boolean keepsFormerPurchases() {
+    return format >= 3;
+  }
 }

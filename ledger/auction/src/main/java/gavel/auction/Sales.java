@@ -42,7 +42,8 @@ final class Sales {
                 .setHouse(command.getActor().getHouse())
                 .setTerms(terms)
                 .setCreatedAt(books.shard.now())
-                .setCreatedEpoch(books.shard.hasThirdRules() ? books.shard.state.getEpoch() : 0)
+                .setCreatedEpoch(
+                    books.shard.rules().datesRecoveries() ? books.shard.state.getEpoch() : 0)
                 .build());
     books.history.add(sale, History.byStaff(Event.Type.SALE_CREATED, command));
     return result(sale).toBuilder().setCreated(true).build();

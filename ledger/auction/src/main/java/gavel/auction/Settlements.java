@@ -99,7 +99,7 @@ final class Settlements {
       books.bidder(sale, state.getLeader()).commit(sale, state.getMaximum());
     }
     count(sale, settlement.getOutcome(), -1);
-    state.clearSettlement().clearCharges().setOverruled(books.shard.overrulesFully());
+    state.clearSettlement().clearCharges().setOverruled(books.shard.rules().overrulesFully());
   }
 
   /** Whether a command's first answer told of a close or adjustment that has since been undone. */
@@ -112,7 +112,8 @@ final class Settlements {
           case ADJUST -> command.getAdjust().getLot();
           default -> "";
         };
-    Lot lot = books.shard.overrulesFully() && !id.isEmpty() ? books.findLot(sale, id) : null;
+    Lot lot =
+        books.shard.rules().overrulesFully() && !id.isEmpty() ? books.findLot(sale, id) : null;
     if (lot == null) {
       return false;
     }
@@ -196,7 +197,7 @@ final class Settlements {
     if (!lot.is(LotStatus.SOLD)) {
       return Code.NOT_SOLD.result("only a sold lot can be adjusted");
     }
-    long last = books.shard.overrulesFully() ? highestAdjustment(lot) : lastAdjustment(lot);
+    long last = books.shard.rules().overrulesFully() ? highestAdjustment(lot) : lastAdjustment(lot);
     int number = (int) last + 1;
     if (number > MAX_ADJUSTMENTS) {
       return Code.TOO_LARGE.result("a lot may have " + MAX_ADJUSTMENTS + " adjustments");
@@ -224,8 +225,8 @@ final class Settlements {
           "the terms of this close were lost; first give the sale the premium and tax that it had");
     }
     // An adjustment that was lost with an earlier epoch may have had this number.
-    long epoch = books.shard.hasThirdRules() ? books.shard.state.getEpoch() : 0;
-    if (books.shard.overrulesFully()) {
+    long epoch = books.shard.rules().outranksLostCounts() ? books.shard.state.getEpoch() : 0;
+    if (books.shard.rules().overrulesFully()) {
       // The books may have brought one from a later epoch, which this must outrank.
       epoch = Math.max(epoch, last >>> Shard.REVISION_BITS);
     }
@@ -243,7 +244,7 @@ final class Settlements {
    */
   private @Nullable Amounts adjustedAmounts(
       Sale sale, Lot lot, SettlementView before, long hammer) {
-    if (!books.shard.hasThirdRules() || before.getSettlement().getSequence() != 0) {
+    if (!books.shard.rules().defersToBooks() || before.getSettlement().getSequence() != 0) {
       return Money.charge(lot.state.getCharges(), hammer);
     }
     if (hammer == before.getAmounts().getHammer()) {
@@ -350,7 +351,7 @@ final class Settlements {
     Keys purchase = Keys.purchases(sale.id).text(buyer).lot(lot.id());
     if (sign > 0) {
       books.records.putId(purchase, lot.id());
-    } else if (!books.shard.hasThirdRules()) {
+    } else if (!books.shard.rules().keepsFormerPurchases()) {
       books.records.delete(purchase);
     }
     books.bidder(sale, buyer).commit(sale, sign * amounts.getHammer());

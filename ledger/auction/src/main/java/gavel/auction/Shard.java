@@ -17,11 +17,6 @@ final class Shard {
   /** Set in the tokens that follow a vouch. No release before format 3 gave out such a token. */
   private static final long VOUCHED = 1L << (REVISION_BITS - 1);
 
-  /** A shard begins in the first format, and takes on the newest once all its replicas know it. */
-  static final int FORMAT = Rules.NEWEST;
-
-  private static final int FIRST_FORMAT = 1;
-
   /** An owner whose last entry came this soon after its first has hardly served a bid. */
   private static final long FLEETING_OWNER_MS = 100;
 
@@ -37,8 +32,8 @@ final class Shard {
   Shard(Records records) {
     this.records = records;
     ShardRecord saved = records.find(Keys.shard(), ShardRecord.parser());
-    state = saved == null ? ShardRecord.newBuilder().setFormat(FIRST_FORMAT) : saved.toBuilder();
-    if (state.getFormat() < FIRST_FORMAT || state.getFormat() > FORMAT) {
+    state = saved == null ? ShardRecord.newBuilder().setFormat(Rules.OLDEST) : saved.toBuilder();
+    if (state.getFormat() < Rules.OLDEST || state.getFormat() > Rules.NEWEST) {
       throw new IllegalStateException(
           "the shard is stored in format "
               + state.getFormat()
@@ -47,53 +42,25 @@ final class Shard {
   }
 
   Rules rules() {
-    return new Rules(state.getFormat());
-  }
-
-  /**
-   * Whether entries are still applied by the rules of format 1. An entry's answers may have been
-   * given before an upgrade, so every later version must apply it as the one that logged it did.
-   */
-  boolean hasFirstRules() {
-    return state.getFormat() == FIRST_FORMAT;
-  }
-
-  /** Whether entries are applied by the rules that format 3 brought. See {@link #hasFirstRules}. */
-  boolean hasThirdRules() {
-    return state.getFormat() >= 3;
-  }
-
-  /** Whether what follows from an overruled close goes with it. At first format 3 kept some. */
-  boolean overrulesFully() {
-    return state.getOverrulesFully();
-  }
-
-  /** Whether that holds for kept bookings too, and for a resend that stops between two steps. */
-  boolean followsLostLots() {
-    return state.getFollowsLostLots();
+    return Rules.of(state);
   }
 
   void overruleFully(boolean followLostLots) {
-    state.setOverrulesFully(hasThirdRules());
+    state.setOverrulesFully(rules().defersToBooks());
     if (followLostLots) {
-      state.setFollowsLostLots(hasThirdRules());
+      state.setFollowsLostLots(rules().defersToBooks());
     }
-  }
-
-  /** Whether a lot remembers its reserve in the last file. At first format 3 did not. */
-  boolean listsReserves() {
-    return state.getListsReserves();
   }
 
   void listReserves() {
-    state.setListsReserves(hasThirdRules());
+    state.setListsReserves(rules().guardsEditsFromFiles());
   }
 
   void upgrade(int format) {
-    if (format <= state.getFormat() || format > FORMAT) {
+    if (format <= state.getFormat() || format > Rules.NEWEST) {
       return;
     }
-    if (hasFirstRules()) {
+    if (!rules().tracksExtensions()) {
       state.setFirstRulesOutages(state.getOutages());
     }
     state.setFormat(format);
@@ -129,7 +96,7 @@ final class Shard {
 
   /** The next of a count that clients see as it is stored, and which must outrank lost ones. */
   long next(long count) {
-    return (hasThirdRules() ? Math.max(count, version(0)) : count) + 1;
+    return (rules().outranksLostCounts() ? Math.max(count, version(0)) : count) + 1;
   }
 
   long version(Lot lot) {
@@ -175,7 +142,7 @@ final class Shard {
             && previousStamp - last.getTo() < FLEETING_OWNER_MS;
     long since = runsOn ? Math.min(last.getSince(), previousHeard) : previousHeard;
     var gap = Outage.newBuilder().setFrom(previousHeard).setTo(now()).setSince(since);
-    state.setLastGap(gap.setUnlimited(hasThirdRules()));
+    state.setLastGap(gap.setUnlimited(rules().extendsForEveryFailover()));
     recordGap(state.getLastGap());
   }
 
@@ -194,7 +161,8 @@ final class Shard {
 
   private void recordGap(Outage gap) {
     record(gap);
-    if (!hasFirstRules() && (gap.getUnlimited() || gap.getTo() - gap.getSince() >= LONG_GAP_MS)) {
+    if (rules().waitsForWatermarks()
+        && (gap.getUnlimited() || gap.getTo() - gap.getSince() >= LONG_GAP_MS)) {
       state.setMovedThrough(now()).clearUnheardMs();
     }
   }
@@ -202,9 +170,9 @@ final class Shard {
   void recordRestore(long epoch) {
     // Ends that were not final at the backup fell in an outage, whose bids are gone.
     // A gap in this entry has already given that time back.
-    pauseAll(hasThirdRules() && !gapInEntry ? previousHeard : 0);
+    pauseAll(rules().datesRecoveries() && !gapInEntry ? previousHeard : 0);
     enterEpoch(epoch);
-    if (hasThirdRules()) {
+    if (rules().datesRecoveries()) {
       state.setRecovered(epoch);
     }
   }
@@ -228,7 +196,7 @@ final class Shard {
       }
       state.setRecovered(epoch).setAwaitsBooks(true).clearBooksGiven();
     }
-    boolean later = !hasFirstRules() && epoch > state.getEpoch();
+    boolean later = rules().followsEpochs() && epoch > state.getEpoch();
     if (later) {
       enterEpoch(epoch);
     }
@@ -305,6 +273,7 @@ final class Shard {
   private void record(Outage outage) {
     state.setOutages(state.getOutages() + 1);
     records.put(
-        Keys.outage(state.getOutages()), outage.toBuilder().setThirdRules(hasThirdRules()).build());
+        Keys.outage(state.getOutages()),
+        outage.toBuilder().setThirdRules(rules().shiftsOnlyForKnownEnds()).build());
   }
 }

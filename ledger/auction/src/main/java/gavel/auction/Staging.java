@@ -270,7 +270,7 @@ final class Staging {
       problems.at(row.getIndex(), named);
       registry.check(sale, row.getBidder(), true, true, problems);
     }
-    ImportRow own = books.shard.hasThirdRules() ? books.findRow(sale, bidder.id) : null;
+    ImportRow own = books.shard.rules().keepsRevisions() ? books.findRow(sale, bidder.id) : null;
     if (own != null && !problems.any()) {
       problems.at(own.getIndex(), bidder.id);
       checkUnedited(sale, bidder.id, problems);
@@ -315,7 +315,7 @@ final class Staging {
       open.setPhase(Import.Phase.INSTALLING)
           .setClockChanges(sale.state.getClockChanges())
           .setShift(sale.state.getShift());
-      if (open.getOfLots() && books.shard.hasThirdRules()) {
+      if (open.getOfLots() && books.shard.rules().runsDuringImports()) {
         open.setLotsAfter(sale.state.getLots() + counts.getCreated());
         open.setCommittedAt(books.shard.now());
       }
@@ -332,7 +332,7 @@ final class Staging {
       return false;
     }
     // A bid may have extended that lot. Any that has closed instead was checked again as it did.
-    return !books.shard.hasThirdRules()
+    return !books.shard.rules().runsDuringImports()
         || sale.state.hasOverdueThrough()
         || Ends.earliest(sale) <= now
         || (open.hasFirstNewEnd() && open.getFirstNewEnd() <= now);

@@ -69,7 +69,7 @@ final class Timers {
     int left = max;
     for (int i = 0; i < sales.size() && left > 0; i++) {
       Sale sale = books.saleToChange(sales.get(i));
-      if (sale.isInstalling() && !sale.isPaused() && shard.hasThirdRules()) {
+      if (sale.isInstalling() && !sale.isPaused() && shard.rules().runsDuringImports()) {
         sweepDuringImport(sale, cutoff, left, close, installer);
       }
       boolean held = sale.isPaused() || sale.isInstalling();
@@ -107,7 +107,7 @@ final class Timers {
           if (fires) {
             fired.add(books.keep(sale, lot));
           }
-          if (fires || !shard.hasFirstRules()) {
+          if (fires || shard.rules().boundsSweeps()) {
             handled.add(key);
           }
           return handled.size() < max;
@@ -121,7 +121,7 @@ final class Timers {
     }
     if (handled.size() < max) {
       state.clearOverdueThrough().clearSweepFrom();
-    } else if (state.hasOverdueThrough() && !shard.hasFirstRules()) {
+    } else if (state.hasOverdueThrough() && shard.rules().boundsSweeps()) {
       markSwept(sale, handled.getLast());
     }
     return handled.size();

@@ -145,7 +145,10 @@ final class Views {
         .setLots(lots)
         .setOpenLots(lots - sale.closedLots())
         .setCreatedAt(sale.record().getCreatedAt())
-        .setEdition(shard.hasThirdRules() ? shard.version(state.getEdition()) : state.getEdition())
+        .setEdition(
+            shard.rules().outranksLostCounts()
+                ? shard.version(state.getEdition())
+                : state.getEdition())
         .build();
   }
 

@@ -81,7 +81,7 @@ class FormatsTest {
   void skippedFieldsKeepTheirBytesForDigests() {
     var list = PutBidders.newBuilder().addBidders(BidderSpec.newBuilder().setClearEmail(true));
     Command sent = Command.newBuilder().setPutBidders(list).setBasedOn(7).build();
-    Command read = Formats.beforeThird(sent);
+    Command read = Formats.beforeThird(sent, 2);
     assertThat(read.hasBasedOn() || read.getPutBidders().getBidders(0).getClearEmail()).isFalse();
     assertThat(read.toByteString()).isEqualTo(sent.toByteString());
   }

@@ -175,8 +175,13 @@ class LostHistoryTest {
 
     empty.entry(AuctionMachine.resend(Saleroom.SALE, ""));
 
+    List<Settlement> pending = empty.machine.pendingSettlements(0, 10);
+    List<Settlement> closes = pending.stream().filter(it -> it.getAdjusts().isEmpty()).toList();
+    assertThat(pending).hasSize(3);
+    assertThat(closes).hasSize(2).noneMatch(empty.machine::awaitsItsSettlement);
+    empty.entry(AuctionMachine.settled(closes.stream().map(Settlement::getSequence).toList()));
     assertThat(empty.machine.pendingSettlements(0, 10))
-        .hasSize(3)
+        .hasSize(1)
         .noneMatch(empty.machine::awaitsItsSettlement);
   }
 

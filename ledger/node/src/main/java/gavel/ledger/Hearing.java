@@ -99,7 +99,7 @@ final class Hearing {
   }
 
   private boolean isWaiting() {
-    return !auction.hasFirstRules() && auction.needsTicks();
+    return auction.waitsForWatermarks() && auction.needsTicks();
   }
 
   /** Whether the next end is so near that the watermarks are wanted now. */
