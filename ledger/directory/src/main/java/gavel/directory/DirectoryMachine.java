@@ -6,9 +6,11 @@ import gavel.ports.Store;
 import gavel.protocol.directory.Change;
 import gavel.protocol.directory.Drain;
 import gavel.protocol.directory.Fact;
+import gavel.protocol.directory.HousePrefix;
 import gavel.protocol.directory.NodeRecord;
 import gavel.protocol.directory.Policy;
 import gavel.protocol.directory.Pull;
+import gavel.protocol.directory.Revocation;
 import gavel.protocol.directory.SaleRecord;
 import gavel.protocol.directory.ShardRecord;
 import gavel.protocol.directory.ShardRecord.State;
@@ -44,6 +46,8 @@ public final class DirectoryMachine implements StateMachine {
         case RECALL -> records.merge(change.getRecall());
         case RENEW -> records.renew(change.getRenew());
         case CLAIM_IDS -> claim(new IdClaim(records, change.getClaimIds()));
+        case RELEASE_PREFIX -> release(change.getReleasePrefix());
+        case REVOKE -> revoke(change.getRevoke(), stamp);
         case AGREE -> agree(change.getAgree());
         case BODY_NOT_SET -> {}
       }
@@ -170,6 +174,19 @@ public final class DirectoryMachine implements StateMachine {
   private void claim(IdClaim claim) {
     if (claim.conflict() == null && !claim.isRecorded()) {
       records.write(Fact.newBuilder().setIds(claim.merged()));
+    }
+  }
+
+  private void release(HousePrefix prefix) {
+    records.write(Fact.newBuilder().setIds(IdClaim.without(records, prefix)));
+  }
+
+  /** A person's dates rise whatever the clock does, since their tokens are ordered by them. */
+  private void revoke(Revocation asked, long stamp) {
+    if (records.underKeyOf(asked) == null) {
+      long at =
+          asked.getAt() != 0 ? asked.getAt() : Math.max(stamp, records.lastRevokedAt(asked) + 1);
+      records.write(Fact.newBuilder().setRevocation(asked.toBuilder().setAt(at)));
     }
   }
 

@@ -99,6 +99,9 @@ public final class Epochs {
     facts.stream()
         .filter(Fact::hasIds)
         .forEach(fact -> changes.add(Change.newBuilder().setClaimIds(fact.getIds()).build()));
+    facts.stream()
+        .filter(Fact::hasRevocation)
+        .forEach(fact -> changes.add(Change.newBuilder().setRevoke(fact.getRevocation()).build()));
     return changes;
   }
 

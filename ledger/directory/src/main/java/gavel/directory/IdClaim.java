@@ -3,6 +3,7 @@ package gavel.directory;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.HouseIds;
 import gavel.protocol.directory.HouseIds.Provider;
+import gavel.protocol.directory.HousePrefix;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,16 @@ final class IdClaim {
   IdClaim(Records records, HouseIds claimed) {
     this.claimed = claimed;
     recorded = records.ids(claimed.getHouse());
+  }
+
+  /** A house's record once a prefix has been released. */
+  static HouseIds without(Records records, HousePrefix released) {
+    HouseIds recorded = records.ids(released.getHouse());
+    List<Provider> kept =
+        recorded.getProvidersList().stream()
+            .filter(provider -> !provider.getPrefix().equals(released.getPrefix()))
+            .toList();
+    return recorded.toBuilder().clearProviders().addAllProviders(kept).build();
   }
 
   boolean isRecorded() {

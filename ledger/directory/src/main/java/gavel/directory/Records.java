@@ -12,6 +12,7 @@ import gavel.protocol.directory.ListSales;
 import gavel.protocol.directory.NodeRecord;
 import gavel.protocol.directory.Policy;
 import gavel.protocol.directory.Pull;
+import gavel.protocol.directory.Revocation;
 import gavel.protocol.directory.SaleRecord;
 import gavel.protocol.directory.ShardRecord;
 import java.nio.ByteBuffer;
@@ -44,6 +45,10 @@ final class Records {
   private static final byte BY_REVISION = 6;
   private static final byte BY_HOUSE = 7;
   private static final byte IDS = 8;
+  private static final byte REVOCATION = 9;
+  private static final byte REVOCATIONS_BY_REVISION = 10;
+  private static final byte REVOCATIONS_BY_PERSON = 11;
+  private static final byte END = Byte.MAX_VALUE;
 
   private final Store store;
   private final NavigableMap<String, NodeRecord> nodes = new TreeMap<>();
@@ -116,6 +121,25 @@ final class Records {
     return !first.isEmpty();
   }
 
+  /** What is recorded under a revocation's key, which may be of another person. */
+  @Nullable Revocation underKeyOf(Revocation revocation) {
+    byte[] value = store.get(revocationKey(revocation));
+    return value == null ? null : fact(value).getRevocation();
+  }
+
+  /** The date of the same person's last revocation, or 0. */
+  long lastRevokedAt(Revocation person) {
+    long[] last = {0};
+    store.scan(
+        personKey(person, 0),
+        personKey(person, Long.MAX_VALUE),
+        (_, value) -> {
+          last[0] = fact(value).getRevocation().getAt();
+          return true;
+        });
+    return last[0];
+  }
+
   static boolean isListed(SaleRecord sale, String house) {
     return houses(sale).anyMatch(house::equals);
   }
@@ -149,7 +173,7 @@ final class Records {
       return;
     }
     List<byte[]> keys = new ArrayList<>();
-    store.scan(new byte[] {POLICY}, new byte[] {IDS + 1}, (key, _) -> keys.add(key));
+    store.scan(new byte[] {POLICY}, new byte[] {END}, (key, _) -> keys.add(key));
     keys.forEach(store::delete);
     nodes.clear();
     shards.clear();
@@ -177,6 +201,15 @@ final class Records {
 
   /** One page of the facts that changed after a revision. */
   Facts since(long since) {
+    return since(BY_REVISION, since);
+  }
+
+  /** Likewise for revocations alone. The time that it takes depends only on those returned. */
+  Facts revocationsSince(long since) {
+    return since(REVOCATIONS_BY_REVISION, since);
+  }
+
+  private Facts since(byte index, long since) {
     Facts.Builder page = Facts.newBuilder();
     if (since < 0) {
       return page.build();
@@ -185,8 +218,8 @@ final class Records {
       return page.setThrough(revision).build();
     }
     store.scan(
-        key(BY_REVISION, since + 1),
-        key(BY_REVISION, revision + 1),
+        key(index, since + 1),
+        key(index, revision + 1),
         (key, value) -> page.addFacts(fact(value)).getFactsCount() < PAGE);
     boolean more = page.getFactsCount() == PAGE;
     return page.setMore(more)
@@ -243,6 +276,7 @@ final class Records {
           case SHARD -> key(SHARD, fact.getShard().getShard());
           case SALE -> key(SALE, fact.getSale().getSale());
           case IDS -> key(IDS, fact.getIds().getHouse());
+          case REVOCATION -> revocationKey(fact.getRevocation());
           case BODY_NOT_SET -> throw new IllegalStateException("a fact from a newer version");
         };
     byte[] old = store.get(key);
@@ -263,6 +297,11 @@ final class Records {
 
   /** These follow from the newest fact alone, because a copy may never see the earlier ones. */
   private static Stream<byte[]> listings(Fact fact) {
+    if (fact.hasRevocation()) {
+      return Stream.of(
+          key(REVOCATIONS_BY_REVISION, fact.getRevision()),
+          personKey(fact.getRevocation(), fact.getRevocation().getAt()));
+    }
     return fact.hasSale()
         ? houses(fact.getSale()).map(house -> houseKey(house, fact.getRevision()))
         : Stream.empty();
@@ -273,7 +312,7 @@ final class Records {
       case POLICY -> policy = fact.getPolicy();
       case NODE -> nodes.put(fact.getNode().getName(), fact.getNode());
       case SHARD -> remember(fact.getShard());
-      case SALE, IDS, BODY_NOT_SET -> {}
+      case SALE, IDS, REVOCATION, BODY_NOT_SET -> {}
     }
   }
 
@@ -304,13 +343,24 @@ final class Records {
   }
 
   private static byte[] houseKey(String house, long revision) {
-    byte[] text = house.getBytes(StandardCharsets.UTF_8);
-    return ByteBuffer.allocate(13 + text.length)
-        .put(BY_HOUSE)
-        .putInt(text.length)
-        .put(text)
-        .putLong(revision)
-        .array();
+    return key(BY_HOUSE, List.of(house), revision);
+  }
+
+  private static byte[] revocationKey(Revocation of) {
+    return key(REVOCATION, List.of(of.getHouse(), of.getBy(), of.getKey()), 0);
+  }
+
+  private static byte[] personKey(Revocation of, long at) {
+    String kind = of.getStaff() ? "staff" : "bidder";
+    return key(REVOCATIONS_BY_PERSON, List.of(of.getHouse(), kind, of.getName()), at);
+  }
+
+  private static byte[] key(byte kind, List<String> names, long number) {
+    List<byte[]> texts = names.stream().map(name -> name.getBytes(StandardCharsets.UTF_8)).toList();
+    var key = ByteBuffer.allocate(9 + texts.stream().mapToInt(text -> 4 + text.length).sum());
+    key.put(kind);
+    texts.forEach(text -> key.putInt(text.length).put(text));
+    return key.putLong(number).array();
   }
 
   private static Fact fact(byte[] value) {
