@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps links open to the seeds and to every ledger node that they name, since an owner waits only
  * for lanes that it knows of. A node that stays silent is also tried by way of the others.
+ *
+ * <p>A host name can lead to another node while a cache holds its old address. Such a link is used
+ * for what it is, but only the node that was wanted can end the search for it.
  */
 final class Ledgers {
   /** Enough nodes to outlive one and to outvote its clock. */
@@ -250,9 +253,10 @@ final class Ledgers {
       relayDueAt = loop.millis() + DIAL_AFRESH_MILLIS;
       closeDetours();
       List<Link> answering = responsive();
+      // Its own link may lead to another node, but is closed as soon as a detour speaks.
       List<Link> carriers =
           answering.stream()
-              .filter(other -> !(other instanceof RelayedLink))
+              .filter(other -> !(other instanceof RelayedLink) && !other.equals(link))
               .sorted(Comparator.comparing(other -> !isFellow(other.peer())))
               .toList();
       if (name.isEmpty()
@@ -300,18 +304,14 @@ final class Ledgers {
 
     @Override
     public void received(Link from, Message message) {
-      if (!from.equals(link)) {
-        adopt(from);
-      }
       long now = loop.millis();
-      heardAt = now;
-      closeDetours();
-      relayDueAt = now + RELAY_MILLIS;
-      // A link that is relayed gives way to a direct one as soon as that can be had.
-      if (!(from instanceof RelayedLink)) {
-        closeSecond();
-        secondDueAt = now + SECOND_LINK_MILLIS;
+      if (isAtTheEndOf(from)) {
+        reachedBy(from, now);
+      } else if (!from.equals(link)) {
+        from.close();
+        return;
       }
+      heardAt = now;
       if (message.hasBeat()) {
         beat = message.getBeat();
         side.heard(beat);
@@ -333,6 +333,24 @@ final class Ledgers {
         }
       } else if (side.includes(beat) || !(message.hasLocated() || message.hasControl())) {
         onMessage.accept(from, message);
+      }
+    }
+
+    /** A node that gives this address as its own has replaced the one that was wanted here. */
+    private boolean isAtTheEndOf(Link open) {
+      return open.peer().equals(name) || name.isEmpty() || open.peerAddress().equals(address);
+    }
+
+    private void reachedBy(Link from, long now) {
+      if (!from.equals(link)) {
+        adopt(from);
+      }
+      closeDetours();
+      relayDueAt = now + RELAY_MILLIS;
+      // A link that is relayed gives way to a direct one as soon as that can be had.
+      if (!(from instanceof RelayedLink)) {
+        closeSecond();
+        secondDueAt = now + SECOND_LINK_MILLIS;
       }
     }
 

@@ -31,6 +31,9 @@ final class FakeCluster implements Loop, Network {
       new PriorityQueue<>(Comparator.comparingLong(Task::at).thenComparingLong(Task::order));
   private final Map<String, Ledger> ledgers = new LinkedHashMap<>();
 
+  /** The node that answers at an address, if that is not the one which it names. */
+  final Map<String, String> leadsTo = new LinkedHashMap<>();
+
   /** Where every sale is said to be. */
   int salesShard = SHARD;
 
@@ -80,7 +83,7 @@ final class FakeCluster implements Loop, Network {
 
   @Override
   public Link dial(String address, Link.Listener listener) {
-    Ledger ledger = node(address);
+    Ledger ledger = node(leadsTo.getOrDefault(address, address));
     Wire wire = new Wire(ledger, listener);
     execute(
         () -> {

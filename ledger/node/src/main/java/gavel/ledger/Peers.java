@@ -21,6 +21,8 @@ final class Peers {
   private static final long REDIAL_MILLIS = 100;
   private static final long IDLE_MILLIS = 30_000;
   private static final int MAX_HELD = 64;
+  private static final long FIRST_RECHECK_MILLIS = 1000;
+  private static final long LONGEST_RECHECK_MILLIS = 30_000;
 
   /** For this long after its last pulse, a node keeps its name against one at another address. */
   static final long TENURE_MILLIS = 1000;
@@ -37,6 +39,19 @@ final class Peers {
   /** An attempt to reach an address, and the messages that wait for it. */
   private record Dial(Link link, long startedAt, List<Message> held) {}
 
+  /** The open link that a dial gave, and when a dial first and last led to that link's node. */
+  private record Answer(Link link, long firstAt, long lastAt) {
+    /**
+     * A host name leads to a node of another address while a cache is stale. Each new link may cost
+     * that node a few messages, so the waits double.
+     */
+    boolean isDueARecheck(String address, long now) {
+      return !link.peerAddress().equals(address)
+          && now - lastAt
+              >= Math.clamp(lastAt - firstAt, FIRST_RECHECK_MILLIS, LONGEST_RECHECK_MILLIS);
+    }
+  }
+
   private final String self;
   private final Loop loop;
   private final Network network;
@@ -47,8 +62,8 @@ final class Peers {
   private final Map<Link, String> dialling = new HashMap<>();
   private final Map<String, String> namesByAddress = new HashMap<>();
 
-  /** The open link that a dial to each address gave, whoever answered. */
-  private final Map<String, Link> answered = new HashMap<>();
+  /** By the address that was dialled, whoever answered. */
+  private final Map<String, Answer> answered = new HashMap<>();
 
   /** Open links of a process that claims a name which another is using. */
   private final Set<Link> rivals = new LinkedHashSet<>();
@@ -97,15 +112,25 @@ final class Peers {
   }
 
   void opened(Link link) {
-    rivals.add(link);
-    admits(link);
     String dialled = dialling.remove(link);
     Dial dial = dialled == null ? null : dials.remove(dialled);
+    Answer last = answered.get(dialled);
+    if (last != null && leadToOneProcess(last.link(), link)) {
+      answered.put(dialled, new Answer(last.link(), last.firstAt(), loop.millis()));
+      link.close();
+      return;
+    }
+    rivals.add(link);
+    admits(link);
     if (dial != null) {
       namesByAddress.put(dialled, link.peer());
-      answered.put(dialled, link);
+      answered.put(dialled, new Answer(link, loop.millis(), loop.millis()));
       dial.held().forEach(link::send);
     }
+  }
+
+  private static boolean leadToOneProcess(Link one, Link other) {
+    return one.peer().equals(other.peer()) && one.peerAddress().equals(other.peerAddress());
   }
 
   /** Whether an open link speaks for its name. A rival's does once the other process is silent. */
@@ -181,7 +206,7 @@ final class Peers {
       return false;
     }
     rivals.remove(link);
-    answered.values().remove(link);
+    answered.values().removeIf(answer -> answer.link().equals(link));
     Peer peer = peers.get(link.peer());
     boolean last = peer != null && peer.links.remove(link) && peer.links.isEmpty();
     if (last) {
@@ -224,14 +249,24 @@ final class Peers {
     if (address.isEmpty()) {
       return;
     }
-    Link open = answered.get(address);
-    if (open != null) {
-      // Another node is there now, and a second link would only find it again.
-      if (message.hasControl()) {
-        open.send(message);
+    Answer answer = answered.get(address);
+    // Only control messages are worth keeping. Raft repeats itself soon enough.
+    if (answer == null) {
+      List<Message> held = dial(address).held();
+      if (message.hasControl() && held.size() < MAX_HELD) {
+        held.add(message);
       }
       return;
     }
+    if (message.hasControl()) {
+      answer.link().send(message);
+    }
+    if (answer.isDueARecheck(address, loop.millis())) {
+      dial(address);
+    }
+  }
+
+  private Dial dial(String address) {
     Dial dial = dials.get(address);
     if (dial == null
         || (!dialling.containsKey(dial.link())
@@ -240,9 +275,6 @@ final class Peers {
       dials.put(address, dial);
       dialling.put(dial.link(), address);
     }
-    // Raft repeats itself soon enough.
-    if (message.hasControl() && dial.held().size() < MAX_HELD) {
-      dial.held().add(message);
-    }
+    return dial;
   }
 }

@@ -9,6 +9,7 @@ import gavel.protocol.wire.Pulse;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class PeersTest implements Link.Listener {
@@ -16,12 +17,13 @@ class PeersTest implements Link.Listener {
 
   private final StillLoop loop = new StillLoop();
   private final List<Wire> dialled = new ArrayList<>();
+  private Function<String, Wire> answering = address -> new Wire("new", address);
   private final Peers peers =
       new Peers(
           "self",
           loop,
           (address, _) -> {
-            dialled.add(new Wire("new", address));
+            dialled.add(answering.apply(address));
             return dialled.getLast();
           },
           this,
@@ -42,6 +44,29 @@ class PeersTest implements Link.Listener {
     peers.send("old", MESSAGE);
 
     assertThat(dialled).hasSize(2);
+  }
+
+  @Test
+  void anAddressThatLedToAnotherNodesIsDialledUntilItLeadsToItsOwn() {
+    answering = _ -> new Wire("a", "host:2");
+    keepSendingTo("old", 40);
+    assertThat(dialled).hasSizeLessThan(10);
+    assertThat(dialled).filteredOn(wire -> !wire.closed).containsExactly(dialled.getFirst());
+
+    answering = address -> new Wire("old", address);
+    keepSendingTo("old", 31);
+
+    assertThat(dialled.getLast().peer()).isEqualTo("old");
+    assertThat(dialled.getLast().sent).isNotEmpty();
+  }
+
+  private void keepSendingTo(String name, int seconds) {
+    for (int i = 0; i < seconds; i++) {
+      loop.millis += 1000;
+      int before = dialled.size();
+      peers.send(name, MESSAGE);
+      dialled.subList(before, dialled.size()).forEach(peers::opened);
+    }
   }
 
   @Test
@@ -98,6 +123,7 @@ class PeersTest implements Link.Listener {
 
   private static final class Wire implements Link {
     final List<Message> sent = new ArrayList<>();
+    boolean closed;
     private final String peer;
     private final String address;
 
@@ -135,6 +161,8 @@ class PeersTest implements Link.Listener {
     }
 
     @Override
-    public void close() {}
+    public void close() {
+      closed = true;
+    }
   }
 }
