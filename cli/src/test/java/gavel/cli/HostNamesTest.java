@@ -21,7 +21,7 @@ class HostNamesTest {
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "@src/main/dist/jvm/common.args",
-"-Djava.security.properties=src/main/dist/jvm/java.security",
+                "-Djava.security.properties=src/main/dist/jvm/java.security",
                 "-D" + HOSTS + "=" + dir.resolve("hosts"),
                 "-cp",
                 System.getProperty("java.class.path"),

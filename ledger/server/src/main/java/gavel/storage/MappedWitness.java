@@ -14,22 +14,42 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.UUID;
 
-/** The witness as one word of a mapped file, which belongs on a file system held in memory. */
+/**
+ * The witness in a mapped file, beside the kernel's boot id. A file that has outlived a reboot is
+ * on a disk, and may have been rolled back with the data, so its mark is forgotten.
+ */
 public final class MappedWitness implements Witness {
-  private final MappedByteBuffer word;
+  private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
+
+  /** In a new file, in one that release 0.4.0 wrote, and on a system that has no boot id. */
+  private static final UUID NO_BOOT = new UUID(0, 0);
+
+  private static final int MARK = 0;
+  private static final int BOOT_HIGH = 8;
+  private static final int BOOT_LOW = 16;
+  private static final int BYTES = 24;
+
+  private final MappedByteBuffer words;
 
   public MappedWitness(Path file) throws IOException {
+    this(
+        file,
+        Files.exists(BOOT_ID) ? UUID.fromString(Files.readAllLines(BOOT_ID).getFirst()) : NO_BOOT);
+  }
+
+  MappedWitness(Path file, UUID boot) throws IOException {
     Files.createDirectories(
         file.getParent(),
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
     try (var channel = FileChannel.open(file, CREATE, READ, WRITE)) {
-      word = channel.map(FileChannel.MapMode.READ_WRITE, 0, Long.BYTES);
+      words = channel.map(FileChannel.MapMode.READ_WRITE, 0, BYTES);
     }
-  }
-
-  /** Where the node that uses {@code dataDir} keeps its witness, under {@code witnessDir}. */
-  public static Path pathFor(Path witnessDir, Path dataDir) {
-    return pathFor(witnessDir, dataDir.toAbsolutePath().normalize().toString());
+    var writtenIn = new UUID(words.getLong(BOOT_HIGH), words.getLong(BOOT_LOW));
+    if (!writtenIn.equals(boot) && !writtenIn.equals(NO_BOOT)) {
+      write(NONE);
+    }
+    words.putLong(BOOT_HIGH, boot.getMostSignificantBits());
+    words.putLong(BOOT_LOW, boot.getLeastSignificantBits());
   }
 
   static Path pathFor(Path witnessDir, String key) {
@@ -39,11 +59,11 @@ public final class MappedWitness implements Witness {
 
   @Override
   public long read() {
-    return word.getLong(0);
+    return words.getLong(MARK);
   }
 
   @Override
   public void write(long mark) {
-    word.putLong(0, mark);
+    words.putLong(MARK, mark);
   }
 }

@@ -15,13 +15,16 @@ final class NodeWitness implements Witness {
   private final Witness byNode;
 
   NodeWitness(Path witnessDir, Path dataDir, String name, String address) throws IOException {
-    byFolder = new MappedWitness(MappedWitness.pathFor(witnessDir, dataDir));
+    String path = dataDir.toAbsolutePath().normalize().toString();
+    // Containers on one host may each have their own folder at the same path.
+    String folder = name + " in " + path;
+    byFolder = new MappedWitness(inherited(witnessDir, folder, path));
     String node = name + "@" + address;
     byNode = new MappedWitness(MappedWitness.pathFor(witnessDir, node));
-    Path lastNode =
-        MappedWitness.pathFor(witnessDir, "node of " + dataDir.toAbsolutePath().normalize());
-    if (Files.exists(lastNode)) {
-      takeOver(new MappedWitness(MappedWitness.pathFor(witnessDir, Files.readString(lastNode))));
+    Path lastNode = inherited(witnessDir, "node of " + folder, "node of " + path);
+    String last = Files.exists(lastNode) ? Files.readString(lastNode) : "";
+    if (last.startsWith(name + "@")) {
+      takeOver(new MappedWitness(MappedWitness.pathFor(witnessDir, last)));
     }
     Files.writeString(lastNode, node);
     Path left = leftByRestore(dataDir);
@@ -30,6 +33,16 @@ final class NodeWitness implements Witness {
       Files.delete(left);
       write(mark);
     }
+  }
+
+  /** The file for a key, which begins as a copy of any that release 0.4.0 kept under its own. */
+  private static Path inherited(Path witnessDir, String key, String oldKey) throws IOException {
+    Path file = MappedWitness.pathFor(witnessDir, key);
+    Path old = MappedWitness.pathFor(witnessDir, oldKey);
+    if (!Files.exists(file) && Files.exists(old)) {
+      Files.copy(old, file);
+    }
+    return file;
   }
 
   /** Follows the folder to an unused address, if it would have spoken at the last one. */

@@ -4,9 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.ledger.disk.Witness;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NodeWitnessTest {
   @TempDir Path memory;
@@ -64,6 +69,43 @@ class NodeWitnessTest {
             new NodeWitness(memory.resolve("rebooted"), Path.of(restored), "ledger-1", "host:1")
                 .read())
         .isEqualTo(Witness.NONE);
+  }
+
+  @Test
+  void containersThatShareAFolderPathKeepTheirOwnWitnesses() throws IOException {
+    open("/a", "host:1").write(7);
+    new NodeWitness(memory, Path.of("/a"), "ledger-2", "host:2").write(9);
+
+    assertThat(open("/a", "host:3").read()).isEqualTo(7);
+    assertThat(new NodeWitness(memory, Path.of("/a"), "ledger-2", "host:2").read()).isEqualTo(9);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"host:1", "host:2"})
+  void whatRelease040WroteStillSpeaksUntilTheNextSync(String address) throws IOException {
+    byte[] seven = ByteBuffer.allocate(Long.BYTES).putLong(7).array();
+    Files.createDirectories(MappedWitness.pathFor(memory, "/a").getParent());
+    Files.write(MappedWitness.pathFor(memory, "/a"), seven);
+    Files.write(MappedWitness.pathFor(memory, "ledger-1@host:1"), seven);
+    Files.writeString(MappedWitness.pathFor(memory, "node of /a"), "ledger-1@host:1");
+
+    assertThat(open("/a", address).read()).isEqualTo(7);
+    open("/a", address).write(9);
+    assertThat(open("/a", address).read()).isEqualTo(9);
+  }
+
+  @Test
+  void oneThatOutlivesARebootOnDiskSaysNothing() throws IOException {
+    var earlierBoot = new UUID(1, 2);
+    open("/a", "host:1");
+    try (var files = Files.walk(memory)) {
+      for (Path file : files.filter(it -> it.toString().endsWith(".witness")).toList()) {
+        new MappedWitness(file, earlierBoot).write(7);
+      }
+    }
+
+    assertThat(open("/a", "host:1").read()).isEqualTo(Witness.NONE);
+    assertThat(open("/a", "host:1").read()).as("at a second start").isEqualTo(Witness.NONE);
   }
 
   private Witness open(String dataDir, String address) throws IOException {
