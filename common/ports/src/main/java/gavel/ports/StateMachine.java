@@ -11,6 +11,9 @@ public interface StateMachine {
   /** No bid is this long. Such commands have their own, smaller room in an owner's queue. */
   int BULK_COMMAND_BYTES = 4 << 10;
 
+  /** The shorter commands that a lane may have unanswered at an owner that has granted nothing. */
+  int FIRST_CREDIT = 4096;
+
   /**
    * Applies one committed entry, and has written all its changes to the store when it returns. A
    * command that makes no sense gets a refusal; an exception stops the node.

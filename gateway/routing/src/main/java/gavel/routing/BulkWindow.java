@@ -16,6 +16,7 @@ final class BulkWindow {
   static final long WIDE_BYTES = 8L << 20;
 
   static final long NARROW_BYTES = 1L << 20;
+  static final long NARROW_MILLIS = 3000;
 
   /** It is a flood once the lane has lately refused this many more than it has sent. */
   private static final int FLOOD = 16;
@@ -36,7 +37,7 @@ final class BulkWindow {
   }
 
   void refused(Link owner, long now) {
-    narrowUntil.put(owner, now + Window.LIMITED_MILLIS);
+    narrowUntil.put(owner, now + NARROW_MILLIS);
   }
 
   void entered(Call call) {

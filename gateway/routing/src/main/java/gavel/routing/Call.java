@@ -29,6 +29,9 @@ final class Call {
   /** The house for which to place the sale if it has no shard, or null not to. */
   @Nullable String house;
 
+  /** Whose it is, so that callers can take turns. */
+  String caller = "";
+
   /** Whether it is a command that must not lose by being delayed. */
   boolean isBid;
 
@@ -36,7 +39,14 @@ final class Call {
   Reading reading = Reading.NONE;
 
   long serial;
-  long madeAt;
+
+  /** When its request was read. The lane's patience runs from then. */
+  long cameAt;
+
+  /** Whether the lane's own queues have used up much of that patience. */
+  boolean delayed;
+
+  Window.Place place = Window.Place.OUTSIDE;
   boolean finished;
   @Nullable Shard shard;
 

@@ -1,7 +1,9 @@
 package gavel.routing;
 
+import gavel.ports.Deadlines;
 import gavel.ports.Link;
 import gavel.ports.Loop;
+import gavel.protocol.wire.Credit;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Node;
 import gavel.protocol.wire.Reply;
@@ -13,20 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The calls in flight: forwards each to its shard's owner, and again to each later owner. */
 final class Calls implements Locator.Listener {
-  /** Leaves the rest of the promised 3 s for the queues on either side of a busy lane. */
-  static final long PATIENCE_MILLIS = 2300;
-
-  /** For a command whose shard has no owner. */
-  static final long FAILOVER_MILLIS = 2000;
-
-  /**
-   * On a lane whose turns are long, a command with no owner is held for this, less three turns: one
-   * to be read, one to be found overdue and one to be answered.
-   */
-  static final long LAGGING_MILLIS = 2500;
-
   /** So long without an owner is an outage. It allows for one failover straight after another. */
-  static final long OUTAGE_MILLIS = 2 * FAILOVER_MILLIS;
+  static final long OUTAGE_MILLIS = 2 * Deadlines.FAILOVER;
 
   /**
    * For a command during an outage. It slows retries, keeps some bids ready for the next owner, and
@@ -47,6 +37,9 @@ final class Calls implements Locator.Listener {
   /** An owner that has been silent for this long is not merely busy. */
   static final long MISSED_BEATS_MILLIS = 450;
 
+  /** A call that has queued in the lane for this long can run out of time in a sound cluster. */
+  private static final long DELAYED_MILLIS = Deadlines.CALL - Deadlines.FAILOVER;
+
   /** A request's id is its call's serial and then this many bits that count its forwardings. */
   private static final int FORWARDING_BITS = 16;
 
@@ -57,7 +50,7 @@ final class Calls implements Locator.Listener {
   private final Watermarks watermarks;
   private final BulkWindow bulk = new BulkWindow();
 
-  /** In the order made, so that a tick looks only at the old ones and no call needs a timer. */
+  /** In the order made, in which a new owner gets them. A tick finds the old ones. */
   private final Map<Long, Call> bySerial = new LinkedHashMap<>();
 
   private final int[] counts = new int[Call.Kind.values().length];
@@ -83,16 +76,17 @@ final class Calls implements Locator.Listener {
     // A sale that is known here may yet be missing from this house's list.
     Shard shard = call.house == null ? shards.holding(call.sale) : null;
     long now = loop.millis();
-    if (!hasRoomFor(call, shard, now)) {
-      boolean ownerless =
-          shard != null && (shard.owner == null || now - shard.claimedAt > MISSED_BEATS_MILLIS);
+    call.cameAt = watermarks.intake.cameAt();
+    call.delayed = watermarks.intake.queuedFor() >= DELAYED_MILLIS;
+    boolean tooLate = call.delayed && now - call.cameAt >= Deadlines.FAILOVER;
+    if (tooLate || !hasRoomFor(call, shard, now)) {
+      boolean ownerless = !tooLate && shard != null && !hasLiveOwner(shard, now);
       Failure why = ownerless ? Failure.NO_QUORUM : Failure.OVERLOADED;
       turnedAway(call, shard);
       loop.execute(() -> call.end(new Outcome.Failed<>(why)));
       return;
     }
     call.serial = ++serials;
-    call.madeAt = now;
     bySerial.put(call.serial, call);
     counts[slot(call)]++;
     bytes += call.size();
@@ -126,10 +120,20 @@ final class Calls implements Locator.Listener {
 
   /** Sends the shard's owner every call that it does not already have, oldest first. */
   void owned(Shard shard) {
-    for (Call call : bySerial.values()) {
-      if (shard.equals(call.shard)) {
-        forward(call, shard);
-      }
+    List<Call> unsent =
+        bySerial.values().stream()
+            .filter(call -> shard.equals(call.shard) && !isAtOwner(call, shard))
+            .toList();
+    unsent.forEach(shard.window::leave);
+    unsent.forEach(call -> offer(call, shard));
+  }
+
+  void granted(Link link, Credit credit) {
+    Shard shard = shards.get(credit.getShard());
+    if (shards.admit(shard, link, credit.getToken())
+        && (shard.owner == null || link.equals(shard.owner))) {
+      shard.window.grant(link, credit.getToken(), credit.getCommands());
+      sendWaiting(shard);
     }
   }
 
@@ -144,7 +148,6 @@ final class Calls implements Locator.Listener {
         if (reply.getToken() >= shard.token) {
           call.token = reply.getToken();
           remove(call);
-          shard.window.answered();
           shards.admit(shard, link, reply.getToken());
           call.end(new Outcome.Done<>(reply.getResult()));
         }
@@ -152,8 +155,6 @@ final class Calls implements Locator.Listener {
       case OVERLOADED -> {
         if (call.isBulk()) {
           bulk.refused(link, loop.millis());
-        } else if (call.kind == Call.Kind.COMMAND && link.equals(shard.owner)) {
-          shard.window.refused(loop.millis());
         }
         call.link = null;
         boolean withheld = call.kind != Call.Kind.COMMAND && !reply.getResult().isEmpty();
@@ -167,6 +168,7 @@ final class Calls implements Locator.Listener {
         ledgers.want(List.of(reply.getOwner()));
       }
     }
+    sendWaiting(shard);
   }
 
   void tick() {
@@ -175,12 +177,39 @@ final class Calls implements Locator.Listener {
     long turn = Math.min(lastTurn, now - tickedAt);
     lastTurn = now - tickedAt;
     tickedAt = now;
-    bySerial.values().stream()
-        .takeWhile(call -> now - call.madeAt >= OUTAGE_PATIENCE_MILLIS)
-        .filter(call -> now - call.madeAt >= patience(call, now, turn))
-        .toList()
-        .forEach(call -> fail(call, Failure.NO_QUORUM));
+    List<Call> overdue =
+        bySerial.values().stream().filter(call -> isOverdue(call, now, turn)).toList();
+    overdue.forEach(call -> fail(call, whyOverdue(call, now)));
+    for (Call call : overdue) {
+      if (call.shard != null) {
+        sendWaiting(call.shard);
+      }
+    }
     locator.tick();
+  }
+
+  private boolean isOverdue(Call call, long now, long turn) {
+    long age = now - call.cameAt;
+    if (age < OUTAGE_PATIENCE_MILLIS) {
+      return false;
+    }
+    Shard shard = call.shard;
+    return age >= patience(call, now, turn)
+        || (call.place == Window.Place.WAITING
+            && shard != null
+            && hasLiveOwner(shard, now)
+            && Math.min(age, now - shard.routedAt) >= Deadlines.QUEUE);
+  }
+
+  /** The ledgers are blamed only if they had the time, or have fallen silent. */
+  private Failure whyOverdue(Call call, long now) {
+    boolean sound = call.shard == null ? !ledgers.isCutOff() : hasLiveOwner(call.shard, now);
+    boolean queued = call.delayed || call.place == Window.Place.WAITING;
+    return sound && queued ? Failure.OVERLOADED : Failure.NO_QUORUM;
+  }
+
+  private static boolean hasLiveOwner(Shard shard, long now) {
+    return shard.owner != null && now - shard.claimedAt <= MISSED_BEATS_MILLIS;
   }
 
   private long patience(Call call, long now, long turn) {
@@ -189,11 +218,12 @@ final class Calls implements Locator.Listener {
       return OUTAGE_PATIENCE_MILLIS;
     }
     if (call.kind != Call.Kind.COMMAND || shard == null || shard.owner != null) {
-      return PATIENCE_MILLIS;
+      return Deadlines.CALL;
     }
+    // A command needs a turn to be read, one to be found overdue and one to be answered.
     return isInOutage(shard, now)
         ? OUTAGE_PATIENCE_MILLIS
-        : Math.min(FAILOVER_MILLIS, LAGGING_MILLIS - 3 * turn);
+        : Math.min(Deadlines.FAILOVER, Deadlines.LAGGING_CALL - 3 * turn);
   }
 
   private boolean isCutOff(@Nullable Shard shard) {
@@ -216,28 +246,52 @@ final class Calls implements Locator.Listener {
     if (call.kind != Call.Kind.COMMAND) {
       return true;
     }
-    return shard.owner == null
-        ? !isInOutage(shard, now) || shard.window.waiting() < MAX_HELD_IN_OUTAGE
-        : !shard.window.isFull(now) && (!call.isBulk() || bulk.admits(shard.owner, now));
+    if (shard.owner == null) {
+      return !isInOutage(shard, now) || shard.commands < MAX_HELD_IN_OUTAGE;
+    }
+    return call.isBulk() ? bulk.admits(shard.owner, now) : shard.window.hasRoomFor(call);
   }
 
   private void route(Call call, Shard shard, long now) {
     call.shard = shard;
-    shard.window.entered(call);
+    shard.commands += call.kind == Call.Kind.COMMAND ? 1 : 0;
     if (call.isBid) {
       shard.bids.add(call);
     } else if (call.isBulk()) {
       bulk.entered(call);
     }
     shards.use(shard, call.sale, now);
-    forward(call, shard);
+    offer(call, shard);
   }
 
-  private void forward(Call call, Shard shard) {
+  /** Sends a call to the owner, if there is one, unless it must wait for credit. */
+  private void offer(Call call, Shard shard) {
     Link owner = shard.owner;
-    if (owner == null || (owner.equals(call.link) && call.token == shard.token)) {
+    boolean needsCredit = call.kind == Call.Kind.COMMAND && !call.isBulk();
+    if (owner != null && (!needsCredit || shard.window.enter(call, owner, shard.token))) {
+      forward(call, shard, owner);
+    }
+  }
+
+  private void sendWaiting(Shard shard) {
+    Link owner = shard.owner;
+    if (owner == null) {
       return;
     }
+    for (Call call; (call = shard.window.next(owner, shard.token)) != null; ) {
+      call.delayed |= loop.millis() - call.cameAt >= DELAYED_MILLIS;
+      forward(call, shard, owner);
+    }
+  }
+
+  private static boolean isAtOwner(Call call, Shard shard) {
+    return call.place != Window.Place.WAITING
+        && call.link != null
+        && call.link.equals(shard.owner)
+        && call.token == shard.token;
+  }
+
+  private void forward(Call call, Shard shard, Link owner) {
     call.earlierInDoubt |= call.link != null;
     call.link = owner;
     call.token = shard.token;
@@ -246,6 +300,10 @@ final class Calls implements Locator.Listener {
         call.request().setId(requestId(call)).setShard(shard.id).setRoute(shard.route);
     if (call.isBid) {
       watermarks.date(request, call, owner);
+    }
+    long age = loop.millis() - call.cameAt;
+    if (call.kind == Call.Kind.COMMAND && age >= DELAYED_MILLIS) {
+      request.setPatienceMs((int) Math.max(0, Deadlines.CALL - age));
     }
     owner.send(Message.newBuilder().setRequest(request).build());
   }
@@ -263,10 +321,17 @@ final class Calls implements Locator.Listener {
   }
 
   private void turnedAway(Call call, @Nullable Shard shard) {
-    if (call.isBid && shard != null) {
+    if (call.isBid) {
+      turnedAway(call.sale, shard);
+    }
+  }
+
+  /** Has the sale's owner told that a bid got no answer but "try again". */
+  void turnedAway(String sale, @Nullable Shard shard) {
+    if (shard != null) {
       shard.turnedAwayAt = loop.millis();
-    } else if (call.isBid) {
-      watermarks.turnedAway(call.sale);
+    } else {
+      watermarks.turnedAway(sale);
     }
   }
 
@@ -276,7 +341,8 @@ final class Calls implements Locator.Listener {
     counts[slot(call)]--;
     bytes -= call.size();
     if (call.shard != null) {
-      call.shard.window.left(call);
+      call.shard.commands -= call.kind == Call.Kind.COMMAND ? 1 : 0;
+      call.shard.window.leave(call);
     }
     if (call.isBulk()) {
       bulk.left(call);

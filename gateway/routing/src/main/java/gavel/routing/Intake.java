@@ -1,9 +1,13 @@
 package gavel.routing;
 
+import gavel.ports.Deadlines;
 import gavel.ports.Loop;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashSet;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -11,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Dates a lane's bids, and knows of those that have reached it but not yet its router: the ones
- * that it has put aside, and any that lie unread in its sockets after a stall.
+ * that it has put aside, and any that may lie in input that it has yet to read or decode.
  */
 public final class Intake {
   /** A busy lane's turns are shorter than this. */
@@ -55,14 +59,51 @@ public final class Intake {
 
     /** Whether the bid has waited too long to be waited for. */
     public boolean isOver() {
-      return loop.millis() - reading.at() >= Calls.PATIENCE_MILLIS;
+      return loop.millis() - reading.at() >= Deadlines.CALL;
+    }
+  }
+
+  /**
+   * Input that the lane has put off, undecoded or even unread, and that may hold bids. No end after
+   * its date becomes final until it is released, however long that takes. So use it only for a wait
+   * that the lane itself is sure to end.
+   */
+  public final class Deferral {
+    private final Reading reading;
+    private boolean released;
+
+    private Deferral(Reading reading) {
+      this.reading = reading;
+    }
+
+    /** Runs a step that handles some of the input. Its requests are dated as the input is. */
+    public void run(Runnable step) {
+      resumed = reading;
+      deferred = reading;
+      try {
+        since(reading.at(), step);
+      } finally {
+        resumed = null;
+        deferred = null;
+      }
+    }
+
+    public void release() {
+      released = true;
+      while (!deferrals.isEmpty() && deferrals.element().released) {
+        deferrals.remove();
+      }
     }
   }
 
   private final Loop loop;
+  private final Queue<Deferral> deferrals =
+      new PriorityQueue<>(Comparator.comparingLong(deferral -> deferral.reading.from()));
   private final SequencedSet<Hold> holds = new LinkedHashSet<>();
   private final Deque<Stall> stalls = new ArrayDeque<>();
   private @Nullable Reading resumed;
+  private @Nullable Reading deferred;
+  private long cameAt = Long.MAX_VALUE;
   private long awakeAt;
   private Consumer<Runnable> whenAccepted = Runnable::run;
   private LongConsumer onStall = _ -> {};
@@ -77,6 +118,39 @@ public final class Intake {
     Hold hold = new Hold();
     holds.add(hold);
     return hold;
+  }
+
+  /**
+   * Call on putting off input that has just been read, or on ceasing to read a socket.
+   *
+   * @param unread under which the socket went unread until now, if it did
+   */
+  public Deferral defer(@Nullable Deferral unread) {
+    Reading now = present();
+    long from = unread == null ? now.from() : Math.min(now.from(), unread.reading.from());
+    var deferral = new Deferral(new Reading(from, now.at()));
+    deferrals.add(deferral);
+    return deferral;
+  }
+
+  /** When the request in hand was read. */
+  long cameAt() {
+    return Math.min(cameAt, loop.millis());
+  }
+
+  void since(long requestCameAt, Runnable step) {
+    long outer = cameAt;
+    cameAt = requestCameAt;
+    try {
+      step.run();
+    } finally {
+      cameAt = outer;
+    }
+  }
+
+  /** How long the lane put off the request in hand. */
+  long queuedFor() {
+    return deferred == null ? 0 : loop.millis() - deferred.at();
   }
 
   /** Sets what runs a task, on this loop, once the connections now waiting have been accepted. */
@@ -112,9 +186,10 @@ public final class Intake {
 
   /** The date of a bid that is being handled now. */
   Reading reading() {
-    if (resumed != null) {
-      return resumed;
-    }
+    return resumed != null ? resumed : present();
+  }
+
+  private Reading present() {
     long now = loop.millis();
     return new Reading(isCatchingUp() ? stalledFrom() : now, now);
   }
@@ -125,7 +200,7 @@ public final class Intake {
     for (Hold hold : holds) {
       oldest = Math.min(oldest, hold.reading.from());
     }
-    return oldest;
+    return deferrals.isEmpty() ? oldest : Math.min(oldest, deferrals.element().reading.from());
   }
 
   void tick() {

@@ -1,5 +1,6 @@
 package gavel.routing;
 
+import gavel.ports.Deadlines;
 import gavel.ports.Link;
 import gavel.ports.Loop;
 import gavel.protocol.directory.Answer;
@@ -39,13 +40,13 @@ final class Questions {
     this.ledgers = ledgers;
   }
 
-  void ask(Ask ask, Consumer<Outcome<Answer>> done) {
+  void ask(Ask ask, long cameAt, Consumer<Outcome<Answer>> done) {
     if (byId.size() >= MAX_QUESTIONS) {
       loop.execute(() -> done.accept(new Outcome.Failed<>(Failure.OVERLOADED)));
       return;
     }
     Control control = Control.newBuilder().setId(++ids).setAsk(ask).build();
-    Question question = new Question(control, done, loop.millis() + Calls.PATIENCE_MILLIS);
+    Question question = new Question(control, done, cameAt + Deadlines.CALL);
     byId.put(control.getId(), question);
     send(question);
   }

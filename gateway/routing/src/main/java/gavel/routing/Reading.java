@@ -3,7 +3,8 @@ package gavel.routing;
 /**
  * When a bid reached its lane, on the lane's clock.
  *
- * @param from the earliest that it can have come, which is before {@code at} only after a stall
+ * @param from the earliest that it can have come, which is before {@code at} only if its socket
+ *     went unread
  * @param at when the lane read it
  */
 record Reading(long from, long at) {

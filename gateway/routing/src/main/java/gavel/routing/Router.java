@@ -57,19 +57,52 @@ public final class Router {
         });
   }
 
-  /** Commits a Command and yields the Result. It may be applied twice, across a failover. */
+  /**
+   * Commits a Command and yields the Result. It may be applied twice, across a failover. If
+   * commands must wait, callers take turns, and each caller's keep their order.
+   */
+  public void command(
+      String sale, String caller, ByteString command, Consumer<Outcome<ByteString>> done) {
+    Call call = new Call(Call.Kind.COMMAND, sale, command, to(done));
+    call.caller = caller;
+    calls.start(call);
+  }
+
+  /** For a router with one caller. */
   public void command(String sale, ByteString command, Consumer<Outcome<ByteString>> done) {
-    calls.start(new Call(Call.Kind.COMMAND, sale, command, to(done)));
+    command(sale, "", command, done);
   }
 
   /**
    * Like {@link #command}, for a bid that has just been read. No lot closes while it is delayed.
    */
-  public void bid(String sale, ByteString command, Consumer<Outcome<ByteString>> done) {
+  public void bid(
+      String sale, String caller, ByteString command, Consumer<Outcome<ByteString>> done) {
     Call call = new Call(Call.Kind.COMMAND, sale, command, to(done));
+    call.caller = caller;
     call.isBid = true;
     call.reading = watermarks.intake.reading();
     calls.start(call);
+  }
+
+  /** For a router with one caller. */
+  public void bid(String sale, ByteString command, Consumer<Outcome<ByteString>> done) {
+    bid(sale, "", command, done);
+  }
+
+  /** Call on refusing a bid for want of time, so that its lot stays open for the retry. */
+  public void turnedAway(String sale) {
+    calls.turnedAway(sale, shards.holding(sale));
+  }
+
+  /** When the request in hand was read, on the loop's clock. */
+  public long cameAt() {
+    return watermarks.intake.cameAt();
+  }
+
+  /** Runs a later step of a request. The calls that it makes keep the request's deadline. */
+  public void since(long cameAt, Runnable step) {
+    watermarks.intake.since(cameAt, step);
   }
 
   /** For bids that the lane has read and cannot pass to {@link #bid} at once. */
@@ -159,7 +192,7 @@ public final class Router {
 
   /** Asks the directory something that changes nothing. The answer's status is OK or REFUSED. */
   public void ask(Ask ask, Consumer<Outcome<Answer>> done) {
-    questions.ask(ask, done);
+    questions.ask(ask, cameAt(), done);
   }
 
   /** The ledgers' time in Unix milliseconds; this machine's until one of them has been heard. */
@@ -214,6 +247,7 @@ public final class Router {
         shards.beat(link, message.getBeat());
         questions.tick();
       }
+      case CREDIT -> calls.granted(link, message.getCredit());
       case ECHO -> watermarks.echoed(link, message.getEcho());
       case STAND_DOWN -> standDown(message.getStandDown());
       default -> {

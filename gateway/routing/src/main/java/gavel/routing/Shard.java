@@ -23,6 +23,12 @@ final class Shard {
   /** How often {@link #owner} has been set anew. */
   int route;
 
+  /** When that last happened. */
+  long routedAt;
+
+  /** Its commands that have no outcome yet. */
+  int commands;
+
   /** Its time, once an owner has told it. */
   @Nullable ServerClock clock;
 

@@ -164,7 +164,7 @@ final class Shards {
       return;
     }
     if (changed) {
-      shard.window.lift();
+      shard.routedAt = loop.millis();
       shard.route++;
     }
     if (shard.token != 0 && token >>> EPOCH_SHIFT > shard.token >>> EPOCH_SHIFT) {

@@ -1,6 +1,7 @@
 package gavel.routing;
 
 import com.google.protobuf.ByteString;
+import gavel.ports.Deadlines;
 import gavel.ports.Link;
 import gavel.ports.Loop;
 import gavel.protocol.wire.Message;
@@ -77,7 +78,7 @@ final class Subscriptions {
       return;
     }
     Subscription subscription = byTopic.computeIfAbsent(topic, Subscription::new);
-    Waiter waiter = new Waiter(subscription, done, loop.millis() + Calls.PATIENCE_MILLIS, isRead);
+    Waiter waiter = new Waiter(subscription, done, loop.millis() + Deadlines.CALL, isRead);
     subscription.waiters.add(waiter);
     waiters.add(waiter);
     if (isRead) {

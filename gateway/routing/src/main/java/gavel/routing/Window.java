@@ -1,53 +1,81 @@
 package gavel.routing;
 
+import gavel.ports.FairQueue;
+import gavel.ports.Link;
+import gavel.ports.StateMachine;
+import org.jspecify.annotations.Nullable;
+
 /**
- * How many commands a lane may have waiting on one shard. There is no limit until the owner says
- * that it is overloaded. Refusing a command costs the owner a good part of what applying it would,
- * so the lane then keeps to what the owner has taken, refuses the rest itself, and asks for a
- * little more with each answer.
+ * Keeps a lane's short commands for one shard within the credit that its owner has granted. The
+ * rest wait here, where sales and callers take turns, and where a refusal costs the owner nothing.
  */
 final class Window {
-  static final int SMALLEST = 4;
-  static final long LIMITED_MILLIS = 3000;
-  private static final double GROWTH_AN_ANSWER = 0.25;
+  /** The commands that may wait, shared equally among their callers. Each may always have one. */
+  static final int WAITING = 8192;
 
-  private int waiting;
-  private double limit;
-  private long limitedUntil = Long.MIN_VALUE;
-
-  boolean isFull(long now) {
-    return now < limitedUntil && waiting >= limit;
+  /** Where a call is. */
+  enum Place {
+    OUTSIDE,
+    WAITING,
+    SENT
   }
 
-  int waiting() {
-    return waiting;
+  private final FairQueue<String, Call> waiting = new FairQueue<>();
+  private int sent;
+
+  // A grant holds only for the link and the owner that it came from.
+  private int credit;
+  private @Nullable Link grantedOn;
+  private long grantedUnder;
+
+  void grant(Link link, long token, int commands) {
+    grantedOn = link;
+    grantedUnder = token;
+    credit = commands;
   }
 
-  void entered(Call call) {
-    waiting += weight(call);
+  boolean hasRoomFor(Call call) {
+    return waiting.isEmpty()
+        || (long) waiting.count(call.sale, call.caller) * waiting.callers() < WAITING;
   }
 
-  void left(Call call) {
-    waiting -= weight(call);
+  /** Returns whether the call may be sent now. If not, {@link #next} yields it in its turn. */
+  boolean enter(Call call, Link owner, long token) {
+    if (waiting.isEmpty() && hasCredit(owner, token)) {
+      markSent(call);
+      return true;
+    }
+    call.place = Place.WAITING;
+    waiting.add(call.sale, call.caller, call);
+    return false;
   }
 
-  void answered() {
-    limit += GROWTH_AN_ANSWER;
+  /** A waiting call that may now be sent. */
+  @Nullable Call next(Link owner, long token) {
+    if (waiting.isEmpty() || !hasCredit(owner, token)) {
+      return null;
+    }
+    Call call = waiting.next();
+    markSent(call);
+    return call;
   }
 
-  /** Call while the refused command still counts as waiting. */
-  void refused(long now) {
-    int taken = waiting - 1;
-    limit = Math.max(SMALLEST, now < limitedUntil ? Math.min(limit, taken) : taken);
-    limitedUntil = now + LIMITED_MILLIS;
+  void leave(Call call) {
+    switch (call.place) {
+      case SENT -> sent--;
+      case WAITING -> waiting.remove(call.sale, call.caller, call);
+      case OUTSIDE -> {}
+    }
+    call.place = Place.OUTSIDE;
   }
 
-  /** A new owner starts with no limit. */
-  void lift() {
-    limitedUntil = Long.MIN_VALUE;
+  private void markSent(Call call) {
+    call.place = Place.SENT;
+    sent++;
   }
 
-  private static int weight(Call call) {
-    return call.kind == Call.Kind.COMMAND ? 1 : 0;
+  private boolean hasCredit(Link owner, long token) {
+    boolean granted = owner.equals(grantedOn) && token == grantedUnder;
+    return sent < (granted ? credit : StateMachine.FIRST_CREDIT);
   }
 }

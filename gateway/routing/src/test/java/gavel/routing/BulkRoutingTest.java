@@ -33,7 +33,7 @@ class BulkRoutingTest extends RouterFixture {
       sent.forEach(request -> a.answer(request, "saved"));
       cluster.pass(1000);
     }
-    cluster.pass(Window.LIMITED_MILLIS);
+    cluster.pass(BulkWindow.NARROW_MILLIS);
     assertThat(saves(20)).hasSize(20);
   }
 

@@ -3,6 +3,7 @@ package gavel.routing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import gavel.ports.StateMachine;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.wire.Locate;
@@ -216,44 +217,6 @@ class CommandRoutingTest extends RouterFixture {
     assertThat(heard).containsExactly("OVERLOADED", "OUTCOME_UNKNOWN");
   }
 
-  @Test
-  void sendsAnOverloadedOwnerLittleMoreThanItHasTaken() {
-    List<Request> taken = overload(20, 100);
-    bids(50);
-    assertThat(a.requests()).isEmpty();
-    assertThat(heard).hasSize(130).containsOnly("OVERLOADED");
-
-    router.query("sale", BID, this::hear);
-    assertThat(theRequestAt(a).hasQuery()).isTrue();
-    taken.forEach(request -> a.answer(request, "taken"));
-    bids(50);
-    assertThat(a.requests()).hasSize(25);
-  }
-
-  @Test
-  void liftsTheLimitForANewOwner() {
-    overload(0, 10);
-    b.own(2);
-    bids(50);
-    assertThat(b.requests()).hasSize(50);
-  }
-
-  @Test
-  void liftsTheLimitOnceTheRefusalsHaveStopped() {
-    overload(0, 10);
-    cluster.pass(Window.LIMITED_MILLIS);
-    bids(50);
-    assertThat(a.requests()).hasSize(50);
-  }
-
-  /** Returns the requests that the owner keeps. */
-  private List<Request> overload(int kept, int sent) {
-    bids(sent);
-    List<Request> requests = a.requests();
-    requests.subList(kept, sent).forEach(each -> a.reply(each, status(Reply.Status.OVERLOADED)));
-    return requests.subList(0, kept);
-  }
-
   private void bids(int count) {
     for (int i = 0; i < count; i++) {
       bid();
@@ -351,9 +314,9 @@ class CommandRoutingTest extends RouterFixture {
   @Test
   void boundsCallsByCountAndBytes() {
     for (int i = 0; i <= Calls.MAX_CALLS; i++) {
-      bid();
+      router.query("sale", BID, this::hear);
     }
-    router.query("sale", ByteString.copyFrom(new byte[(int) Calls.MAX_BYTES]), this::hear);
+    router.command("sale", ByteString.copyFrom(new byte[(int) Calls.MAX_BYTES]), this::hear);
     assertThat(heard).isEmpty();
     assertThat(a.requests()).hasSize(Calls.MAX_CALLS);
     assertThat(heard).containsExactly("OVERLOADED", "OVERLOADED");
@@ -423,8 +386,8 @@ class CommandRoutingTest extends RouterFixture {
 
   @Test
   void doesNotSayOverloadedOfAnOwnerThatHasFallenSilent() {
-    overload(20, 100);
-    heard.clear();
+    bids(StateMachine.FIRST_CREDIT + Window.WAITING);
+    cluster.pass(0);
     a.silent = true;
     cluster.pass(Calls.MISSED_BEATS_MILLIS + 50);
     bid();

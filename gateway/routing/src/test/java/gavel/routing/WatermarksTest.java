@@ -3,6 +3,7 @@ package gavel.routing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import gavel.ports.Deadlines;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Reply;
 import gavel.protocol.wire.Request;
@@ -61,7 +62,7 @@ class WatermarksTest extends RouterFixture {
     cluster.pass(100);
     bid();
     cluster.pass(3000);
-    assertThat(watermark().getShards(0).getTurnedAwayAt()).isEqualTo(6100 + Calls.PATIENCE_MILLIS);
+    assertThat(watermark().getShards(0).getTurnedAwayAt()).isEqualTo(6100 + Deadlines.CALL);
     assertThat(watermark().getShards(0).hasOldest()).isFalse();
   }
 
@@ -69,7 +70,7 @@ class WatermarksTest extends RouterFixture {
   void aBidWhoseSaleIsStillBeingLocatedIsReportedUntilItFails() {
     List.of(a, b, c).forEach(node -> node.locates = null);
     router.bid("sale", BID, this::hear);
-    cluster.pass(Calls.PATIENCE_MILLIS - 100);
+    cluster.pass(Deadlines.CALL - 100);
     assertThat(watermark().getLocating()).isEqualTo(6000);
     cluster.pass(200);
     assertThat(watermark().hasLocating()).isFalse();
@@ -91,10 +92,33 @@ class WatermarksTest extends RouterFixture {
   @Test
   void aBidThatIsNeverTakenUpDelaysClosesOnlyForAWhileAndIsNoGap() {
     router.intake().hold();
-    cluster.pass(Calls.PATIENCE_MILLIS + 100);
+    cluster.pass(Deadlines.CALL + 100);
     assertThat(watermark().hasLocating()).isFalse();
     assertThat(watermark().getShardsList()).isEmpty();
     assertThat(watermark().getSalesList()).isEmpty();
+  }
+
+  @Test
+  void inputThatTheLaneHasPutOffHoldsTheWatermarkHoweverLongThatTakes() {
+    Intake.Deferral input = router.intake().defer(null);
+    cluster.pass(2 * Deadlines.CALL);
+    assertThat(watermark().getLocating()).isEqualTo(6000);
+    input.release();
+    assertThat(watermark().hasLocating()).isFalse();
+  }
+
+  @Test
+  void aBidFromASocketThatTheLaneLeftUnreadIsDatedWithASpan() {
+    Intake.Deferral unread = router.intake().defer(null);
+    cluster.pass(400);
+    Intake.Deferral input = router.intake().defer(unread);
+    unread.release();
+    cluster.pass(200);
+    assertThat(watermark().getLocating()).isEqualTo(6000);
+    input.run(() -> router.bid("sale", BID, this::hear));
+    Request request = theRequestAt(a);
+    assertThat(request.getPerhapsFrom()).isEqualTo(6000);
+    assertThat(request.getReadAt()).isEqualTo(6400);
   }
 
   @Test

@@ -1,17 +1,20 @@
 package gavel.ledger;
 
 import com.google.protobuf.ByteString;
+import gavel.ports.Deadlines;
 import gavel.ports.Loop;
 import gavel.protocol.wire.Reply.Status;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The commands that an owner has yet to log. It is bounded in time as well as in size: a command
  * that is applied after its gateway gave up on it comes back as a retry, and an owner that works
- * through such commands answers nobody.
+ * through such commands answers nobody. {@link Credits} keep it short, so it refuses only after a
+ * stall, or for lanes that take no notice of credit.
  */
 final class Backlog {
   /** Small enough that applying one entry keeps nothing else waiting for long. */
@@ -20,24 +23,26 @@ final class Backlog {
   private static final int BATCH_BYTES = 128 << 10;
   private static final int MAX_COMMANDS = 50_000;
 
-  /** A command that has waited this long is refused, with a second of its gateway's wait left. */
-  static final long LONGEST_MILLIS = 1300;
-
-  /** Under overload, new commands are refused while the oldest has waited this long. */
-  private static final long FULL_MILLIS = 400;
-
-  /** Overload is a recent refusal, or more waiting than a hiccup leaves in an evening's storm. */
+  /** It counts as full for this long after a refusal, or after a whole batch had to wait. */
   private static final long RECENT_MILLIS = 1000;
 
-  private static final int HICCUP_COMMANDS = 16_384;
+  /**
+   * Where a command came from.
+   *
+   * @param mayQueue for how many milliseconds it is worth keeping
+   */
+  record Sender(Credits.@Nullable Account account, long mayQueue) {
+    static final Sender UNKNOWN = new Sender(null, Deadlines.QUEUE);
+    static final Sender OWNER = new Sender(null, Long.MAX_VALUE);
+  }
 
   /**
-   * A command in the queue. The owner's own are never refused.
+   * A command in the queue.
    *
    * @param since when it joined the queue
    * @param readAt when a gateway read it, if that is known and was earlier
    */
-  record Waiting(ByteString command, Answer answer, long since, long readAt, boolean own) {}
+  record Waiting(ByteString command, Answer answer, long since, long readAt, Sender sender) {}
 
   private final Loop loop;
   private final QueueRoom room;
@@ -51,18 +56,19 @@ final class Backlog {
     this.room = room;
   }
 
-  /** Queues a client's command, or refuses it. */
   void offer(ByteString command, long readAt, Answer answer) {
+    offer(command, readAt, Sender.UNKNOWN, answer);
+  }
+
+  /** Queues a client's command, or refuses it. */
+  void offer(ByteString command, long readAt, Sender sender, Answer answer) {
     long now = loop.millis();
-    boolean overloaded = now < overloadedUntil || queue.size() >= HICCUP_COMMANDS;
-    if (queue.size() >= MAX_COMMANDS
-        || room.bytes >= QueueRoom.MAX_BYTES
-        || (overloaded && oldestWaited(FULL_MILLIS, now))) {
+    if (queue.size() >= MAX_COMMANDS || room.bytes >= QueueRoom.MAX_BYTES) {
       refuse(answer, now);
     } else if (!QueueRoom.isBulk(command)) {
-      add(new Waiting(command, answer, now, Math.min(readAt, now), false));
+      add(new Waiting(command, answer, now, Math.min(readAt, now), sender));
     } else if (room.hasRoomForBulk()) {
-      add(new Waiting(command, room.holdBulk(command, answer), now, Math.min(readAt, now), false));
+      add(new Waiting(command, room.holdBulk(command, answer), now, Math.min(readAt, now), sender));
     } else {
       answer.fail(Status.OVERLOADED);
     }
@@ -70,7 +76,7 @@ final class Backlog {
 
   void addOwn(ByteString command, Answer answer) {
     long now = loop.millis();
-    add(new Waiting(command, answer, now, now, true));
+    add(new Waiting(command, answer, now, now, Sender.OWNER));
   }
 
   /** Notes that nothing may be logged just now, as in a hand-over, which is no sign of overload. */
@@ -78,8 +84,16 @@ final class Backlog {
     heldUntil = loop.millis();
   }
 
-  /** Whether it has lately refused a command. */
-  boolean isRefusing() {
+  /** Call once the owner has logged all that it can for now. */
+  void turnEnded() {
+    long now = loop.millis();
+    if (queue.size() >= BATCH_COMMANDS && now > heldUntil) {
+      overloadedUntil = now + RECENT_MILLIS;
+    }
+  }
+
+  /** Whether it has lately refused commands, or had lanes keep them back. */
+  boolean isFull() {
     return loop.millis() < overloadedUntil;
   }
 
@@ -97,10 +111,10 @@ final class Backlog {
     List<Waiting> batch = new ArrayList<>(Math.min(queue.size(), BATCH_COMMANDS));
     long taken = 0;
     while (!queue.isEmpty() && batch.size() < BATCH_COMMANDS && taken < BATCH_BYTES) {
-      boolean late = oldestWaited(LONGEST_MILLIS, now);
+      boolean late = isOldestLate(now);
       Waiting next = queue.remove();
-      count(-next.command().size());
-      if (late && !next.own()) {
+      count(next, -1);
+      if (late) {
         refuse(next.answer(), now);
       } else {
         batch.add(next);
@@ -112,8 +126,8 @@ final class Backlog {
 
   void abandon() {
     queue.forEach(unlogged -> unlogged.answer().fail(Status.NOT_OWNER));
+    queue.forEach(unlogged -> count(unlogged, -1));
     queue.clear();
-    count(-bytes);
   }
 
   private void refuse(Answer answer, long now) {
@@ -123,17 +137,23 @@ final class Backlog {
 
   private void add(Waiting waiting) {
     queue.add(waiting);
-    count(waiting.command().size());
+    count(waiting, 1);
   }
 
-  private void count(long more) {
+  private void count(Waiting waiting, int sign) {
+    long more = (long) sign * waiting.command().size();
     bytes += more;
     room.bytes += more;
+    Credits.Account account = waiting.sender().account();
+    if (account != null) {
+      account.queued(sign);
+    }
   }
 
   /** Less than a batch waits only for the log, and so for a quorum, however long that takes. */
-  private boolean oldestWaited(long millis, long now) {
+  private boolean isOldestLate(long now) {
+    Waiting oldest = queue.element();
     return queue.size() >= BATCH_COMMANDS
-        && now - Math.max(queue.element().since(), heldUntil) >= millis;
+        && now - Math.max(oldest.since(), heldUntil) >= oldest.sender().mayQueue();
   }
 }

@@ -4,8 +4,10 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.auction.AuctionMachine;
 import gavel.directory.Shards;
+import gavel.ports.Deadlines;
 import gavel.protocol.auction.Actor;
 import gavel.protocol.auction.Query;
+import gavel.protocol.wire.Credit;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Reply;
 import gavel.protocol.wire.Reply.Status;
@@ -13,6 +15,7 @@ import gavel.protocol.wire.Request;
 import gavel.protocol.wire.Topic;
 import gavel.protocol.wire.Unwatch;
 import gavel.protocol.wire.Watermark;
+import java.util.function.IntConsumer;
 
 /** Passes gateways' requests to the owners on this node, and sends back the answers. */
 final class GatewayRequests {
@@ -45,13 +48,7 @@ final class GatewayRequests {
           }
         };
     switch (request.getBodyCase()) {
-      case COMMAND ->
-          owner.submit(
-              request.getCommand(),
-              request.hasReadAt() ? request.getReadAt() : Long.MAX_VALUE,
-              request.hasPerhapsFrom()
-                  ? new Undecided.Vague(answer, request.getPerhapsFrom())
-                  : answer);
+      case COMMAND -> submit(gateway, owner, request, answer);
       case QUERY, BODY_NOT_SET -> {
         ByteString query = request.getQuery();
         owner.read(
@@ -62,6 +59,35 @@ final class GatewayRequests {
       }
       case WATCH -> watch(replica.watches(), owner, request.getWatch(), gateway, answer);
     }
+  }
+
+  private static void submit(
+      Publisher.Gateway gateway, Owner owner, Request request, Answer reply) {
+    Credits.Account account = null;
+    Answer answer = reply;
+    if (!QueueRoom.isBulk(request.getCommand())) {
+      account = accountOf(gateway, owner);
+      answer = account.received(reply);
+    }
+    long patience = request.hasPatienceMs() ? request.getPatienceMs() : Deadlines.CALL;
+    owner.submit(
+        request.getCommand(),
+        request.hasReadAt() ? request.getReadAt() : Long.MAX_VALUE,
+        new Backlog.Sender(account, Deadlines.queueing(patience)),
+        request.hasPerhapsFrom() ? new Undecided.Vague(answer, request.getPerhapsFrom()) : answer);
+  }
+
+  private static Credits.Account accountOf(Publisher.Gateway gateway, Owner owner) {
+    Credits.Account account = gateway.accounts.get(owner.shard());
+    if (account == null || !account.isWith(owner.credits())) {
+      Credit.Builder grant = Credit.newBuilder().setShard(owner.shard()).setToken(owner.token());
+      IntConsumer tell =
+          commands ->
+              gateway.reply(Message.newBuilder().setCredit(grant.setCommands(commands)).build());
+      account = owner.credits().open(tell);
+      gateway.accounts.put(owner.shard(), account);
+    }
+    return account;
   }
 
   private static Reads.Reader readerOf(ByteString bytes) {

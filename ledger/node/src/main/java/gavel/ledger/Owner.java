@@ -37,6 +37,7 @@ final class Owner {
   private final long token;
   private final Reads reads;
   private final Backlog waiting;
+  private final Credits credits;
   private final Deque<Proposal> inFlight = new ArrayDeque<>();
   private final @Nullable Closer closer;
   private final @Nullable Settler settler;
@@ -63,6 +64,7 @@ final class Owner {
     token = raft.term();
     reads = new Reads(services.readTurns());
     waiting = new Backlog(services.loop(), services.queueRoom());
+    credits = new Credits(services.loop());
     if (state.machine() instanceof AuctionMachine auction) {
       hearing = new Hearing(auction, replica, services);
       undecided = new Undecided(auction, hearing, waiting, replica.clock(), services.loop());
@@ -95,6 +97,10 @@ final class Owner {
     return token;
   }
 
+  Credits credits() {
+    return credits;
+  }
+
   int shard() {
     return replica.shard();
   }
@@ -119,13 +125,13 @@ final class Owner {
     return hearing != null && hearing.isStrained(this);
   }
 
-  /** Whether it is refusing commands for want of room. */
+  /** Whether it has more commands than it can log. */
   boolean isFull() {
-    return waiting.isRefusing() || services.spaces().isBehind();
+    return waiting.isFull() || services.spaces().isBehind();
   }
 
   void submit(ByteString command, Answer answer) {
-    submit(command, Long.MAX_VALUE, answer);
+    submit(command, Long.MAX_VALUE, Backlog.Sender.UNKNOWN, answer);
   }
 
   /**
@@ -133,7 +139,7 @@ final class Owner {
    *
    * @param readAt when a gateway read it, on the loop's clock
    */
-  void submit(ByteString command, long readAt, Answer answer) {
+  void submit(ByteString command, long readAt, Backlog.Sender sender, Answer answer) {
     if (deposed || services.spaces().isBehind()) {
       answer.fail(deposed ? Status.NOT_OWNER : Status.OVERLOADED);
     } else if (format < AuctionMachine.FORMAT && Formats.neededBy(command) > format) {
@@ -142,7 +148,7 @@ final class Owner {
       hammers.add(command, answer);
       replica.wake();
     } else {
-      waiting.offer(command, readAt, answer);
+      waiting.offer(command, readAt, sender, answer);
       replica.wake();
     }
   }
@@ -197,6 +203,8 @@ final class Owner {
       proposeBatch();
       tickWanted = false;
     }
+    waiting.turnEnded();
+    credits.review();
   }
 
   /**

@@ -9,6 +9,7 @@ import gavel.protocol.wire.Node;
 import gavel.protocol.wire.Roster;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -44,6 +45,10 @@ final class Publisher {
   /** A link to a gateway, and what it is owed. */
   static final class Gateway {
     final Roll.Lane lane;
+
+    /** By shard, its account with the latest owner that it has sent a command. */
+    final Map<Integer, Credits.Account> accounts = new HashMap<>();
+
     private final Link link;
     private final SequencedSet<Watch> watches = new LinkedHashSet<>();
     private final SequencedSet<Watch> owed = new LinkedHashSet<>();

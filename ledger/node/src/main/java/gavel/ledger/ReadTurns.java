@@ -1,14 +1,12 @@
 package gavel.ledger;
 
 import com.google.protobuf.ByteString;
+import gavel.ports.Deadlines;
+import gavel.ports.FairQueue;
 import gavel.ports.Loop;
 import gavel.protocol.wire.Reply.Status;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.SequencedMap;
 
 /**
  * Answers the confirmed reads of all a node's shards, a few milliseconds' worth at a time. Crowds
@@ -21,48 +19,17 @@ final class ReadTurns {
   private static final int BYTES_A_TURN = 512 << 10;
 
   /** A read that has waited this long for its turn is refused, before its gateway gives up. */
-  static final long LONGEST_MILLIS = 1000;
+  static final long LONGEST_MILLIS = Deadlines.TURN;
 
   static final long MAX_BYTES = 48L << 20;
 
   private record Due(Reads.Read read, long since) {}
 
-  /** Reads that are confirmed, by crowd and then by reader. Whoever is served goes to the back. */
-  private static final class Line {
-    final SequencedMap<Reads.Crowd, SequencedMap<String, Deque<Due>>> crowds =
-        new LinkedHashMap<>();
-
-    boolean isEmpty() {
-      return crowds.isEmpty();
-    }
-
-    void add(Due due) {
-      Reads.Reader reader = due.read().reader();
-      crowds
-          .computeIfAbsent(reader.crowd(), _ -> new LinkedHashMap<>())
-          .computeIfAbsent(reader.name(), _ -> new ArrayDeque<>())
-          .add(due);
-    }
-
-    Due next() {
-      var crowd = crowds.pollFirstEntry();
-      var reader = crowd.getValue().pollFirstEntry();
-      Due due = reader.getValue().remove();
-      if (!reader.getValue().isEmpty()) {
-        crowd.getValue().put(reader.getKey(), reader.getValue());
-      }
-      if (!crowd.getValue().isEmpty()) {
-        crowds.put(crowd.getKey(), crowd.getValue());
-      }
-      return due;
-    }
-  }
-
   private final Loop loop;
-  private final Line single = new Line();
+  private final FairQueue<Reads.Crowd, Due> single = new FairQueue<>();
 
   /** Apart, so that a crowd of them delays no watcher's first state and no settlement. */
-  private final Line lists = new Line();
+  private final FairQueue<Reads.Crowd, Due> lists = new FairQueue<>();
 
   private final Map<Reads.Crowd, Long> bytesByCrowd = new HashMap<>();
   private long bytes;
@@ -97,7 +64,9 @@ final class ReadTurns {
   }
 
   void confirmed(Reads.Read read) {
-    (read.reader().crowd().isList() ? lists : single).add(new Due(read, loop.millis()));
+    Reads.Crowd crowd = read.reader().crowd();
+    (crowd.isList() ? lists : single)
+        .add(crowd, read.reader().name(), new Due(read, loop.millis()));
     if (!running) {
       running = true;
       loop.execute(this::turn);
@@ -113,7 +82,7 @@ final class ReadTurns {
     }
   }
 
-  private void serve(Line line) {
+  private void serve(FairQueue<Reads.Crowd, Due> line) {
     long until = loop.nanos() + NANOS_A_TURN;
     long sent = 0;
     while (!line.isEmpty() && loop.nanos() < until && sent < BYTES_A_TURN) {

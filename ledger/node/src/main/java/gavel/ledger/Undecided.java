@@ -3,6 +3,7 @@ package gavel.ledger;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.auction.AuctionMachine;
+import gavel.ports.Deadlines;
 import gavel.ports.Loop;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.LotView;
@@ -20,7 +21,7 @@ final class Undecided {
   private static final int MAX_HELD = 50_000;
 
   /** Longer than an owner waits for a lost gateway, and shorter than a gateway waits for a bid. */
-  static final long LONGEST_MILLIS = 1800;
+  static final long LONGEST_MILLIS = Deadlines.UNDECIDED;
 
   /**
    * The answer to a bid whose lane could only date it within a span.

@@ -3,6 +3,7 @@ package gavel.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import gavel.ports.Deadlines;
 import gavel.protocol.wire.Reply.Status;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,12 +29,12 @@ class BacklogTest {
       if (loop.millis % 50 == 0) {
         List<Backlog.Waiting> batch = backlog.takeBatch();
         assertThat(loop.millis - batch.getFirst().since())
-            .isLessThanOrEqualTo(Backlog.LONGEST_MILLIS + 50);
+            .isLessThanOrEqualTo(Deadlines.QUEUE + 50);
         logged += batch.size();
       }
     }
     assertThat(logged).isGreaterThan(200 * Backlog.BATCH_COMMANDS * 95 / 100);
-    assertThat(refusedAfter).isNotEmpty().allMatch(millis -> millis <= Backlog.LONGEST_MILLIS + 50);
+    assertThat(refusedAfter).isNotEmpty().allMatch(millis -> millis <= Deadlines.QUEUE + 50);
   }
 
   @Test
@@ -68,7 +69,7 @@ class BacklogTest {
     assertThat(answers).hasSize(100 - 32).containsOnly(Status.OVERLOADED);
     offer(1000);
     assertThat(refusedAfter).isEmpty();
-    assertThat(backlog.isRefusing()).isFalse();
+    assertThat(backlog.isFull()).isFalse();
 
     Backlog.Waiting logged = other.takeBatch().getFirst();
     assertThat(room.hasRoomForBulk()).as("until it is applied").isFalse();
@@ -96,9 +97,21 @@ class BacklogTest {
     ByteString close = ByteString.copyFromUtf8("close");
     backlog.addOwn(close, (status, _) -> assertThat(status).isEqualTo(Status.OK));
     offer(2000);
-    loop.millis = Backlog.LONGEST_MILLIS;
+    loop.millis = Deadlines.QUEUE;
     assertThat(backlog.takeBatch().getFirst().command()).isEqualTo(close);
     assertThat(refusedAfter).isNotEmpty();
+  }
+
+  @Test
+  void aCommandWhoseLaneHasLittlePatienceLeftIsDroppedSooner() {
+    List<Status> answers = new ArrayList<>();
+    var hurried = new Backlog.Sender(null, Deadlines.queueing(400));
+    backlog.offer(BID, 0, hurried, (status, _) -> answers.add(status));
+    offer(2000);
+    loop.millis = 400;
+    assertThat(backlog.takeBatch()).hasSize(Backlog.BATCH_COMMANDS);
+    assertThat(answers).containsExactly(Status.OVERLOADED);
+    assertThat(refusedAfter).isEmpty();
   }
 
   private void offer(int count) {

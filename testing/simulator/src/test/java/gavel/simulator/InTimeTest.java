@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import gavel.protocol.auction.LotEntry;
 import gavel.protocol.auction.Result;
-import gavel.routing.Outcome;
 import gavel.routing.Router;
 import java.util.List;
 import java.util.Objects;
@@ -136,20 +135,20 @@ class InTimeTest extends ClosingLot {
     open(0);
     ByteString noise = command("no such lot", 100).toByteString();
     freeze(List.of(process(owner())), -300, -120);
-    at(
-        -290,
-        () ->
-            cluster
-                .gateways
-                .get(1)
-                .request(
-                    (router, done) -> {
-                      done.accept(new Outcome.Done<>("sent"));
-                      for (int i = 0; i < 55_000; i++) {
-                        router.bid(LOT.sale(), noise, _ -> {});
-                      }
-                    },
-                    _ -> {}));
+    // It takes many lanes to fill an owner, since each keeps to its credit.
+    for (int lane = 0; lane < 14; lane++) {
+      Gateway crowded = gateway("crowded" + lane, List.of(owner().name));
+      crowded.watch(LOT);
+      at(
+          -290,
+          () ->
+              crowded.tell(
+                  router -> {
+                    for (int i = 0; i < 4000; i++) {
+                      router.bid(LOT.sale(), noise, _ -> {});
+                    }
+                  }));
+    }
     List<Result> retried = bidAt(-150, 0);
 
     LotEntry lot = closed();

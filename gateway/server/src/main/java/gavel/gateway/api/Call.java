@@ -140,7 +140,7 @@ final class Call {
   /** Likewise for a bid, if its bidder is within their rate. */
   void bid(Command bid, Function<Result, FullHttpResponse> render) {
     lane.bidRates().admit(request.caller());
-    lane.router().bid(request.sale(), bid.toByteString(), rendering(render));
+    lane.router().bid(request.sale(), request.callerName(), bid.toByteString(), rendering(render));
   }
 
   /** Likewise for a command that may be the sale's first. */
@@ -168,7 +168,9 @@ final class Call {
   /** Commits a command, and leaves its outcome to the caller. */
   void send(ByteString command, Consumer<Outcome<ByteString>> next) {
     ImportWait.outlast(
-        lane.loop(), done -> lane.router().command(request.sale(), command, done), next);
+        lane.loop(),
+        done -> lane.router().command(request.sale(), request.callerName(), command, done),
+        next);
   }
 
   /** Asks a query, and leaves its outcome to the caller. */

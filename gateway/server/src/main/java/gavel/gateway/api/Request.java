@@ -72,6 +72,11 @@ final class Request {
     return caller != null ? caller : bearer();
   }
 
+  /** Empty on a route that needs no token. */
+  String callerName() {
+    return caller == null ? "" : caller.name();
+  }
+
   private Caller bearer() {
     String token = Tokens.bearer(headers.get(HttpHeaderNames.AUTHORIZATION));
     if (token == null) {

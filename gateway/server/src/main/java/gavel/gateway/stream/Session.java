@@ -238,6 +238,7 @@ final class Session {
     bidsInFlight++;
     lane.router.bid(
         lot.getSale(),
+        caller.name(),
         command,
         outcome -> {
           bidsInFlight--;

@@ -1,0 +1,123 @@
+package gavel.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import gavel.ports.Deadlines;
+import gavel.ports.StateMachine;
+import gavel.protocol.wire.Credit;
+import gavel.protocol.wire.Message;
+import gavel.protocol.wire.Request;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CreditRoutingTest extends RouterFixture {
+  CreditRoutingTest() {
+    for (String sale : List.of("hot", "quiet")) {
+      router.query(sale, ByteString.EMPTY, _ -> {});
+      a.answer(theRequestAt(a), "");
+    }
+  }
+
+  @Test
+  void anOwnerThatGrantsNothingIsSentOneMoreForEachAnswer() {
+    bids("hot", "ann", StateMachine.FIRST_CREDIT + 10);
+    List<Request> sent = a.requests();
+    assertThat(sent).hasSize(StateMachine.FIRST_CREDIT);
+    a.answer(sent.getFirst(), "receipt");
+    assertThat(a.requests()).hasSize(1);
+  }
+
+  @Test
+  void aLargerGrantReleasesWhatWaits() {
+    grant(2);
+    bids("hot", "ann", 10);
+    assertThat(a.requests()).hasSize(2);
+    grant(7);
+    assertThat(a.requests()).hasSize(5);
+    assertThat(heard).isEmpty();
+  }
+
+  @Test
+  void salesTakeTurnsAndSoDoTheCallersInEach() {
+    grant(1);
+    bids("hot", "ann", 4);
+    bids("hot", "bob", 1);
+    bids("quiet", "cat", 2);
+    List<String> order = new ArrayList<>();
+    for (int i = 0; i < 7; i++) {
+      Request request = theRequestAt(a);
+      order.add(request.getCommand().toStringUtf8());
+      a.answer(request, "receipt");
+    }
+    assertThat(order).containsExactly("ann0", "ann1", "cat0", "bob0", "cat1", "ann2", "ann3");
+  }
+
+  @Test
+  void aCallerWhoFillsTheQueueIsRefusedAtOnceAndOthersAreNot() {
+    grant(1);
+    bids("hot", "ann", 1 + Window.WAITING + 3);
+    bids("hot", "bob", 5);
+    cluster.pass(0);
+    assertThat(heard).hasSize(3).containsOnly("OVERLOADED");
+  }
+
+  @Test
+  void whatWaitsTooLongIsRefusedUnsent() {
+    grant(1);
+    bids("hot", "ann", 3);
+    Request sent = theRequestAt(a);
+    cluster.pass(Deadlines.QUEUE + 50);
+    a.answer(sent, "receipt");
+    assertThat(heard).containsExactly("OVERLOADED", "OVERLOADED", "receipt");
+    assertThat(a.requests()).isEmpty();
+  }
+
+  @Test
+  void aCommandThatHasWaitedSaysHowLongItHasLeft() {
+    grant(1);
+    bids("hot", "ann", 2);
+    Request first = theRequestAt(a);
+    assertThat(first.hasPatienceMs()).isFalse();
+    cluster.pass(1000);
+    a.answer(first, "receipt");
+    assertThat(theRequestAt(a).getPatienceMs()).isEqualTo(Deadlines.CALL - 1000);
+  }
+
+  @Test
+  void aNewOwnerGetsEverythingInOrderWhateverTheOldOneGranted() {
+    grant(1);
+    bids("hot", "ann", 3);
+    theRequestAt(a);
+    b.own(2);
+    assertThat(b.requests())
+        .extracting(request -> request.getCommand().toStringUtf8())
+        .containsExactly("ann0", "ann1", "ann2");
+  }
+
+  @Test
+  void theLedgersAreNotBlamedForTimeThatTheLaneUsedUp() {
+    Intake.Deferral input = router.intake().defer(null);
+    cluster.pass(1500);
+    input.run(() -> router.query("hot", ByteString.EMPTY, this::hear));
+    theRequestAt(a);
+    cluster.pass(Deadlines.CALL - 1500 + 50);
+    assertThat(heard).containsExactly("OVERLOADED");
+
+    input.run(() -> bids("hot", "ann", 1));
+    assertThat(a.requests()).as("dropped unstarted").isEmpty();
+    assertThat(heard).containsExactly("OVERLOADED", "OVERLOADED");
+  }
+
+  private void grant(int commands) {
+    var credit = Credit.newBuilder().setShard(1).setToken(1).setCommands(commands);
+    a.say(Message.newBuilder().setCredit(credit));
+  }
+
+  private void bids(String sale, String caller, int count) {
+    for (int i = 0; i < count; i++) {
+      router.bid(sale, caller, ByteString.copyFromUtf8(caller + i), this::hear);
+    }
+  }
+}
