@@ -20,6 +20,11 @@ public interface Link {
   /** The host:port on which a ledger at the other end listens. Known once the link is open. */
   String peerAddress();
 
+  /** The newest format that the other end's release knows. Known once the link is open. */
+  default int peerFormat() {
+    return Release.FORMAT;
+  }
+
   /**
    * Queues a message. All that a short turn of the loop queues leaves in one write. A link that is
    * not open drops it, and a link whose backlog passes its ceiling closes.
@@ -48,5 +53,10 @@ public interface Link {
 
     /** Called exactly once for each link that opened, and for each dial that failed. */
     void closed(Link link);
+
+    /** Whether a process whose release knows this format may open a link to this one. */
+    default boolean admitsRelease(Role role, int format) {
+      return true;
+    }
   }
 }

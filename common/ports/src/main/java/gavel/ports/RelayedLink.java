@@ -15,6 +15,7 @@ public final class RelayedLink implements Link {
   private long sent;
   private long received;
   private long heardAt;
+  private int peerFormat = Release.PREVIOUS_FORMAT;
   private boolean closed;
 
   /**
@@ -37,6 +38,7 @@ public final class RelayedLink implements Link {
       return;
     }
     heardAt = loop.millis();
+    peerFormat = Math.max(peerFormat, relayed.getFormat());
     if (relayed.getClose() || relayed.getSequence() != received++) {
       close();
     } else {
@@ -67,6 +69,12 @@ public final class RelayedLink implements Link {
     return heading.getNode().getAddress();
   }
 
+  /** Known once a message has come. */
+  @Override
+  public int peerFormat() {
+    return peerFormat;
+  }
+
   @Override
   public void send(Message message) {
     send(heading.toBuilder().setMessage(message));
@@ -74,6 +82,7 @@ public final class RelayedLink implements Link {
 
   private void send(Relayed.Builder relayed) {
     if (!closed) {
+      relayed.setFormat(sent == 0 ? Release.FORMAT : 0);
       carrier.send(Message.newBuilder().setRelayed(relayed.setSequence(sent++)).build());
     }
   }

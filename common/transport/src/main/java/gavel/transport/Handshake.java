@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import gavel.ports.Link;
+import gavel.ports.Release;
 import gavel.protocol.handshake.Greeting;
 import java.io.IOException;
 import java.net.ProtocolException;
@@ -43,6 +44,7 @@ final class Handshake {
     ours =
         Greeting.newBuilder()
             .setVersion(WIRE_VERSION)
+            .setFormat(Release.FORMAT)
             .setName(self.name())
             .setRole(self.role().name())
             .setAddress(self.address())

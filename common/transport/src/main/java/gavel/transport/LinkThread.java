@@ -60,6 +60,11 @@ final class LinkThread {
     }
 
     @Override
+    public int peerFormat() {
+      return link.peerFormat();
+    }
+
+    @Override
     public void send(Message message) {
       if (open) {
         outward.post(() -> link.send(message));

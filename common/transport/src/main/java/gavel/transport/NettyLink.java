@@ -2,6 +2,7 @@ package gavel.transport;
 
 import com.google.protobuf.CodedOutputStream;
 import gavel.ports.Link;
+import gavel.protocol.handshake.Greeting;
 import gavel.protocol.wire.Envelope;
 import gavel.protocol.wire.Message;
 import io.netty.buffer.ByteBuf;
@@ -67,6 +68,7 @@ final class NettyLink implements Link {
   private final boolean dialer;
   private final String remote;
   private final Handshake handshake;
+  private final ReleaseCheck release = new ReleaseCheck();
   private final List<Message> queued = new ArrayList<>();
   private final Runnable endOfTurn = this::endTurn;
 
@@ -119,8 +121,13 @@ final class NettyLink implements Link {
   }
 
   @Override
+  public int peerFormat() {
+    return release.format();
+  }
+
+  @Override
   public void send(Message message) {
-    if (state != State.OPEN) {
+    if (state != State.OPEN || release.isTooOld()) {
       return;
     }
     int size = CodedOutputStream.computeMessageSize(Envelope.MESSAGES_FIELD_NUMBER, message);
@@ -183,6 +190,9 @@ final class NettyLink implements Link {
       if (quietTicks >= OPENING_TICKS) {
         end();
       }
+    } else if (release.isTooOld()) {
+      // Not at once, because it would redial without a pause.
+      abandon(ReleaseCheck.TOO_OLD);
     } else if (quietTicks >= SILENT_TICKS) {
       // Waiting longer would leave a healed link at the mercy of TCP's doubling retransmissions.
       abandon("it has gone silent");
@@ -259,13 +269,27 @@ final class NettyLink implements Link {
     return Objects.requireNonNull(channel);
   }
 
+  private void answer(byte[] theirs) throws IOException, CertificateEncodingException {
+    Greeting greeting = Greeting.parseFrom(theirs);
+    release.greeted(greeting);
+    if (!dialer) {
+      if (!listener.admitsRelease(Role.valueOf(greeting.getRole()), release.format())) {
+        write(ReleaseCheck.REFUSAL.toByteArray());
+        throw new ProtocolException(ReleaseCheck.LEFT_BEHIND);
+      }
+      write(handshake.greeting());
+    }
+    byte[] proof = handshake.prove(theirs, listenerCertificate());
+    // A write that failed has closed the link.
+    if (state == State.AWAITING_GREETING) {
+      state = State.AWAITING_PROOF;
+      write(proof);
+    }
+  }
+
   private void read(ByteBuf frame) throws IOException, CertificateEncodingException {
     switch (state) {
-      case AWAITING_GREETING -> {
-        byte[] proof = handshake.prove(ByteBufUtil.getBytes(frame), listenerCertificate());
-        state = State.AWAITING_PROOF;
-        write(proof);
-      }
+      case AWAITING_GREETING -> answer(ByteBufUtil.getBytes(frame));
       case AWAITING_PROOF -> {
         peer = handshake.verify(ByteBufUtil.getBytes(frame));
         LinkThread thread = network.threadFor(peer.role());
@@ -314,7 +338,9 @@ final class NettyLink implements Link {
 
   private void deliver(Envelope envelope) {
     for (int i = 0; i < envelope.getMessagesCount() && state == State.OPEN; i++) {
-      listener.received(this, envelope.getMessages(i));
+      if (release.passes(peer.role(), envelope.getMessages(i))) {
+        listener.received(this, envelope.getMessages(i));
+      }
     }
   }
 
@@ -331,7 +357,9 @@ final class NettyLink implements Link {
   private final class Reader extends ByteToMessageDecoder {
     @Override
     public void channelActive(ChannelHandlerContext context) {
-      write(handshake.greeting());
+      if (dialer) {
+        write(handshake.greeting());
+      }
     }
 
     @Override

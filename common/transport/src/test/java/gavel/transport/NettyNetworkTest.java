@@ -256,16 +256,18 @@ class NettyNetworkTest {
       if (proven) {
         var handshake =
             new Handshake(new Identity("a", Link.Role.LEDGER, "a:1", List.of("secret")), true);
-        byte[] proof = handshake.prove(in.readNBytes(in.readInt()), new byte[0]);
-        for (byte[] frame : List.of(handshake.greeting(), proof)) {
-          out.writeInt(frame.length);
-          out.write(frame);
-        }
+        writeFrame(out, handshake.greeting());
+        writeFrame(out, handshake.prove(in.readNBytes(in.readInt()), new byte[0]));
         assertThat(((Link) b.next()).peer()).isEqualTo("a");
       }
       out.writeInt(length);
       assertThat(in.readAllBytes()).hasSizeLessThan(100);
     }
+  }
+
+  static void writeFrame(DataOutputStream out, byte[] frame) throws IOException {
+    out.writeInt(frame.length);
+    out.write(frame);
   }
 
   @Test

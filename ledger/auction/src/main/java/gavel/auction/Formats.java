@@ -4,34 +4,33 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.UnknownFieldSet;
+import gavel.ports.Release;
 import gavel.protocol.auction.Command;
 import java.util.List;
 
 /**
- * Says which format a command needs. A replica skips a field that it does not know, and would then
- * differ from the others for good. A field's or enum value's number tells when it came: 50 to 299
- * with format 2, 300 to 499 with format 3, and 500 or more with format 4.
+ * Keeps replicas of two releases alike. A replica skips a field that it does not know, so every
+ * replica skips the fields that are newer than its shard's format. A field's number tells when it
+ * came.
  */
 public final class Formats {
   /** The answer to a command that its shard's format cannot hold yet. Nothing was recorded. */
   public static final ByteString TOO_NEW =
       Code.UPGRADING
-          .result("this request must wait until every ledger node has been upgraded")
+          .result("this request must wait until every ledger node and gateway has been upgraded")
           .toByteString();
 
-  private static final int FIRST_OF_SECOND = 50;
   private static final int FIRST_OF_THIRD = 300;
-  private static final int FIRST_OF_FOURTH = 500;
 
   private Formats() {}
 
   /**
-   * The oldest format in which a client's command may be logged. A bid never waits for a format
-   * after the second: until then every replica ignores its newer fields alike.
+   * The oldest format in which a client's command may be logged. A bid never waits for an upgrade:
+   * until then every replica ignores its new fields alike.
    */
   public static int neededBy(ByteString command) {
-    var numbers = FieldNumbers.of(command);
-    return ofNumber(numbers.isBid() ? numbers.highestBelow(FIRST_OF_THIRD) : numbers.highest());
+    int format = Release.formatOf(command, Command.getDescriptor());
+    return format == Release.FORMAT && !parse(command).hasBid() ? format : Release.PREVIOUS_FORMAT;
   }
 
   /** The format to which a command moves its shard, or 0. */
@@ -45,9 +44,17 @@ public final class Formats {
    */
   static Command read(ByteString logged, int format) throws InvalidProtocolBufferException {
     Command command = Command.parseFrom(logged);
-    return format >= 4 || FieldNumbers.of(logged).highest() < FIRST_OF_FOURTH
-        ? command
-        : unknownFrom(FIRST_OF_FOURTH, command);
+    if (format >= Release.FORMAT) {
+      return command;
+    }
+    ByteString old = Release.withoutNewFields(logged, Command.getDescriptor());
+    if (old.size() == logged.size()) {
+      return command;
+    }
+    // A bid has no digest, so it is spared the reflection.
+    return command.hasBid()
+        ? Command.parseFrom(old)
+        : unknownFrom(Release.FIRST_NEW_FIELD, command);
   }
 
   /** Likewise before format 3, except that the rules themselves ignore a bid's newer fields. */
@@ -94,12 +101,5 @@ public final class Formats {
     } catch (InvalidProtocolBufferException _) {
       return Command.getDefaultInstance();
     }
-  }
-
-  private static int ofNumber(int number) {
-    if (number >= FIRST_OF_FOURTH) {
-      return 4;
-    }
-    return number >= FIRST_OF_THIRD ? 3 : number >= FIRST_OF_SECOND ? 2 : 1;
   }
 }

@@ -1,5 +1,6 @@
 package gavel.auction;
 
+import gavel.ports.Release;
 import gavel.protocol.auction.store.ShardRecordOrBuilder;
 
 /**
@@ -15,7 +16,7 @@ import gavel.protocol.auction.store.ShardRecordOrBuilder;
  */
 record Rules(int format, boolean overrulesFully, boolean followsLostLots, boolean listsReserves) {
   static final int OLDEST = 1;
-  static final int NEWEST = 4;
+  static final int NEWEST = Release.FORMAT;
 
   static Rules of(ShardRecordOrBuilder shard) {
     boolean always = shard.getFormat() >= 4;

@@ -1,46 +1,77 @@
 package gavel.auction;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import gavel.ports.Release;
+import gavel.protocol.auction.Adjust;
 import gavel.protocol.auction.Bid;
 import gavel.protocol.auction.BidderSpec;
-import gavel.protocol.auction.CatalogueFile;
 import gavel.protocol.auction.Command;
-import gavel.protocol.auction.ImportStep;
 import gavel.protocol.auction.PutBidders;
-import gavel.protocol.auction.PutLots;
 import gavel.protocol.auction.Query;
+import gavel.protocol.auction.store.ShardRecord;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class FormatsTest {
   @Test
-  void aPlainBidFitsTheFirstFormat() {
-    assertThat(needed(Command.newBuilder().setBid(Bid.newBuilder().setLot("1").setAmount(5))))
-        .isEqualTo(1);
+  void aBidNeverWaitsForAnUpgradeAndLosesItsNewFieldsUntilThen() throws Exception {
+    var plain = Command.newBuilder().setBid(Bid.newBuilder().setLot("1")).setMaxTotal(5).build();
+    Command sent = plain.toBuilder().setEdition(7).build();
+
+    assertThat(needed(sent.toBuilder())).isEqualTo(3);
+    assertThat(Formats.read(sent.toByteString(), 3)).isEqualTo(plain);
+    assertThat(Formats.read(sent.toByteString(), 4)).isEqualTo(sent);
   }
 
   @Test
-  void aBidsTotalDoesNotMakeItWaitForAnUpgrade() {
+  void aNewFieldCountsAtAnyDepthAndIsUnknownUntilItsFormat() throws Exception {
+    var adjust = Adjust.newBuilder().setLot("1");
+    assertThat(needed(Command.newBuilder().setAdjust(adjust).setBasedOn(7))).isEqualTo(3);
+    Command sent = Command.newBuilder().setAdjust(adjust.setPremium(0)).setBasedOn(7).build();
+    assertThat(needed(sent.toBuilder())).isEqualTo(4);
+
+    Command read = Formats.read(sent.toByteString(), 3);
+    assertThat(read.getAdjust().hasPremium()).isFalse();
+    assertThat(read.getBasedOn()).isEqualTo(7);
+    assertThat(read.toByteString()).isEqualTo(sent.toByteString());
+  }
+
+  /** A replica of 0.4.0 would refuse such a bid, or read such a value unlike the others. */
+  @Test
+  void noCommandHasANewEnumValueAndNoBidANewField() {
+    Set<Descriptor> types = new HashSet<>();
+    collect(Command.getDescriptor(), types);
     assertThat(
-            needed(
-                Command.newBuilder()
-                    .setBid(Bid.getDefaultInstance())
-                    .setMaxTotal(5)
-                    .setMadeAt(5)
-                    .setMadeAgo(5)))
-        .isOne();
+            types.stream()
+                .flatMap(type -> type.getFields().stream())
+                .filter(field -> field.getType() == FieldDescriptor.Type.ENUM)
+                .flatMap(field -> field.getEnumType().getValues().stream()))
+        .isNotEmpty()
+        .allMatch(value -> value.getNumber() < Release.FIRST_NEW_FIELD);
+    assertThat(Bid.getDescriptor().getFields())
+        .allMatch(field -> field.getNumber() < Release.FIRST_NEW_FIELD);
+  }
+
+  private static void collect(Descriptor type, Set<Descriptor> types) {
+    if (types.add(type)) {
+      type.getFields().stream()
+          .filter(field -> field.getType() == FieldDescriptor.Type.MESSAGE)
+          .forEach(field -> collect(field.getMessageType(), types));
+    }
   }
 
   @Test
-  void aNewerFieldCountsAtAnyDepth() {
-    var file = PutLots.newBuilder().setFile(CatalogueFile.getDefaultInstance());
-    var seller = PutBidders.newBuilder().addBidders(BidderSpec.newBuilder().setConsignor(""));
-    assertThat(needed(Command.newBuilder().setImportStep(ImportStep.newBuilder().setLots(file))))
-        .isEqualTo(2);
-    assertThat(needed(Command.newBuilder().setPutBidders(seller))).isEqualTo(2);
-    assertThat(needed(Command.newBuilder().setUseLink("phone"))).isEqualTo(2);
-    assertThat(needed(Command.newBuilder().setBid(Bid.newBuilder().setAbandon(true)))).isEqualTo(2);
+  void theFourthFormatHasWhatCommandsSwitchOnInTheThird() {
+    for (int format : List.of(3, 4)) {
+      Rules rules = Rules.of(ShardRecord.newBuilder().setFormat(format));
+      assertThat(List.of(rules.overrulesFully(), rules.followsLostLots(), rules.listsReserves()))
+          .containsOnly(format == 4);
+    }
   }
 
   @Test
@@ -56,16 +87,12 @@ class FormatsTest {
     assertThat(room.put(cleared).getRegistration().getName()).isEqualTo("Ann");
   }
 
-  /** Expected to fail: an older member would apply the edit, so every member must. */
   @Test
-  void crossingEditsAreStillNotRefusedUntilTheUpgradeIsComplete() {
+  void crossingEditsInALogOfTheSecondFormatReplayAsTheyWereAnswered() {
     Saleroom room = Saleroom.withFirstRules();
     room.entry(AuctionMachine.upgrade(2));
     room.open(Saleroom.terms());
-    String before = secondOfTwoCrossingEdits(room);
-    assertThatThrownBy(() -> assertThat(before).isEqualTo("edited_meanwhile"))
-        .isInstanceOf(AssertionError.class);
-    assertThat(before).isEmpty();
+    assertThat(secondOfTwoCrossingEdits(room)).isEmpty();
     assertThat(secondOfTwoCrossingEdits(room.upgrade())).isEqualTo("edited_meanwhile");
   }
 

@@ -2,6 +2,7 @@ package gavel.directory;
 
 import gavel.ports.Link;
 import gavel.ports.Loop;
+import gavel.ports.Release;
 import gavel.ports.Store;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
@@ -55,6 +56,7 @@ public final class Agent {
   private final NodeRecord self;
   private @Nullable Director director;
   private @Nullable Vouch lastVouch;
+  private @Nullable GatewayReleases gateways;
   private boolean leaving;
   private boolean cold;
   private boolean suspectDisk;
@@ -101,6 +103,9 @@ public final class Agent {
     NodeStatus status = status();
     if (status.getReplicasList().stream().anyMatch(replica -> replica.getFormat() == format)) {
       agreedFormat = Math.max(agreedFormat, format);
+    }
+    if (gateways != null) {
+      gateways.closeOlderThan(agreedFormat());
     }
     ReplicaStatus directory =
         status.getReplicasList().stream()
@@ -157,14 +162,20 @@ public final class Agent {
         && !ask.hasClaimIds()
         && !ask.hasClusterStatus()) {
       reply.accept(Answers.refused("a gateway may not ask that"));
-    } else if (link.peerRole() == Link.Role.LEDGER
-        && ask.hasPull()
-        && !ask.getPull().getReadsIds()
-        && copy.hasIds()) {
-      reply.accept(Answers.refused("the directory holds facts that need a newer release"));
-    } else {
+    } else if (link.peerFormat() >= Release.FORMAT) {
       serve(ask, reply);
+    } else if (ask.hasVouch()) {
+      reply.accept(Answers.refused("vouch with the same version of gavel as the ledger nodes run"));
+    } else {
+      serve(ask, answer -> reply.accept(readableIn(link.peerFormat(), answer)));
     }
+  }
+
+  /** A node of an older release would stop at a new kind of fact, or misread a new field. */
+  private static Answer readableIn(int format, Answer answer) {
+    return DirectoryMachine.formatOf(answer.getFacts()) <= format
+        ? answer
+        : Answers.refused("the directory holds facts that need a newer release");
   }
 
   private void send(Node to, Control control) {
@@ -215,11 +226,6 @@ public final class Agent {
   }
 
   private Answer vouch(Vouch vouch) {
-    // An older command would leave the sales open to be sold twice.
-    if (vouch.getShardsCount() == 0
-        || vouch.getShardsMap().values().stream().anyMatch(it -> Epochs.isUnmarked(it.getTerm()))) {
-      return Answers.refused("vouch with the same version of gavel as the ledger nodes run");
-    }
     if (!vouch.equals(lastVouch)) {
       lastVouch = vouch;
       LOG.atWarn()
@@ -342,7 +348,11 @@ public final class Agent {
   }
 
   public NodeStatus status() {
-    return NodeStatus.newBuilder()
+    NodeStatus.Builder status = NodeStatus.newBuilder();
+    if (gateways != null) {
+      gateways.describe(status);
+    }
+    return status
         .setNode(self)
         .addAllReplicas(host.replicas())
         .setRevision(copy.revision())
@@ -350,7 +360,7 @@ public final class Agent {
         .setCold(cold)
         .setSuspectDisk(suspectDisk)
         .setFormat(format)
-        .setAgreedFormat(agreedFormat)
+        .setAgreedFormat(agreedFormat())
         .setWaiting(beginning.waiting())
         .build();
   }
@@ -360,9 +370,14 @@ public final class Agent {
     this.format = format;
   }
 
+  /** Makes the agreement on a format wait for the gateways too. */
+  public void setGateways(GatewayReleases gateways) {
+    this.gateways = gateways;
+  }
+
   /** The format to which shards may step, or 0. */
   public int agreedFormat() {
-    return agreedFormat;
+    return Math.max(agreedFormat, copy.agreedFormat());
   }
 
   public boolean isLeaving() {

@@ -7,6 +7,11 @@ import gavel.protocol.directory.Facts;
 final class Answers {
   static final Answer OK = Answer.getDefaultInstance();
   static final Answer NOT_OWNER = Answer.newBuilder().setStatus(Answer.Status.NOT_OWNER).build();
+  static final Answer UPGRADING =
+      unavailable("this must wait until every ledger node and gateway has been upgraded")
+          .toBuilder()
+          .setUpgrading(true)
+          .build();
 
   private Answers() {}
 

@@ -2,6 +2,7 @@ package gavel.directory;
 
 import com.google.protobuf.TextFormat;
 import gavel.ports.Loop;
+import gavel.ports.Release;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Change;
@@ -320,20 +321,10 @@ final class Director {
   }
 
   private void claim(HouseIds ids, Consumer<Answer> reply) {
-    if (roster.agreedFormat() < IdClaim.FORMAT) {
-      // Nothing can be recorded yet, so nothing can conflict. The gateway goes on asking.
-      confirm(
-          answer(
-              reply,
-              () ->
-                  records.ids(ids.getHouse()).getProvidersCount() == 0
-                      ? Answer.getDefaultInstance()
-                      : Answers.unavailable("not every ledger node has been upgraded")));
-      return;
-    }
-    propose(
-        List.of(Change.newBuilder().setClaimIds(ids).build()),
-        answer(reply, () -> new IdClaim(records, ids).answer()));
+    change(
+        Change.newBuilder().setClaimIds(ids).build(),
+        reply,
+        () -> new IdClaim(records, ids).answer());
   }
 
   private void drain(Drain drain, Consumer<Answer> reply) {
@@ -364,6 +355,24 @@ final class Director {
         answer(reply, () -> Answers.OK).andThen(_ -> draining = false));
   }
 
+  /** Logs a change that was asked for and then answers, unless the format cannot hold it yet. */
+  private void change(Change change, Consumer<Answer> reply, Supplier<Answer> answer) {
+    if (isTooNew(change)) {
+      reply.accept(Answers.UPGRADING);
+    } else {
+      propose(change, answer(reply, answer));
+    }
+  }
+
+  /** A policy or an agreement sets the format, and recalled facts were agreed on before. */
+  private boolean isTooNew(Change change) {
+    return !change.hasPolicy()
+        && !change.hasAgree()
+        && !change.hasRecall()
+        && records.agreedFormat() < Release.FORMAT
+        && DirectoryMachine.formatOf(change.toByteString()) == Release.FORMAT;
+  }
+
   /** Calls back with whether all were logged and are in the copy. */
   private void propose(List<Change> changes, Consumer<Boolean> done) {
     if (changes.isEmpty()) {
@@ -377,6 +386,10 @@ final class Director {
   }
 
   private void propose(Change change, Consumer<Boolean> done) {
+    if (isTooNew(change)) {
+      done.accept(false);
+      return;
+    }
     if (!change.hasPlace() && !change.hasClaim() && !change.hasRecall()) {
       String text = TextFormat.printer().emittingSingleLine(true).printToString(change);
       LOG.atInfo().addKeyValue("change", text.replace("\"", "")).log("changing the directory");

@@ -1,11 +1,13 @@
 package gavel.directory;
 
 import com.google.protobuf.ByteString;
+import gavel.ports.Release;
 import gavel.ports.StateMachine;
 import gavel.ports.Store;
 import gavel.protocol.directory.Change;
 import gavel.protocol.directory.Drain;
 import gavel.protocol.directory.Fact;
+import gavel.protocol.directory.Facts;
 import gavel.protocol.directory.HousePrefix;
 import gavel.protocol.directory.NodeRecord;
 import gavel.protocol.directory.Policy;
@@ -62,7 +64,7 @@ public final class DirectoryMachine implements StateMachine {
 
   /** The oldest format whose nodes can read these records, and may own them. */
   public int format() {
-    return Math.max(records.agreedFormat(), records.hasIds() ? IdClaim.FORMAT : 1);
+    return records.agreedFormat();
   }
 
   /** Likewise for a command. */
@@ -71,14 +73,16 @@ public final class DirectoryMachine implements StateMachine {
     return switch (change.getBodyCase()) {
       case POLICY -> change.getPolicy().getFormat();
       case AGREE -> change.getAgree();
-      case CLAIM_IDS -> IdClaim.FORMAT;
-      case RECALL ->
-          change.getRecall().getFactsList().stream()
-              .mapToInt(fact -> fact.hasIds() ? IdClaim.FORMAT : fact.getPolicy().getFormat())
-              .max()
-              .orElse(1);
-      default -> 1;
+      case RECALL -> formatOf(change.getRecall());
+      default -> Release.formatOf(command, Change.getDescriptor());
     };
+  }
+
+  /** Likewise for facts. */
+  static int formatOf(Facts facts) {
+    return facts.getFactsList().stream()
+        .mapToInt(fact -> fact.getPolicy().getFormat())
+        .reduce(Release.formatOf(facts.toByteString(), Facts.getDescriptor()), Math::max);
   }
 
   private void adopt(Policy policy) {

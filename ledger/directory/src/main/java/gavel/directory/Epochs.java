@@ -61,11 +61,6 @@ public final class Epochs {
     return start(epoch) + VOUCHED + Math.clamp(elections, 0, VOUCHED * 3 / 4);
   }
 
-  /** Whether this is a token, and not one by which a shard would know of a vouch. */
-  static boolean isUnmarked(long token) {
-    return token != 0 && !isVouched(token);
-  }
-
   static boolean isVouched(long token) {
     return (token & VOUCHED) != 0;
   }

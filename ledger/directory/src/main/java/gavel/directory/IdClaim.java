@@ -13,9 +13,6 @@ import org.jspecify.annotations.Nullable;
  * another's. One that an operator chose is taken at their word.
  */
 final class IdClaim {
-  /** Older nodes cannot read the record. */
-  static final int FORMAT = 3;
-
   private final HouseIds recorded;
   private final HouseIds claimed;
 

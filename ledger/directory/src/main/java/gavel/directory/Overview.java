@@ -1,5 +1,6 @@
 package gavel.directory;
 
+import gavel.ports.Release;
 import gavel.protocol.directory.ClusterStatus;
 import gavel.protocol.directory.ClusterStatus.NodeView;
 import gavel.protocol.directory.ClusterStatus.ShardView;
@@ -12,12 +13,27 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Puts the records and the nodes' own words together into one picture of the cluster. */
 public final class Overview {
   private Overview() {}
+
+  /** The running ledger nodes and gateways of an older release. */
+  public static SortedSet<String> outdated(Map<String, NodeStatus> statuses) {
+    SortedSet<String> names = new TreeSet<>();
+    statuses.forEach(
+        (name, status) -> {
+          if (status.getFormat() < Release.FORMAT) {
+            names.add(name);
+          }
+          names.addAll(status.getOldGatewaysList());
+        });
+    return names;
+  }
 
   /** A node counts as up if it has a status. */
   public static ClusterStatus of(

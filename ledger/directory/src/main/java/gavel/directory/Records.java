@@ -115,12 +115,6 @@ final class Records {
     return value == null ? HouseIds.newBuilder().setHouse(house).build() : fact(value).getIds();
   }
 
-  boolean hasIds() {
-    List<byte[]> first = new ArrayList<>();
-    store.scan(new byte[] {IDS}, new byte[] {IDS + 1}, (key, _) -> !first.add(key));
-    return !first.isEmpty();
-  }
-
   /** What is recorded under a revocation's key, which may be of another person. */
   @Nullable Revocation underKeyOf(Revocation revocation) {
     byte[] value = store.get(revocationKey(revocation));

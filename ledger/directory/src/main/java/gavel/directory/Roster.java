@@ -4,6 +4,7 @@ import gavel.protocol.directory.NodeRecord;
 import gavel.protocol.directory.NodeStatus;
 import gavel.protocol.directory.ReplicaStatus;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
@@ -68,7 +69,7 @@ final class Roster {
     }
     reports.put(name, new Report(status, now));
     agreedFormat = Math.max(agreedFormat(), status.getAgreedFormat());
-    if (status.getFormat() > agreedFormat && allKnow(status.getFormat())) {
+    if (status.getFormat() > agreedFormat && gatewaysAreUpgraded() && allKnow(status.getFormat())) {
       agreedFormat = status.getFormat();
     }
     for (ReplicaStatus replica : status.getReplicasList()) {
@@ -82,11 +83,19 @@ final class Roster {
   }
 
   /**
-   * The newest shard format that all nodes have known at once, the lost apart. Waiting for all, and
-   * not just for a shard's members, lets replicas be rebuilt on any node during an upgrade.
+   * The newest shard format that all nodes and gateways have known at once, the lost apart. Waiting
+   * for all, and not just for a shard's members, lets replicas be rebuilt on any node during an
+   * upgrade.
    */
   int agreedFormat() {
     return Math.max(agreedFormat, records.agreedFormat());
+  }
+
+  private boolean gatewaysAreUpgraded() {
+    List<NodeStatus> up =
+        reports.values().stream().filter(report -> fresh(report.at)).map(Report::status).toList();
+    return up.stream().allMatch(status -> status.getOldGatewaysCount() == 0)
+        && up.stream().anyMatch(status -> !status.getAwaitsGateways());
   }
 
   private boolean allKnow(int format) {

@@ -11,7 +11,6 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -23,8 +22,6 @@ import java.util.stream.LongStream;
  * statuses} holds the nodes that answer the operator at that moment, by name.
  */
 public final class Vouching {
-  private static final int HOLDING_FORMAT = 3;
-
   private final Set<String> lost;
   private final Map<Integer, Waiver> waivers = new TreeMap<>();
   private final Set<Integer> outvoted = new TreeSet<>();
@@ -83,12 +80,11 @@ public final class Vouching {
     return epoch;
   }
 
-  /** Says who would not know to hold its sales until it has been given the bookings. */
+  /** Says who runs an older release, and so would not recover by this one's rules. */
   public static Optional<String> outdated(Map<String, NodeStatus> statuses) {
-    Set<String> nodes = new TreeSet<>(statuses.keySet());
-    nodes.removeIf(
-        node -> Objects.requireNonNull(statuses.get(node)).getFormat() >= HOLDING_FORMAT);
-    return naming(nodes, "first upgrade %s to this version of gavel");
+    return naming(
+        Overview.outdated(statuses),
+        "first upgrade %s to this version of gavel, or power them off");
   }
 
   /**

@@ -3,12 +3,11 @@ package gavel.directory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.ports.Link;
+import gavel.ports.Release;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
-import gavel.protocol.directory.Fact;
 import gavel.protocol.directory.HouseIds;
 import gavel.protocol.directory.HouseIds.Provider;
-import gavel.protocol.directory.Pull;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -17,7 +16,7 @@ class IdClaimTest {
 
   @BeforeEach
   void recordTwoProviders() {
-    cluster.nodes.values().forEach(node -> node.agent.setFormat(IdClaim.FORMAT));
+    cluster.nodes.values().forEach(node -> node.agent.setFormat(Release.FORMAT));
     cluster.run(30_000);
     assertThat(claim("north", listed("old", ""), listed("shop", "shop|"))).isEmpty();
   }
@@ -44,32 +43,6 @@ class IdClaimTest {
     assertThat(
             answer("north", listed("old", ""), listed("club", "club|")).getIds().getProvidersList())
         .contains(dropped);
-  }
-
-  @Test
-  void aListIsConfirmedThoughNotRecordedUntilTheUpgradeIsComplete() {
-    var old = new ToyCluster(3, 3, 1);
-    old.nodes.values().forEach(node -> node.agent.setFormat(IdClaim.FORMAT - 1));
-    old.run(30_000);
-    var ids = HouseIds.newBuilder().setHouse("north").addProviders(listed("old", ""));
-    Answer answer = old.ask(0, Link.Role.TOOL, Ask.newBuilder().setClaimIds(ids));
-    assertThat(answer.getStatus()).isEqualTo(Answer.Status.OK);
-    assertThat(answer.getIds().getProvidersList()).isEmpty();
-  }
-
-  @Test
-  void aLedgerThatCannotReadThemIsNotSentTheRecords() {
-    cluster.run(1000);
-    var pull = Pull.newBuilder();
-    assertThat(cluster.ask(0, Link.Role.LEDGER, Ask.newBuilder().setPull(pull)).getStatus())
-        .isEqualTo(Answer.Status.REFUSED);
-    pull.setReadsIds(true);
-    assertThat(
-            cluster
-                .ask(0, Link.Role.LEDGER, Ask.newBuilder().setPull(pull))
-                .getFacts()
-                .getFactsList())
-        .anyMatch(Fact::hasIds);
   }
 
   private static Provider.Builder listed(String issuer, String prefix) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.ports.Link;
 import gavel.ports.MemoryStore;
+import gavel.ports.Release;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Control;
@@ -177,7 +178,12 @@ final class ToyCluster {
   }
 
   /** The near end of a link. */
-  record Wire(Link.Role peerRole, String peer, Consumer<Message> out) implements Link {
+  record Wire(Link.Role peerRole, int peerFormat, String peer, Consumer<Message> out)
+      implements Link {
+    Wire(Link.Role peerRole, String peer, Consumer<Message> out) {
+      this(peerRole, Release.FORMAT, peer, out);
+    }
+
     Wire(Link.Role peerRole, Consumer<Message> out) {
       this(peerRole, "", out);
     }

@@ -28,14 +28,10 @@ final class FormatGate {
     if (known >= AuctionMachine.FORMAT) {
       return true;
     }
-    // A vouch is such a step too, and an older owner would not hold the sales.
-    boolean vouched =
-        state.machine() instanceof AuctionMachine auction && auction.isNewVouch(message.getTerm());
     return switch (message.getBodyCase()) {
-      case VOTE_REPLY -> !vouched;
-      case HEARTBEAT, SNAPSHOT -> !vouched && canRead(known, state);
-      case APPEND -> !vouched && canRead(known, state, message.getAppend());
-      case FETCH_REPLY -> !vouched && canRead(known, state, message.getFetchReply().getAppend());
+      case HEARTBEAT, SNAPSHOT -> canRead(known, state);
+      case APPEND -> canRead(known, state, message.getAppend());
+      case FETCH_REPLY -> canRead(known, state, message.getFetchReply().getAppend());
       // A blank node names its format only once its survey has been answered.
       default -> true;
     };

@@ -3,6 +3,7 @@ package gavel.ledger;
 import gavel.auction.Cache;
 import gavel.consensus.Raft;
 import gavel.directory.Agent;
+import gavel.directory.GatewayReleases;
 import gavel.directory.Shards;
 import gavel.ledger.disk.Database;
 import gavel.ledger.disk.Disk;
@@ -53,6 +54,7 @@ public final class LedgerNode implements Link.Listener {
   private final LargeEntries largeEntries;
   private final Exports exports;
   private final Relays relays;
+  private final GatewayReleases gatewayReleases;
   private final Agent agent;
   private final Vetting vetting;
   private final Namesakes namesakes;
@@ -116,10 +118,12 @@ public final class LedgerNode implements Link.Listener {
     requests = new GatewayRequests(replicas, peers, publisher.roll());
     largeEntries = new LargeEntries(name, replicas, peers);
     exports = new Exports(replicas, settings.snapshotChunkBytes());
+    gatewayReleases = new GatewayReleases(loop);
     relays = new Relays(loop, peers, this);
     var host = new DirectoryHost(replicas, peers, control -> agent().envelope(control));
     agent = new Agent(loop, random, settings.place(), spaces.open(Spaces.LOCAL), host);
     agent.setFormat(format);
+    agent.setGateways(gatewayReleases);
     agent.start();
     var lives = new Lives(name, loop, random, journal, recovered);
     vetting = new Vetting(name, lives, agent);
@@ -190,6 +194,12 @@ public final class LedgerNode implements Link.Listener {
     return replica == null ? null : replica.state().space().snapshot();
   }
 
+  /** An older ledger node is still told who has outlived it. {@link FormatGate} guards the logs. */
+  @Override
+  public boolean admitsRelease(Link.Role role, int format) {
+    return role == Link.Role.LEDGER || format >= agent.agreedFormat();
+  }
+
   @Override
   public void opened(Link link) {
     switch (link.peerRole()) {
@@ -197,7 +207,10 @@ public final class LedgerNode implements Link.Listener {
         link.send(pulseMessage(link.peer()));
         peers.opened(link);
       }
-      case GATEWAY -> publisher.opened(link);
+      case GATEWAY -> {
+        gatewayReleases.opened(link);
+        publisher.opened(link);
+      }
       case TOOL -> {}
     }
   }
@@ -342,6 +355,7 @@ public final class LedgerNode implements Link.Listener {
 
   @Override
   public void closed(Link link) {
+    gatewayReleases.closed(link);
     publisher.closed(link);
     exports.closed(link);
     vetting.closed(link);
@@ -409,7 +423,6 @@ public final class LedgerNode implements Link.Listener {
             .setLeaving(agent.isLeaving())
             .setCold(agent.isCold())
             .setFormat(format)
-            .setHearsGateways(publisher.roll().hasHeardWithin(Hearing.WAIT_MILLIS))
             .setGraceMillis(crowding.graceMillis());
     replicas.diskHealth().describe(pulse);
     vetting.describe(pulse, others);

@@ -5,6 +5,7 @@ import gavel.auction.AuctionMachine;
 import gavel.auction.Formats;
 import gavel.consensus.Raft;
 import gavel.consensus.Role;
+import gavel.ports.Release;
 import gavel.protocol.disk.Batch;
 import gavel.protocol.raft.Entry;
 import gavel.protocol.raft.Membership;
@@ -81,6 +82,8 @@ final class Owner {
         enqueue(AuctionMachine.overruleFully(), (_, _) -> {});
       }
       format = auction.format();
+      // No node that can link is older, so no client's command meets the rules before these.
+      stepTo(Release.PREVIOUS_FORMAT);
       upgrade();
     } else {
       hearing = null;
@@ -220,8 +223,14 @@ final class Owner {
     if (Stream.concat(members.getVotersList().stream(), members.getLearnersList().stream())
         .map(services.peers()::lastPulse)
         .allMatch(pulse -> pulse == null || pulse.getFormat() >= agreed)) {
-      format = agreed;
-      enqueue(AuctionMachine.upgrade(agreed), (_, _) -> {});
+      stepTo(agreed);
+    }
+  }
+
+  private void stepTo(int next) {
+    if (next > format) {
+      format = next;
+      enqueue(AuctionMachine.upgrade(next), (_, _) -> {});
     }
   }
 

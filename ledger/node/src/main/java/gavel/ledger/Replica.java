@@ -235,7 +235,7 @@ final class Replica {
               });
     }
     for (Ready.Outgoing outgoing : ready.messages()) {
-      if (FormatGate.canRead(formatOf(outgoing.to()), state, outgoing.message())) {
+      if (FormatGate.canRead(services.peers().format(outgoing.to()), state, outgoing.message())) {
         var replication = Replication.newBuilder().setShard(shard).setRaft(outgoing.message());
         services
             .peers()
@@ -267,15 +267,10 @@ final class Replica {
     }
     for (String peer : ready.snapshotsWanted()) {
       RaftMessage install = raft.snapshotMessage();
-      if (FormatGate.canRead(formatOf(peer), state, install)) {
+      if (FormatGate.canRead(services.peers().format(peer), state, install)) {
         services.snapshots().start(shard, peer, state, install, isRepair(peer));
       }
     }
-  }
-
-  /** Every release knows the first format, though the oldest do not say so. */
-  private int formatOf(String peer) {
-    return Math.max(1, services.peers().format(peer));
   }
 
   /** Whether a peer's snapshot makes up for a voter that does not count, which may be itself. */

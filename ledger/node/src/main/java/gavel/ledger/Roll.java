@@ -134,7 +134,7 @@ final class Roll {
     lane.closed = true;
     Watermark last = lane.watermark;
     if (last != null
-        && (last.getSpare() || last.getStopping())
+        && last.getStopping()
         && last.getShardsCount() + last.getSalesCount() == 0
         && !last.hasLocating()) {
       lanes.remove(last.getLane(), lane);

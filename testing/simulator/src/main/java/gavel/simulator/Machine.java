@@ -61,6 +61,7 @@ final class Machine {
     }
     world.note(() -> name + " starts");
     var process = new SimProcess(world, network, name, Link.Role.LEDGER, () -> skew + clockStep);
+    process.format = format;
     var node =
         new LedgerNode(
             settings(),

@@ -68,6 +68,11 @@ final class SimLink implements Link {
   }
 
   @Override
+  public int peerFormat() {
+    return other().process.format;
+  }
+
+  @Override
   public void send(Message message) {
     if (!open || severed || (message.hasPulse() && process.name.equals(network.pulsesLostFrom))) {
       return;

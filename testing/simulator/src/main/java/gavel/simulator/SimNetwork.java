@@ -121,7 +121,11 @@ final class SimNetwork {
     if (reachable && (to == null || !to.isAlive())) {
       link.close();
     } else if (reachable && from.isAlive() && to != null && to.isRunning() && to.acceptor != null) {
-      link.join(new SimLink(this, to, to.acceptor));
+      if (to.acceptor.admitsRelease(from.role, from.format)) {
+        link.join(new SimLink(this, to, to.acceptor));
+      } else {
+        link.close();
+      }
     } else {
       world.after(DIAL_TIMEOUT_MILLIS, link::close);
     }

@@ -3,6 +3,7 @@ package gavel.simulator;
 import gavel.ports.Link;
 import gavel.ports.Loop;
 import gavel.ports.Network;
+import gavel.ports.Release;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -24,6 +25,9 @@ final class SimProcess implements Loop, Network {
 
   /** What it calls itself on a link. Only a second process under a node's name changes it. */
   String claimedName;
+
+  /** The newest format that its release knows. */
+  int format = Release.FORMAT;
 
   Link.@Nullable Listener acceptor;
 

@@ -4,14 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.auction.AuctionMachine;
 import gavel.directory.Shards;
+import gavel.ports.Release;
 import gavel.protocol.directory.ReplicaStatus;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A cluster that began on a release which knows only format 2 is upgraded node by node. */
+/** A cluster that began on the previous release is upgraded node by node. */
 class UpgradeTest {
-  private static final int OLD = 2;
+  private static final int OLD = Release.PREVIOUS_FORMAT;
 
   private World world = new World(0, null);
   private Cluster cluster = new Cluster(world, Scenario.calm(3), new Evidence(world, true));
@@ -119,7 +120,7 @@ class UpgradeTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
-  void anOldNodeThatStartsDuringAVouchTakesNoPartUntilItIsUpgraded(int seed) {
+  void anOldNodeThatStartsDuringAVouchHoldsTheSalesAndKeepsItsFormatUntilItIsUpgraded(int seed) {
     cluster = begin(seed, 3);
     Machine survivor = cluster.machines.getFirst();
     upgrade(survivor);
@@ -139,13 +140,79 @@ class UpgradeTest {
     Machine old = lost.getLast();
     old.start();
     world.run(15_000);
-    assertThat(sales(old)).noneMatch(ReplicaStatus::getProven);
+    assertThat(sales(old)).hasSameSizeAs(sales(survivor)).allMatch(ReplicaStatus::getAwaitsBooks);
+    assertThat(formats()).containsOnly(OLD);
 
     upgrade(old);
+    upgrade(lost.getFirst());
     world.run(15_000);
     assertThat(sales(old))
         .hasSameSizeAs(sales(survivor))
         .allMatch(replica -> replica.getProven() && replica.getFormat() == AuctionMachine.FORMAT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void theFormatWaitsForTheLastGatewayAndThenShutsOldOnesOut(int seed) {
+    cluster = begin(seed, 3);
+    Gateway last = oldGateway("last");
+    cluster.machines.forEach(this::upgrade);
+    world.run(90_000);
+    assertThat(formats()).containsOnly(OLD);
+
+    last.process.kill(true);
+    world.run(10_000);
+    assertThat(formats()).containsOnly(AuctionMachine.FORMAT);
+
+    Gateway late = oldGateway("late");
+    assertThat(world.poll(() -> late.process.links.stream().anyMatch(SimLink::isWritable), 5000))
+        .isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void oldGatewaysThatAreOnlyDownAreNotShutOutWhileNoNewOneRuns(int seed) {
+    cluster = begin(seed, 3);
+    cluster.gateways.forEach(gateway -> gateway.process.kill(true));
+    cluster.machines.forEach(this::upgrade);
+    world.run(90_000);
+    assertThat(formats()).containsOnly(OLD);
+
+    cluster.newGateway("new");
+    world.run(5000);
+    assertThat(formats()).containsOnly(AuctionMachine.FORMAT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+  void anOldGatewayHasTimeToLinkAgainWhenAllLedgersAreUpgradedAtOnce(int seed) {
+    cluster = begin(seed, 3);
+    oldGateway("old");
+    cluster.machines.forEach(machine -> machine.stop(false));
+    cluster.machines.forEach(machine -> machine.format = AuctionMachine.FORMAT);
+    cluster.machines.forEach(Machine::start);
+    world.run(30_000);
+    assertThat(formats()).containsOnly(OLD);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aNewShardIsInTheAgreedFormatFromItsFirstCommand(int seed) {
+    world = new World(seed, null);
+    cluster = new Cluster(world, Scenario.calm(3, 5), new Evidence(world, true));
+    for (int millis = 0; millis < 15_000; millis++) {
+      world.run(1);
+      assertThat(cluster.machines.stream().flatMap(machine -> sales(machine).stream()))
+          .allMatch(
+              shard -> shard.getCommands() == 0 || shard.getFormat() == AuctionMachine.FORMAT);
+    }
+    assertThat(formats()).containsOnly(AuctionMachine.FORMAT);
+  }
+
+  private Gateway oldGateway(String name) {
+    Gateway gateway = cluster.newGateway(name);
+    gateway.process.format = OLD;
+    return gateway;
   }
 
   private Cluster begin(int seed, int nodes) {
