@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { bidUpTo, press, sees } from "./browser.js";
+import { bidUpTo, confirm, press, sees } from "./browser.js";
 import { liveSale } from "./live-sale.js";
 import { advance, drawn, holdUp, stopStopwatch, until } from "./timing.js";
 
@@ -52,8 +52,8 @@ async function stoppedDevice({ browser }) {
 }
 
 /** @param {World} world */
-async function ageAnUndatedBid(world) {
-  const sale = await liveSale(world, "undated");
+async function refuseABidWithNoStream(world) {
+  const sale = await liveSale(world, "streamless");
   await sale.rostrum(1, "open");
   const page = await world.browser.device();
   await page.routeWebSocket(/stream/, () => {});
@@ -64,8 +64,6 @@ async function ageAnUndatedBid(world) {
   await page.evaluate(() => void (Date.now = () => 0));
   await bidUpTo(page, "400");
   await sees(page, ".waiting, .answer", "Sending your");
-  // An age leaves out the attempt's own delay, however long the machine makes that.
-  await advance(page, 3_600_000);
   await sale.setPremium(4000, { from: 15_000, bps: 100 });
   await page.waitForRequest(/\/1\/bids$/);
   cut = false;
@@ -74,32 +72,45 @@ async function ageAnUndatedBid(world) {
 }
 
 /** @param {World} world */
-async function keepTheTimeThroughASlowSpell(world) {
-  const sale = await liveSale(world, "slow-spell");
-  await sale.rostrum(1, "open");
-  const page = await stoppedDevice(world);
-  const link = await holdPongs(page);
-  const origin = Date.now();
-  let slow = false;
-  link.hold = (pong) => {
-    pong.server_time = new Date(origin + pong.id).toISOString();
-    return slow;
-  };
-  await sale.open("a", page);
-  await link.timed();
-  const timedAt = await page.evaluate(() => performance.now());
-  slow = true;
-  await advance(page, 61_000);
-  await until(() => link.held.length);
-  await advance(page, 900);
-  for (const send of link.held.splice(0)) send();
-  await drawn(page);
-  const sent = page.waitForRequest(/\/1\/bids$/);
+async function refuseABidOnAnOldTitle(world) {
+  const sale = await liveSale(world, "retitled");
+  const page = await sale.open("a");
+  const bid = await holdUp(page, "bids", "request");
   await bidUpTo(page, "200");
-  const [, date] = /made-at=(\d+)/.exec((await sent).headers().accept) ?? [];
-  const now = await page.evaluate(() => performance.now());
-  // The stopwatch may have gained 6 ms in that minute, which no slow pong would show.
-  assert.equal(Number(date) - origin, now - Math.trunc((now - timedAt) / 10_000));
+  await bid.reached();
+  await sale.revise(1, { title: "Rug" });
+  await bid.release();
+  await sees(page, ".answer", /was refused. The lot's entry changed/);
+
+  await sees(page, ".panel h2", "Rug");
+  await page.getByLabel("Your maximum").fill("200");
+  await press(page, "Set maximum");
+  await sale.revise(1, { title: "Mat" });
+  await sees(page, ".panel h2", "Mat");
+  await confirm(page);
+  await sees(page, "dialog", /Lot 1: Mat.*has just been corrected/);
+  assert.equal((await sale.state(1)).bids, 0);
+  await confirm(page);
+  await sees(page, ".standing", "You are leading");
+}
+
+/** @param {World} world */
+async function explainAReopening(world) {
+  const sale = await liveSale(world, "taken-back");
+  const { staff } = world.cluster;
+  await staff.write("PUT", `${sale.api}/bidders/a`, { name: "Ann" });
+  await sale.rostrum(1, "open");
+  const page = await sale.open("a");
+  for (const body of [
+    { action: "bid", amount: 10_000 },
+    { action: "hammer", bidder: "a" },
+  ]) {
+    const { version } = await sale.state(1);
+    await staff.write("POST", `${sale.api}/lots/1/rostrum`, { ...body, version });
+  }
+  await sees(page, ".standing", "You are leading");
+  await sale.rostrum(1, "reopen");
+  await sees(page, ".standing", "The auctioneer has reopened this lot");
 }
 
 /** @param {World} world */
@@ -228,8 +239,10 @@ async function offerNoSignInAfterBack(world) {
 
 /** The bidder's page keeps up with slow links, and with what is done elsewhere. */
 export const DELAYS = {
-  "a waiting maximum with no date is not charged a premium that rose after it": ageAnUndatedBid,
-  "a slow spell does not date later bids early": keepTheTimeThroughASlowSpell,
+  "a waiting maximum with no stream is not charged a premium that rose after it":
+    refuseABidWithNoStream,
+  "a bid never buys a lot under a title that its bidder has not seen": refuseABidOnAnOldTitle,
+  "a paddle that a reopening takes back is told why": explainAReopening,
   "prices that arrive behind a backlog are marked": warnOfABacklog,
   "a bid's failure is not hidden by another's wait or receipt": tellOfBothBids,
   "a bidder who has not registered is soon shown an approval": showAnApprovalOfAStranger,

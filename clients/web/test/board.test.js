@@ -153,12 +153,19 @@ test("a cut maximum is known until the bidder bids again, or it goes further", (
 });
 
 test("a paddle that only a hammer named has not been outbid when the lot is reopened", () => {
-  for (const ledBefore of [false, true]) {
+  const reopened = state(4, 100);
+  /** @type {((board: Board) => void)[]} */
+  const news = [
+    (board) => board.takeWord({ lot: "1", version: 4, leads: false, reason: "reopened" }),
+    (board) => board.takeState(reopened),
+    (board) => board.takeMyBid({ standing: "outbid", amount: 90, kind: "max", lot: reopened }),
+  ];
+  for (const order of orders(news)) {
     const board = new Board();
-    tell(board, ledBefore, state(2, 100));
     tell(board, true, state(3, 100, { status: "hammered" }));
-    assert.equal(board.standing("1"), "leading");
-    tell(board, false, state(ledBefore ? 5 : 4, ledBefore ? 110 : 100));
-    assert.equal(board.standing("1"), ledBefore ? "outbid" : null);
+    for (const take of order) take(board);
+    assert.equal(board.standing("1"), "reopened");
+    tell(board, false, state(5, 110));
+    assert.equal(board.standing("1"), "outbid");
   }
 });

@@ -86,13 +86,13 @@ test("a bid is saved first, then sent under one key through each gateway until a
   assert.equal(saved.size, 0);
 });
 
-test("a bid names its total in a header that gateways of version 0.3.0 let through", async (t) => {
+test("a bid names its edition and total in a header that older gateways let through", async (t) => {
   const { visit } = device(t, []);
   const fetch = t.mock.method(globalThis, "fetch", async () => receipt());
-  await visit("a").place({ ...BID, total: 120, madeAt: 7 });
+  await visit("a").place({ ...BID, total: 120, edition: 7 });
   const { headers } = /** @type {any} */ (fetch.mock.calls[0].arguments[1]);
   assert.deepEqual(Object.keys(headers).sort(), ["accept", "content-type", "idempotency-key"]);
-  assert.equal(headers.accept, "application/json; max-total=120; made-at=7");
+  assert.equal(headers.accept, "application/json; edition=7; max-total=120");
 });
 
 test("a refusal is final", async (t) => {

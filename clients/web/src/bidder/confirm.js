@@ -6,6 +6,9 @@ import { ask, fill, h, REACTION_MS } from "../common/dom.js";
 /** A bid of this many times the ask may be a slip of the finger. */
 const LARGE_JUMP = 5;
 
+/** @param {LotEntry} entry */
+const heading = ({ lot, title }) => `Lot ${lot}: ${title}`;
+
 /**
  * Shows what a bid could come to, and places it if the bidder agrees. If that or the lot's entry
  * changes meanwhile, they are shown the change and must agree again. A press that comes too soon for
@@ -14,9 +17,9 @@ const LARGE_JUMP = 5;
  * @param {LotEntry} entry
  * @param {LotState} state
  * @param {Bid} bid
- * @param {(total: number) => void} place
+ * @param {(shown: Pick<Bid, "total" | "edition">) => void} place
  */
-export function confirmBid({ money, catalogue }, entry, state, { amount, kind }, place) {
+export function confirmBid({ money, catalogue, sale }, entry, state, { amount, kind }, place) {
   const isMax = kind === "max";
   const sum = h("dl", { class: "sum" });
   /** @param {LotEntry} entry */
@@ -43,23 +46,27 @@ export function confirmBid({ money, catalogue }, entry, state, { amount, kind },
     const hasty = (pressedAt ?? performance.now()) - shownAt < REACTION_MS;
     pressedAt = undefined;
     if (hasty) throw new Error("No bid was sent yet. Check the amount, and confirm again");
-    await catalogue.load([entry.lot]);
+    // It may be outdated again while it is read.
+    while (dialog.open && !catalogue.isCurrent(entry.lot)) await catalogue.load([entry.lot]);
     if (!dialog.open) return;
     const seen = shown;
-    shown = offer(catalogue.entry(entry.lot) ?? entry);
+    const current = catalogue.entry(entry.lot) ?? entry;
+    shown = offer(current);
+    dialog.ariaLabel = heading(current);
+    dialog.querySelector("h2")?.replaceChildren(heading(current));
     shownAt = performance.now();
-    if (shown.total !== seen.total)
-      throw new Error("The charges have just changed. Check the new total, and confirm again");
     if (shown.words !== seen.words)
       throw new Error(
         "The lot's entry has just been corrected. Cancel to read it, or confirm again",
       );
-    place(shown.total);
+    if (shown.total !== seen.total)
+      throw new Error("The charges have just changed. Check the new total, and confirm again");
+    place({ total: shown.total, edition: sale.edition });
   };
   const times = Math.floor(amount / state.ask);
   const warning = `Yes, I mean ${money.short(amount)}, which is ${times} times the next bid of ${money.short(state.ask)}.`;
   const dialog = ask(
-    `Lot ${entry.lot}: ${entry.title}`,
+    heading(entry),
     [
       sum,
       isMax &&

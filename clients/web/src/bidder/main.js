@@ -55,6 +55,7 @@ function connect({ http, sale, me, stream, catalogue, outbox, mine }, { account,
   };
   outbox.onproblem = (bid, problem) => {
     news.refused(bid, problem);
+    if (problem.code === "lot_changed") catalogue.refresh(bid.lot);
     if (problem.status === 401) account.expire();
     else if (problem.status !== 409) mine.refresh();
   };

@@ -103,6 +103,8 @@ export class News {
         return `You are leading${spare}.`;
       case "outbid":
         return "You have been outbid.";
+      case "reopened":
+        return "The auctioneer has reopened this lot, and you are not leading.";
       case "won":
         return `You won this lot for ${headline(state, money, catalogue.entry(lot)).figure}.`;
       case "lost":
@@ -126,6 +128,8 @@ export class News {
         return "It did not get through. Bid again if you still want to.";
       case "charges_changed":
         return "The buyer's premium or tax rose before it arrived. Check the new total, and bid again.";
+      case "lot_changed":
+        return "The lot's entry changed before it arrived. Check the lot, and bid again.";
       case "too_low":
         return `The least that could be bid was ${money.short(ask)}.`;
       case "off_increment": {

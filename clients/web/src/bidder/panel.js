@@ -38,7 +38,10 @@ export class Panel {
   #maximum = h("input", { inputmode: "decimal", autocomplete: "off", required: true });
   #controls = h("div", { class: "controls" });
 
-  /** @type {{entry: LotEntry, state: LotState, total: number} | null} */
+  /**
+   * It has no edition if the entry was outdated.
+   * @type {{entry: LotEntry, state: LotState, total: number, edition?: number} | null}
+   */
   #shown = null;
   /** What the button offers, where it is and what lies over it, and since when. */
   #offer = { what: "", since: 0 };
@@ -112,7 +115,7 @@ export class Panel {
 
   /** @param {string | undefined} lot */
   draw(lot) {
-    const { catalogue, stream, money } = this.#room;
+    const { catalogue, stream, money, sale } = this.#room;
     const entry = lot === undefined ? undefined : catalogue.entry(lot);
     const state = entry && stream.board.state(entry.lot);
     this.element.hidden = lot === undefined;
@@ -122,7 +125,8 @@ export class Panel {
     const { total } = money.owed(state.ask, entry.tax_code);
     if (before?.entry.lot !== lot) this.#maximum.value = "";
     if (before?.entry !== entry) this.#drawEntry(entry);
-    this.#shown = { entry, state, total };
+    const edition = catalogue.isCurrent(entry.lot) ? sale.edition : undefined;
+    this.#shown = { entry, state, total, edition };
 
     const { label, figure } = headline(state, money, entry);
     const { text, tone } = progress(state, stream.clock);
@@ -162,7 +166,7 @@ export class Panel {
       .filter((note) => note.top < bottom && top < note.bottom)
       .map((note) => note.top);
     const { entry, total } = this.#shown ?? {};
-    const what = JSON.stringify([entry?.lot, total, this.#tap.offsetTop, covers]);
+    const what = JSON.stringify([entry?.lot, entry?.title, total, this.#tap.offsetTop, covers]);
     if (what !== this.#offer.what) this.#offerAnew(what);
   }
 
@@ -243,11 +247,13 @@ export class Panel {
     const pressed = this.#pressed;
     this.#pressed = null;
     if (!pressed || !this.#shown || this.#tap.ariaDisabled === "true") return;
-    const { sale, lot, ask } = this.#shown.state;
+    const { state, total, edition } = this.#shown;
+    const { sale, lot, ask } = state;
     const hasty = pressed.offer !== this.#offer || pressed.at - this.#offer.since < REACTION_MS;
-    if (hasty || !this.#room.catalogue.isCurrent(lot)) return this.#confirm(ask, "exact");
+    const outdated = edition === undefined || !this.#room.catalogue.isCurrent(lot);
+    if (hasty || outdated) return this.#confirm(ask, "exact");
     try {
-      this.#place({ sale, lot, amount: ask, kind: "exact", total: this.#shown.total });
+      this.#place({ sale, lot, amount: ask, kind: "exact", total, edition });
     } catch (error) {
       this.#news.answer(lot, `Your bid was not sent. ${explain(error)}`, "bad");
     }
@@ -261,13 +267,12 @@ export class Panel {
     if (!this.#shown) return;
     const { entry, state } = this.#shown;
     const bid = { sale: state.sale, lot: state.lot, amount, kind };
-    confirmBid(this.#room, entry, state, bid, (total) => this.#place({ ...bid, total }));
+    confirmBid(this.#room, entry, state, bid, (shown) => this.#place({ ...bid, ...shown }));
   }
 
   /** @param {Bid} bid */
   #place(bid) {
-    const madeAt = this.#room.stream.clock.earliest();
-    this.#room.outbox.place({ ...bid, madeAt, label: this.#news.label(bid) });
+    this.#room.outbox.place({ ...bid, label: this.#news.label(bid) });
     this.#news.toasts.remove("answer", bid.lot);
     this.#maximum.value = "";
     this.draw(this.#shown?.entry.lot);

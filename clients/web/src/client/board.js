@@ -13,12 +13,12 @@ export function isClosed(status) {
 export class Board {
   /** @type {Map<string, LotState>} */
   #lots = new Map();
-  /** The server's latest word on whether this bidder leads. @type {Map<string, Required<Word>>} */
-  #words = new Map();
   /**
-   * The bidder's latest bid on each lot. It is `named` if they have led only under a hammer.
-   * @type {Map<string, {version: number, amount?: number, named?: boolean}>}
+   * The server's latest word on whether this bidder leads.
+   * @type {Map<string, Word & {adjustments: number}>}
    */
+  #words = new Map();
+  /** The bidder's latest bid on each lot. @type {Map<string, {version: number, amount?: number}>} */
   #mine = new Map();
   /** Lots that may have changed hands with no new version. @type {Set<string>} */
   #doubted = new Set();
@@ -75,7 +75,7 @@ export class Board {
     const state = this.#lots.get(lot);
     if (!this.#mine.has(lot) || !word || !state) return null;
     if (word.version < state.version || this.#doubted.has(lot)) return "unknown";
-    if (!isClosed(state.status)) return word.leads ? "leading" : "outbid";
+    if (!isClosed(state.status)) return word.leads ? "leading" : (word.reason ?? "outbid");
     return word.leads && state.status === "sold" ? "won" : "lost";
   }
 
@@ -95,10 +95,6 @@ export class Board {
       this.current = state.lot;
     }
     if (state.version > (this.#lots.get(state.lot)?.version ?? 0)) this.#lots.set(state.lot, state);
-    const [word, mine] = [this.#words.get(state.lot), this.#mine.get(state.lot)];
-    if (mine && word?.leads && word.version === state.version) {
-      mine.named = state.status === "hammered" && (mine.named ?? mine.amount === undefined);
-    }
     this.onchange();
   }
 
@@ -113,22 +109,23 @@ export class Board {
   }
 
   /** @param {Notice} notice */
-  takeNotice({ type, lot, version }) {
-    this.takeWord({ lot, version, leads: type !== "outbid" });
+  takeNotice({ type, lot, version, reason }) {
+    this.takeWord({ lot, version, leads: type !== "outbid", reason });
   }
 
   /**
    * Takes the server's word on whether the bidder leads at a version.
    * @param {Word} word
    */
-  takeWord({ lot, version, leads, adjustments = 0 }) {
+  takeWord({ lot, version, leads, adjustments = 0, reason }) {
     const known = this.#words.get(lot);
     if (!known || (version - known.version || adjustments - known.adjustments) > 0) {
       this.#words.set(lot, { lot, version, leads, adjustments });
       if (leads && !this.#mine.has(lot)) this.#mine.set(lot, { version: 0 });
-      // Reopening takes back the paddle that a hammer named. Nobody has bid over it.
-      if (!leads && this.#mine.get(lot)?.named) this.#mine.delete(lot);
     }
+    const word = this.#words.get(lot);
+    // The bidder's list gives no reason, and may have told of this version first.
+    if (reason && word?.version === version) word.reason = reason;
     this.onchange();
   }
 

@@ -28,13 +28,6 @@ export class Clock {
     return performance.now() + (this.#best?.offset ?? 0);
   }
 
-  /** The earliest that it can be now, in whole Unix milliseconds, or undefined unless `known`. */
-  earliest() {
-    const best = this.#best;
-    if (!best) return undefined;
-    return Math.floor(this.now() - best.error - Math.trunc(driftSince(best, performance.now())));
-  }
-
   /**
    * Takes one round trip's reading. The quickest trip wins, allowing for drift since, unless the new
    * one contradicts it, as it does after the device has slept.

@@ -166,15 +166,14 @@ export class Http {
    * @param {"PUT" | "POST"} method
    * @param {string} target
    * @param {unknown} body or a function that gives it afresh for each attempt
-   * @param {{key?: string, more?: () => Record<string, string>} & Retrying} options `more` gives each
-   *   attempt's further headers
+   * @param {{key?: string, more?: Record<string, string>} & Retrying} options `more` is headers
    * @returns {Promise<any>}
    */
   write(method, target, body = {}, { key = newKey(), more, ...retrying } = {}) {
     const headers = () => ({
       "content-type": "application/json",
       "idempotency-key": key,
-      ...more?.(),
+      ...more,
     });
     const json = () => JSON.stringify(typeof body === "function" ? body() : body);
     return this.#send(method, target, { headers, body: json }, retrying);

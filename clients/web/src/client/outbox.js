@@ -133,19 +133,15 @@ export class Outbox {
   /** @param {Attempt} attempt */
   async #deliver(attempt) {
     const { bid } = attempt;
-    const { sale, lot, key, amount, kind, total, madeAt } = bid;
+    const { sale, lot, key, amount, kind, total, edition } = bid;
     this.#sending.set(key, attempt);
     const body = () => ({ amount, kind, abandon: this.#isAbandoned(attempt) || undefined });
     const target = path`/v1/sales/${sale}/lots/${lot}/bids`;
-    const began = performance.now();
-    // A gateway of version 0.3.0 would not let these through its preflight as headers.
-    const more = () => {
-      const age = madeAt ? undefined : Math.floor(performance.now() - began) || undefined;
-      const conditions = Object.entries({ "max-total": total, "made-at": madeAt, "made-ago": age })
-        .filter(([, value]) => Number.isSafeInteger(value))
-        .map(([name, value]) => `; ${name}=${value}`);
-      return { accept: `application/json${conditions.join("")}` };
-    };
+    // An older gateway would not let these through its preflight as headers.
+    const conditions = Object.entries({ edition, "max-total": total })
+      .filter(([, value]) => Number.isSafeInteger(value))
+      .map(([name, value]) => `; ${name}=${value}`);
+    const more = { accept: `application/json${conditions.join("")}` };
     /** @type {Promise<unknown> | undefined} */
     let turn;
     const beforeRetry = () => {

@@ -62,16 +62,18 @@
  *   {revised: string[], read_within_ms: number}} Edition
  *
  * @typedef {{sale: string, lot: string, amount: number, kind: "exact" | "max", label?: string,
- *   total?: number, madeAt?: number}} Bid `total` is what the bidder was shown, with premium and
- *   tax, and `madeAt` is in server time
+ *   total?: number, edition?: number}} Bid `total` is what the bidder was shown, with premium and
+ *   tax, and `edition` is one in which the sale's terms and the lot's entry were as shown
  * @typedef {Bid & {key: string}} KeyedBid
  * @typedef {KeyedBid & {receipt: string, standing: "leading" | "outbid", price: number,
  *   version: number, at: string}} Receipt
- * @typedef {"leading" | "outbid" | "won" | "lost"} Standing
+ * @typedef {"leading" | "outbid" | "reopened" | "won" | "lost"} Standing
  * @typedef {{standing: Standing, amount: number, kind: Bid["kind"], lot: LotState,
  *   cut_to?: number}} MyBid
- * @typedef {{lot: string, version: number, leads: boolean, adjustments?: number}} Word
- * @typedef {{type: string, sale: string, lot: string, version: number, price: number}} Notice
+ * @typedef {{lot: string, version: number, leads: boolean, adjustments?: number,
+ *   reason?: "reopened"}} Word
+ * @typedef {{type: string, sale: string, lot: string, version: number, price: number,
+ *   reason?: "reopened"}} Notice
  *
  * @typedef {{hammer: number, premium: number, tax: number, total: number}} Amounts
  * @typedef {Amounts & {buyer: string | null, paddle: number | null}} Debt

@@ -84,14 +84,21 @@ export class LotActions {
   /** @param {LotEntry} lot */
   adjust(lot) {
     const paddle = h("input", { type: "number", min: 1 });
-    const hammer = h("input", { inputmode: "decimal" });
+    const box = () => h("input", { inputmode: "decimal" });
+    const [hammer, premium, tax] = [box(), box(), box()];
+    /** @param {HTMLInputElement} box */
+    const amount = ({ value }) => (value ? this.#money.parse(value) : undefined);
     const fields = [
       field("The right paddle", paddle),
-      field("The right hammer price", hammer, "Whatever is left empty stays as it is."),
+      field("The right hammer price", hammer, "A paddle or price that is left empty stays."),
+      field("Premium", premium),
+      field("Tax", tax, "Leave these two empty to charge what the buyer's terms give."),
     ];
     this.#ask(lot, "adjustments", "Adjust", fields, () => ({
       paddle: paddle.value ? paddle.valueAsNumber : undefined,
-      hammer: hammer.value ? this.#money.parse(hammer.value) : undefined,
+      hammer: amount(hammer),
+      premium: amount(premium),
+      tax: amount(tax),
     }));
   }
 

@@ -1,7 +1,5 @@
 package gavel.client;
 
-import java.util.List;
-import java.util.Objects;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -9,11 +7,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * A bid and its key. Save it before sending, and after a crash send the same one again.
  *
- * @param made null means now. The bid is refused if the premium or tax has since risen. As in the
- *     key's request, it is no part of equality.
+ * @param edition the sale's, as the bidder saw it. The bid is refused if the premium or tax has
+ *     since risen, or the lot's title has changed. With null it accepts what is in force when a
+ *     gateway reads it.
  */
 public record Bid(
-    String sale, String lot, String key, long amount, Kind kind, @Nullable Moment made) {
+    String sale, String lot, String key, long amount, Kind kind, @Nullable Long edition) {
   /** What reaches a gateway unchanged as a header of the JDK's client. */
   private static final Pattern KEY = Pattern.compile("(?![ \"])[ -~]{1,255}(?<! )");
 
@@ -25,26 +24,11 @@ public record Bid(
               + " quote at the start: "
               + key);
     }
-    made = Objects.requireNonNullElseGet(made, Moment::now);
   }
 
-  /** A bid that is made now. */
+  /** A bid that names no edition. */
   public Bid(String sale, String lot, String key, long amount, Kind kind) {
     this(sale, lot, key, amount, kind, null);
-  }
-
-  @Override
-  public boolean equals(@Nullable Object other) {
-    return other instanceof Bid bid && request().equals(bid.request());
-  }
-
-  @Override
-  public int hashCode() {
-    return request().hashCode();
-  }
-
-  private List<Object> request() {
-    return List.of(sale, lot, key, amount, kind);
   }
 
   /** Whether the amount is the price offered, or a secret maximum. */
@@ -58,7 +42,12 @@ public record Bid(
     }
   }
 
-  /** A new bid under a random key. */
+  /** A new bid under a random key, on the terms and the lot that the bidder was shown. */
+  public static Bid of(Sale shown, String lot, long amount, Kind kind) {
+    return new Bid(shown.sale(), lot, UUID.randomUUID().toString(), amount, kind, shown.edition());
+  }
+
+  /** A new bid under a random key, which names no edition. */
   public static Bid of(String sale, String lot, long amount, Kind kind) {
     return new Bid(sale, lot, UUID.randomUUID().toString(), amount, kind);
   }

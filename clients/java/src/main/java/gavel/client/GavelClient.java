@@ -13,7 +13,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -21,7 +20,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +40,6 @@ public final class GavelClient implements AutoCloseable {
   private final Duration patience;
   private final Stopwatch stopwatch;
   private final AtomicInteger preferred;
-  private final BidDates dates;
   private final RetryTurns turns = new RetryTurns();
   private final Set<LotStream> streams = ConcurrentHashMap.newKeySet();
 
@@ -65,9 +62,7 @@ public final class GavelClient implements AutoCloseable {
     this.gateways = List.copyOf(gateways);
     this.patience = patience;
     this.stopwatch = stopwatch;
-    this.dates = new BidDates(http, this.gateways);
     this.preferred = new AtomicInteger(ThreadLocalRandom.current().nextInt(gateways.size()));
-    dates.ask(preferred.get());
   }
 
   /** The path of a sale. */
@@ -94,37 +89,42 @@ public final class GavelClient implements AutoCloseable {
    *     unknown
    */
   public Answer bid(String token, Bid bid) throws IOException, InterruptedException {
+    var headers = new HashMap<>(headers(token, bid.key()));
+    if (bid.edition() != null) {
+      headers.put("Edition", bid.edition().toString());
+    }
     try (RetryTurns.Ticket ticket = turns.ticket(token, bid.sale())) {
       Answer answer =
           send(
               "POST",
               path(bid.sale(), bid.lot()) + "/bids",
-              () -> {
-                var headers = new HashMap<>(dates.headers(Objects.requireNonNull(bid.made())));
-                headers.put("Authorization", "Bearer " + token);
-                headers.put("Idempotency-Key", bid.key());
-                return headers;
-              },
+              headers,
               Map.of("amount", bid.amount(), "kind", bid.kind().label()),
               ticket);
       if (answer.status() == 201) {
         streams.forEach(stream -> stream.takeReceipt(token, answer));
       }
       return answer;
-    } finally {
-      // Not before the bid, whose open connection the question would take.
-      dates.refresh(preferred.get());
     }
+  }
+
+  /** A sale's terms and edition. Read it before the lots that are shown with it. */
+  public Sale sale(String sale) throws IOException, InterruptedException {
+    return read(path(sale), "sale " + sale, Sale.class);
   }
 
   /** A lot's state, never older than any already shown to anyone. */
   public LotState lot(String sale, String lot) throws IOException, InterruptedException {
-    Answer answer = send("GET", path(sale, lot), Map::of, null, null);
+    return read(path(sale, lot), "lot " + lot, LotState.class);
+  }
+
+  private <T> T read(String path, String name, Class<T> type)
+      throws IOException, InterruptedException {
+    Answer answer = send("GET", path, Map.of(), null, null);
     if (answer.status() != 200) {
-      throw new IOException("cannot read lot " + lot + ": " + answer.body());
+      throw new IOException("cannot read " + name + ": " + answer.body());
     }
-    dates.refresh(preferred.get());
-    return Json.MAPPER.readValue(answer.body(), LotState.class);
+    return Json.MAPPER.readValue(answer.body(), type);
   }
 
   /**
@@ -135,13 +135,11 @@ public final class GavelClient implements AutoCloseable {
    */
   public Answer call(String token, String method, String path, @Nullable Object body)
       throws IOException, InterruptedException {
-    String key = UUID.randomUUID().toString();
-    return send(
-        method,
-        path,
-        () -> Map.of("Authorization", "Bearer " + token, "Idempotency-Key", key),
-        body,
-        null);
+    return send(method, path, headers(token, UUID.randomUUID().toString()), body, null);
+  }
+
+  private static Map<String, String> headers(String token, String key) {
+    return Map.of("Authorization", "Bearer " + token, "Idempotency-Key", key);
   }
 
   /** Opens a stream, which reconnects by itself until it is closed. */
@@ -159,7 +157,7 @@ public final class GavelClient implements AutoCloseable {
   private Answer send(
       String method,
       String path,
-      Supplier<Map<String, String>> headers,
+      Map<String, String> headers,
       @Nullable Object body,
       RetryTurns.@Nullable Ticket ticket)
       throws IOException, InterruptedException {
@@ -170,11 +168,8 @@ public final class GavelClient implements AutoCloseable {
       request.header("Content-Type", "application/json");
       request.method(method, BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(body)));
     }
-    Function<URI, HttpRequest> attempt =
-        to -> {
-          headers.get().forEach(request::setHeader);
-          return request.uri(to.resolve(path)).build();
-        };
+    headers.forEach(request::header);
+    Function<URI, HttpRequest> attempt = to -> request.uri(to.resolve(path)).build();
     try (var attempts = new Attempts(http, gateways, stopwatch, attempt)) {
       Ending ending = persist(attempts, ticket);
       Answer answer = ending.answer();
@@ -218,9 +213,6 @@ public final class GavelClient implements AutoCloseable {
       }
       if (wait.toNanos() >= left.getAsLong()) {
         return attempts.lastWord(ending);
-      }
-      if (ticket != null) {
-        dates.refresh(preferred.get());
       }
       stopwatch.sleep(wait);
       if (ticket != null) {

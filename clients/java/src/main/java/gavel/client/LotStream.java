@@ -359,7 +359,8 @@ public final class LotStream implements AutoCloseable {
   }
 
   private void standInForOutbid(LotId id, Watch watch, ObjectNode standing) {
-    takeOutbid(id, standing.retain("sale", "lot", "version", "price").put("type", "outbid"));
+    takeOutbid(
+        id, standing.retain("sale", "lot", "version", "price", "reason").put("type", "outbid"));
     watch.outbidBy = standing.path("version").asLong(-1);
   }
 

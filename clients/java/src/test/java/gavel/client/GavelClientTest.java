@@ -17,10 +17,8 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -42,8 +40,6 @@ class GavelClientTest {
   private static final int STALL_IN_BODY = 2;
   private static final int WITHHOLD = 3;
   private static final int NO_QUORUM = 4;
-  private static final long HOUR = 3_600_000;
-  private static final long SERVER_TIME = 100 * HOUR;
   private static final Bid BID = Bid.of("spring sale", "27/A", 12_000, Bid.Kind.MAX);
 
   private record Received(int port, String path, String key, Headers headers, String body) {}
@@ -59,9 +55,6 @@ class GavelClientTest {
 
   /** The status once the script has run out. */
   private volatile int otherwise = HANG_UP;
-
-  /** Questions about the time, which only a test answers. */
-  private final BlockingQueue<HttpExchange> questions = new LinkedBlockingQueue<>();
 
   GavelClientTest() throws IOException {}
 
@@ -104,7 +97,6 @@ class GavelClientTest {
           }
           exchange.close();
         });
-    server.createContext("/v1/gateways", question -> questions.add(question));
     server.start();
     return server;
   }
@@ -159,57 +151,26 @@ class GavelClientTest {
   }
 
   @Test
-  void everyAttemptSaysHowOldASavedBidIsAndNoneWaitsForTheTime() throws Exception {
-    var bid = new Bid("s", "1", "k", 100, Bid.Kind.MAX, anHourAgo());
+  void everyAttemptAtASavedBidNamesTheEditionThatWasShown() throws Exception {
+    var shown = new Sale("s", "Spring", "GBP", List.of(), 0, List.of(), 7);
+    var bid = Bid.of(shown, "1", 100, Bid.Kind.MAX);
     String saved = Json.MAPPER.writeValueAsString(bid);
     script.addAll(List.of(503, 201));
     GavelClient client = client(Duration.ofMinutes(1));
     var answer = threads.submit(() -> client.bid("token", Json.MAPPER.readValue(saved, Bid.class)));
     stopwatch.passSleeps(1);
     assertThat(answer.get().status()).isEqualTo(201);
-    assertThat(received)
-        .extracting(Received::headers)
-        .hasSize(2)
-        .noneMatch(it -> it.containsKey("Made-At"))
-        .allSatisfy(
-            it -> assertThat(Long.valueOf(it.getFirst("Made-Ago"))).isBetween(HOUR, 2 * HOUR));
+    assertThat(received).map(it -> it.headers().getFirst("Edition")).containsExactly("7", "7");
   }
 
   @Test
-  void aFirstBidAndItsRetrySayWhenItWasMadeInServerTime() throws Exception {
-    GavelClient client = client(Duration.ofMinutes(1), gateways.subList(0, 1));
-    HttpExchange question = questions.take();
-    // Any slower machine only makes this answer slower.
-    Thread.sleep(BidDates.QUICK.multipliedBy(2));
-    Moment told = Moment.now();
-    question.sendResponseHeaders(200, 0);
-    String time = "{\"server_time\":\"" + Instant.ofEpochMilli(SERVER_TIME) + "\"}";
-    question.getResponseBody().write(time.getBytes(UTF_8));
-    question.close();
-    // The client asks again, so it has heard.
-    questions.take();
-
-    var bid = Bid.of("s", "1", 100, Bid.Kind.MAX);
-    long made = SERVER_TIME + Objects.requireNonNull(bid.made()).millisSince(told);
-    script.addAll(List.of(503, 201));
-    var answer = threads.submit(() -> client.bid("token", bid));
-    stopwatch.passSleeps(1);
-    assertThat(answer.get().status()).isEqualTo(201);
-    String date = received.getFirst().headers().getFirst("Made-At");
-    assertThat(Long.valueOf(date)).isBetween(SERVER_TIME, made);
-    assertThat(received).map(it -> it.headers().getFirst("Made-At")).containsExactly(date, date);
-  }
-
-  private static Moment anHourAgo() {
-    Moment now = Moment.now();
-    return new Moment(now.wall() - HOUR, now.steady() - HOUR, now.process());
-  }
-
-  @Test
-  void aBidThatWasSavedWithNoDateIsTheSameBid() {
-    String saved = "{'sale':'s','lot':'1','key':'k','amount':5,'kind':'MAX'}".replace('\'', '"');
-    assertThat(Json.MAPPER.readValue(saved, Bid.class))
-        .isEqualTo(new Bid("s", "1", "k", 5, Bid.Kind.MAX, anHourAgo()));
+  void aBidThatAnOlderClientSavedIsTheSameBidAndNamesNoEdition() throws Exception {
+    String saved = "{'sale':'s','lot':'1','key':'k','amount':5,'kind':'MAX','made':{'wall':1}}";
+    Bid bid = Json.MAPPER.readValue(saved.replace('\'', '"'), Bid.class);
+    assertThat(bid).isEqualTo(new Bid("s", "1", "k", 5, Bid.Kind.MAX));
+    script.add(201);
+    client(Duration.ofMinutes(1)).bid("token", bid);
+    assertThat(received.getFirst().headers().containsKey("Edition")).isFalse();
   }
 
   private long keysSent(int times) {

@@ -71,7 +71,8 @@ class LotStreamTest implements LotStream.Listener {
 
   @Override
   public void notice(JsonNode message) {
-    heard.add(message.path(message.has("code") ? "code" : "type").asString());
+    String reason = message.has("reason") ? " " + message.get("reason").asString() : "";
+    heard.add(message.path(message.has("code") ? "code" : "type").asString() + reason);
   }
 
   @BeforeEach
@@ -138,18 +139,17 @@ class LotStreamTest implements LotStream.Listener {
     }
   }
 
-  /** Expected to fail: a standing does not say why a lead ended. This pins what happens instead. */
   @Test
-  void callsAPaddleOutbidThatReopeningTookBackBetweenConnections() throws Exception {
+  void saysThatReopeningTookAPaddleBackBetweenConnections() throws Exception {
     send(first, standing(2, true));
     send(first, state("1", 2).replace("open", "hammered"));
     assertThat(heard.take()).isEqualTo("version 2");
     send(first, json("{'type':'reconnect'}"));
     first.getInputStream().readAllBytes();
     try (Socket second = upgrade(acceptAfter(Backoff.DEFAULT.first()))) {
-      send(second, standing(3, false));
+      send(second, standing(3, false).replace("}", json(",'reason':'reopened'}")));
       send(second, 3);
-      assertThat(take(3)).containsExactly("stale", "outbid", "version 3");
+      assertThat(take(3)).containsExactly("stale", "outbid reopened", "version 3");
     }
   }
 

@@ -24,6 +24,10 @@ paths:
       security: [bearer: [bidder]]
       parameters:
         - $ref: "#/components/parameters/bid_key"
+        - name: Edition
+          in: header
+          description: The sale's edition as the bidder saw it. The bid is refused as charges_changed if a rate that it could pay has since risen, and as lot_changed if the lot's title has since changed or the edition is from before a recovery.
+          schema: {type: integer, format: int64, minimum: 0, maximum: 999999999999999999}
         - name: Max-Total
           in: header
           description: What the bidder was told that the amount comes to, with premium and tax. If it is now more, the bid is refused as charges_changed.
@@ -34,7 +38,7 @@ paths:
           schema: {type: integer, format: int64, minimum: 1, maximum: 999999999999999999}
         - name: Made-At
           in: header
-          description: When the bid was made, in Unix milliseconds of server time. If a rate of premium or tax rose before a gateway read it, the bid is refused as charges_changed.
+          description: When the bid was made, in Unix milliseconds of server time. If a rate of premium or tax rose before a gateway read it, the bid is refused as charges_changed. If the title has changed, it is refused as lot_changed.
           schema: {type: integer, format: int64, minimum: 1, maximum: 999999999999999999}
       requestBody:
         required: true
@@ -69,6 +73,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/based_on"
+        - $ref: "#/components/parameters/same_goods"
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/LotSpec"}}}
@@ -121,6 +126,7 @@ paths:
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/based_on"
         - $ref: "#/components/parameters/dry_run"
+        - $ref: "#/components/parameters/same_goods"
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/LotSpecs"}}}
@@ -408,7 +414,7 @@ paths:
     post:
       operationId: adjust
       tags: [Money]
-      summary: Correct a sold lot's buyer or hammer price
+      summary: Correct a sold lot's buyer, hammer price, premium or tax
       security: [bearer: [admin]]
       parameters:
         - $ref: "#/components/parameters/key"
@@ -862,6 +868,11 @@ components:
       name: status
       in: query
       schema: {type: string, enum: [pending, approved, declined]}
+    same_goods:
+      name: same_goods
+      in: query
+      description: Says that each new title names the same goods as the old one. Without it, a new title on a lot that has bids is refused as lot_conflict.
+      schema: {type: boolean}
     dry_run:
       name: dry_run
       in: query
@@ -1077,7 +1088,7 @@ components:
         row: {type: integer, format: int64}
         id: {$ref: "#/components/schemas/Id"}
         field:
-          enum: [opening, reserve, low_estimate, high_estimate, tax_code, consignor, ends_at, status, limit, paddle]
+          enum: [title, opening, reserve, low_estimate, high_estimate, tax_code, consignor, ends_at, status, limit, paddle]
         from: {type: [integer, string, "null"], description: An integer is an amount in minor units.}
         to: {type: [integer, string, "null"]}
     Event:
@@ -1278,6 +1289,8 @@ components:
         bidder: {$ref: "#/components/schemas/Id"}
         paddle: {type: integer, format: int64}
         hammer: {$ref: "#/components/schemas/Money"}
+        premium: {type: integer, format: int64, minimum: 0, description: In place of what the terms would charge. At most the hammer price.}
+        tax: {type: integer, format: int64, minimum: 0, description: In place of what the terms would charge. At most the hammer price plus the premium.}
         reason: {type: string}
     Invoice:
       type: object

@@ -45,14 +45,25 @@ class StreamNoticeTest extends GatewayFixture {
     expectNothing(a);
   }
 
-  /** Expected to fail: no notice says that a paddle was taken back. This pins what is sent. */
   @Test
-  void aPaddleThatReopeningTakesBackIsCalledOutbid() throws IOException {
+  void onlyAPaddleThatReopeningTakesBackIsGivenThatReason() throws IOException {
     BlockingStream a = watching(bidder("a"), "1");
-    owner.change(lot("1", 2).setBids(1).setLeader("a").setStatus(LotStatus.HAMMERED));
+    owner.change(lot("1", 2).setLeader("a").setStatus(LotStatus.HAMMERED));
     expect(a, "lot 1 v2", "leading 1 v2");
-    owner.change(lot("1", 3).setBids(1));
-    expect(a, "lot 1 v3", "outbid 1 v3");
+    owner.change(lot("1", 3).addTakenBackFrom("a"));
+    expect(a, "lot 1 v3");
+    assertThat(a.receive()).contains(json("'type':'outbid'"), json("'reason':'reopened'"));
+    a.send(json("{'type':'explicit'}"));
+    assertThat(a.receive()).contains(json("'leads':false,'reason':'reopened'"));
+
+    owner.change(lot("1", 4).setLeader("b"));
+    assertThat(a.receive()).contains(json("'leads':false")).doesNotContain("reason");
+    BlockingStream b = bidder("b");
+    b.send(watch("1"));
+    expect(b, "lot 1 v4", "leading 1 v4");
+    owner.change(lot("1", 7).addTakenBackFrom("a"));
+    expect(b, "lot 1 v7");
+    assertThat(b.receive()).contains(json("'type':'outbid'")).doesNotContain("reason");
   }
 
   @Test

@@ -8,13 +8,17 @@ import gavel.protocol.auction.store.OwnBid;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
+import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides one bid, from the internet or from the room, in one step. */
 final class Bidding {
   private static final DateTimeFormatter RFC_3339 =
       new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
+
+  private static final int MAX_TAKEN_BACK = 16;
 
   private final Books books;
   private final Eligibility eligibility;
@@ -34,12 +38,15 @@ final class Bidding {
    * @return the refusal, or null if the bid is accepted
    */
   Refusal.@Nullable Builder place(
-      Sale sale, Lot lot, @Nullable Bidder bidder, Event.Builder event, Charges.Consent consent) {
+      Sale sale, Lot lot, @Nullable Bidder bidder, Event.Builder event, Consent consent) {
     long amount = event.getAmount();
     BidKind kind = event.getKind();
     boolean leading = leads(bidder, lot);
     eligibility.upgrade(sale, lot);
     var refusal = checkLot(sale, lot, kind);
+    if (refusal == null) {
+      refusal = checkGoods(sale, lot, consent);
+    }
     if (refusal == null && bidder != null) {
       refusal =
           eligibility.check(sale, lot, bidder, amount - (leading ? lot.state.getMaximum() : 0));
@@ -55,8 +62,9 @@ final class Bidding {
         eligibility.cutMaximum(sale, lot);
       }
       event.setType(Event.Type.BID_ACCEPTED).setLeading(accept(sale, lot, bidder, amount, kind));
-      if (event.getLeading()) {
-        charges.noteLead(sale, lot, consent.readAt());
+      charges.note(sale, lot, event, consent);
+      if (bidder != null) {
+        remember(sale, lot, bidder, event);
       }
     } else {
       event.setType(Event.Type.BID_REFUSED).setCode(refusal.getCode());
@@ -101,6 +109,17 @@ final class Bidding {
       return Code.NOT_ON_BLOCK.refusal("a lot takes only maximums until it is on the block");
     }
     return sale.isPaused() ? Code.PAUSED.refusal("the sale is paused") : null;
+  }
+
+  private static Refusal.@Nullable Builder checkGoods(Sale sale, Lot lot, Consent consent) {
+    if (consent.isOfUnknownEdition(sale)) {
+      return Code.LOT_CHANGED.refusal(
+          "the bid names no edition of this sale, or one from before a recovery");
+    }
+    long edition = lot.state.getTitleEdition();
+    return (edition > 0 && consent.missed(lot.state.getTitleChangedAt(), edition))
+        ? Code.LOT_CHANGED.refusal("the lot's title has changed since the bidder saw it")
+        : null;
   }
 
   /** Nobody is told of a close while the books may yet undo it. */
@@ -172,6 +191,7 @@ final class Bidding {
     // A new lead always moves the price, so this covers all that watchers can see.
     if (state.getPrice() != before) {
       state.setBids(state.getBids() + 1).clearClerkAsk().clearFairWarningEndsAt();
+      state.clearTakenBackFrom();
       if (sale.isTimed()) {
         long softClose = books.shard.now() + sale.terms().getSoftCloseMs();
         state.setEndsAt(Math.max(state.getEndsAt(), softClose));
@@ -179,9 +199,6 @@ final class Bidding {
       lot.newVersion();
     }
     sale.state.setHasBids(true);
-    if (bidder != null) {
-      remember(sale, lot, bidder, amount, kind);
-    }
     return amount > maximum;
   }
 
@@ -199,18 +216,38 @@ final class Bidding {
   /** Gives the lead back to the room, if only the provisional hammer had named its bidder. */
   void takeBackPaddle(Sale sale, Lot lot) {
     if (lot.state.getNamedAtHammer()) {
+      if (books.shard.rules().explainsReopenings()) {
+        List<String> latest =
+            Stream.concat(
+                    Stream.of(lot.state.getLeader()), lot.state.getTakenBackFromList().stream())
+                .distinct()
+                .limit(MAX_TAKEN_BACK)
+                .toList();
+        lot.state.clearTakenBackFrom().addAllTakenBackFrom(latest);
+      }
       lead(sale, lot, null, lot.state.getPrice());
       lot.state.clearNamedAtHammer();
     }
   }
 
-  /** Notes a bid for the bidder's own list. */
-  void remember(Sale sale, Lot lot, Bidder bidder, long amount, BidKind kind) {
+  /** Makes the room's leading bid that of the buyer whom the hammer has named. */
+  void rememberRoomsBid(Sale sale, Lot lot, Bidder buyer) {
+    remember(sale, lot, buyer, charges.leadingBid(lot));
+  }
+
+  /** Notes a bid for the bidder's own list, and for an adjustment that gives them the lot. */
+  private void remember(Sale sale, Lot lot, Bidder bidder, Event.Builder bid) {
     OwnBid last = bidder.state.getLastBid();
     if (bidder.state.hasLastBid() && !last.getLot().equals(lot.id())) {
       books.records.put(Keys.ownBids(sale.id, bidder.id).lot(last.getLot()), last);
     }
-    bidder.state.setLastBid(OwnBid.newBuilder().setLot(lot.id()).setAmount(amount).setKind(kind));
+    bidder.state.setLastBid(
+        OwnBid.newBuilder()
+            .setLot(lot.id())
+            .setAmount(bid.getAmount())
+            .setKind(bid.getKind())
+            .setChargeChanges(bid.getChargeChanges())
+            .setBeforeTaxCode(bid.getBeforeTaxCode()));
     sale.changed(bidder);
   }
 

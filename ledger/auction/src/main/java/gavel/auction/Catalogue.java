@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class Catalogue {
   private static final int MAX_IMAGES = 50;
 
+  /** How many characters of a title a refusal repeats. */
+  private static final int EXCERPT = 60;
+
   private final Books books;
   private final Timers timers;
   private final Views views;
@@ -56,7 +59,7 @@ final class Catalogue {
     for (int i = 0; i < specs.size(); i++) {
       LotSpec spec = specs.get(i);
       problems.at(i, spec.getLot());
-      Effect effect = check(sale, spec, ids.add(spec.getLot()), problems);
+      Effect effect = check(sale, spec, ids.add(spec.getLot()), command.getSameGoods(), problems);
       count(effect, imported);
       if (effect != Effect.NONE) {
         (effect == Effect.CREATE ? created : updated).add(spec);
@@ -72,8 +75,12 @@ final class Catalogue {
     return Result.newBuilder().setImported(imported).build();
   }
 
-  /** Checks one lot of a list, which is the {@code first} to have its id or not. */
-  Effect check(Sale sale, LotSpec spec, boolean first, Problems problems) {
+  /**
+   * Checks one lot of a list, which is the {@code first} to have its id or not.
+   *
+   * @param sameGoods staff's word that a new title names what was bid on
+   */
+  Effect check(Sale sale, LotSpec spec, boolean first, boolean sameGoods, Problems problems) {
     problems.require(first, "lot", "is listed twice");
     LotSpec before = lastGiven(books, sale, spec.getLot());
     if (before == null) {
@@ -84,7 +91,7 @@ final class Catalogue {
       return Effect.NONE;
     }
     checkFields(sale, spec, problems);
-    checkUpdate(sale, before, spec, problems);
+    checkUpdate(sale, before, spec, sameGoods, problems);
     return Effect.UPDATE;
   }
 
@@ -159,6 +166,11 @@ final class Catalogue {
       }
     }
     new Charges(books).replaceTaxCode(sale, lot, spec.getTaxCode());
+    if (retitles(before, spec)) {
+      lot.state
+          .setTitleChangedAt(sale.timeOfEdit(books.shard))
+          .setTitleEdition(Editions.ofChange(books.shard, sale));
+    }
     lot.revise(sale, before, spec);
     if (spec.getEndsAt() != before.getEndsAt()) {
       timers.refile(sale, lot);
@@ -167,6 +179,16 @@ final class Catalogue {
     }
     books.records.put(Keys.spec(sale.id, lot.id()), spec);
     books.history.add(sale, lot, History.byStaff(Event.Type.LOT_CHANGED, command));
+  }
+
+  private boolean retitles(LotSpec before, LotSpec spec) {
+    return books.shard.rules().bindsBids() && !spec.getTitle().equals(before.getTitle());
+  }
+
+  private static String excerpt(String title) {
+    return Limits.fits(title, EXCERPT)
+        ? '"' + title + '"'
+        : '"' + title.substring(0, title.offsetByCodePoints(0, EXCERPT)) + "...\"";
   }
 
   private void noteEndGiven(Sale sale, Lot lot) {
@@ -208,7 +230,8 @@ final class Catalogue {
     }
   }
 
-  private void checkUpdate(Sale sale, LotSpec before, LotSpec spec, Problems problems) {
+  private void checkUpdate(
+      Sale sale, LotSpec before, LotSpec spec, boolean sameGoods, Problems problems) {
     Lot lot = books.lot(sale, spec.getLot());
     if (lot.isOver(sale, books.shard.now())) {
       problems.conflict(Code.LOT_CONFLICT, "lot", "has closed, and cannot change");
@@ -224,6 +247,13 @@ final class Catalogue {
       }
       if (!spec.getTaxCode().equals(before.getTaxCode())) {
         problems.conflict(Code.LOT_CONFLICT, "tax_code", reason);
+      }
+      if (retitles(before, spec) && !sameGoods) {
+        problems.conflict(
+            Code.LOT_CONFLICT,
+            "title",
+            "cannot change from %s to %s once the lot has a bid, unless they are the same goods (same_goods)"
+                .formatted(excerpt(before.getTitle()), excerpt(spec.getTitle())));
       }
     }
     long end = lot.state.getEndsAt();

@@ -11,7 +11,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 
-/** Names what an import's rows would do to money, status and time in the sale as it stands. */
+/**
+ * Names what an import's rows would do to titles, money, status and time in the sale as it stands.
+ */
 final class Changes {
   private static final Value NONE = Value.getDefaultInstance();
 
@@ -49,6 +51,9 @@ final class Changes {
     var from = books.lot(sale, spec.getLot()).state.build();
     var to = new Lot(from.toBuilder());
     to.revise(sale, before, spec);
+    if (books.shard.rules().bindsBids()) {
+      add("title", text(before.getTitle()), text(spec.getTitle()));
+    }
     add("opening", amount(from.getOpening()), amount(to.state.getOpening()));
     add("reserve", amount(from.getReserve()), amount(to.state.getReserve()));
     add("low_estimate", amount(before.getLowEstimate()), amount(spec.getLowEstimate()));

@@ -1,10 +1,15 @@
 package gavel.auction;
 
+import gavel.protocol.auction.Event;
 import gavel.protocol.auction.Refusal;
 import gavel.protocol.auction.SaleTerms;
+import gavel.protocol.auction.Settlement;
 import gavel.protocol.auction.store.ChargeTerms;
 import gavel.protocol.auction.store.FormerCharges;
 import gavel.protocol.auction.store.LotRecord;
+import gavel.protocol.auction.store.OwnBid;
+import java.util.Comparator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,17 +17,9 @@ import org.jspecify.annotations.Nullable;
  * which they bid. They are numbered by the changes before them.
  */
 final class Charges {
-  /**
-   * What is known of the charges that a bidder agreed to.
-   *
-   * @param readAt when a gateway read the bid
-   * @param madeAt when it was made, by its sender's word, or 0
-   * @param madeAgo its age when it was sent, by its sender's word
-   * @param maxTotal the most that its amount may come to, or 0
-   */
-  record Consent(long readAt, long madeAt, long madeAgo, long maxTotal) {
-    /** Of a bid in the room. */
-    static final Consent PRESENT = new Consent(Long.MAX_VALUE, 0, 0, 0);
+  /** A point among the sale's changes, each of which has a time and an edition. */
+  private interface Moment {
+    boolean isBefore(long changedAt, long changedIn);
   }
 
   private final Books books;
@@ -35,59 +32,88 @@ final class Charges {
   void replace(Sale sale, SaleTerms next) {
     var state = sale.state;
     SaleTerms present = only(sale.terms());
-    if (books.shard.rules().guardsCharges() && state.getLots() > 0 && !present.equals(only(next))) {
-      books.records.put(
-          Keys.formerTerms(sale.id, state.getChargeChanges()),
-          FormerCharges.newBuilder()
-              .setTerms(present)
-              .setSince(state.getChargesChangedAt())
-              .build());
-      state.setChargeChanges(state.getChargeChanges() + 1).setChargesChangedAt(books.shard.now());
+    Rules rules = books.shard.rules();
+    boolean hasLots = state.getLots() > 0;
+    if (!rules.guardsCharges() || !(hasLots || rules.bindsBids()) || present.equals(only(next))) {
+      return;
     }
+    books.records.put(
+        Keys.formerTerms(sale.id, state.getChargeChanges()),
+        FormerCharges.newBuilder()
+            .setTerms(present)
+            .setSince(state.getChargesChangedAt())
+            .setEdition(state.getChargesEdition())
+            .build());
+    // A bid may name an edition from before the first lot, but cannot have been made then.
+    state
+        .setChargeChanges(state.getChargeChanges() + 1)
+        .setChargesChangedAt(hasLots ? books.shard.now() : 0)
+        .setChargesEdition(Editions.ofChange(books.shard, sale));
   }
 
   /** Call before the lot takes this code. Its first bid may be on its way. */
   void replaceTaxCode(Sale sale, Lot lot, String next) {
     if (books.shard.rules().guardsCharges() && !next.equals(lot.state.getTaxCode())) {
-      long at = sale.isInstalling() ? sale.state.getImport().getCommittedAt() : books.shard.now();
+      var previous = lot.state.getTaxCodeChange();
       lot.state.setTaxCodeChange(
           LotRecord.TaxCodeChange.newBuilder()
               .setFrom(lot.state.getTaxCode())
-              .setAt(at)
-              .setPreviousAt(lot.state.getTaxCodeChange().getAt()));
+              .setAt(sale.timeOfEdit(books.shard))
+              .setEdition(Editions.ofChange(books.shard, sale))
+              .setPreviousAt(previous.getAt())
+              .setPreviousEdition(previous.getEdition()));
     }
   }
 
   /** Refuses a bid whose tax code is no longer known, or that would cost more than it allows. */
   Refusal.@Nullable Builder check(Sale sale, Lot lot, long amount, Consent consent) {
-    long readAt = consent.readAt();
-    long byAge = consent.madeAgo() > 0 ? Math.max(1, readAt - consent.madeAgo()) : readAt;
-    long madeAt = consent.madeAt() > 0 ? Math.min(consent.madeAt(), byAge) : byAge;
-    if (lot.state.hasTaxCodeChange() && madeAt < lot.state.getTaxCodeChange().getPreviousAt()) {
+    var change = lot.state.getTaxCodeChange();
+    if (lot.state.hasTaxCodeChange()
+        && consent.missed(change.getPreviousAt(), change.getPreviousEdition())) {
       return Code.CHARGES_CHANGED.refusal("the lot's tax changed while the bid was on its way");
     }
-    // The sender's word can only refuse a bid, or anyone could claim the cheapest terms of all.
-    if (roseBetween(sale, lot, madeAt, readAt, amount)) {
+    int number = numberAt(sale, consent::wasReadBefore);
+    boolean formerCode = isBeforeTaxCode(lot, consent::wasReadBefore);
+    int numberSeen = numberAt(sale, consent::missed);
+    boolean formerCodeSeen = isBeforeTaxCode(lot, consent::missed);
+    if ((number != numberSeen || formerCode != formerCodeSeen)
+        && Money.hasHigherRate(
+            terms(sale, lot, number, formerCode),
+            terms(sale, lot, numberSeen, formerCodeSeen),
+            amount)) {
       return Code.CHARGES_CHANGED.refusal("the premium or tax rose while the bid was on its way");
     }
     long maxTotal = consent.maxTotal();
     if (maxTotal == 0 || !books.shard.rules().guardsCharges()) {
       return null;
     }
-    long total =
-        total(
-            cheaper(sale, lot, numberAt(sale, readAt), isBeforeTaxCode(lot, readAt), amount),
-            amount);
+    long total = total(cheaper(sale, lot, number, formerCode, amount), amount);
     return total > maxTotal
         ? Code.CHARGES_CHANGED.refusal("with premium and tax it now comes to " + sale.money(total))
         : null;
   }
 
-  /** Notes those in force when a gateway read the bid that now leads. */
-  void noteLead(Sale sale, Lot lot, long readAt) {
-    lot.state
-        .setChargeChanges(numberAt(sale, readAt))
-        .setLedBeforeTaxCode(isBeforeTaxCode(lot, readAt));
+  /** Notes those in force when a gateway read an accepted bid. */
+  void note(Sale sale, Lot lot, Event.Builder bid, Consent consent) {
+    int number = numberAt(sale, consent::wasReadBefore);
+    boolean formerCode = isBeforeTaxCode(lot, consent::wasReadBefore);
+    if (bid.getLeading()) {
+      lot.state.setChargeChanges(number).setLedBeforeTaxCode(formerCode);
+    }
+    note(bid, number, formerCode);
+  }
+
+  /** The room's leading bid with its charges, for the buyer whom the hammer has named. */
+  Event.Builder leadingBid(Lot lot) {
+    var bid = Event.newBuilder().setAmount(lot.state.getPrice());
+    note(bid, lot.state.getChargeChanges(), lot.state.getLedBeforeTaxCode());
+    return bid;
+  }
+
+  private void note(Event.Builder bid, int number, boolean formerCode) {
+    if (books.shard.rules().bindsBids()) {
+      bid.setChargeChanges(number).setBeforeTaxCode(formerCode);
+    }
   }
 
   /** What a lot's buyer is charged by: those of their bid, or the present ones if cheaper. */
@@ -99,28 +125,54 @@ final class Charges {
         : Money.chargeTerms(sale.terms(), state.getTaxCode());
   }
 
-  private boolean roseBetween(Sale sale, Lot lot, long earlier, long later, long amount) {
-    int number = numberAt(sale, later);
-    int numberBefore = numberAt(sale, earlier);
-    boolean formerCode = isBeforeTaxCode(lot, later);
-    boolean formerCodeBefore = isBeforeTaxCode(lot, earlier);
-    return (number != numberBefore || formerCode != formerCodeBefore)
-        && Money.hasHigherRate(
-            terms(sale, lot, number, formerCode),
-            terms(sale, lot, numberBefore, formerCodeBefore),
-            amount);
+  /** Those of a bidder's last bid on a sold lot, or null if they are not known. */
+  @Nullable ChargeTerms ofBid(Sale sale, Lot lot, Bidder bidder, long hammer) {
+    if (!books.shard.rules().bindsBids()) {
+      return null;
+    }
+    if (bidder.id.equals(lot.state.getSettlement().getBuyer())) {
+      return ofWinningBid(sale, lot);
+    }
+    OwnBid bid =
+        bidder.state.getLastBid().getLot().equals(lot.id())
+            ? bidder.state.getLastBid()
+            : books.records.find(Keys.ownBids(sale.id, bidder.id).lot(lot.id()), OwnBid.parser());
+    if (bid == null) {
+      return null;
+    }
+    // Before format 4 every bid was stored with 0, so that stands for any charges of that time.
+    int first = bid.getChargeChanges();
+    int last = first > 0 ? first : numberAt(sale, (_, edition) -> edition > 0);
+    return IntStream.rangeClosed(first, last)
+        .mapToObj(number -> terms(sale, lot, number, bid.getBeforeTaxCode()))
+        .min(Comparator.comparingLong(terms -> total(terms, hammer)))
+        .orElseThrow();
   }
 
-  private int numberAt(Sale sale, long readAt) {
+  /** A close that charged more than these came before format 3, which did not record them. */
+  private @Nullable ChargeTerms ofWinningBid(Sale sale, Lot lot) {
+    Settlement close = lot.state.getSettlement();
+    ChargeTerms terms =
+        terms(sale, lot, lot.state.getChargeChanges(), lot.state.getLedBeforeTaxCode());
+    boolean known = !lot.isRecovered() && total(terms, close.getHammer()) >= close.getTotal();
+    return known ? terms : null;
+  }
+
+  private int numberAt(Sale sale, Moment moment) {
     int number = sale.state.getChargeChanges();
-    for (long since = sale.state.getChargesChangedAt(); number > 0 && readAt < since; ) {
-      since = former(sale, --number).getSince();
+    long since = sale.state.getChargesChangedAt();
+    long edition = sale.state.getChargesEdition();
+    while (number > 0 && moment.isBefore(since, edition)) {
+      FormerCharges former = former(sale, --number);
+      since = former.getSince();
+      edition = former.getEdition();
     }
     return number;
   }
 
-  private static boolean isBeforeTaxCode(Lot lot, long readAt) {
-    return lot.state.hasTaxCodeChange() && readAt < lot.state.getTaxCodeChange().getAt();
+  private static boolean isBeforeTaxCode(Lot lot, Moment moment) {
+    var change = lot.state.getTaxCodeChange();
+    return lot.state.hasTaxCodeChange() && moment.isBefore(change.getAt(), change.getEdition());
   }
 
   private ChargeTerms cheaper(Sale sale, Lot lot, int number, boolean formerCode, long hammer) {

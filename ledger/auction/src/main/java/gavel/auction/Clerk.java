@@ -1,6 +1,5 @@
 package gavel.auction;
 
-import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.BidSource;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Event;
@@ -131,7 +130,7 @@ final class Clerk {
   private Refusal.@Nullable Builder bid(
       Sale sale, Lot lot, @Nullable Bidder bidder, Command command) {
     return bidding.place(
-        sale, lot, bidder, bidEvent(Event.Type.BID_ACCEPTED, command), Charges.Consent.PRESENT);
+        sale, lot, bidder, bidEvent(Event.Type.BID_ACCEPTED, command), Consent.PRESENT);
   }
 
   /** Records a well-formed bid that the rostrum turned away before the bidding saw it. */
@@ -196,7 +195,7 @@ final class Clerk {
       if (books.shard.rules().marksNamedBuyers()) {
         lot.state.setNamedAtHammer(true);
       } else {
-        bidding.remember(sale, lot, buyer, price, BidKind.EXACT);
+        bidding.rememberRoomsBid(sale, lot, buyer);
       }
     } else if (buyer != null && !buyer.id.equals(leader)) {
       return Code.BUYER_NEEDED.refusal("the leading bid is that of " + Limits.quote(leader));
@@ -228,7 +227,7 @@ final class Clerk {
   private Refusal.@Nullable Builder close(Sale sale, Lot lot, LotStatus outcome, Command command) {
     if (lot.state.getNamedAtHammer()) {
       Bidder buyer = books.bidder(sale, lot.state.getLeader());
-      bidding.remember(sale, lot, buyer, lot.state.getPrice(), BidKind.EXACT);
+      bidding.rememberRoomsBid(sale, lot, buyer);
     }
     settlements.close(sale, lot, outcome, History.byStaff(Event.Type.CLOSED, command));
     return null;

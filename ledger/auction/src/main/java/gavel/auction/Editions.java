@@ -41,6 +41,11 @@ public final class Editions {
     state.setEdition(state.getEdition() + 1).clearRevised().addAllRevised(kept).addRevised(lot);
   }
 
+  /** The edition that the change being applied will begin, or 0 where bids name none. */
+  static long ofChange(Shard shard, Sale sale) {
+    return shard.rules().bindsBids() ? sale.state.getEdition() + 1 : 0;
+  }
+
   /** Whether the entry being applied has news. A long import is news once, when it is in place. */
   static boolean isNews(Sale sale) {
     boolean wasInstalling = sale.saved.getImport().getPhase() == Import.Phase.INSTALLING;

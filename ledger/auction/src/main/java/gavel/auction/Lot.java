@@ -74,6 +74,11 @@ final class Lot extends Cached {
     return state.hasSettlement();
   }
 
+  /** Whether its close was read back from the accounts system, and so came without its terms. */
+  boolean isRecovered() {
+    return isClosed() && state.getSettlement().getSequence() == 0;
+  }
+
   /** Whether its time was up, even if the close is not in the log yet. A pause stops the clock. */
   boolean isOver(Sale sale, long now) {
     long clock = sale.isPaused() ? sale.state.getPausedAt() : now;

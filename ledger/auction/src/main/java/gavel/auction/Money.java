@@ -52,17 +52,31 @@ public final class Money {
         rest = tier.getFrom();
       }
     }
-    long premium = premiumLine.rounded();
+    return withTax(terms, hammer, premiumLine.rounded());
+  }
+
+  static Amounts withTax(ChargeTerms terms, long hammer, long premium) {
     var taxLine = new Line();
     taxLine.add(hammer, terms.getHammerTaxBps());
     taxLine.add(premium, terms.getPremiumTaxBps());
-    long tax = taxLine.rounded();
+    return amounts(hammer, premium, taxLine.rounded());
+  }
+
+  static Amounts amounts(long hammer, long premium, long tax) {
     return Amounts.newBuilder()
         .setHammer(hammer)
         .setPremium(premium)
         .setTax(tax)
         .setTotal(hammer + premium + tax)
         .build();
+  }
+
+  /** Whether rates of up to 100% could give these, which keeps every invoice within a long. */
+  static boolean isWithinRates(Amounts amounts) {
+    return amounts.getPremium() >= 0
+        && amounts.getPremium() <= amounts.getHammer()
+        && amounts.getTax() >= 0
+        && amounts.getTax() <= amounts.getHammer() + amounts.getPremium();
   }
 
   /** Whether any rate up to this hammer is higher. If none is, no such hammer costs more. */

@@ -101,9 +101,7 @@ final class OnlineBids {
     String key = command.getKey();
     Bid bid = command.getBid();
     var event = Event.newBuilder().setKey(key).setAmount(bid.getAmount()).setKind(bid.getKind());
-    var consent =
-        new Charges.Consent(
-            readAt, command.getMadeAt(), command.getMadeAgo(), command.getMaxTotal());
+    var consent = Consent.of(command, readAt, books.shard);
     Refusal.Builder refusal =
         bid.getAbandon()
             ? abandon(sale, lot, bidder, event)

@@ -117,6 +117,11 @@ record Rules(int format, boolean overrulesFully, boolean followsLostLots, boolea
     return format >= 3;
   }
 
+  /** A bid may name an edition, keeps its own charges, and fixes its lot's title. */
+  boolean bindsBids() {
+    return format >= 4;
+  }
+
   /** The rostrum opens a lot only if the clerk has seen how the last one ended. */
   boolean checksLastLot() {
     return format >= 3;
@@ -130,6 +135,11 @@ record Rules(int format, boolean overrulesFully, boolean followsLostLots, boolea
   /** A buyer who is named at the hammer is not recorded as having bid. */
   boolean marksNamedBuyers() {
     return format >= 3;
+  }
+
+  /** A lot notes whose paddle a reopening took back, so that they are told why. */
+  boolean explainsReopenings() {
+    return format >= 4;
   }
 
   /** A live sale that has not started moves on from a withdrawn lot. */

@@ -82,6 +82,11 @@ final class Sale extends Cached {
     return state.hasImport() && state.getImportOrBuilder().getPhase() == Import.Phase.INSTALLING;
   }
 
+  /** When an edit to a lot takes effect. An import's rows all do at its commit. */
+  long timeOfEdit(Shard shard) {
+    return isInstalling() ? state.getImport().getCommittedAt() : shard.now();
+  }
+
   /** When the {@link Installer} next has work here, or {@code Long.MAX_VALUE}. */
   long importDue(Shard shard) {
     if (!state.hasImport()) {

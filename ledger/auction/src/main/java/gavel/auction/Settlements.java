@@ -191,7 +191,8 @@ final class Settlements {
   Result adjust(Sale sale, Lot lot, Command command) {
     Adjust adjust = command.getAdjust();
     boolean newBuyer = !adjust.getBidder().isEmpty() || adjust.getPaddle() != 0;
-    if (adjust.getHammer() == 0 ? !newBuyer : !Limits.isAmount(adjust.getHammer())) {
+    boolean other = newBuyer || adjust.hasPremium() || adjust.hasTax();
+    if (adjust.getHammer() == 0 ? !other : !Limits.isAmount(adjust.getHammer())) {
       return Code.INVALID.result("name a buyer or a hammer price, which " + Limits.AMOUNT_RULE);
     }
     if (!lot.is(LotStatus.SOLD)) {
@@ -219,10 +220,19 @@ final class Settlements {
       return Code.OVER_LIMIT.result("the buyer's invoice would be too large");
     }
     Settlement original = before.getSettlement();
-    Amounts amounts = adjustedAmounts(sale, lot, before, hammer);
+    var given = adjust.toBuilder().setHammer(hammer);
+    if (!newBuyer && adjust.getHammer() == 0 && !adjust.hasPremium()) {
+      given.setPremium(before.getAmounts().getPremium());
+    }
+    Amounts amounts = owed(sale, lot, buyer, given, adjustedAmounts(sale, lot, before, hammer));
     if (amounts == null) {
       return Code.TERMS_UNKNOWN.result(
-          "the terms of this close were lost; first give the sale the premium and tax that it had");
+          books.shard.rules().bindsBids()
+              ? "the terms of this close were lost; give the adjustment's premium and tax"
+              : "the terms of this close were lost; first give the sale the premium and tax that it had");
+    }
+    if ((adjust.hasPremium() || adjust.hasTax()) && !Money.isWithinRates(amounts)) {
+      return Code.INVALID.result("a premium may be up to the hammer price, and tax up to both");
     }
     // An adjustment that was lost with an earlier epoch may have had this number.
     long epoch = books.shard.rules().outranksLostCounts() ? books.shard.state.getEpoch() : 0;
@@ -236,6 +246,32 @@ final class Settlements {
     recordAdjustment(
         sale, lot, outbox.add(sale, correction), History.byStaff(Event.Type.ADJUSTED, command));
     return Result.newBuilder().setSettlement(view(lot)).build();
+  }
+
+  /**
+   * What an adjustment's buyer owes, or null if that cannot be known. Amounts that staff have not
+   * given follow from the close's terms, or from those of the buyer's bid if they come to less.
+   */
+  private @Nullable Amounts owed(
+      Sale sale, Lot lot, Bidder buyer, Adjust.Builder given, @Nullable Amounts byClose) {
+    long hammer = given.getHammer();
+    if (given.hasPremium() && given.hasTax()) {
+      return Money.amounts(hammer, given.getPremium(), given.getTax());
+    }
+    if (byClose == null || (given.hasPremium() && lot.isRecovered())) {
+      return null;
+    }
+    ChargeTerms terms = lot.state.getCharges();
+    Amounts due = byClose;
+    ChargeTerms ofBid = charges.ofBid(sale, lot, buyer, hammer);
+    if (ofBid != null && Money.charge(ofBid, hammer).getTotal() < due.getTotal()) {
+      terms = ofBid;
+      due = Money.charge(ofBid, hammer);
+    }
+    if (given.hasPremium()) {
+      return Money.withTax(terms, hammer, given.getPremium());
+    }
+    return given.hasTax() ? Money.amounts(hammer, due.getPremium(), given.getTax()) : due;
   }
 
   /**

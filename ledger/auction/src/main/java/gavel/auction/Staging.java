@@ -116,6 +116,7 @@ final class Staging {
             .setKey(command.getKey())
             .setDigest(step.getDigest())
             .setOfLots(step.hasLots())
+            .setSameGoods(command.getSameGoods())
             .setRows(step.getRows())
             .setTermsDigest(termsDigest(sale))
             .setBasedOn(command.hasBasedOn() ? command.getBasedOn() : revisions.of(sale))
@@ -197,7 +198,7 @@ final class Staging {
   private void checkLot(
       Sale sale, LotSpec spec, boolean first, ImportRow.Builder row, Problems problems) {
     Import.Builder open = sale.state.getImportBuilder();
-    row.setEffect(catalogue.check(sale, spec, first, problems));
+    row.setEffect(catalogue.check(sale, spec, first, open.getSameGoods(), problems));
     Catalogue.count(row.getEffect(), open.getCountsBuilder());
     if (row.getEffect() == Effect.NONE) {
       return;
@@ -252,7 +253,8 @@ final class Staging {
     ImportRow row = books.findRow(sale, lot.id());
     if (row != null && row.getEffect() != Effect.NONE) {
       problems.at(row.getIndex(), lot.id());
-      if (catalogue.check(sale, row.getLot(), true, problems) != row.getEffect()
+      boolean sameGoods = sale.state.getImportOrBuilder().getSameGoods();
+      if (catalogue.check(sale, row.getLot(), true, sameGoods, problems) != row.getEffect()
           || catalogueFiles.isStale(sale, row)) {
         problems.conflict(Code.LOT_CONFLICT, "lot", Revisions.SAVED_MEANWHILE);
       }

@@ -71,6 +71,12 @@ final class Views {
       view.setAdjustments(lot.state.getAdjustmentsCount())
           .setLeader(last.getBuyer())
           .setAdjustedHammer(last.getAmounts().getHammer());
+    } else {
+      for (String bidder : lot.state.getTakenBackFromList()) {
+        if (!bidder.equals(lot.state.getLeader())) {
+          view.addTakenBackFrom(bidder);
+        }
+      }
     }
     return view.build();
   }

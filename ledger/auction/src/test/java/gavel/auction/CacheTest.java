@@ -59,7 +59,9 @@ class CacheTest {
     room.max("A", "hot", 200);
     long small = cache.bytes();
 
-    accepted(room.send(room.staff().setPutLot(lot("hot").setTitle("x".repeat(1_000)))));
+    accepted(
+        room.send(
+            room.staff().setSameGoods(true).setPutLot(lot("hot").setTitle("x".repeat(1_000)))));
     long titled = cache.bytes();
     IntStream.range(0, 1_000).forEach(_ -> room.max("A", "hot", 200));
 

@@ -7,14 +7,14 @@ import static gavel.auction.Saleroom.pounds;
 import static gavel.auction.Saleroom.terms;
 import static gavel.protocol.auction.BidKind.MAX;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.protocol.auction.Adjust;
 import gavel.protocol.auction.Command;
+import gavel.protocol.auction.Event;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.SaleTerms;
-import gavel.protocol.disk.Batch;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ChargesAtTheBidTest {
@@ -65,8 +65,9 @@ class ChargesAtTheBidTest {
     setPremium(30);
     room.now += 200;
     setPremium(40);
-    accepted(bidReadAt(readAt, room.bid("A", "1", pounds(100), MAX).setMaxTotal(pounds(110))));
-    accepted(bidReadAt(readAt + 200, room.bid("A", "2", pounds(100), MAX)));
+    accepted(
+        room.sendReadAt(readAt, room.bid("A", "1", pounds(100), MAX).setMaxTotal(pounds(110))));
+    accepted(room.sendReadAt(readAt + 200, room.bid("A", "2", pounds(100), MAX)));
     room.runUntil(at("20:00:00"));
     assertThat(total("1")).isEqualTo(pounds(110));
     assertThat(total("2")).isEqualTo(pounds(130));
@@ -88,7 +89,7 @@ class ChargesAtTheBidTest {
     room.now += 200;
     var upper = SaleTerms.PremiumTier.newBuilder().setFrom(pounds(200)).setBps(100);
     accepted(room.send(room.staff().setPutSale(premium(30).addPremium(upper))));
-    accepted(bidReadAt(readAt, room.bid("A", "1", pounds(5000), MAX)));
+    accepted(room.sendReadAt(readAt, room.bid("A", "1", pounds(5000), MAX)));
     room.runUntil(at("20:00:00"));
     assertThat(total("1")).isEqualTo(pounds(110));
   }
@@ -104,10 +105,11 @@ class ChargesAtTheBidTest {
     }
     room.now += 200;
     accepted(room.send(room.staff().setPutLot(lot("3"))));
-    accepted(bidReadAt(readAt, room.bid("A", "1", pounds(100), MAX).setMaxTotal(pounds(110))));
-    accepted(bidReadAt(readAt, room.bid("A", "2", pounds(100), MAX)));
+    accepted(
+        room.sendReadAt(readAt, room.bid("A", "1", pounds(100), MAX).setMaxTotal(pounds(110))));
+    accepted(room.sendReadAt(readAt, room.bid("A", "2", pounds(100), MAX)));
     accepted(room.max("B", "2", 200));
-    assertThat(Saleroom.code(bidReadAt(readAt, room.bid("A", "3", pounds(100), MAX))))
+    assertThat(Saleroom.code(room.sendReadAt(readAt, room.bid("A", "3", pounds(100), MAX))))
         .isEqualTo("charges_changed");
     room.runUntil(at("20:00:00"));
     assertThat(total("1")).isEqualTo(pounds(110));
@@ -155,37 +157,92 @@ class ChargesAtTheBidTest {
         .isEqualTo("charges_changed");
   }
 
-  /** Expected to fail, for this bug is open: nothing says when such a bid was sent. */
   @Test
-  void aBidWithNoDateThatIsDelayedBeforeAnyGatewayIsStillChargedMore() {
+  void aBidThatNamesNoTermsAcceptsThoseInForceWhenItIsRead() {
     Command.Builder sentAtTenPercent = room.bid("A", "1", pounds(100), MAX);
     room.now += 200;
     setPremium(30);
     room.now += 200;
-    accepted(bidReadAt(room.now, sentAtTenPercent));
+    accepted(room.sendReadAt(room.now, sentAtTenPercent));
     room.runUntil(at("20:00:00"));
-    long charged = total("1");
-    assertThatThrownBy(() -> assertThat(charged).isEqualTo(pounds(110)))
-        .isInstanceOf(AssertionError.class);
+    assertThat(total("1")).isEqualTo(pounds(130));
   }
 
-  /** Expected to fail, for this bug is open: a lot keeps the terms of its leading bid alone. */
   @Test
-  void anUnderbidderWhoIsGivenTheLotIsStillChargedARiseSinceTheirBid() {
+  void anUnderbidderWhoIsGivenTheLotPaysTheChargesOfTheirOwnBid() {
     accepted(room.max("A", "1", 100));
+    setPremium(20);
+    accepted(room.max("B", "1", 150));
+    setPremium(50);
+    accepted(room.max("C", "1", 200));
     setPremium(30);
+    accepted(room.max("B", "2", 100));
+    accepted(room.max("D", "1", 300));
+    accepted(room.max("E", "3", 100));
+    room.runUntil(at("20:00:00"));
+    setPremium(5);
+    assertThat(Stream.of("A", "B", "C", "D", "E").map(buyer -> adjusted(room, to(buyer, 100))))
+        .containsExactly(110L, 120L, 130L, 130L, 130L);
+    assertThat(room.history("1"))
+        .filteredOn(event -> event.getType() == Event.Type.BID_ACCEPTED)
+        .map(Event::getChargeChanges)
+        .containsExactly(0, 1, 2, 3);
+  }
+
+  @Test
+  void anUnderbidderKeepsTheTaxCodeThatTheirBidCrossed() {
+    var code = SaleTerms.TaxCode.newBuilder().setCode("V").setHammerBps(2000);
+    accepted(room.send(room.staff().setPutSale(premium(10).addTaxCodes(code))));
+    long readAt = room.now + 100;
+    room.now += 200;
+    accepted(room.send(room.staff().setPutLot(lot("1").setTaxCode("V"))));
+    accepted(room.sendReadAt(readAt, room.bid("A", "1", pounds(100), MAX)));
     accepted(room.max("B", "1", 200));
     room.runUntil(at("20:00:00"));
-    var toUnderbidder = Adjust.newBuilder().setLot("1").setBidder("A").setHammer(pounds(100));
-    accepted(room.send(room.staff().setAdjust(toUnderbidder)));
-    long charged = total("1");
-    assertThatThrownBy(() -> assertThat(charged).isEqualTo(pounds(110)))
-        .isInstanceOf(AssertionError.class);
+    assertThat(adjusted(room, to("A", 100))).isEqualTo(110);
+    assertThat(adjusted(room, to("B", 100))).isEqualTo(130);
   }
 
-  private Result bidReadAt(long readAt, Command.Builder bid) {
-    var entry = Batch.newBuilder().setStamp(room.now).addCommands(bid.build().toByteString());
-    entry.addWaitedMs((int) (room.now - readAt));
-    return Saleroom.parse(room.machine.apply(1, entry.build()).getFirst());
+  @Test
+  void aWinnerWhosePriceIsLoweredPaysNoMoreThanTheirBidsTiers() {
+    accepted(room.exact("A", "1", 5000));
+    var upper = SaleTerms.PremiumTier.newBuilder().setFrom(pounds(200)).setBps(100);
+    accepted(room.send(room.staff().setPutSale(premium(30).addPremium(upper))));
+    room.runUntil(at("20:00:00"));
+    assertThat(total("1")).isEqualTo(pounds(5108));
+    assertThat(adjusted(room, to("A", 100))).isEqualTo(110);
+  }
+
+  @Test
+  void anUnderbidOfFormat3GetsTheCheapestChargesOfThatTime() {
+    Saleroom old = Saleroom.inFormat(3).open(premium(20), lot("1"));
+    accepted(old.send(old.staff().setPutSale(premium(10))));
+    accepted(old.max("A", "1", 100));
+    accepted(old.send(old.staff().setPutSale(premium(30))));
+    accepted(old.max("B", "1", 200));
+    old.runUntil(at("20:00:00"));
+    assertThat(adjusted(old, to("A", 100))).isEqualTo(130);
+    accepted(old.upgrade().send(old.staff().setPutSale(premium(5))));
+    assertThat(adjusted(old, to("A", 100))).isEqualTo(110);
+    assertThat(adjusted(old, to("B", 100))).isEqualTo(130);
+  }
+
+  @Test
+  void aWinnerOfFormat2DoesNotGainFromACutAfterTheClose() {
+    Saleroom old = Saleroom.inFormat(2).open(premium(20), lot("1"));
+    accepted(old.max("A", "1", 100));
+    old.runUntil(at("20:00:00"));
+    accepted(old.send(old.staff().setPutSale(premium(10))));
+    assertThat(adjusted(old.upgrade(), to("A", 200))).isEqualTo(240);
+  }
+
+  private static Adjust.Builder to(String buyer, long pounds) {
+    return Adjust.newBuilder().setLot("1").setBidder(buyer).setHammer(pounds(pounds));
+  }
+
+  /** The total, in pounds. */
+  private static long adjusted(Saleroom room, Adjust.Builder adjust) {
+    Result result = accepted(room.send(room.staff().setAdjust(adjust)));
+    return result.getSettlement().getAmounts().getTotal() / pounds(1);
   }
 }

@@ -100,7 +100,7 @@ class EditsDuringImportTest {
     var later = lot("3").setEndsAt(at("21:00:00"));
     accepted(
         importAround(
-            room.staff().setPutLots(list(lot("1").setTitle("Urn"), later)),
+            room.staff().setPutLots(list(lot("1").setTitle("Urn"), later)).setSameGoods(true),
             () -> {
               accepted(room.max("A", "1", 100));
               room.runUntil(at("20:00:01"));

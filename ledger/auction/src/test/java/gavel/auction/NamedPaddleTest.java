@@ -60,6 +60,20 @@ class NamedPaddleTest {
     assertThat(bidsOf("right")).extracting(MyBid::getStanding).containsExactly(MyBid.Standing.WON);
   }
 
+  @Test
+  void gatewaysAreToldWhomAReopeningTookItFromUntilTheNextBid() {
+    act(Action.REOPEN, "");
+    act(Action.HAMMER, "right");
+    assertThat(room.view("1").getTakenBackFromList()).containsExactly("wrong");
+    act(Action.REOPEN, "");
+    act(Action.HAMMER, "wrong");
+    assertThat(room.view("1").getTakenBackFromList()).containsExactly("right");
+    act(Action.REOPEN, "");
+    assertThat(room.view("1").getTakenBackFromList()).containsExactly("wrong", "right");
+    accepted(room.max("online", "1", 200));
+    assertThat(room.view("1").getTakenBackFromList()).isEmpty();
+  }
+
   /** Gateways would tell a bidder who is no longer named that they have been outbid. */
   @Test
   void withdrawingFreesItButLeavesItNamed() {

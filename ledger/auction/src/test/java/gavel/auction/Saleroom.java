@@ -13,6 +13,7 @@ import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.LotView;
+import gavel.protocol.auction.OwnerCommand;
 import gavel.protocol.auction.Pause;
 import gavel.protocol.auction.PutLots;
 import gavel.protocol.auction.Query;
@@ -20,6 +21,7 @@ import gavel.protocol.auction.Result;
 import gavel.protocol.auction.Resume;
 import gavel.protocol.auction.SaleTerms;
 import gavel.protocol.auction.SettlementView;
+import gavel.protocol.disk.Batch;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
@@ -61,6 +63,14 @@ final class Saleroom {
   static Saleroom withFirstRules() {
     var store = new MemoryStore();
     return new Saleroom(new AuctionMachine(store, AuctionMachine.Listener.NONE), store);
+  }
+
+  /** A shard that has been upgraded only so far. */
+  static Saleroom inFormat(int format) {
+    Saleroom room = withFirstRules();
+    var step = Command.newBuilder().setOwner(OwnerCommand.newBuilder().setUpgrade(format));
+    room.machine.apply(1, 0, List.of(step.build().toByteString()));
+    return room;
   }
 
   /** A time of day on the day of the sale. */
@@ -162,6 +172,12 @@ final class Saleroom {
 
   Result send(Command.Builder command) {
     return parse(entry(command.build().toByteString()).getFirst());
+  }
+
+  /** Sends a command that has waited inside Gavel. */
+  Result sendReadAt(long readAt, Command.Builder command) {
+    var entry = Batch.newBuilder().setStamp(now).addCommands(command.build().toByteString());
+    return parse(machine.apply(1, entry.addWaitedMs((int) (now - readAt)).build()).getFirst());
   }
 
   List<ByteString> entry(ByteString... commands) {

@@ -71,7 +71,7 @@ final class Revisions {
         list.getLotsList().stream().map(lot -> new Lot(old.sale(), lot.getLot())).toList();
     send(
         old.sale(),
-        Command.newBuilder().setPutLots(list),
+        Command.newBuilder().setPutLots(list).setSameGoods(true),
         () -> lookAtTwo(world.pick(all), world.pick(all)),
         saved -> {
           if (saved) {

@@ -18,13 +18,14 @@ import gavel.protocol.auction.SaleView;
 import gavel.protocol.wire.Topic;
 import io.netty.handler.codec.http.FullHttpResponse;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Cataloguing lots, reading them and bidding on them. */
 final class LotRoutes {
-  private static final Pattern NUMBER = Pattern.compile("[1-9][0-9]{0,17}");
+  private static final Pattern NUMBER = Pattern.compile("0|[1-9][0-9]{0,17}");
   private static final Pattern PARAMETER = Pattern.compile(";\\s*([\\w-]+)=([^;,\\s]*)");
 
   private LotRoutes() {}
@@ -36,21 +37,20 @@ final class LotRoutes {
       throw Problem.invalid("a bid needs an Idempotency-Key header");
     }
     Fields fields = request.fields().only("amount", "kind", "abandon");
-    Command bid = Bids.command(request.caller(), request.sale(), request.lot(), key, fields);
-    call.bid(
-        bid.toBuilder()
-            .setMaxTotal(condition(request, "Max-Total", "minor units"))
-            .setMadeAt(condition(request, "Made-At", "Unix milliseconds"))
-            .setMadeAgo(condition(request, "Made-Ago", "milliseconds"))
-            .build(),
-        result -> Responses.of(Answer.of(result.getReceipt())));
+    Command.Builder bid =
+        Bids.command(request.caller(), request.sale(), request.lot(), key, fields).toBuilder();
+    condition(request, "Edition", 0).ifPresent(bid::setEdition);
+    condition(request, "Max-Total", 1).ifPresent(bid::setMaxTotal);
+    condition(request, "Made-At", 1).ifPresent(bid::setMadeAt);
+    condition(request, "Made-Ago", 1).ifPresent(bid::setMadeAgo);
+    call.bid(bid.build(), result -> Responses.of(Answer.of(result.getReceipt())));
   }
 
   /**
-   * The number in a header, or 0. A gateway of version 0.3.0 would refuse it in the body, and lets
-   * no page of another origin send a header of its own, so pages put it in Accept.
+   * The number in a header. An older gateway would refuse it in the body, and lets no page of
+   * another origin send a header that it does not know, so pages put it in Accept.
    */
-  private static long condition(Request request, String name, String unit) {
+  private static OptionalLong condition(Request request, String name, int least) {
     String value = request.header(name);
     String accept = request.header("accept");
     if (value == null && accept != null) {
@@ -58,10 +58,13 @@ final class LotRoutes {
         value = parameter.group(1).equalsIgnoreCase(name) ? parameter.group(2) : null;
       }
     }
-    if (value != null && !NUMBER.matcher(value).matches()) {
-      throw Problem.invalid(name + " must be a whole number of " + unit + ", above 0");
+    if (value == null) {
+      return OptionalLong.empty();
     }
-    return value == null ? 0 : Long.parseLong(value);
+    if (!NUMBER.matcher(value).matches() || Long.parseLong(value) < least) {
+      throw Problem.invalid(name + " must be a whole number, at least " + least);
+    }
+    return OptionalLong.of(Long.parseLong(value));
   }
 
   /** Goes by the router's confirmation, which all who ask at once can share. */

@@ -19,13 +19,20 @@ final class MoneyRoutes {
   }
 
   static void adjust(Call call) {
-    Fields fields = call.request().fields().only("bidder", "paddle", "hammer", "reason");
+    Fields fields =
+        call.request().fields().only("bidder", "paddle", "hammer", "premium", "tax", "reason");
     var adjust =
         Adjust.newBuilder()
             .setLot(call.request().lot())
             .setBidder(fields.optionalId("bidder"))
             .setPaddle(BidderJson.paddle(fields))
             .setHammer(fields.optionalMoney("hammer"));
+    if (fields.has("premium")) {
+      adjust.setPremium(fields.number("premium", 0, Fields.MAX_MONEY));
+    }
+    if (fields.has("tax")) {
+      adjust.setTax(fields.number("tax", 0, Fields.MAX_MONEY));
+    }
     call.command(
         call.request().command(fields).setAdjust(adjust).build(), MoneyRoutes::settlementOf);
   }

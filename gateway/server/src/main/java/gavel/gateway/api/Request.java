@@ -171,7 +171,8 @@ final class Request {
         Command.newBuilder()
             .setActor(caller().actor())
             .setSale(sale())
-            .setKey(key != null ? key : UUID.randomUUID().toString());
+            .setKey(key != null ? key : UUID.randomUUID().toString())
+            .setSameGoods(flag("same_goods"));
     return target.query().containsKey("based_on") ? command.setBasedOn(basedOn()) : command;
   }
 

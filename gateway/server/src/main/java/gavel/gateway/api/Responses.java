@@ -84,7 +84,7 @@ final class Responses {
         .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_METHODS, "GET, PUT, POST")
         .set(
             HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS,
-            "authorization, content-type, idempotency-key, max-total, made-at, made-ago")
+            "authorization, content-type, idempotency-key, edition, max-total, made-at, made-ago")
         .setInt(HttpHeaderNames.ACCESS_CONTROL_MAX_AGE, 7200);
     return response;
   }

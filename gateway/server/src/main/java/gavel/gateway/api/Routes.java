@@ -27,12 +27,12 @@ final class Routes {
           Route.of(POST, LOT + "/bids", BIDDER, LotRoutes::bid),
           Route.of(GET, LOT, ANYONE, LotRoutes::state),
           Route.of(GET, LOT + "/entry", ANYONE, LotRoutes::entry),
-          Route.of(PUT, LOT, ADMIN, LotRoutes::put).conditional(),
+          Route.of(PUT, LOT, ADMIN, LotRoutes::put).conditional().withQuery("same_goods"),
           Route.of(GET, SALE + "/lots", ANYONE, LotRoutes::list).paged("search", "closed"),
           Route.of(POST, SALE + "/lots", ADMIN, LotRoutes::putMany)
               .conditional()
               .withLargeBody()
-              .withQuery("dry_run"),
+              .withQuery("dry_run", "same_goods"),
           Route.of(GET, SALE + "/import", VIEWER, ImportRoutes::progress),
           Route.of(POST, SALE + "/catalogue", ADMIN, ImportRoutes::catalogue)
               .conditional()

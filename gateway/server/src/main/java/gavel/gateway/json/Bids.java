@@ -22,19 +22,23 @@ public final class Bids {
   /** Checks the caller's right to bid, and reads the bid. */
   public static Command command(Caller caller, String sale, String lot, String key, Fields fields) {
     caller.require(Role.BIDDER, sale);
-    return Command.newBuilder()
-        .setActor(caller.actor())
-        .setSale(sale)
-        .setKey(Fields.checkText("the key", key, MAX_KEY_CHARS))
-        .setMaxTotal(fields.optionalMoney("max_total"))
-        .setMadeAt(fields.optionalNumber("made_at", 1, Fields.MAX_MONEY, 0))
-        .setBid(
-            Bid.newBuilder()
-                .setLot(lot)
-                .setAmount(fields.money("amount"))
-                .setKind(fields.optionalChoice("kind", KINDS))
-                .setAbandon(fields.flag("abandon")))
-        .build();
+    var command =
+        Command.newBuilder()
+            .setActor(caller.actor())
+            .setSale(sale)
+            .setKey(Fields.checkText("the key", key, MAX_KEY_CHARS))
+            .setMaxTotal(fields.optionalMoney("max_total"))
+            .setMadeAt(fields.optionalNumber("made_at", 1, Fields.MAX_MONEY, 0))
+            .setBid(
+                Bid.newBuilder()
+                    .setLot(lot)
+                    .setAmount(fields.money("amount"))
+                    .setKind(fields.optionalChoice("kind", KINDS))
+                    .setAbandon(fields.flag("abandon")));
+    if (fields.has("edition")) {
+      command.setEdition(fields.number("edition", 0, Fields.MAX_MONEY));
+    }
+    return command.build();
   }
 
   /** Whether a key has the quotes that a header may put around it. */

@@ -39,17 +39,19 @@ final class Messages {
     return Frames.text(LotJson.message(view));
   }
 
-  static byte[] notice(String type, LotView view) {
-    return Frames.text(Json.object(out -> about(out.text("type", type), view)));
+  static byte[] notice(String type, LotView view, String reason) {
+    return Frames.text(
+        Json.object(out -> about(out.text("type", type), view).textIfAny("reason", reason)));
   }
 
-  static byte[] standing(LotView view, String bidder, boolean leads) {
+  static byte[] standing(LotView view, String bidder, Watch.Standing standing) {
     return Frames.text(
         Json.object(
             out ->
                 about(out.text("type", "standing"), view)
                     .text("bidder", bidder)
-                    .flag("leads", leads)
+                    .flag("leads", standing.leads())
+                    .textIfAny("reason", standing.reason())
                     .number("adjustments", view.getAdjustments())
                     .numberIfAny("turn", view.getTurn())));
   }

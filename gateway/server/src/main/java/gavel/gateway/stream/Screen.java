@@ -325,9 +325,9 @@ final class Screen {
     if (bidder == null || pass == null || !pass.caller.covers(view.getSale())) {
       return;
     }
-    var standing = new Watch.Standing(leads, view.getTurn(), view.getAdjustments());
+    var standing = new Watch.Standing(leads, reason(view), view.getTurn(), view.getAdjustments());
     if (!standing.equals(watch.stated) && !hasLapsed(lane.batch::add)) {
-      lane.batch.add(Messages.standing(view, bidder.name(), leads));
+      lane.batch.add(Messages.standing(view, bidder.name(), standing));
       watch.stated = standing;
     }
   }
@@ -365,9 +365,19 @@ final class Screen {
   }
 
   private void tell(Watch watch, String type, LotView view) {
-    lane.batch.add(Messages.notice(type, view));
+    lane.batch.add(Messages.notice(type, view, reason(view)));
     watch.standingVersion = view.getVersion();
     watch.standingAdjustments = view.getAdjustments();
+  }
+
+  /** Why the bidder does not lead, if it is not for a higher bid. Otherwise "". */
+  private String reason(LotView view) {
+    boolean takenBack =
+        view.getTakenBackFromCount() > 0
+            && bidder != null
+            && view.getTakenBackFromList().contains(bidder.name())
+            && view.getHouse().equals(bidder.house());
+    return takenBack ? "reopened" : "";
   }
 
   static boolean isClosed(LotStatus status) {

@@ -103,6 +103,7 @@ final class Session {
                   "amount",
                   "kind",
                   "abandon",
+                  "edition",
                   "max_total",
                   "made_at"),
               json);

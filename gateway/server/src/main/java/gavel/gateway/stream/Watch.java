@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Watch {
   /** All that makes one {@code standing} message differ from the one before. */
-  record Standing(boolean leads, long turn, int adjustments) {}
+  record Standing(boolean leads, String reason, long turn, int adjustments) {}
 
   private static final int UNPARKED = -1;
 

@@ -8,6 +8,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class BiddingApiTest extends ApiFixture {
+  private static final String RUG =
+      "{'lot':'1','title':'Rug','opening':10000,'ends_at':'2030-01-01T12:01:00Z'}";
+
   @BeforeEach
   void openSale() {
     timedSale(",'soft_close_ms':0,'premium':[{'from':0,'bps':2400}],'tax_bps':2000");
@@ -118,6 +121,39 @@ class BiddingApiTest extends ApiFixture {
     bidWith("l", "Made-At", "yesterday").is(400);
     assertThat(get("/v1/gateways", NOBODY).text()).contains("server_time");
     bidWithin("l", "14000").is(201);
+  }
+
+  @Test
+  void aBidNamesTheEditionThatItsBidderSaw() {
+    get(SALE, NOBODY).is(200, "edition=1");
+    put(LOT, admin, RUG).is(200);
+    String refusal = bidWith("k", "Edition", "1").is(409, "code=lot_changed").text();
+    assertThat(bidWith("k", "Edition", "2").text()).isEqualTo(refusal);
+    bidWith("l", "Accept", "application/json; edition=0").is(409, "code=lot_changed");
+    bidWith("m", "Edition", "-1").is(400);
+    bidWith("m", "Edition", "2").is(201);
+  }
+
+  @Test
+  void aLotWithBidsTakesANewTitleOnlyForTheSameGoods() {
+    bid("a", "k", "{'amount':10000}").is(201);
+    put(LOT, admin, RUG).is(409, "code=lot_conflict");
+    put(LOT + "?same_goods=false", admin, RUG).is(409, "code=lot_conflict");
+    post(SALE + "/lots", admin, "[" + RUG + "]").is(409, "problems/0/field=title");
+    post(SALE + "/lots?dry_run=true", admin, "[" + RUG + "]").is(409, "problems/0/field=title");
+    post(SALE + "/lots?dry_run=true&same_goods=true", admin, "[" + RUG + "]")
+        .is(200, "changes/0/field=title", "changes/0/from=Vase", "changes/0/to=Rug");
+    get(LOT, NOBODY).is(200, "title=Vase");
+    put(LOT + "?same_goods=true", admin, RUG).is(200, "title=Rug", "bids=1");
+  }
+
+  @Test
+  void anAdjustmentMayGiveThePremiumOrTheTax() {
+    bid("a", "k", "{'amount':10000}").is(201);
+    ledger.pass(61_000);
+    post(LOT + "/adjustments", admin, "{'premium':1000}").is(200, "adjustments/0/total=11200");
+    post(LOT + "/adjustments", admin, "{'tax':0}").is(200, "adjustments/1/total=11000");
+    post(LOT + "/adjustments", admin, "{'premium':10001}").is(400);
   }
 
   private Reply bidWithin(String key, String total) {

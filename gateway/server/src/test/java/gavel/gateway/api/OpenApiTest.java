@@ -60,7 +60,7 @@ class OpenApiTest {
     JsonNode bids = OpenApi.DOCUMENT.get("paths").get("/v1/sales/{sale}/lots/{lot}/bids");
     assertThat(bids.at("/post/parameters").findValues("maximum"))
         .extracting(JsonNode::asLong)
-        .hasSize(3)
+        .hasSize(4)
         .containsOnly(999_999_999_999_999_999L);
   }
 

@@ -285,10 +285,12 @@ class ReimportApiTest extends ApiFixture {
     assertThat(changes(lots("?dry_run=true&gap=1m", edited)))
         .containsExactly(
             "3 1 reserve 800000 none",
+            "2 2 title Urn Jar",
             "2 2 opening 5000 6000",
             "2 2 reserve none 7000",
             "2 2 ends_at 2030-07-01T19:00:30.000Z 2030-07-01T19:01:00.000Z");
-    assertThat(changes(lots("?dry_run=true", file.replace("Urn", "Jar")))).isEmpty();
+    assertThat(changes(lots("?dry_run=true", file.replace("Urn", "Jar"))))
+        .containsExactly("2 2 title Urn Jar");
 
     put(ANN, admin, "{'status':'pending','limit':0}").is(201);
     assertThat(changes(bidders("?dry_run=true", "Bidder,Status,Limit\nann,yes,unlimited")))
