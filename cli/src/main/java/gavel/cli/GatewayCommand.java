@@ -1,5 +1,6 @@
 package gavel.cli;
 
+import gavel.gateway.Balancer;
 import gavel.gateway.CertificateFiles;
 import gavel.gateway.Gateway;
 import gavel.gateway.GatewayConfig;
@@ -9,6 +10,7 @@ import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -24,6 +26,9 @@ import picocli.CommandLine.Option;
     description = "Runs one gateway in the foreground.",
     footer = NodeOptions.FOOTER)
 final class GatewayCommand implements Callable<Integer> {
+  /** Leaves time to shed clients within the minute that a stop may take. */
+  private static final int MAX_DRAIN_SECONDS = 30;
+
   @Option(names = "--name", description = "Its name in logs and metrics.")
   String name = "gateway";
 
@@ -93,6 +98,17 @@ final class GatewayCommand implements Callable<Integer> {
   @Option(names = "--no-warm-up", description = "Listen at once, without rehearsing a storm.")
   boolean noWarmUp;
 
+  @Option(
+      names = "--drain-seconds",
+      paramLabel = "N",
+      description = "On SIGTERM, fail /readyz and go on serving for this long.")
+  int drainSeconds = Balancer.DRAIN_SECONDS;
+
+  @Option(
+      names = "--no-balancer",
+      description = "Clients connect directly, so let lots close at once, and stop with no drain.")
+  boolean noBalancer;
+
   static final class Tls {
     @Option(
         names = "--tls-cert",
@@ -117,6 +133,9 @@ final class GatewayCommand implements Callable<Integer> {
     if (bidRate < 1 || bidRate > 1_000_000) {
       throw new Failure("--max-bid-rate must be from 1 to 1000000");
     }
+    if (drainSeconds < 0 || drainSeconds > MAX_DRAIN_SECONDS) {
+      throw new Failure("--drain-seconds must be from 0 to " + MAX_DRAIN_SECONDS);
+    }
     Secrets secrets = node.secrets();
     var config =
         new GatewayConfig(
@@ -132,7 +151,8 @@ final class GatewayCommand implements Callable<Integer> {
             demo,
             peers,
             Limits.DEFAULT.withCapacity(connections, requestRate, bidRate),
-            !noWarmUp);
+            !noWarmUp,
+            noBalancer ? Balancer.NONE : Balancer.drainingFor(Duration.ofSeconds(drainSeconds)));
     Ports.requireFree(listen);
     return NodeOptions.serve(name, Gateway.start(config));
   }

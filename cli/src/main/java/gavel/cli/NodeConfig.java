@@ -56,6 +56,7 @@ final class NodeConfig {
     add("--name", node.name());
     add("--ledger", seeds(cluster).stream().map(Node::address).collect(joining(",")));
     add("--lanes", Math.clamp(cores / cluster.gateways().size(), 1, MAX_LANES));
+    text.append("--no-balancer\n");
     if (cluster.demo()) {
       text.append("--demo\n");
     }

@@ -26,8 +26,15 @@ class LocalSettingsTest {
     NodeConfig.write(folder, cluster, cluster.node("gateway-1"));
 
     assertThat(Files.readString(folder.configFile("gateway-1")))
-        .contains(cluster.gateways().getLast())
+        .contains(cluster.gateways().getLast(), "--no-balancer")
         .doesNotContain("--demo");
+  }
+
+  @Test
+  void oneLedgerKeepsOneReplica() {
+    var plan = CommandLine.populateCommand(new ClusterPlan(), "--ledgers=1");
+
+    assertThat(plan.applyTo(folder, null).replicas()).isEqualTo(1);
   }
 
   @Test

@@ -55,11 +55,13 @@ public final class Gateway implements AutoCloseable {
 
   private final Limits limits;
   private final Duration shedGrace;
+  private final Runnable awaitDrain;
   private final @Nullable Supplier<SslContext> tls;
   private final Api api;
   private final EventLoopGroup loops;
   private final Map<EventExecutor, Lane> lanes = new HashMap<>();
   private final AtomicInteger connections = new AtomicInteger();
+  private final WayIn wayIn = new WayIn();
   private final Places places;
   private final Channel listener;
   private final InetSocketAddress address;
@@ -67,6 +69,7 @@ public final class Gateway implements AutoCloseable {
   private Gateway(GatewayConfig config, Timing timing) throws IOException {
     limits = config.limits();
     places = new Places(limits.connections());
+    awaitDrain = () -> timing.awaitDrain(config.balancer().draining());
     shedGrace = timing.shedGrace();
     tls = config.tls();
     var tokens = new Tokens(config.tokenSecrets(), config.providers(), timing.forTokens());
@@ -86,7 +89,6 @@ public final class Gateway implements AutoCloseable {
               () -> {
                 Loop requests = timing.forRequests(loop);
                 var router = new Router(requests, new NettyNetwork(loop, self), config.ledgers());
-                router.starting();
                 var streams =
                     new Streams(
                         timing.forStreams(loop),
@@ -96,7 +98,8 @@ public final class Gateway implements AutoCloseable {
                         limits,
                         config.lanes(),
                         metrics.stream);
-                return new Lane(limits, bodyRoom, api.lane(router, requests), streams, metrics);
+                return new Lane(
+                    limits, bodyRoom, api.lane(router, requests), streams, metrics, wayIn);
               });
       if (!lane.awaitUninterruptibly().isSuccess()) {
         release();
@@ -118,10 +121,10 @@ public final class Gateway implements AutoCloseable {
     lanes.forEach(
         (executor, lane) ->
             executor.submit(() -> open(lane.api(), admissions)).awaitUninterruptibly());
+    wayIn.openAfter(config.balancer().joining());
   }
 
   private void open(Api.Lane lane, Admissions admissions) {
-    lane.router().listening();
     // With TLS, nobody can send a bid before they have been accepted.
     if (tls == null) {
       Loop door = new NettyLoop(listener.eventLoop());
@@ -215,12 +218,17 @@ public final class Gateway implements AutoCloseable {
     return address;
   }
 
-  /** Stops listening, sheds clients gradually as their bids are answered, and returns when done. */
+  /**
+   * Fails {@code /readyz} until the balancer has had time to notice. Then it stops listening, sheds
+   * clients gradually as their bids are answered, and returns when done.
+   */
   @Override
   public void close() {
     if (loops.isShuttingDown()) {
       return;
     }
+    wayIn.drain();
+    awaitDrain.run();
     listener.close().awaitUninterruptibly();
     Duration shedding =
         Collections.min(List.of(SHED_GAP.multipliedBy(connections.get()), LONGEST_SHED));

@@ -35,7 +35,8 @@ public record GatewayConfig(
     boolean demo,
     List<String> peers,
     Limits limits,
-    boolean warmUp) {
+    boolean warmUp,
+    Balancer balancer) {
 
   public GatewayConfig {
     if (lanes < 1) {

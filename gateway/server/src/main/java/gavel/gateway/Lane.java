@@ -24,17 +24,26 @@ final class Lane {
   private final Api.Lane api;
   private final Streams streams;
   private final Metrics metrics;
+  private final WayIn wayIn;
   private final RequestRates rates;
   private final Set<HttpConnection> connections = new HashSet<>();
   private final SequencedMap<HttpConnection, Long> sendingSince = new LinkedHashMap<>();
   private boolean stopping;
 
-  Lane(Limits limits, BodyRoom bodyRoom, Api.Lane api, Streams streams, Metrics metrics) {
+  Lane(
+      Limits limits,
+      BodyRoom bodyRoom,
+      Api.Lane api,
+      Streams streams,
+      Metrics metrics,
+      WayIn wayIn) {
     this.limits = limits;
     this.bodyRoom = bodyRoom;
     this.api = api;
     this.streams = streams;
     this.metrics = metrics;
+    this.wayIn = wayIn;
+    wayIn.add(api);
     rates = new RequestRates(limits.requestsPerSecond(), api.tokens());
     api.router().onStandDown(() -> sendAway(0));
   }
@@ -76,7 +85,14 @@ final class Lane {
       Places.Place place,
       FullHttpRequest request,
       Consumer<FullHttpResponse> reply) {
-    switch (new QueryStringDecoder(request.uri()).rawPath()) {
+    String path = new QueryStringDecoder(request.uri()).rawPath();
+    // Only the API shows that clients have come: a balancer may check a page in place of /readyz.
+    if (path.startsWith("/v1/")) {
+      wayIn.open();
+    } else if (path.equals("/readyz") && wayIn.isDraining()) {
+      throw new Problem(503, "overloaded", "this gateway is stopping; use another");
+    }
+    switch (path) {
       case Streams.PATH -> {
         if (api.router().isLeaving()) {
           throw new Problem(503, "overloaded", "this gateway takes no new streams; use another");

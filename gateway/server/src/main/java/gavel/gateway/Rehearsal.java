@@ -128,7 +128,8 @@ final class Rehearsal {
         false,
         List.of(),
         limits,
-        false);
+        false,
+        Balancer.NONE);
   }
 
   private long storm(Plan plan, Runnable betweenRounds) throws IOException {

@@ -41,6 +41,15 @@ interface Timing {
     return Duration.ofSeconds(3);
   }
 
+  /** Blocks while a stopping gateway goes on serving. */
+  default void awaitDrain(Duration draining) {
+    try {
+      Thread.sleep(draining);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
   /** Long enough for a client's last bid to come and be answered, and its connection to close. */
   default Duration shedGrace() {
     return Duration.ofMillis(HttpConnection.QUIET_MILLIS).plusSeconds(4);

@@ -21,8 +21,8 @@ class BidDatesTest extends GatewayFixture {
 
   @Test
   void aGatewayIsNoWayInUntilItListens() throws InterruptedException {
-    assertThat(owner.serving.take()).isFalse();
-    while (!owner.serving.take()) {
+    assertThat(owner.watermarks.take().getLeaving()).isTrue();
+    while (owner.watermarks.take().getLeaving()) {
       // It may have answered more beats before it listened.
     }
   }

@@ -28,6 +28,7 @@ abstract class GatewayFixture {
 
   final ScriptedOwner owner = new ScriptedOwner();
   final List<AutoCloseable> opened = new ArrayList<>();
+  Balancer balancer = Balancer.NONE;
   String ownerAddress;
   ScriptedTiming time;
   Gateway gateway;
@@ -77,7 +78,8 @@ abstract class GatewayFixture {
         false,
         List.of(),
         Limits.DEFAULT,
-        warmUp);
+        warmUp,
+        balancer);
   }
 
   private void launch(GatewayConfig config) throws IOException {

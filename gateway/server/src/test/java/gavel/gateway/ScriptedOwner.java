@@ -10,6 +10,7 @@ import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Reply;
 import gavel.protocol.wire.Request;
 import gavel.protocol.wire.Topic;
+import gavel.protocol.wire.Watermark;
 import gavel.transport.Sockets;
 import io.netty.util.concurrent.Ticker;
 import java.time.Instant;
@@ -41,11 +42,11 @@ final class ScriptedOwner extends StandInOwner {
   /** When each bid says that it was read. */
   final List<Long> readTimes = new CopyOnWriteArrayList<>();
 
-  /** For each watermark, whether its lane said that it takes clients. */
-  final BlockingQueue<Boolean> serving = new LinkedBlockingQueue<>();
+  final BlockingQueue<Watermark> watermarks = new LinkedBlockingQueue<>();
 
   private final List<Runnable> held = new ArrayList<>();
   private @Nullable Link lastHeard;
+  private long probes;
   private boolean holding;
   private boolean quiet;
   private boolean publishing = true;
@@ -61,7 +62,7 @@ final class ScriptedOwner extends StandInOwner {
       farewells.release();
     }
     if (message.hasWatermark()) {
-      serving.add(!message.getWatermark().getLeaving());
+      watermarks.add(message.getWatermark());
     }
     if (message.getRequest().hasReadAt()) {
       readTimes.add(message.getRequest().getReadAt());
@@ -109,6 +110,18 @@ final class ScriptedOwner extends StandInOwner {
   /** As an owner that has no room to follow a lot that does not exist. */
   void forgetWatches() {
     run(() -> topics(Objects.requireNonNull(lastHeard)).clear());
+  }
+
+  /** Asks the lane that was last heard whether bidders can reach it. */
+  boolean hasAWayIn() throws InterruptedException {
+    long clock = loop.millis() + ++probes;
+    var beat = Beat.newBuilder().setTime(loop.wallMillis()).setClock(clock);
+    run(() -> Objects.requireNonNull(lastHeard).send(Message.newBuilder().setBeat(beat).build()));
+    Watermark answer;
+    do {
+      answer = watermarks.take();
+    } while (answer.getBeat() != clock);
+    return !answer.getLeaving();
   }
 
   void standDown() {

@@ -29,6 +29,9 @@ final class ScriptedTiming implements Timing {
 
   private record Timer(long due, EventLoop lane, Runnable task) {}
 
+  /** Completing it ends a drain. */
+  final CompletableFuture<Void> drained = new CompletableFuture<>();
+
   private final Instant start = Instant.ofEpochMilli(System.currentTimeMillis());
   private final MockTicker streams = Ticker.newMockTicker();
   private final MockTicker requests = Ticker.newMockTicker();
@@ -133,6 +136,13 @@ final class ScriptedTiming implements Timing {
   @Override
   public Duration shedGrace() {
     return Duration.ofMinutes(1);
+  }
+
+  @Override
+  public void awaitDrain(Duration draining) {
+    if (draining.isPositive()) {
+      drained.join();
+    }
   }
 
   private static void inRealTime(NettyLoop lane, long delayNanos, Runnable task) {

@@ -103,6 +103,7 @@ class StreamKeyTest extends GatewayFixture {
             false,
             List.of(),
             usual.limits(),
-            false));
+            false,
+            Balancer.NONE));
   }
 }

@@ -3,6 +3,7 @@ package gavel.gateway.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.gateway.Balancer;
 import gavel.gateway.GatewayConfig;
 import gavel.gateway.Limits;
 import gavel.gateway.auth.Role;
@@ -94,7 +95,8 @@ class ApiFixture {
             demo,
             List.of("https://other.example"),
             Limits.DEFAULT,
-            false);
+            false,
+            Balancer.NONE);
     return new Api.Lane(
         config,
         tokens,

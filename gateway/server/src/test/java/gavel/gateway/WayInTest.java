@@ -1,0 +1,86 @@
+package gavel.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** When a gateway behind a balancer tells owners that bidders can reach it. */
+class WayInTest extends GatewayFixture {
+  @BeforeEach
+  void moveBehindABalancer() throws IOException {
+    balancer = Balancer.drainingFor(Duration.ofSeconds(5));
+    restart(config(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null, false));
+  }
+
+  @AfterEach
+  void endTheDrain() {
+    time.drained.complete(null);
+  }
+
+  @Test
+  void aNewGatewayCountsFromAClientsFirstRequestAndNotFromACheck() throws Exception {
+    for (String check : List.of("/healthz", "/readyz", "/metrics")) {
+      assertThat(get(check)).isEqualTo("200");
+    }
+    get("/");
+    assertThat(owner.hasAWayIn()).isFalse();
+
+    assertThat(get("/v1/gateways")).isEqualTo("200");
+
+    awaitWayIn(true);
+  }
+
+  @Test
+  void oneThatNobodyVisitsCountsAfterAMinute() throws Exception {
+    int seconds = 0;
+    for (; !owner.hasAWayIn(); seconds++) {
+      Thread.sleep(10);
+      time.passForRequests(Duration.ofSeconds(1));
+    }
+
+    assertThat(seconds).isGreaterThanOrEqualTo(60);
+  }
+
+  @Test
+  void aStoppingGatewayFailsItsReadinessCheckAndStillTakesNewBidders() throws Exception {
+    get("/v1/gateways");
+    awaitWayIn(true);
+    Thread stopping = Thread.ofPlatform().start(gateway::close);
+    awaitWayIn(false);
+
+    assertThat(get("/readyz")).isEqualTo("503");
+    assertThat(get("/healthz")).isEqualTo("200");
+    try (BlockingStream bidder = bidder("ann")) {
+      bidder.send(bid("1", 10));
+      expect(bidder, "receipt 1 v2");
+    }
+    assertThat(owner.hasAWayIn()).isFalse();
+
+    endTheDrain();
+    stopping.join();
+  }
+
+  private void awaitWayIn(boolean wanted) throws InterruptedException {
+    while (owner.hasAWayIn() != wanted) {
+      Thread.sleep(1);
+    }
+  }
+
+  /** The status of the answer, on a new connection. */
+  private String get(String path) throws IOException {
+    try (Socket socket = socket()) {
+      String request = "GET " + path + " HTTP/1.1\r\nConnection: close\r\n\r\n";
+      socket.getOutputStream().write(request.getBytes(UTF_8));
+      return new String(socket.getInputStream().readAllBytes(), UTF_8).substring(9, 12);
+    }
+  }
+}
