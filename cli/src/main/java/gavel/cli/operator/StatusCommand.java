@@ -1,5 +1,6 @@
 package gavel.cli.operator;
 
+import gavel.ports.Release;
 import gavel.cli.ClusterFile;
 import gavel.cli.Failure;
 import gavel.directory.Shards;
@@ -33,7 +34,7 @@ import tools.jackson.databind.json.JsonMapper;
     name = "status",
     description = "Shows nodes, shards, owners, tokens and lag. Works without a quorum.")
 public final class StatusCommand implements Callable<Integer> {
-  private static final Status UNKNOWN = new Status(false, false, List.of(), List.of());
+  private static final Status UNKNOWN = new Status(false, false, 0, List.of(), List.of(), List.of());
 
   @Spec CommandSpec spec;
   @Mixin Target target;
@@ -71,7 +72,7 @@ public final class StatusCommand implements Callable<Integer> {
       boolean awaitsBookings,
       @Nullable String settlementTrouble) {}
 
-  record Status(boolean serving, boolean healthy, List<Node> nodes, List<Shard> shards) {}
+  record Status(boolean serving, boolean healthy, int format, List<String> notUpgraded, List<Node> nodes, List<Shard> shards) {}
 
   @Override
   public Integer call() throws IOException {
@@ -109,6 +110,8 @@ public final class StatusCommand implements Callable<Integer> {
       return new Status(
           survey.serving(),
           survey.healthy(),
+          survey.format(),
+          survey.notUpgraded(),
           nodes,
           survey.cluster().getShardsList().stream().map(view -> shard(view, survey)).toList());
     }
@@ -208,6 +211,7 @@ public final class StatusCommand implements Callable<Integer> {
       }
     }
     printWaits(status, out);
+    printUpgrade(status, out);
     out.println(verdict(status));
   }
 
@@ -240,6 +244,16 @@ public final class StatusCommand implements Callable<Integer> {
     return status.healthy
         ? "Healthy: every shard has all its replicas, and they are current."
         : "Serving, but some replicas are missing, behind or moving.";
+  }
+
+  private static void printUpgrade(Status status, PrintWriter out) {
+    if (!status.notUpgraded.isEmpty()) {
+      out.printf("Still to be upgraded: %s.%n", String.join(", ", status.notUpgraded));
+    } else if (status.serving && status.format < Release.FORMAT) {
+      out.printf(
+          "Format %d begins once every ledger node and a gateway run this version.%n",
+          Release.FORMAT);
+    }
   }
 
   private static String state(Node node) {

@@ -1,5 +1,6 @@
 package gavel.cli.operator;
 
+import gavel.protocol.directory.ReplicaStatus;
 import gavel.directory.Epochs;
 import gavel.directory.Overview;
 import gavel.directory.Shards;
@@ -69,6 +70,21 @@ public final class Survey {
                     shard.getBehindCount() == 0
                         && shard.getRecord().getVotersCount() >= replicas
                         && !Shards.moving(shard.getRecord()));
+  }
+
+  /** The oldest format that any shard's owner applies, or 0 if no shard has an owner. */
+  public int format() {
+    return statuses.values().stream()
+        .flatMap(status -> status.getReplicasList().stream())
+        .filter(replica -> replica.getOwner() && replica.getShard() != Shards.DIRECTORY)
+        .mapToInt(ReplicaStatus::getFormat)
+        .min()
+        .orElse(0);
+  }
+
+  /** The running ledger nodes and gateways of an older release. */
+  public List<String> notUpgraded() {
+    return List.copyOf(Overview.outdated(statuses));
   }
 
   boolean hasOwner(int shard) {
