@@ -20,7 +20,7 @@ from typing import Any, NamedTuple, NoReturn
 
 ROOT = Path(__file__).resolve().parents[2]
 GAVEL = ROOT / "cli/target/dist/gavel"
-RELEASES = {"0.2.0": "36cf306", "0.3.0": "465736a"}
+RELEASES = {"0.2.0": "36cf306"}
 SHOWN = "BUG: "
 PORTS = 20
 

@@ -29,9 +29,9 @@ def check(site: Site) -> str | None:
     site.sale(kind="live")
     first = {catalogue: catalogue()}
     site.do("POST", "/v1/sales/s/lots/1/withdraw", {})
+    first[late_bid] = late_bid()
     site.gavel = GAVEL
     upgrade("l1")
-    first[late_bid] = late_bid()
     upgrade("g1")
     differing = [send.__name__ for send, answer in first.items() if send() != answer]
     return f"a retry got another answer: {differing}" if differing else None

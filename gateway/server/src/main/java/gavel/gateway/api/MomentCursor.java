@@ -7,16 +7,15 @@ import java.util.regex.Pattern;
 
 /**
  * A place in a list of invoices or results, with the moment that the list shows. It is longer than
- * any id, so it is never taken for one, even by a gateway of an earlier version.
+ * any id, so it is never taken for one.
  */
 final class MomentCursor {
   private static final Pattern FORM = Pattern.compile("0{112}([0-9]{16})(.+)", Pattern.DOTALL);
 
   private MomentCursor() {}
 
-  /** A ledger of an earlier version names no moment. */
   static String of(long moment, String next) {
-    return next.isEmpty() || moment == 0
+    return next.isEmpty()
         ? next
         : String.format(Locale.ROOT, "%0128d%s", moment, next);
   }
