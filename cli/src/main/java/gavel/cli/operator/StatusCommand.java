@@ -1,9 +1,9 @@
 package gavel.cli.operator;
 
-import gavel.ports.Release;
 import gavel.cli.ClusterFile;
 import gavel.cli.Failure;
 import gavel.directory.Shards;
+import gavel.ports.Release;
 import gavel.protocol.directory.ClusterStatus;
 import gavel.protocol.directory.NodeRecord;
 import gavel.protocol.directory.ShardRecord;
@@ -34,7 +34,8 @@ import tools.jackson.databind.json.JsonMapper;
     name = "status",
     description = "Shows nodes, shards, owners, tokens and lag. Works without a quorum.")
 public final class StatusCommand implements Callable<Integer> {
-  private static final Status UNKNOWN = new Status(false, false, 0, List.of(), List.of(), List.of());
+  private static final Status UNKNOWN =
+      new Status(false, false, 0, List.of(), List.of(), List.of());
 
   @Spec CommandSpec spec;
   @Mixin Target target;
@@ -72,7 +73,13 @@ public final class StatusCommand implements Callable<Integer> {
       boolean awaitsBookings,
       @Nullable String settlementTrouble) {}
 
-  record Status(boolean serving, boolean healthy, int format, List<String> notUpgraded, List<Node> nodes, List<Shard> shards) {}
+  record Status(
+      boolean serving,
+      boolean healthy,
+      int format,
+      List<String> notUpgraded,
+      List<Node> nodes,
+      List<Shard> shards) {}
 
   @Override
   public Integer call() throws IOException {

@@ -1,12 +1,12 @@
 package gavel.cli.operator;
 
-import gavel.protocol.directory.ReplicaStatus;
 import gavel.directory.Epochs;
 import gavel.directory.Overview;
 import gavel.directory.Shards;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.ClusterStatus;
 import gavel.protocol.directory.NodeStatus;
+import gavel.protocol.directory.ReplicaStatus;
 import gavel.protocol.directory.ShardRecord;
 import java.util.List;
 import java.util.Map;

@@ -2,6 +2,7 @@ package gavel.gateway;
 
 import gavel.ports.Link;
 import gavel.protocol.auction.LotView;
+import gavel.protocol.auction.Refusal;
 import gavel.protocol.auction.Result;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Control;
@@ -28,6 +29,11 @@ import org.jspecify.annotations.Nullable;
  * Its timers never run, so it beats only when a link opens and when it resumes.
  */
 final class ScriptedOwner extends StandInOwner {
+  private static final Result INVALID =
+      Result.newBuilder()
+          .setRefusal(Refusal.newBuilder().setCode("invalid").setStatus(400))
+          .build();
+
   /** A permit for each request that has been held back. */
   final Semaphore heldRequests = new Semaphore(0);
 
@@ -180,7 +186,7 @@ final class ScriptedOwner extends StandInOwner {
 
   @Override
   void answer(Link link, Request request) {
-    Result scripted = result;
+    Result scripted = result == null && request.hasQuery() ? INVALID : result;
     if (scripted != null) {
       var reply = Reply.newBuilder().setId(request.getId()).setToken(1);
       link.send(Message.newBuilder().setReply(reply.setResult(scripted.toByteString())).build());

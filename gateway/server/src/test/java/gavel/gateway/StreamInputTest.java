@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.gateway.auth.Role;
+import gavel.protocol.auction.Receipt;
+import gavel.protocol.auction.Result;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.Socket;
@@ -37,6 +39,15 @@ class StreamInputTest extends GatewayFixture {
     assertThat(pong.get("id").asString()).isEqualTo("a\"b");
     assertThat(Instant.parse(pong.get("server_time").asString()))
         .isEqualTo(ledgersTime.plusMillis(250));
+  }
+
+  @Test
+  void aKeyThatAHeaderWouldChangeGetsItsStoredAnswer() throws IOException {
+    BlockingStream stream = bidder("a");
+    var receipt = Receipt.newBuilder().setSale("s").setLot("1").setKey("k ").setVersion(7);
+    owner.result = Result.newBuilder().setReceipt(receipt).build();
+    stream.send(bid("1", 20).replace("k20", "k "));
+    expect(stream, "receipt 1 v7");
   }
 
   @Test

@@ -11,11 +11,14 @@ import gavel.protocol.auction.OwnerCommand;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.Settlement;
+import gavel.protocol.auction.store.SaleRecord;
 import gavel.protocol.disk.Batch;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -283,7 +286,7 @@ public final class AuctionMachine implements StateMachine {
   public static boolean isList(Query query) {
     return switch (query.getKind()) {
       case LOTS, RESULTS, HISTORY, INVOICE, INVOICES, REGISTRATIONS, MY_BIDS -> true;
-      case SALE, LOT, SETTLEMENT, REGISTRATION, SUMMARY, IMPORT, UNRECOGNIZED -> false;
+      case SALE, LOT, SETTLEMENT, REGISTRATION, SUMMARY, IMPORT, BID_ANSWER, UNRECOGNIZED -> false;
     };
   }
 
@@ -362,6 +365,20 @@ public final class AuctionMachine implements StateMachine {
   /** The books that the receiver has yet to confirm, if any. */
   public @Nullable BooksGiven unconfirmedBooks() {
     return shard.state.hasBooksGiven() ? shard.state.getBooksGiven() : null;
+  }
+
+  /** The houses of up to {@code max} sales, by the sales' ids, from after this one. */
+  public SequencedMap<String, String> houses(String after, int max) {
+    SequencedMap<String, String> houses = new LinkedHashMap<>();
+    books.records.scanAfter(
+        Keys.sales(),
+        Keys.sale(after),
+        (key, value) -> {
+          houses.put(
+              Keys.sales().textIn(key), Records.parse(value, SaleRecord.parser()).getHouse());
+          return houses.size() < max;
+        });
+    return houses;
   }
 
   public long openLots() {

@@ -65,9 +65,13 @@ final class Keys {
     return new Keys('v').text(sale);
   }
 
-  /** A SaleRecord. */
+  /** By id: a SaleRecord. */
+  static Keys sales() {
+    return new Keys('S');
+  }
+
   static Keys sale(String sale) {
-    return new Keys('S').text(sale);
+    return sales().text(sale);
   }
 
   /** A SaleState. */

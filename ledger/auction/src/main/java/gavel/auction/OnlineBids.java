@@ -6,6 +6,7 @@ import gavel.protocol.auction.Bid;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Event;
+import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Receipt;
 import gavel.protocol.auction.Refusal;
 import gavel.protocol.auction.Result;
@@ -35,12 +36,7 @@ final class OnlineBids {
     Bidder bidder = books.bidder(sale, subject);
     byte[] known = bidder.mayHaveUsed(command.getKey()) ? books.records.store().get(key) : null;
     if (known != null) {
-      return bidOf(Records.parse(known, Result.parser()))
-              .equals(bid.toBuilder().clearAbandon().build())
-          ? UnsafeByteOperations.unsafeWrap(known)
-          : Code.KEY_REUSED
-              .result("the key was used for another amount, kind or lot")
-              .toByteString();
+      return retried(known, bid);
     }
     if (books.shard.holdsBids()) {
       return AuctionMachine.AWAITING_BOOKS;
@@ -65,6 +61,22 @@ final class OnlineBids {
     return readAt < end
         ? books.shard.asOf(end - 1, () -> record(sale, lot, bidder, command, key, readAt))
         : UNDECIDED;
+  }
+
+  /** What a retry would get, without placing the bid if its key is new. */
+  static Result storedAnswer(Records records, Sale sale, Query query) {
+    Keys key = Keys.bidKey(sale.id, query.getActor().getSubject(), query.getKey());
+    byte[] known = records.store().get(key.bytes());
+    return known == null
+        ? Code.INVALID.result("no bid was made under this key")
+        : Records.parse(retried(known, query.getBid()).toByteArray(), Result.parser());
+  }
+
+  private static ByteString retried(byte[] known, Bid bid) {
+    return bidOf(Records.parse(known, Result.parser()))
+            .equals(bid.toBuilder().clearAbandon().build())
+        ? UnsafeByteOperations.unsafeWrap(known)
+        : Code.KEY_REUSED.result("the key was used for another amount, kind or lot").toByteString();
   }
 
   /** Whether the sender has used the command's key for a bid, and that bars its other uses. */

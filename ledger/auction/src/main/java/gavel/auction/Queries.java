@@ -52,7 +52,9 @@ final class Queries {
     if (sale == null) {
       return Access.noSuchSale(query.getSale());
     }
-    if (sale.isInstalling() && query.getKind() != Query.Kind.IMPORT) {
+    if (sale.isInstalling()
+        && query.getKind() != Query.Kind.IMPORT
+        && query.getKind() != Query.Kind.BID_ANSWER) {
       return ImportSteps.WAITING;
     }
     if (!query.getAfter().isEmpty() && !Limits.isId(query.getAfter())) {
@@ -78,6 +80,10 @@ final class Queries {
               sale, query, bidder -> atMoment(query, dated -> invoices.one(sale, bidder, dated)));
       case REGISTRATION -> asBidder(sale, query, bidder -> registration(sale, bidder));
       case MY_BIDS -> asBidder(sale, query, bidder -> myBids(sale, bidder, query));
+      case BID_ANSWER -> {
+        Result refusal = Access.check(actor, Role.BIDDER, sale);
+        yield refusal == null ? OnlineBids.storedAnswer(records, sale, query) : refusal;
+      }
       case UNRECOGNIZED -> Code.INVALID.result("the kind of query is unknown");
     };
   }

@@ -50,6 +50,7 @@ public final class Agent {
   private final Copier copier;
   private final Mover mover;
   private final Reporter reporter;
+  private final HouseAudit houseAudit;
   private final Inquiry inquiry;
   private final Beginning beginning;
   private final FormerMembers formerMembers;
@@ -79,6 +80,7 @@ public final class Agent {
     calls = new Calls(loop, random.nextLong(), this::send);
     client = new DirectoryClient(loop, calls, book);
     copier = new Copier(copy, host, calls, book, random);
+    houseAudit = new HouseAudit(copy, host, client);
     mover = new Mover(settings.name(), host);
     reporter = new Reporter(loop, copy, client, this::obey);
     inquiry = new Inquiry(loop, settings, copy, calls, client, book);
@@ -130,6 +132,7 @@ public final class Agent {
     }
     Heirs.of(status.getReplicasList()).forEach(host::nominate);
     reporter.tick(status);
+    houseAudit.tick(status.getReplicasList());
   }
 
   private void obey(Orders orders) {

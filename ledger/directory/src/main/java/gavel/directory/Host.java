@@ -7,6 +7,7 @@ import gavel.protocol.raft.Bearings;
 import gavel.protocol.raft.Waiver;
 import gavel.protocol.wire.Node;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,11 @@ public interface Host {
 
   /** This node's replicas in shard order, without tombstones. Called a few times a second. */
   List<ReplicaStatus> replicas();
+
+  /**
+   * The houses of some sales, by their ids, from after this one. Null unless it serves the shard.
+   */
+  @Nullable SequencedMap<String, String> houses(int shard, String after, int max);
 
   /**
    * Logs a command in the directory's shard. Calls back once: with the result after it is applied

@@ -12,8 +12,10 @@ import gavel.protocol.directory.ReplicaStatus;
 import gavel.protocol.raft.Bearings;
 import gavel.protocol.raft.Waiver;
 import gavel.protocol.wire.Node;
+import java.util.Collections;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.SequencedMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -150,6 +152,11 @@ final class ToyNode implements Host {
 
   private boolean owns(int shard) {
     return cluster.group(shard).leader.equals(name);
+  }
+
+  @Override
+  public SequencedMap<String, String> houses(int shard, String after, int max) {
+    return Collections.emptySortedMap();
   }
 
   @Override

@@ -14,8 +14,10 @@ import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Node;
 import gavel.protocol.wire.Pulse;
 import gavel.protocol.wire.Reply.Status;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -82,6 +84,18 @@ final class DirectoryHost implements Host {
       }
     }
     return status.build();
+  }
+
+  @Override
+  public @Nullable SequencedMap<String, String> houses(int shard, String after, int max) {
+    Replica replica = replicas.get(shard);
+    Owner owner = replica == null ? null : replica.owner();
+    if (replica == null || owner == null || !owner.isEstablished()) {
+      return null;
+    }
+    return replica.state().machine() instanceof AuctionMachine auction
+        ? auction.houses(after, max)
+        : Collections.emptySortedMap();
   }
 
   @Override

@@ -104,6 +104,10 @@ final class Owner {
     return credits;
   }
 
+  boolean isEstablished() {
+    return established;
+  }
+
   int shard() {
     return replica.shard();
   }

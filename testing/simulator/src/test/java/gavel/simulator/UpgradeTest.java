@@ -7,6 +7,7 @@ import gavel.directory.Shards;
 import gavel.ports.Release;
 import gavel.protocol.directory.ReplicaStatus;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -207,6 +208,16 @@ class UpgradeTest {
               shard -> shard.getCommands() == 0 || shard.getFormat() == AuctionMachine.FORMAT);
     }
     assertThat(formats()).containsOnly(AuctionMachine.FORMAT);
+  }
+
+  @Test
+  void anOwnerLeavesTheRulesOfEarlierReleasesWithoutWaitingForAnAgreement() {
+    world = new World(0, null);
+    cluster = new Cluster(world, Scenario.calm(1), new Evidence(world, true));
+    cluster.machines.getFirst().format = OLD - 1;
+    world.run(15_000);
+
+    assertThat(formats()).containsOnly(OLD);
   }
 
   private Gateway oldGateway(String name) {

@@ -15,9 +15,7 @@ final class MomentCursor {
   private MomentCursor() {}
 
   static String of(long moment, String next) {
-    return next.isEmpty()
-        ? next
-        : String.format(Locale.ROOT, "%0128d%s", moment, next);
+    return next.isEmpty() ? next : String.format(Locale.ROOT, "%0128d%s", moment, next);
   }
 
   /** Splits the query's cursor into its place and its moment. */

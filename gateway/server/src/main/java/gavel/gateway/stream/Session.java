@@ -8,10 +8,12 @@ import gavel.gateway.json.Answer;
 import gavel.gateway.json.Bids;
 import gavel.gateway.json.Fields;
 import gavel.gateway.json.Problem;
+import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Result;
 import gavel.protocol.wire.Topic;
 import gavel.routing.Outcome;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Acts on one client's messages. */
@@ -231,37 +233,32 @@ final class Session {
     }
     Caller caller = pass.caller;
     Topic lot = lane.lot(message.id("sale"), message.id("lot"));
-    String key = keyOf(message);
-    ByteString command =
-        Bids.command(caller, lot.getSale(), lot.getLot(), key, message).toByteString();
+    String key = message.text("key", Bids.MAX_KEY_CHARS);
+    Command command = Bids.command(caller, lot.getSale(), lot.getLot(), key, message);
     long start = lane.loop.nanos();
     socket.throttle(lane.bidRates.admitFromStream(caller));
     bidsInFlight++;
-    lane.router.bid(
-        lot.getSale(),
-        caller.name(),
-        command,
+    boolean onlyARetry = UnsafeKeys.isUnsafe(key);
+    Consumer<Outcome<ByteString>> reply =
         outcome -> {
           bidsInFlight--;
           Answer answer =
               switch (outcome) {
+                case Outcome.Done<ByteString> done
+                    when onlyARetry && UnsafeKeys.isNew(done.value()) ->
+                    Answer.of(UnsafeKeys.problem());
                 case Outcome.Done<ByteString> done -> take(Bids.result(done.value()), lot, by);
                 case Outcome.Failed<ByteString> failed -> Answer.of(Problem.of(failed.why()));
               };
           socket.send(Frames.text(answer.message(lot.getSale(), lot.getLot(), key)));
           socket.pace();
           lane.metrics.answered(answer.status(), lane.loop.nanos() - start);
-        });
-  }
-
-  /** A retry over HTTP would put the key in a header, which drops what is refused here. */
-  private static String keyOf(Fields message) {
-    String key = message.text("key", Bids.MAX_KEY_CHARS);
-    if (!key.equals(key.trim()) || Bids.isQuoted(key)) {
-      throw Problem.invalid(
-          "key must not be in quotes, or begin or end with a space: over HTTP it would be another");
+        };
+    if (onlyARetry) {
+      lane.router.query(lot.getSale(), UnsafeKeys.lookUp(command), reply);
+    } else {
+      lane.router.bid(lot.getSale(), caller.name(), command.toByteString(), reply);
     }
-    return key;
   }
 
   /** Tells the screen what the client is about to learn from a result. */

@@ -85,15 +85,6 @@ class AccessApiTest extends ApiFixture {
     get("/v1/sales", admin).is(200, "sales/0/sale=s");
   }
 
-  /** Expected to fail: 0.1.0 could leave a sale so, and only its shard knows whose it is. */
-  @Test
-  void aSaleThatTheDirectoryHasUnderAnotherHouseIsStillNotListed() {
-    ledger.housesOfSale.put("s", new HashSet<>(List.of("rival")));
-    get(SALE, admin).is(200);
-    var listed = get("/v1/sales", admin).is(200).json().get("sales");
-    assertThatThrownBy(() -> assertThat(listed).hasSize(1)).isInstanceOf(AssertionError.class);
-  }
-
   @Test
   void aCursorDoesNotCountOtherHousesSales() {
     put("/v1/sales/theirs", token("rival", "bob", Role.ADMIN), TERMS).is(201);

@@ -1,0 +1,41 @@
+package gavel.gateway.stream;
+
+import com.google.protobuf.ByteString;
+import gavel.gateway.json.Bids;
+import gavel.gateway.json.Problem;
+import gavel.protocol.auction.Command;
+import gavel.protocol.auction.Query;
+
+/**
+ * Keys that a header would change, so that a retry over HTTP would be a second bid. No bid is
+ * placed under one. Releases before 0.4.0 did place such bids, and those keep their answers.
+ */
+final class UnsafeKeys {
+  private UnsafeKeys() {}
+
+  static boolean isUnsafe(String key) {
+    return !key.equals(key.trim()) || Bids.isQuoted(key);
+  }
+
+  /** The query for a bid's stored answer. */
+  static ByteString lookUp(Command bid) {
+    return Query.newBuilder()
+        .setKind(Query.Kind.BID_ANSWER)
+        .setActor(bid.getActor())
+        .setSale(bid.getSale())
+        .setKey(bid.getKey())
+        .setBid(bid.getBid())
+        .build()
+        .toByteString();
+  }
+
+  /** Whether that query found no answer. */
+  static boolean isNew(ByteString result) {
+    return Bids.result(result).getRefusal().getCode().equals("invalid");
+  }
+
+  static Problem problem() {
+    return Problem.invalid(
+        "key must not be in quotes, or begin or end with a space: over HTTP it would be another");
+  }
+}

@@ -1,0 +1,58 @@
+package gavel.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import gavel.protocol.auction.Actor;
+import gavel.protocol.auction.Command;
+import gavel.protocol.auction.SaleTerms;
+import gavel.protocol.directory.Answer;
+import gavel.protocol.directory.Ask;
+import gavel.protocol.directory.ListSales;
+import gavel.routing.Outcome;
+import gavel.routing.Router;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+class HouseAuditTest {
+  private static final int SALES = 200;
+
+  private final World world = new World(0, null);
+  private final Cluster cluster = new Cluster(world, Scenario.calm(3), new Evidence(world, true));
+
+  @Test
+  void salesThatTheDirectoryHasUnderAnotherHouseAreListedAfterAStart() {
+    world.run(10_000);
+    for (int i = 0; i < SALES; i++) {
+      String sale = "sale-" + i;
+      ByteString create =
+          Command.newBuilder()
+              .setActor(
+                  Actor.newBuilder().setHouse("north").setSubject("al").setRole(Actor.Role.ADMIN))
+              .setSale(sale)
+              .setKey("create")
+              .setPutSale(SaleTerms.newBuilder().setTitle("Spring").setCurrency("GBP"))
+              .build()
+              .toByteString();
+      this.<ByteString>call((router, done) -> router.create(sale, "rival", create, done));
+    }
+
+    cluster.machines.forEach(machine -> machine.stop(false));
+    cluster.machines.forEach(Machine::start);
+    world.run(60_000);
+
+    Ask list = Ask.newBuilder().setListSales(ListSales.newBuilder().setHouse("north")).build();
+    Answer listed = call((router, done) -> router.ask(list, done));
+    assertThat(listed.getSales().getSalesCount()).isEqualTo(SALES);
+  }
+
+  private <T> T call(BiConsumer<Router, Consumer<Outcome<T>>> request) {
+    List<Outcome<T>> outcomes = new ArrayList<>();
+    cluster.gateways.getFirst().request(request, outcomes::add);
+    assertThat(world.poll(() -> !outcomes.isEmpty(), 5000)).isTrue();
+    return ((Outcome.Done<T>) outcomes.getFirst()).value();
+  }
+}
