@@ -110,13 +110,9 @@ public final class Router {
     return watermarks.intake;
   }
 
-  /** Tells owners that this lane is no way in for bidders until {@link #listening}. */
-  public void starting() {
-    watermarks.starting(true);
-  }
-
-  public void listening() {
-    watermarks.starting(false);
+  /** Tells owners whether new bidders are sent to this lane. It serves any who come either way. */
+  public void setWayIn(boolean wayIn) {
+    watermarks.setWayIn(wayIn);
   }
 
   /** Tells owners that this lane takes no more clients, so that it is no way in for bidders. */

@@ -47,7 +47,7 @@ final class Watermarks {
 
   private final long lane;
   private long leavingUntil = Long.MIN_VALUE;
-  private boolean starting;
+  private boolean wayIn = true;
   private boolean stopping;
 
   Watermarks(Loop loop, long lane, IntFunction<Shard> shards) {
@@ -102,7 +102,7 @@ final class Watermarks {
         }
       }
     }
-    mark.setLeaving(starting || isLeaving()).setStopping(stopping);
+    mark.setLeaving(!wayIn || isLeaving()).setStopping(stopping);
     link.send(Message.newBuilder().setWatermark(mark).build());
   }
 
@@ -147,8 +147,8 @@ final class Watermarks {
     }
   }
 
-  void starting(boolean notYetListening) {
-    starting = notYetListening;
+  void setWayIn(boolean wayIn) {
+    this.wayIn = wayIn;
     announce();
   }
 

@@ -71,10 +71,6 @@ final class WayIn {
   }
 
   private void report(Api.Lane lane) {
-    if (stage.get() == Stage.OPEN) {
-      lane.router().listening();
-    } else {
-      lane.router().starting();
-    }
+    lane.router().setWayIn(stage.get() == Stage.OPEN);
   }
 }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import gavel.protocol.auction.Result;
 import gavel.routing.Outcome;
-import gavel.routing.Router;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -20,8 +19,8 @@ class WayInTest extends ClosingLot {
   void noLotClosesWhileTheOnlyGatewaysHaveYetToListen() {
     open(0);
     for (Gateway gateway : cluster.gateways) {
-      at(-700, () -> gateway.tell(Router::starting));
-      at(2000, () -> gateway.tell(Router::listening));
+      at(-700, () -> gateway.tell(router -> router.setWayIn(false)));
+      at(2000, () -> gateway.tell(router -> router.setWayIn(true)));
     }
     List<Result> first = bidAt(3500, 0);
 

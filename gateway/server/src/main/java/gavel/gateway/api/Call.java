@@ -14,6 +14,7 @@ import gavel.protocol.directory.Answer.Status;
 import gavel.protocol.directory.Ask;
 import gavel.routing.Failure;
 import gavel.routing.Outcome;
+import gavel.routing.Router;
 import gavel.transport.HttpHeads;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.FullHttpRequest;
@@ -32,6 +33,9 @@ import org.slf4j.LoggerFactory;
 /**
  * One request on its way to an answer. Each step either replies or starts the next, and a {@link
  * Problem} thrown in any of them becomes the reply.
+ *
+ * <p>Its calls to the ledger share one deadline. Only work that is long by nature puts that off: a
+ * step of an import, a page of a long answer, and a wait for an import or a worker.
  */
 final class Call {
   private static final Logger log = LoggerFactory.getLogger(Call.class);
@@ -47,10 +51,14 @@ final class Call {
   private final Client client;
   private long gathered;
 
+  /** The time from which its deadline is counted, on the loop's clock. */
+  private long cameAt;
+
   private Call(Api.Lane lane, Request request, Client client) {
     this.lane = lane;
     this.request = request;
     this.client = client;
+    cameAt = lane.router().cameAt();
   }
 
   static void start(Api.Lane lane, FullHttpRequest http, Client client) {
@@ -98,7 +106,11 @@ final class Call {
   private static void startInTurn(Api.Lane lane, Request request, Client client) {
     Consumer<FullHttpResponse> leave = _ -> lane.uploads().leave(request.body());
     var call = new Call(lane, request, new Client(client.awaited(), leave.andThen(client.reply())));
-    Runnable handle = () -> call.step(() -> request.route().handler().accept(call));
+    Runnable handle =
+        () -> {
+          call.renewDeadline();
+          call.step(() -> request.route().handler().accept(call));
+        };
     if (!lane.uploads().enter(request.body(), () -> lane.loop().execute(handle))) {
       throw Problem.of(Failure.OVERLOADED);
     }
@@ -126,6 +138,16 @@ final class Call {
       throw new Problem(503, "overloaded", "this gateway is making too many long answers");
     }
     gathered += bytes;
+    renewDeadline();
+  }
+
+  private void renewDeadline() {
+    cameAt = lane.loop().millis();
+  }
+
+  /** Makes a call to the ledger, within the request's deadline. */
+  void route(Consumer<Router> call) {
+    lane.router().since(cameAt, () -> call.accept(lane.router()));
   }
 
   private boolean isStaff() {
@@ -134,7 +156,7 @@ final class Call {
 
   /** Commits a command, and replies with its refusal or else with what {@code render} makes. */
   void command(Command command, Function<Result, FullHttpResponse> render) {
-    send(command.toByteString(), rendering(render));
+    commit(command.toByteString(), rendering(render));
   }
 
   /** Likewise for a bid, if its bidder is within their rate. */
@@ -161,15 +183,28 @@ final class Call {
     String house = command.getActor().getHouse();
     ImportWait.outlast(
         lane.loop(),
-        done -> lane.router().create(request.sale(), house, command.toByteString(), done),
+        done -> route(router -> router.create(request.sale(), house, command.toByteString(), done)),
+        this::renewDeadline,
         rendering(render));
   }
 
-  /** Commits a command, and leaves its outcome to the caller. */
+  /** Commits a command that has a deadline of its own, and leaves its outcome to the caller. */
   void send(ByteString command, Consumer<Outcome<ByteString>> next) {
+    renewDeadline();
+    commit(
+        command,
+        outcome -> {
+          renewDeadline();
+          next.accept(outcome);
+        });
+  }
+
+  private void commit(ByteString command, Consumer<Outcome<ByteString>> next) {
     ImportWait.outlast(
         lane.loop(),
-        done -> lane.router().command(request.sale(), request.callerName(), command, done),
+        done ->
+            route(router -> router.command(request.sale(), request.callerName(), command, done)),
+        this::renewDeadline,
         next);
   }
 
@@ -177,7 +212,8 @@ final class Call {
   void fetch(Query query, Consumer<Outcome<ByteString>> next) {
     ImportWait.outlast(
         lane.loop(),
-        done -> lane.router().query(query.getSale(), query.toByteString(), done),
+        done -> route(router -> router.query(query.getSale(), query.toByteString(), done)),
+        this::renewDeadline,
         next);
   }
 
@@ -241,11 +277,17 @@ final class Call {
   }
 
   <T> void offLane(Executor threads, Supplier<T> work, Consumer<T> next) {
+    long spent = lane.loop().millis() - cameAt;
+    Consumer<T> resume =
+        value -> {
+          cameAt = lane.loop().millis() - spent;
+          step(() -> next.accept(value));
+        };
     Runnable job =
         () -> {
           try {
             T value = work.get();
-            lane.loop().execute(() -> step(() -> next.accept(value)));
+            lane.loop().execute(() -> resume.accept(value));
           } catch (RuntimeException e) {
             lane.loop().execute(() -> reply(failure(e)));
           }

@@ -21,20 +21,22 @@ final class ImportWait {
 
   private ImportWait() {}
 
-  static void outlast(Loop loop, Attempt attempt, Consumer<Outcome<ByteString>> done) {
-    outlast(loop, loop.millis(), attempt, done);
+  static void outlast(
+      Loop loop, Attempt attempt, Runnable onWait, Consumer<Outcome<ByteString>> done) {
+    outlast(loop, loop.millis(), attempt, onWait, done);
   }
 
   private static void outlast(
-      Loop loop, long start, Attempt attempt, Consumer<Outcome<ByteString>> done) {
+      Loop loop, long start, Attempt attempt, Runnable onWait, Consumer<Outcome<ByteString>> done) {
     attempt.make(
         outcome -> {
           long waited = loop.millis() - start;
           if (outcome instanceof Outcome.Done<ByteString>(ByteString bytes)
               && bytes.equals(ImportSteps.WAIT)
               && waited < PATIENCE_MILLIS) {
+            onWait.run();
             long pause = Math.clamp(waited / 10, MIN_PAUSE_MILLIS, MAX_PAUSE_MILLIS);
-            loop.schedule(pause * 1_000_000, () -> outlast(loop, start, attempt, done));
+            loop.schedule(pause * 1_000_000, () -> outlast(loop, start, attempt, onWait, done));
           } else {
             done.accept(outcome);
           }

@@ -73,9 +73,9 @@ final class SaleRoutes {
   static void owner(Call call) {
     call.withSale(
         sale ->
-            call.lane()
-                .router()
-                .owner(sale.getSale(), call.then(owner -> call.reply(owner(owner)))));
+            call.route(
+                router ->
+                    router.owner(sale.getSale(), call.then(owner -> call.reply(owner(owner))))));
   }
 
   private static FullHttpResponse owner(Owner owner) {

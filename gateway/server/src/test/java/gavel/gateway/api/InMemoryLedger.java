@@ -36,6 +36,9 @@ final class InMemoryLedger implements Loop, Network {
   /** Whether it still takes requests but answers none. */
   boolean mute;
 
+  /** How long each answer takes. */
+  long delayMillis;
+
   /** Whether it has vanished. */
   boolean gone;
 
@@ -219,7 +222,7 @@ final class InMemoryLedger implements Loop, Network {
       if (!gone) {
         Message.Builder answer = answer(message);
         if (!mute) {
-          execute(() -> deliver(answer));
+          schedule(delayMillis * 1_000_000, () -> deliver(answer));
         }
       }
     }
