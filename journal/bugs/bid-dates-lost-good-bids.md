@@ -30,3 +30,4 @@ A test that demanded the date of 1970 was replaced, since it demanded the bug.
 | The greater of the two clocks' ages | It would cover a sleep, but a clock that is set forward looks the same, and would refuse a good bid |
 
 **Since changed.** Erring late [had its own bug](slow-link-dated-bids-late.md). A date now errs early by a measured bound, and the time is first asked before any bid.
+From 0.5.0 the clients [name the sale's edition](../bids-bound-to-what-was-seen.md), and their dating is gone with its tests.

@@ -22,9 +22,11 @@ and "a maximum that waits is not charged more at a lower price".
 used the lot's present tax code. A second test found both. The choice now waits for the close, and a lot keeps its last change of code, dated
 by the commit if an import made it. A bid that crosses two such changes is refused, so that the lot's record stays bounded.
 
-**What remains.** A bid that has no date, as the Java client's has none until it has heard the time, and is delayed before any gateway reads it.
+**Since changed.** The clients now [name the sale's edition](../bids-bound-to-what-was-seen.md) in place of a date.
+
+**What remains.** A bid that names neither, and is delayed before any gateway reads it.
 Gavel then gets the same bytes at the same moment as from a bid made after the rise, so it must treat both alike. Charging both the old terms means that no
-rise ever applies, since a delay has no bound. Refusing both breaks every program written for 0.3.0. `ChargesAtTheBidTest` has it as an expected failure.
+rise ever applies, since a delay has no bound. Refusing both breaks every program written for 0.3.0. So it is now the stated rule.
 
 **Rejected.**
 

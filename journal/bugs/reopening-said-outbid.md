@@ -6,12 +6,18 @@
 
 **Cause.** Reopening takes the paddle back. The page took any lead for a bid of the bidder's own, and its end for a higher bid.
 
-**Fix.** A lead that showed only under a hammer is forgotten when it ends. The page then says nothing of where they stand, as after a reload.
+**First fix.** A lead that showed only under a hammer is forgotten when it ends. The page then says nothing of where they stand, as after a reload.
 
-**Still open.** The stream sends `outbid`, and the Java client passes it on or makes its own from the standing. On the page, a bidder who had an earlier, beaten bid on the lot is still shown as outbid.
+That left the stream sending `outbid`, and the Java client passing it on or making its own from the standing. On the page, a bidder who had an earlier, beaten bid on the lot was still shown as outbid.
 
 **Tried, and undone.** The gateway held the notice back while the lot had no named leader and no more bids than at the hammer. A separately run test then showed a beaten bidder, whom the hammer had named by a slip,
 left on `leading`. The gateway cannot tell a slip from the true bidder, and a false `leading` stops someone from bidding, which is worse. A right answer needs a new kind of notice.
 
-**Test.** "a paddle that only a hammer named has not been outbid when the lot is reopened", in `clients/web/test/board.test.js`. `StreamNoticeTest.aPaddleThatReopeningTakesBackIsCalledOutbid` and
-`LotStreamTest.callsAPaddleOutbidThatReopeningTookBackBetweenConnections` pin what is left.
+**Fix.** From format 4 a lot lists the bidders whose paddle a reopening has taken back since its last bid, the latest 16. Their notices and standings have `"reason":"reopened"`. The type stays
+`outbid`, so released clients still stop showing a lead. The page says that the lot was reopened, and its guess is gone.
+
+**Rejected.** A count of reopenings in the watched view. It means something only beside an earlier count, which a new connection lacks, and it would mislabel a bidder who was really outbid
+just before the hammer. One name in place of a list forgets the first paddle if a second is taken back too.
+
+**Tests.** `NamedPaddleTest.gatewaysAreToldWhomAReopeningTookItFromUntilTheNextBid`, `StreamNoticeTest.onlyAPaddleThatReopeningTakesBackIsGivenThatReason`,
+`LotStreamTest.saysThatReopeningTookAPaddleBackBetweenConnections`, `clients/web/test/board.test.js`, and the browser's "a paddle that a reopening takes back is told why".

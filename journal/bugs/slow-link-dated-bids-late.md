@@ -17,8 +17,8 @@ refused 5 times of 10, and none of 16 sent 10 ms or more after it. One of the tw
 
 **Wrong guess.** Asking again only after a trip of 250 ms. A new JVM is slow to read its first answer, and a bid straight after a rise was refused three times of three.
 
-**What remains.** A bid has only its age if it leaves before any gateway has told the time, or after a sleep or a clock step. It pays a rise only if that attempt is held up and
-no copy overtakes it. `ChargesAtTheBidTest` has that as an expected failure.
+**What remained.** A bid has only its age if it leaves before any gateway has told the time, or after a sleep or a clock step. It pays a rise only if that attempt is held up and
+no copy overtakes it.
 
 | Rejected | Why |
 |---|---|
@@ -27,3 +27,5 @@ no copy overtakes it. `ChargesAtTheBidTest` has that as an expected failure.
 | The middle of the round trip | It is late whenever the way out is the slower, as with a stopped gateway |
 
 **Tests.** The client's `BidDatesTest`, and `GavelClientTest.aFirstBidAndItsRetrySayWhenItWasMadeInServerTime`. They replace two tests that demanded or allowed a late date.
+
+**Since removed,** with those tests. The client [names the sale's edition](../bids-bound-to-what-was-seen.md), which errs neither way.

@@ -1,14 +1,14 @@
 # An underbidder who is given a lot pays a premium that rose after their bid
 
-**Open.**
+**Fixed in format 4,** where [each bid keeps its own charges](../bids-bound-to-what-was-seen.md).
 
 **Found by** a separately run test of the pages, by reading, and then shown on real processes.
 
 **How it showed.** Ann bid £100 at a premium of 10%. It rose to 30%, and Bob won. Staff adjusted the lot to Ann at £100, and she owed £130. The bidder's page says of a rise that no bid already made will cost more.
 
-**Cause.** A lot keeps [the terms of its leading bid](premium-rises-on-waiting-bid.md) alone, and every adjustment is charged by the terms of the close.
+**Cause.** A lot kept [the terms of its leading bid](premium-rises-on-waiting-bid.md) alone, and every adjustment was charged by the terms of the close.
 
-**Not fixed.** These were weighed against the code, and none was built.
+**Left open in 0.4.0.** These were weighed against the code, and none was built.
 
 | Option | Why not |
 |---|---|
@@ -19,6 +19,6 @@
 The first two give one lot two sets of terms. After a recovery an adjustment needs one set that explains both the close and the last adjustment, so such a lot's price could never be adjusted again.
 Any of them also needs a logged switch, since adjustments already stored in format 3 must replay as they were.
 
-**Meanwhile** staff can give a lower hammer price, so that the total is no more than the bidder agreed to.
+**Fix.** The second option after all. A bid stores nothing until the charges change, and an older bid gets the cheapest of its time. After a recovery staff can give an adjustment's premium and tax.
 
-**Test.** `ChargesAtTheBidTest.anUnderbidderWhoIsGivenTheLotIsStillChargedARiseSinceTheirBid`, an expected failure.
+**Test.** `ChargesAtTheBidTest.anUnderbidderWhoIsGivenTheLotPaysTheChargesOfTheirOwnBid`.

@@ -236,6 +236,23 @@ class ChargesAtTheBidTest {
     assertThat(adjusted(old.upgrade(), to("A", 200))).isEqualTo(240);
   }
 
+  @Test
+  void staffGiveTheAmountsOfARecoveredCloseWhoseTermsAreLost() {
+    Saleroom lost = Saleroom.of(premium(30), lot("1"));
+    accepted(lost.exact("B", "1", 200));
+    lost.runUntil(at("20:00:00"));
+    accepted(room.max("A", "1", 100));
+    room.entry(
+        AuctionMachine.restored(1), AuctionMachine.booked(lost.settlement("1").getSettlement()));
+    assertThat(adjusted(room, to("A", 200))).isEqualTo(220);
+    assertThat(adjusted(room, to("B", 200))).isEqualTo(260);
+    for (var unknown : List.of(to("B", 100), to("B", 100).setPremium(pounds(30)))) {
+      assertThat(Saleroom.code(room.send(room.staff().setAdjust(unknown))))
+          .isEqualTo("terms_unknown");
+    }
+    assertThat(adjusted(room, to("B", 100).setPremium(pounds(30)).setTax(0))).isEqualTo(130);
+  }
+
   private static Adjust.Builder to(String buyer, long pounds) {
     return Adjust.newBuilder().setLot("1").setBidder(buyer).setHammer(pounds(pounds));
   }

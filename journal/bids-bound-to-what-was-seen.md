@@ -1,0 +1,60 @@
+# Binding a bid to what its bidder saw
+
+**Problem.** A separate review traced four wrong answers to one cause: consent was inferred from clocks, was kept only for the leader, and
+did not cover the goods.
+
+| What a user saw | How it was known |
+|---|---|
+| [An underbidder who was given the lot paid a later premium](bugs/underbidder-pays-later-premium.md): £130 for a bid of £100 at 10% | An expected failure, and real processes |
+| A renumbered catalogue turned a bid on "Ming vase" into one on "Worn rug", and its dry run named no change | Real processes |
+| [A delayed bid with no date paid a rise](bugs/premium-rises-on-waiting-bid.md), and a client has no date until it has heard the time | An expected failure |
+| [A good bid just after a rise was refused](bugs/slow-link-dated-bids-late.md), since its date had to err early | 5 times in 10, on an overloaded machine |
+
+**Decision.** All of it is in format 4.
+
+- A bid may name the sale's [edition](editions.md). Each change to the charges, a tax code or a title stores the edition that it began beside its
+  time. `Consent` answers one question, whether the bid came before a change, by the edition if both have one and otherwise by the time.
+- Each accepted bid keeps the number of its charges, in its event and in the bidder's own record of it.
+- A lot that has bids takes a new title only with `same_goods`.
+
+The Java client lost `BidDates` and `Moment`, and with them up to nine requests for the time at each start. The page no longer dates bids. The server
+still takes dates, because released clients send them and stored logs hold them. The page still sends its total, which guards it during an upgrade.
+
+**Cost.** By arithmetic, not measured: three or four bytes of log for a bid that names an edition, against nine for a date. An accepted bid stores
+nothing more until the sale's charges first change, and then three bytes twice. A bid on the present charges reads nothing more from the store.
+
+## Options
+
+Only the chosen ones were built.
+
+| Option | Why not |
+|---|---|
+| Refuse unless the edition is the present one | Every new lot and adjustment raises it, so good bids would be lost all through an import |
+| Charge a bid by the edition that it names | Anyone could name the cheapest |
+| No rise applies to a lot that has a bid | It would guard bids that name nothing too. But a house could then not correct its premium for later bidders |
+| Let `same_goods` spare the bids on their way | It covers a whole file, lots without bids included, whose goods may really have changed |
+| A dry run passes without `same_goods`, and lists the title | A dry run promises the real answer. Its refusal quotes both titles |
+| The Java client fills in the last edition that it has heard | It cannot know what the program showed. A remembered edition would refuse an old program's every bid after one rise, and one from the stream lags, which brings back the false refusals |
+| Mark every new bid as having its charges | It would add bytes to every bid. A stored 0 instead stands for any charges that have no edition, and a sale begun in format 4 has only one such |
+
+So a Java program that makes a bid from a sale's id, as the guide of 0.4.0 did, now sends a bid that names nothing. It must pass the `Sale` to be guarded.
+
+## Wrong guesses
+
+- An earlier entry rejected editions because they "start again after a restore". They have since been lifted by the epoch, so one that a restore may have
+  lost can be told, and is refused.
+- The first plan compared the named edition with the charges at the gateway's read. That time can err early, so a bid that had seen a cut could seem to have
+  crossed a rise. A bid that has seen a change cannot have been read before it, so the edition now corrects the time.
+- Changes before a sale's first lot were not recorded, since no bid could be on its way. But a client can hold an edition from then. They are now recorded, with no time.
+- "The cheaper of the bid's and the close's" would have given a winner of format 2 a cut that came after the close, since that format recorded no changes. A close
+  that charged more than its winning bid's supposed terms shows that they are not the real ones.
+- The page's confirmation said that the entry had been corrected, but kept the old title as its heading, so a second press bought goods that the dialog had never named.
+
+## What remains
+
+A bid that names nothing accepts what is in force when it is read: Gavel gets the same bytes at the same moment as from a bid made after the change.
+A change that was logged before the step to format 4 has no edition, and is judged by times alone. Only the title stands for the goods, so two lots of one title
+can still swap descriptions.
+
+**Tests.** `ConsentTest`, `ChargesAtTheBidTest`, `ChargesTwinTest`, `BiddingApiTest`, `GavelClientTest`, and the browser's "a bid never buys a lot under a title that its
+bidder has not seen".
