@@ -1,5 +1,6 @@
 package gavel.gateway;
 
+import com.google.protobuf.ByteString;
 import gavel.ports.Link;
 import gavel.protocol.auction.LotView;
 import gavel.protocol.auction.Refusal;
@@ -45,6 +46,8 @@ final class ScriptedOwner extends StandInOwner {
   /** If set, the answer to every command and query. */
   volatile @Nullable Result result;
 
+  volatile ByteString lastCommand = ByteString.EMPTY;
+
   /** When each bid says that it was read. */
   final List<Long> readTimes = new CopyOnWriteArrayList<>();
 
@@ -72,6 +75,9 @@ final class ScriptedOwner extends StandInOwner {
     }
     if (message.getRequest().hasReadAt()) {
       readTimes.add(message.getRequest().getReadAt());
+    }
+    if (message.getRequest().hasCommand()) {
+      lastCommand = message.getRequest().getCommand();
     }
     lastHeard = link;
     if (message.getControl().getAsk().hasClaimIds()) {

@@ -1,5 +1,6 @@
 package gavel.gateway;
 
+import gavel.protocol.auction.Command;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -24,6 +25,14 @@ import tools.jackson.databind.JsonNode;
 /** Bad, large and endless input gets a clear answer, and costs others nothing. */
 class StreamInputTest extends GatewayFixture {
   private static final int FUZZ_RUNS = Integer.getInteger("gavel.fuzz.runs", 2_000);
+
+  @Test
+  void aBidOnTheStreamNamesItsEditionEvenIfThatIsZero() throws IOException {
+    BlockingStream a = bidder("a");
+    a.send(bid("1", 20).replace("}", json(",'edition':0}")));
+    expect(a, "receipt 1 v2");
+    assertThat(Command.parseFrom(owner.lastCommand).hasEdition()).isTrue();
+  }
 
   @Test
   void aPongEchoesAnyIdWithTheLedgersTime() throws IOException {

@@ -283,6 +283,10 @@ final class Settlements {
     if (!books.shard.rules().defersToBooks() || before.getSettlement().getSequence() != 0) {
       return Money.charge(lot.state.getCharges(), hammer);
     }
+    // The last adjustment may have had another bidder's charges.
+    if (books.shard.rules().bindsBids() && hammer == before.getSettlement().getHammer()) {
+      return amounts(before.getSettlement());
+    }
     if (hammer == before.getAmounts().getHammer()) {
       return before.getAmounts();
     }
