@@ -23,6 +23,9 @@ still takes dates, because released clients send them and stored logs hold them.
 **Cost.** By arithmetic, not measured: three or four bytes of log for a bid that names an edition, against nine for a date. An accepted bid stores
 nothing more until the sale's charges first change, and then three bytes twice. A bid on the present charges reads nothing more from the store.
 
+**Older formats.** In a one-off check, a build of 0.4.0 and this one applied the same 90,000 random commands to shards in formats 2 and 3: bids with editions and dates,
+changes of premium, tax code and title, hammers, reopenings and adjustments. Every answer, view and stored byte was the same.
+
 ## Options
 
 Only the chosen ones were built.

@@ -1,10 +1,10 @@
 package gavel.gateway;
 
-import gavel.protocol.auction.Command;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.gateway.auth.Role;
+import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Receipt;
 import gavel.protocol.auction.Result;
 import java.io.IOException;

@@ -69,7 +69,8 @@ class ChargesTwinTest {
     private void changePremium() {
       percent = random.nextInt(5) * 10;
       var tier = SaleTerms.PremiumTier.newBuilder().setBps(100 * percent);
-      accepted(room.send(room.staff().setPutSale(Saleroom.terms().setSoftCloseMs(0).addPremium(tier))));
+      accepted(
+          room.send(room.staff().setPutSale(Saleroom.terms().setSoftCloseMs(0).addPremium(tier))));
     }
 
     private void retitle(String lot, String title) {
