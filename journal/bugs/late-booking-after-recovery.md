@@ -34,8 +34,9 @@ A mark's id has only the epoch and the shard. A second recovery in that epoch th
 
 **What no sender can close.** A restored cluster does not know the numbers of shards that were made after the backup, and a receiver written to the guide of 0.3.0 keeps a token for each number. So a restore first sends a mark as shard 0, which the guide
 now has count for every shard. A receiver that has not taken that rule up can still book such a shard's webhook, if it holds it until after the second export. That lot's sale is not in the backup either, so it is sold twice only if staff enter it again.
-`testing/known-issues/late_webhook_of_a_lost_shard.py` shows it. Marks for some numbers beyond the backup's would be a guess, and a row in the house's books for each. A probe could
-find out whether a receiver has the rule, but refusing those that lack it would leave every receiver written for 0.3.0 with no restore but `--incomplete-bookings`.
+A script on real processes showed it. Marks for some numbers beyond the backup's would be a guess, and a row in the house's books for each. A probe could
+find out whether a receiver has the rule, but refusing those that lack it would leave every receiver written for 0.3.0 with no restore but `--incomplete-bookings`. Since 0.5.0 there is
+[such a probe](../held-charges.md), which holds the charges of new sales and refuses nothing.
 
 **Cost.** A recovery needs the receiver running before staff can resume, and the bundled one of this version. With a file it needs a second export and a second command, and leaves a row for each shard in the house's books.
 `--incomplete-bookings` goes on without all that. Each booking at the bundled receiver writes one more row.

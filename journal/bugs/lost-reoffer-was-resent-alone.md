@@ -1,6 +1,6 @@
 # A lost re-offer was sent again though its void was refused
 
-**Found by** reading, and then shown on real processes. **Fixed.** A related case is open.
+**Found by** reading, and then shown on real processes. **Fixed.** In 0.5.0, [held charges](../held-charges.md) replaced both the link by name and `--reoffer`, and ended the last two cases below.
 
 **How it showed.** Lot 1 was voided and 1-R was sold to Bob, all after the backup. The restore knew both only from their bookings. Books of another history, with lot 1 sold to Ann, were then put back.
 `gavel resend` met a conflict on the void and booked 1-R, so both were charged.
@@ -28,7 +28,7 @@ the vouch leaves the conflict as it is until `--reoffer ID=LOT` names the re-off
 | Name the void in the webhook | It changes a body that receivers store and compare, and does nothing for what is already booked |
 | Give a re-offer its void's sequence | It is exact for new bookings. But a re-offer that closes after a recovery would have a sequence from before it, which is promised not to happen |
 
-## Still open: two voids of one lot
+## Two voids of one lot
 
 Found by reading, and shown by a unit test. The ledgers have an undelivered void and know its re-offer. The books have another void of that lot, whose re-offer has another id. The void takes the booked form, and both re-offers are charged.
 
@@ -36,4 +36,4 @@ Asking the operator whenever two voids meet was considered and not built. That i
 
 One more lead has only been read. A void that a restore by 0.3.0 recovered has no sequence, so a conflict on its resend counts as booked, which would release the sale's charges.
 
-**Tests.** `ResentLostLotsTest.aLostReofferWaitsForItsVoidAndGoesWithIt`, `aLostReofferThatStaffNamedWaitsForItsVoid` and their neighbours. `aReofferGoesIfTheBooksHaveSoldAnotherOfTheSameLot` is expected to fail.
+**Tests.** `ResentLostLotsTest.aLostReofferWaitsForItsVoidAndGoesWithIt`, `aLostReofferThatStaffNamedWaitsForItsVoid` and their neighbours. They now replay format 3. `DisputesTest` has the two voids.

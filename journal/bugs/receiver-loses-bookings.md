@@ -10,4 +10,6 @@
 
 **Cost.** An operator must run it, since a ledger cannot tell what a receiver has forgotten. A close that 0.3.0 or earlier recovered from the books has no sequence left, and is skipped.
 
+**Later.** Since 0.5.0 the ledgers [notice such a loss](../held-charges.md#lost-books) at the bundled receiver.
+
 **Tests.** `LostHistoryTest.whatWasSettledCanBeSentAgainAsItWas`, and `OperationsIT`, which empties the receiver.

@@ -13,4 +13,6 @@ The same reading found that resending a kept adjustment of a lost sale threw on 
 
 **Cost.** A receiver that still has such a booking raises a false alarm, unless its books were given first.
 
+**Later.** That 422 could as well mean another buyer. Since 0.5.0 it is [a dispute](../held-charges.md).
+
 **Tests.** `ReconciliationTest.whatAnEarlierFormatRecoveredIsSentAgainInItsOrder` and its neighbour; `LostHistoryTest.aKeptAdjustmentIsSentAgainThoughItsSaleIsGone`.

@@ -10,4 +10,6 @@
 
 **What is left.** The vouch that answers does not print which lot it withdrew.
 
-**Test.** `DrainAndVouchTest.aVouchIsNotFinishedWhileAShardAsksForAReoffer`.
+**Test.** `DrainAndVouchTest.aVouchNamesTheSalesWhoseChargesWait`.
+
+**Later.** In 0.5.0 the decision passed to staff, and the option went. The vouch prints the [held charges](../held-charges.md).

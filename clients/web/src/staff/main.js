@@ -7,6 +7,7 @@ import { count } from "../common/words.js";
 import { auditView, historyView } from "./audit.js";
 import { biddersView } from "./bidders.js";
 import { clusterView } from "./cluster.js";
+import { holdView } from "./hold.js";
 import { importView } from "./import.js";
 import { invoicesView, invoiceView } from "./invoices.js";
 import { lotsView, resultsView } from "./lots.js";
@@ -106,6 +107,7 @@ async function view(http, redraw) {
   const itemView = tab === "invoices" ? invoiceView : auditView;
   return [
     ...saleHeading(desk, tab, eyebrow),
+    summary.charges_held && (await holdView(desk)),
     ...(await (item ? itemView(desk, item) : TABS[tab][1](desk))),
   ];
 }

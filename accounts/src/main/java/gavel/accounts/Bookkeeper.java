@@ -3,6 +3,8 @@ package gavel.accounts;
 import gavel.accounts.Books.Delivery;
 import gavel.accounts.Books.Verdict;
 import gavel.ports.SettlementSink.BooksRead;
+import gavel.ports.SettlementSink.Position;
+import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,17 +25,30 @@ final class Bookkeeper implements AutoCloseable {
   private final BlockingQueue<Job> waiting = new ArrayBlockingQueue<>(MAX_WAITING);
   private final Database database;
   private final Books books;
+  private final Runs runs;
+  private volatile Position position;
   private final Thread thread = Thread.ofPlatform().name("bookkeeper").unstarted(this::run);
 
-  private Bookkeeper(Database database) {
+  private Bookkeeper(Database database) throws SQLException {
     this.database = database;
     this.books = new Books(database);
+    runs = new Runs(database);
+    position = runs.position();
   }
 
-  static Bookkeeper start(Database database) {
-    var bookkeeper = new Bookkeeper(database);
-    bookkeeper.thread.start();
-    return bookkeeper;
+  static Bookkeeper start(Database database) throws IOException {
+    try {
+      var bookkeeper = new Bookkeeper(database);
+      bookkeeper.thread.start();
+      return bookkeeper;
+    } catch (SQLException e) {
+      throw new IOException("cannot write the books: " + e.getMessage(), e);
+    }
+  }
+
+  /** It is on disk, and covers every verdict that has been given. */
+  Position position() {
+    return position;
   }
 
   /** Completes once the verdict is on disk, and fails if nothing can be said. */
@@ -43,6 +58,18 @@ final class Bookkeeper implements AutoCloseable {
 
   CompletableFuture<Verdict> fence(Fence fence, BooksRead read) {
     return submit(() -> books.fence(fence, read));
+  }
+
+  CompletableFuture<Verdict> check(List<Position> positions) {
+    return submit(
+        () -> {
+          for (Position asked : positions) {
+            if (!runs.passedThrough(asked)) {
+              return Verdict.LOST;
+            }
+          }
+          return Verdict.WHOLE;
+        });
   }
 
   private CompletableFuture<Verdict> submit(Database.Work<Verdict> work) {
@@ -69,6 +96,7 @@ final class Bookkeeper implements AutoCloseable {
   private void commit(List<Job> batch) {
     try {
       List<Verdict> verdicts = database.transaction(() -> verdicts(batch));
+      position = runs.position();
       for (int i = 0; i < batch.size(); i++) {
         batch.get(i).answer().complete(verdicts.get(i));
       }

@@ -16,7 +16,9 @@ final class Books {
     BODY_DIFFERS,
     FENCED,
     RAISED,
-    GROWN
+    GROWN,
+    WHOLE,
+    LOST
   }
 
   private record Posting(String account, String currency, long amount) {}

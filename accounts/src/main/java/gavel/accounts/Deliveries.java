@@ -6,6 +6,8 @@ import gavel.accounts.Books.Delivery;
 import gavel.accounts.Books.Verdict;
 import gavel.accounts.HttpPort.Request;
 import gavel.ports.SettlementSink.BooksRead;
+import gavel.ports.SettlementSink.Position;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -19,6 +21,9 @@ final class Deliveries {
 
   /** The {@code webhook-id} with which a recovered shard raises its fence. */
   static final String FENCE_ID = "fence";
+
+  /** The one with which an owner asks whether the books still have what they confirmed. */
+  static final String CHECK_ID = "check";
 
   private static final Logger LOG = LoggerFactory.getLogger(Deliveries.class);
 
@@ -51,16 +56,30 @@ final class Deliveries {
     return Map.of("id", request.id);
   }
 
-  Map<String, Object> fence(Request received) {
+  Map<String, Object> put(Request received) {
     Signed request = read(received);
-    if (!request.id.equals(FENCE_ID)) {
-      throw invalid("the " + Signatures.ID + " of a PUT must be " + FENCE_ID);
+    switch (request.id) {
+      case FENCE_ID -> fence(request);
+      case CHECK_ID -> check(request);
+      default ->
+          throw invalid(
+              "the %s of a PUT must be %s or %s".formatted(Signatures.ID, FENCE_ID, CHECK_ID));
     }
+    return Map.of("id", request.id);
+  }
+
+  private void check(Signed request) {
+    List<Position> positions = List.of(Json.MAPPER.readValue(request.body, Position[].class));
+    if (await(bookkeeper.check(positions)) == Verdict.LOST) {
+      throw new Refused(BODY_DIFFERS, "books_lost", "the books lack what they once confirmed");
+    }
+  }
+
+  private void fence(Signed request) {
     BooksRead read = Json.MAPPER.readValue(request.body, BooksRead.class);
     if (await(bookkeeper.fence(request.fence, read)) == Verdict.GROWN) {
       throw new Refused(BODY_DIFFERS, "books_grown", "earlier owners have booked more than that");
     }
-    return Map.of("id", request.id);
   }
 
   private static Verdict await(CompletableFuture<Verdict> coming) {

@@ -16,12 +16,12 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One connection's requests, one at a time. Only an answer's status counts, so that is reported at
+ * One connection's requests, one at a time. Only an answer's head counts, so that is reported at
  * once, and the rest is read and thrown away.
  */
 final class Exchanges extends SimpleChannelInboundHandler<HttpObject> {
   private final Consumer<Channel> free;
-  private @Nullable Promise<Integer> awaited;
+  private @Nullable Promise<HttpResponse> awaited;
   private boolean draining;
 
   /** {@code free} hears each time that the connection can take another request. */
@@ -29,8 +29,8 @@ final class Exchanges extends SimpleChannelInboundHandler<HttpObject> {
     this.free = free;
   }
 
-  void send(Channel channel, FullHttpRequest request, Promise<Integer> status) {
-    awaited = status;
+  void send(Channel channel, FullHttpRequest request, Promise<HttpResponse> answer) {
+    awaited = answer;
     channel.writeAndFlush(request).addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
   }
 
@@ -52,11 +52,11 @@ final class Exchanges extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void answered(ChannelHandlerContext context, HttpResponse head) {
-    Promise<Integer> status = awaited;
+    Promise<HttpResponse> answer = awaited;
     awaited = null;
-    draining = status != null && HttpUtil.isKeepAlive(head);
-    if (status != null) {
-      status.trySuccess(head.status().code());
+    draining = answer != null && HttpUtil.isKeepAlive(head);
+    if (answer != null) {
+      answer.trySuccess(head);
     }
     if (!draining) {
       context.close();

@@ -13,6 +13,7 @@ import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -59,7 +60,7 @@ final class Poster {
     InetAddress[] addresses(String host) throws UnknownHostException;
   }
 
-  private record Call(FullHttpRequest request, Promise<Integer> status) {}
+  private record Call(FullHttpRequest request, Promise<HttpResponse> answer) {}
 
   private final URI url;
   private final Names names;
@@ -70,7 +71,7 @@ final class Poster {
   private final Bootstrap bootstrap;
   private final Queue<Call> waiting = new ArrayDeque<>();
   private final Deque<Channel> idle = new ArrayDeque<>();
-  private final OpenCalls<Promise<Integer>> calls = new OpenCalls<>();
+  private final OpenCalls<Promise<HttpResponse>> calls = new OpenCalls<>();
   private int connections;
 
   /** Picks one of the host's addresses, and moves on when that cannot be reached. */
@@ -123,20 +124,18 @@ final class Poster {
     return request;
   }
 
-  /**
-   * The answer's status, or a failure within the timeout, which runs once the call has its turn.
-   */
-  Future<Integer> post(FullHttpRequest request) {
+  /** The answer's head, or a failure within the timeout, which runs once the call has its turn. */
+  Future<HttpResponse> post(FullHttpRequest request) {
     var call = new Call(request, loop.newPromise());
     waiting.add(call);
     startWaiting();
-    return call.status;
+    return call.answer;
   }
 
   private void startWaiting() {
     while (!waiting.isEmpty()) {
       if (loop.isShuttingDown()) {
-        waiting.remove().status.tryFailure(new ClosedChannelException());
+        waiting.remove().answer.tryFailure(new ClosedChannelException());
       } else if (!idle.isEmpty()) {
         Channel kept = idle.removeLast();
         kept.attr(EXPIRY).get().cancel(false);
@@ -150,21 +149,21 @@ final class Poster {
   }
 
   private Call start(Call call) {
-    Promise<Integer> status = call.status;
+    Promise<HttpResponse> answer = call.answer;
     Future<?> deadline =
         loop.schedule(
-            () -> status.tryFailure(new TimeoutException("no answer within " + timeout)),
+            () -> answer.tryFailure(new TimeoutException("no answer within " + timeout)),
             timeout.toMillis(),
             TimeUnit.MILLISECONDS);
-    calls.started(status, millis());
+    calls.started(answer, millis());
     lookForLostReplies();
-    status.addListener(
+    answer.addListener(
         _ -> {
           deadline.cancel(false);
-          if (status.isSuccess()) {
-            calls.answered(status, millis());
+          if (answer.isSuccess()) {
+            calls.answered(answer, millis());
           } else {
-            calls.failed(status);
+            calls.failed(answer);
           }
         });
     return call;
@@ -175,7 +174,7 @@ final class Poster {
     try {
       addresses = names.addresses(url.getHost());
     } catch (UnknownHostException e) {
-      call.status.tryFailure(e);
+      call.answer.tryFailure(e);
       return;
     }
     connections++;
@@ -190,7 +189,7 @@ final class Poster {
             channel.closeFuture().addListener(_ -> gone(channel));
           } else {
             addressTurn = Math.max(addressTurn, attempt + 1);
-            call.status.tryFailure(connecting.cause());
+            call.answer.tryFailure(connecting.cause());
             loop.execute(() -> gone(channel));
           }
         });
@@ -211,7 +210,7 @@ final class Poster {
     loop.schedule(
         () -> {
           looking = false;
-          for (Promise<Integer> lost : calls.lost(millis())) {
+          for (Promise<HttpResponse> lost : calls.lost(millis())) {
             lost.tryFailure(new TimeoutException("no answer, though later calls have had theirs"));
           }
           lookForLostReplies();
@@ -226,9 +225,9 @@ final class Poster {
 
   /** The connection is closed if the call fails, or if its next call does not come soon. */
   private void send(Channel channel, Call call) {
-    call.status.addListener(
+    call.answer.addListener(
         _ -> {
-          if (call.status.isSuccess()) {
+          if (call.answer.isSuccess()) {
             Future<?> expiry = loop.schedule(() -> channel.close(), IDLE_SECONDS, TimeUnit.SECONDS);
             channel.attr(EXPIRY).set(expiry);
           } else {
@@ -238,9 +237,9 @@ final class Poster {
         });
     Exchanges exchanges = channel.pipeline().get(Exchanges.class);
     if (exchanges == null) {
-      call.status.tryFailure(new ClosedChannelException());
+      call.answer.tryFailure(new ClosedChannelException());
     } else {
-      exchanges.send(channel, call.request, call.status);
+      exchanges.send(channel, call.request, call.answer);
     }
   }
 

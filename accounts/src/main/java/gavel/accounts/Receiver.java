@@ -87,7 +87,12 @@ public final class Receiver implements AutoCloseable {
 
   private FullHttpResponse handle(Request request) {
     try {
-      return response(200, "application/json", route(request));
+      FullHttpResponse response = response(200, "application/json", route(request));
+      // It counts every house's bookings, so only ledgers are told.
+      if (!request.method().equals("GET")) {
+        response.headers().set(Runs.HEADER, Runs.header(bookkeeper.position()));
+      }
+      return response;
     } catch (Refused refused) {
       return refusal(new Problem(refused.status(), refused.code(), "" + refused.getMessage()));
     } catch (SQLException | RuntimeException e) {
@@ -100,7 +105,7 @@ public final class Receiver implements AutoCloseable {
     String route = request.method() + " " + target(request).getPath();
     return switch (route) {
       case "POST /v1/settlements" -> deliveries.receive(request);
-      case "PUT /v1/settlements" -> deliveries.fence(request);
+      case "PUT /v1/settlements" -> deliveries.put(request);
       case "GET /v1/settlements" -> list(request, Listing.SETTLEMENTS);
       case "GET /v1/adjustments" -> list(request, Listing.ADJUSTMENTS);
       case "GET /v1/conflicts" -> list(request, Listing.CONFLICTS);

@@ -10,6 +10,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponse;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import java.net.InetAddress;
@@ -23,6 +24,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +40,7 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
   private final EventLoop loop;
   private final Poster poster;
   private volatile String lastFailure = "too many calls are open";
+  private @Nullable Position position;
   private boolean failing;
   private long nextWarningAt = System.nanoTime();
 
@@ -77,6 +80,21 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
                 .setMethod(HttpMethod.PUT));
   }
 
+  @Override
+  public void check(
+      int shard, long token, long time, List<Position> positions, Consumer<Outcome> done) {
+    call(
+        done,
+        () ->
+            request(Deliveries.CHECK_ID, positions, new Fence(shard, token), time)
+                .setMethod(HttpMethod.PUT));
+  }
+
+  @Override
+  public @Nullable Position position() {
+    return position;
+  }
+
   private void call(Consumer<Outcome> done, Callable<FullHttpRequest> request) {
     if (!room.tryAcquire()) {
       done.accept(Outcome.FAILED);
@@ -84,16 +102,16 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
     }
     loop.execute(
         () -> {
-          Future<Integer> status = post(request);
-          status.addListener(
+          Future<HttpResponse> answer = post(request);
+          answer.addListener(
               _ -> {
                 room.release();
-                done.accept(status.isSuccess() ? outcome(status.getNow()) : failed(status.cause()));
+                done.accept(answer.isSuccess() ? outcome(answer.getNow()) : failed(answer.cause()));
               });
         });
   }
 
-  private Future<Integer> post(Callable<FullHttpRequest> request) {
+  private Future<HttpResponse> post(Callable<FullHttpRequest> request) {
     try {
       return poster.post(request.call());
     } catch (Exception e) {
@@ -120,7 +138,9 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
     return request;
   }
 
-  private Outcome outcome(int status) {
+  private Outcome outcome(HttpResponse answer) {
+    int status = answer.status().code();
+    position = Runs.parse(answer.headers().get(Runs.HEADER, ""));
     if (status / 100 == 2) {
       if (failing) {
         failing = false;

@@ -16,6 +16,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.ports.SettlementSink.BooksRead;
 import gavel.ports.SettlementSink.Outcome;
+import gavel.ports.SettlementSink.Position;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.Settlement;
 import java.io.IOException;
@@ -33,6 +34,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -225,6 +227,49 @@ class ReceiverTest {
     assertThat(fence(Fence.EVERY_SHARD, 100, new BooksRead(1, 100, 0, 0))).isEqualTo(FENCED);
     assertThat(fence(1, 160, new BooksRead(2, 100, 1, 0))).isEqualTo(FENCED);
     assertThat(fence(2, 160, new BooksRead(2, 100, 1, 0))).as("another shard").isEqualTo(BOOKED);
+  }
+
+  @Test
+  void booksThatWerePutBackAreKnownEvenOnceTheyHaveGrownAgain(@TempDir Path copy) throws Exception {
+    Position first = book(1);
+    try (Database live = Database.open(data)) {
+      live.update("VACUUM INTO ?", copy.resolve(Database.FILE).toString());
+    }
+    Position second = book(2);
+    restartOn(data);
+    assertThat(check(first, second, book(3))).isEqualTo(BOOKED);
+
+    restartOn(copy);
+    book(4);
+
+    assertThat(check(first, book(5))).isEqualTo(BOOKED);
+    assertThat(check(second)).isEqualTo(Outcome.CONFLICT);
+  }
+
+  @Test
+  void emptiedBooksAreKnown(@TempDir Path empty) throws Exception {
+    Position first = book(1);
+
+    restartOn(empty);
+
+    assertThat(check(first, book(1))).isEqualTo(Outcome.CONFLICT);
+  }
+
+  private void restartOn(Path folder) throws Exception {
+    stop();
+    data = folder;
+    start();
+  }
+
+  private Position book(int lot) throws Exception {
+    assertThat(send(1, sold(lot))).isEqualTo(BOOKED);
+    return Objects.requireNonNull(sink.position());
+  }
+
+  private Outcome check(Position... positions) throws Exception {
+    var outcome = new CompletableFuture<Outcome>();
+    sink.check(1, 1, System.currentTimeMillis(), List.of(positions), outcome::complete);
+    return outcome.get();
   }
 
   private Outcome fence(int shard, long token, long bookings) throws Exception {

@@ -18,6 +18,7 @@ import gavel.ports.SettlementSink.Outcome;
 import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.handler.codec.http.HttpResponse;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -225,9 +226,9 @@ class WebhookSinkTest {
     EventLoop loop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory()).next();
     try {
       var poster = new Poster(url, _ -> addresses, List::of, loop, Duration.ofMinutes(1));
-      Callable<Future<Integer>> post = () -> poster.post(poster.request(new byte[0]));
+      Callable<Future<HttpResponse>> post = () -> poster.post(poster.request(new byte[0]));
       assertThat(loop.submit(post).get().await().isSuccess()).isFalse();
-      assertThat(loop.submit(post).get().get()).isEqualTo(204);
+      assertThat(loop.submit(post).get().get().status().code()).isEqualTo(204);
     } finally {
       loop.shutdownGracefully();
     }

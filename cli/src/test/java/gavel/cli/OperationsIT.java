@@ -132,10 +132,20 @@ class OperationsIT {
     LocalCluster.stop(folder, "accounts");
     Files.move(folder.dataDir("accounts"), temp.resolve("lost books"));
     gavel("start", "accounts", "--dir", dir).succeeded();
+    awaitStatus("BOOKINGS ARE LOST");
+    assertThat(gavel("status", "--json", "--dir", dir).succeeded()).contains("\"healthy\":false");
     gavel("resend", "--dir", dir).succeeded();
+    awaitStatus("Healthy");
     var books = new Api(cluster.accounts(), cluster.staffToken());
     Poll.Condition whole = () -> booked.equals(books.get("/v1/settlements?sale=spring").body());
     assertThat(Poll.until(PATIENCE, whole)).isTrue();
+  }
+
+  private void awaitStatus(String verdict) throws Exception {
+    long deadline = System.nanoTime() + PATIENCE.toNanos();
+    while (!gavel("status", "--dir", dir).succeeded().contains(verdict)) {
+      assertThat(deadline - System.nanoTime()).as("time left for " + verdict).isPositive();
+    }
   }
 
   /** Packed again, with another title. */

@@ -7,9 +7,11 @@ import gavel.cli.operator.Ledgers;
 import gavel.cli.operator.Survey;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.DriverManager;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -109,9 +111,64 @@ class RecoveryIT {
             survey.cluster().getShardsList().stream()
                 .anyMatch(shard -> shard.getSettlementTrouble().contains("another body")));
 
+    awaitDisputes(SALE, "refused");
+
     gavel("vouch", "--dir", dir).succeeded();
 
     awaitSettled(LOT + "-R");
+    JsonNode hold = staff.get(SALE + "/hold").body();
+    assertThat(hold.findValuesAsString("outcome")).containsExactly("void", "withdrawn");
+    assertThat(gavel("status", "--dir", dir).succeeded())
+        .containsPattern("sale spring wait: the ledgers had lot 1 as void.* as withdrawn");
+    var release = Map.of("version", hold.get("version").asLong(), "withdraw", List.of("2"));
+    assertThat(staff.sendJson("POST", SALE + "/hold/release", release).ok()).isTrue();
+    assertIsWithdrawn(SALE + "/lots/2");
+    awaitDisputes(SALE);
+  }
+
+  @Test
+  void aNewSalesChargesWaitUnlessTheReceiverShutsOutShardsThatTheBackupLacks() throws Exception {
+    Path backup = temp.resolve("backup");
+    gavel("backup", backup, "--dir", dir).succeeded();
+    restore(backup, export());
+    awaitTrouble("has shut the lost owners out");
+    gavel("vouch", "--bookings", export(), "--dir", dir).succeeded();
+    awaitSettled(sellALotIn("/v1/sales/fenced"));
+
+    // From here on it is a receiver with no rule for shard 0. The next sale goes to another shard.
+    try (var books = openBooks();
+        var forget = books.prepareStatement("DELETE FROM fences WHERE shard = 0")) {
+      forget.executeUpdate();
+    }
+    String lot = sellALotIn("/v1/sales/unfenced");
+    awaitExport(bodies -> bodies.stream().anyMatch(body -> body.contains("_probe")));
+
+    awaitDisputes("/v1/sales/unfenced", "unfenced");
+    assertThat(Files.readString(export())).doesNotContain("unfenced");
+    gavel("vouch", "--bookings", export(), "--receiver-drained", "--dir", dir).succeeded();
+    awaitSettled(lot);
+  }
+
+  @Test
+  void aRefusedCopyOfACloseWhoseSequenceWasLostStaysPendingUntilTheBooksAreRead() throws Exception {
+    Path backup = temp.resolve("backup");
+    gavel("backup", backup, "--dir", dir).succeeded();
+    // Lot 1 closes second, so that the substitute for its sequence is wrong.
+    assertThat(staff.sendJson("POST", SALE + "/lots/2/withdraw", WHY).ok()).isTrue();
+    awaitSettled(SALE + "/lots/2");
+    withdrawAndBook();
+    // A restore by 0.3.0 kept no sequences.
+    Path file = export();
+    Files.writeString(file, Files.readString(file).replaceAll("(\"sequence\":)\\d+", "$1 0"));
+    restore(backup, file, "--incomplete-bookings");
+
+    gavel("resend", "--dir", dir).succeeded();
+
+    awaitDisputes(SALE, "refused");
+    assertThat(staff.get(SALE + "/summary").body().get("unsettled").asInt()).isPositive();
+    gavel("vouch", "--dir", dir).succeeded();
+    awaitDisputes(SALE);
+    assertThat(staff.get(SALE + "/summary").body().get("unsettled").asInt()).isZero();
   }
 
   @Test
@@ -214,11 +271,7 @@ class RecoveryIT {
     Files.move(unmarked, folder.dataDir("accounts"));
     gavel("start", "accounts", "--dir", dir).succeeded();
 
-    long deadline = System.nanoTime() + PATIENCE.toNanos();
-    while (!Files.readAllLines(export()).containsAll(marks)) {
-      assertThat(deadline - System.nanoTime()).as("time left for the marks").isPositive();
-      Thread.sleep(200);
-    }
+    awaitExport(bodies -> bodies.containsAll(marks));
     gavel("vouch", "--bookings", export(), "--dir", dir).succeeded();
     assertThat(staff.sendJson("POST", SALE + "/resume", WHY).ok()).isTrue();
   }
@@ -290,8 +343,7 @@ class RecoveryIT {
   /** As a house's own receiver would, so that the ledgers use only the webhook. */
   private Path export() throws Exception {
     List<String> bodies = new ArrayList<>();
-    String url = "jdbc:sqlite:" + folder.dataDir("accounts").resolve("accounts.db");
-    try (var books = DriverManager.getConnection(url);
+    try (var books = openBooks();
         var query = books.prepareStatement("SELECT body FROM bookings");
         var row = query.executeQuery()) {
       while (row.next()) {
@@ -299,6 +351,41 @@ class RecoveryIT {
       }
     }
     return Files.write(Files.createTempFile(temp, "bookings", ".jsonl"), bodies);
+  }
+
+  private Connection openBooks() throws Exception {
+    return DriverManager.getConnection(
+        "jdbc:sqlite:" + folder.dataDir("accounts").resolve("accounts.db"));
+  }
+
+  private void awaitExport(Predicate<List<String>> condition) throws Exception {
+    long deadline = System.nanoTime() + PATIENCE.toNanos();
+    while (!condition.test(Files.readAllLines(export()))) {
+      assertThat(deadline - System.nanoTime()).as("time left for the bookings").isPositive();
+      Thread.sleep(200);
+    }
+  }
+
+  private void awaitDisputes(String sale, String... kinds) throws Exception {
+    Poll.Condition listed =
+        () -> staff.get(sale + "/hold").body().findValuesAsString("kind").equals(List.of(kinds));
+    assertThat(Poll.until(PATIENCE, listed)).isTrue();
+  }
+
+  /** Makes a live sale, and returns its one lot once that is sold. */
+  private String sellALotIn(String sale) throws Exception {
+    String lot = sale + "/lots/1";
+    staff.sendJson("PUT", sale, Map.of("title", "Live", "currency", "GBP", "kind", "live"));
+    staff.sendJson("PUT", lot, Map.of("title", "Rug", "opening", 1000));
+    staff.sendJson("PUT", sale + "/bidders/ann", Map.of());
+    for (String action : List.of("open", "bid", "hammer", "confirm")) {
+      Map<String, Object> body =
+          new HashMap<>(action.equals("bid") ? Map.of("bidder", "ann", "amount", 1000) : Map.of());
+      body.put("action", action);
+      body.put("version", staff.get(lot).body().get("version").asLong());
+      assertThat(staff.sendJson("POST", lot + "/rostrum", body).ok()).as(action).isTrue();
+    }
+    return lot;
   }
 
   private void withdrawAndBook() throws Exception {

@@ -40,6 +40,13 @@ final class Owners {
     return Ledgers.accepted(survey.statuses().isEmpty() ? Ledgers.SILENCE : last);
   }
 
+  List<Integer> shardsForSales() {
+    return survey.cluster().getShardsList().stream()
+        .map(view -> view.getRecord().getShard())
+        .filter(shard -> shard != Shards.DIRECTORY)
+        .toList();
+  }
+
   /** Every sale that the directory has placed. */
   List<SaleRecord> sales() throws InterruptedException {
     List<SaleRecord> sales = new ArrayList<>();

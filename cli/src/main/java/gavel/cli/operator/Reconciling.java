@@ -34,16 +34,16 @@ final class Reconciling {
   private final Ledgers ledgers;
   private final PrintWriter out;
   private final Shortfall shortfall;
-  private final Map<String, String> reoffers;
+  private final boolean receiverDrained;
   private final Owners owners;
   private final Map<Integer, String> failures = new TreeMap<>();
   private final Set<String> remarks = new HashSet<>();
 
-  Reconciling(Ledgers ledgers, PrintWriter out, Shortfall shortfall, Map<String, String> reoffers) {
+  Reconciling(Ledgers ledgers, PrintWriter out, Shortfall shortfall, boolean receiverDrained) {
     this.ledgers = ledgers;
     this.out = out;
     this.shortfall = shortfall;
-    this.reoffers = reoffers;
+    this.receiverDrained = receiverDrained;
     owners = new Owners(ledgers, ledgers.survey());
   }
 
@@ -78,11 +78,6 @@ final class Reconciling {
     }
   }
 
-  /** Whether a shard has said that it needs this option to take a booking. */
-  boolean wasAskedFor(String option) {
-    return remarks.stream().anyMatch(remark -> remark.contains(option + " "));
-  }
-
   private static boolean awaitsAnotherExport(Survey survey, Set<Integer> held) {
     return !held.isEmpty()
         && held.stream().map(survey::settlementTrouble).allMatch(Marks.AWAITS_EXPORT::equals);
@@ -109,7 +104,7 @@ final class Reconciling {
       int shard = place(ofSale.getFirst());
       for (List<Settlement> part :
           ofSale.stream().gather(Gatherers.windowFixed(BOOKINGS_A_REQUEST)).toList()) {
-        tell(Reconcile.newBuilder().setShard(shard).addAllBookings(part).putAllReoffers(reoffers));
+        tell(Reconcile.newBuilder().setShard(shard).addAllBookings(part));
       }
     }
     Map<String, Long> settled = new TreeMap<>();
@@ -124,6 +119,11 @@ final class Reconciling {
     shortfall.toConfirm(books).ifPresent(last::setToConfirm);
     for (int shard : vouched) {
       tell(last.clone().setShard(shard));
+    }
+    if (receiverDrained) {
+      for (int shard : owners.shardsForSales()) {
+        tell(Reconcile.newBuilder().setShard(shard).setReceiverDrained(true));
+      }
     }
     if (!failures.isEmpty()) {
       throw new Failure(String.join("; ", failures.values()));

@@ -29,14 +29,24 @@ public final class ResendCommand implements Callable<Integer> {
         throw new Failure("the cluster is not serving; see 'gavel status'");
       }
       var owners = new Owners(ledgers, survey);
+      announce(owners, true);
       for (SaleRecord sale : owners.sales()) {
         resend(owners, sale);
       }
+      announce(owners, false);
     }
     spec.commandLine()
         .getOut()
         .println("Queued. All are booked once 'gavel status' shows none as unsettled.");
     return 0;
+  }
+
+  /** Only a resend that ran to its end lets the shards stop reporting lost books. */
+  private static void announce(Owners owners, boolean begins) throws InterruptedException {
+    for (int shard : owners.shardsForSales()) {
+      var word = Reconcile.newBuilder().setShard(shard).setResending(begins);
+      owners.ask(shard, Ask.newBuilder().setReconcile(word));
+    }
   }
 
   private static void resend(Owners owners, SaleRecord sale) throws InterruptedException {

@@ -109,6 +109,9 @@ public final class RestoreCommand implements Callable<Integer> {
       long last = digest(() -> disk.restore().lastEpoch(backup.facts));
       long epoch = Epochs.forRestore(Math.max(known, last), Instant.now());
       EpochLimit.check(epoch);
+      Optional<BooksGiven> toConfirm = shortfall.toConfirm(books);
+      boolean byMark = toConfirm.filter(BooksGiven::getByMark).isPresent();
+      backup.facts.replaceAll(fact -> restoredByMark(fact, byMark ? epoch : 0));
       digest(() -> disk.restore().begin(epoch, Instant.now(), backup.facts, disk::breathe));
       int unknown = 0;
       for (Settlement booking : booked) {
@@ -123,7 +126,6 @@ public final class RestoreCommand implements Callable<Integer> {
       digest(() -> settled.putAll(disk.restore().settledLots()));
       shortfall.check(booked, settled);
       digest(() -> disk.restore().releaseFinishedSales(disk::breathe));
-      Optional<BooksGiven> toConfirm = shortfall.toConfirm(books);
       disk.restore().booksRead(toConfirm);
       note(epoch, out);
       disk.finish();
@@ -132,7 +134,7 @@ public final class RestoreCommand implements Callable<Integer> {
           "Restored the backup of %s into %s as epoch %d. Bookings reconciled: %d.%n"
               + "Start the nodes and the receiver, wait until 'gavel status' says healthy, then resume each paused sale.%n",
           backup.takenAt, node, epoch, booked.size() - unknown);
-      if (toConfirm.filter(BooksGiven::getByMark).isPresent()) {
+      if (byMark) {
         out.println(
             "Sales are held at first. Once the status says that the lost owners are shut out, export"
                 + " the bookings once more, and give them to 'gavel vouch --bookings'.");
@@ -163,6 +165,12 @@ public final class RestoreCommand implements Callable<Integer> {
           "Could not write %s. To restore again within an hour, give --after-epoch %d.%n",
           notePath(), epoch);
     }
+  }
+
+  private static Fact restoredByMark(Fact fact, long epoch) {
+    return fact.hasPolicy()
+        ? fact.toBuilder().setPolicy(fact.getPolicy().toBuilder().setRestoredByMark(epoch)).build()
+        : fact;
   }
 
   private Contents load(RestoredFolder disk) throws IOException {

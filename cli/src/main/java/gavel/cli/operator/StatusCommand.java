@@ -3,6 +3,7 @@ package gavel.cli.operator;
 import gavel.cli.ClusterFile;
 import gavel.cli.Failure;
 import gavel.directory.Shards;
+import gavel.ledger.BooksWatch;
 import gavel.ports.Release;
 import gavel.protocol.directory.ClusterStatus;
 import gavel.protocol.directory.NodeRecord;
@@ -71,7 +72,9 @@ public final class StatusCommand implements Callable<Integer> {
       long openLots,
       long unsettledLots,
       boolean awaitsBookings,
-      @Nullable String settlementTrouble) {}
+      @Nullable String settlementTrouble,
+      boolean booksLost,
+      List<HeldCharges> heldCharges) {}
 
   record Status(
       boolean serving,
@@ -114,13 +117,15 @@ public final class StatusCommand implements Callable<Integer> {
         }
       }
       nodes.addAll(others.join());
+      List<Shard> shards =
+          survey.cluster().getShardsList().stream().map(view -> shard(view, survey)).toList();
       return new Status(
           survey.serving(),
-          survey.healthy(),
+          survey.healthy() && shards.stream().noneMatch(Shard::booksLost),
           survey.format(),
           survey.notUpgraded(),
           nodes,
-          survey.cluster().getShardsList().stream().map(view -> shard(view, survey)).toList());
+          shards);
     }
   }
 
@@ -185,7 +190,9 @@ public final class StatusCommand implements Callable<Integer> {
         view.getOpenLots(),
         view.getUnsettledLots(),
         view.getAwaitsBooks(),
-        view.getSettlementTrouble().isEmpty() ? null : view.getSettlementTrouble());
+        view.getSettlementTrouble().isEmpty() ? null : view.getSettlementTrouble(),
+        view.getSettlementTrouble().startsWith(BooksWatch.LOST),
+        view.getDisputesList().stream().map(HeldCharges::of).toList());
   }
 
   private static void print(Status status, PrintWriter out) {
@@ -217,6 +224,7 @@ public final class StatusCommand implements Callable<Integer> {
         out.printf("Shard %d is not settling: %s.%n", shard.shard, shard.settlementTrouble);
       }
     }
+    HeldCharges.print(status.shards.stream().flatMap(s -> s.heldCharges.stream()).toList(), out);
     printWaits(status, out);
     printUpgrade(status, out);
     out.println(verdict(status));
@@ -247,6 +255,9 @@ public final class StatusCommand implements Callable<Integer> {
     }
     if (status.shards.stream().anyMatch(Shard::awaitsBookings)) {
       return "SALES ARE HELD: a recovery is not finished. If that lasts, run 'gavel vouch' with fresh bookings.";
+    }
+    if (status.shards.stream().anyMatch(Shard::booksLost)) {
+      return "BOOKINGS ARE LOST: start the receiver on the newest copy of its books, and run 'gavel resend'.";
     }
     return status.healthy
         ? "Healthy: every shard has all its replicas, and they are current."

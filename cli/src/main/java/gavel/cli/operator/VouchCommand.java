@@ -11,7 +11,6 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,7 +33,6 @@ import picocli.CommandLine.Spec;
     })
 public final class VouchCommand implements Callable<Integer> {
   private static final String NO_OLD_DISKS = "--no-old-disks";
-  private static final String REOFFER = "--reoffer";
 
   @Spec CommandSpec spec;
   @Mixin Target target;
@@ -55,11 +53,11 @@ public final class VouchCommand implements Callable<Integer> {
   @Nullable Path bookings;
 
   @Option(
-      names = REOFFER,
-      paramLabel = "ID=LOT",
+      names = "--receiver-drained",
       description =
-          "When a vouch has asked for it: the lot that last offered the goods of the void with this settlement id, or nothing for none. That lot is withdrawn.")
-  Map<String, String> reoffers = new HashMap<>();
+          "After a restore: your word that the lost cluster was off, and the receiver had none of its calls in hand, when the bookings were exported."
+              + " The charges of new sales then stop waiting for proof of that.")
+  boolean receiverDrained;
 
   @Option(
       names = NO_OLD_DISKS,
@@ -153,17 +151,18 @@ public final class VouchCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     Books books;
     try {
-      var reconciling = new Reconciling(ledgers, out, shortfall, reoffers);
-      books = reconciling.finish(source);
-      if (reconciling.wasAskedFor(REOFFER)) {
-        throw new Failure("a sale's charges wait. Add " + REOFFER + " as asked above");
-      }
+      books = new Reconciling(ledgers, out, shortfall, receiverDrained).finish(source);
     } catch (Failure failure) {
       throw new Failure(
           "the vouch is not finished: %s. Then run it again, with no --lost"
               .formatted(failure.getMessage()),
           failure);
     }
+    HeldCharges.print(
+        ledgers.survey().cluster().getShardsList().stream()
+            .flatMap(shard -> shard.getDisputesList().stream().map(HeldCharges::of))
+            .toList(),
+        out);
     out.printf("Bookings read: %d. Now resume each paused sale.%n", books.bookings().size());
   }
 

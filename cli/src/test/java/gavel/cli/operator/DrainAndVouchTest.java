@@ -6,6 +6,7 @@ import gavel.auction.AuctionMachine;
 import gavel.directory.Epochs;
 import gavel.directory.Shards;
 import gavel.ports.Link;
+import gavel.protocol.auction.Dispute;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Control;
 import gavel.protocol.directory.NodeRecord;
@@ -42,7 +43,7 @@ class DrainAndVouchTest {
 
   private final EventLoopGroup loops = Sockets.loops("ledgers", 1);
   private final List<String> asked = new CopyOnWriteArrayList<>();
-  private final List<String> remarks = new CopyOnWriteArrayList<>();
+  private final List<Dispute> disputes = new CopyOnWriteArrayList<>();
   @TempDir Path temp;
 
   @AfterEach
@@ -68,7 +69,7 @@ class DrainAndVouchTest {
   }
 
   @Test
-  void aVouchIsNotFinishedWhileAShardAsksForAReoffer() throws Exception {
+  void aVouchNamesTheSalesWhoseChargesWait() throws Exception {
     Path books = temp.resolve("books");
     String[] options = {
       "--bookings=" + books, "--ledger=" + new Ledger("a", 0, 0).address, secrets()
@@ -83,13 +84,10 @@ class DrainAndVouchTest {
         "outcome":"sold","currency":"GBP","buyer":"ann","paddle":7,"hammer":100,"premium":0,\
         "tax":0,"total":100,"at":"2030-03-17T17:46:40.000Z"}
         """);
-    remarks.add("Vouch with --reoffer st_1=LOT");
+    disputes.add(Dispute.newBuilder().setSale("spring").setKind(Dispute.Kind.UNFENCED).build());
 
-    assertThat(vouch.execute(options)).isOne();
-    assertThat(printed.toString()).contains("st_1=LOT", "not finished").doesNotContain("resume");
-
-    remarks.clear();
     assertThat(vouch.execute(options)).isZero();
+    assertThat(printed.toString()).contains("The charges of sale spring wait", "An admin releases");
   }
 
   private String secrets() throws IOException {
@@ -124,7 +122,7 @@ class DrainAndVouchTest {
         answer.setInspection(inspection());
       } else {
         asked.add(name);
-        answer.addAllRemarks(remarks);
+
         answer.getFactsBuilder().addFactsBuilder().getSaleBuilder().setShard(1);
       }
       var control = Control.newBuilder().setId(message.getControl().getId()).setAnswer(answer);
@@ -140,7 +138,12 @@ class DrainAndVouchTest {
       boolean owner = looksBeforeTheElection-- <= 0;
       for (int shard : List.of(Shards.DIRECTORY, 1)) {
         var replica = status.addReplicasBuilder().setShard(shard).setToken(first);
-        replica.setOwner(owner).setLeader(name).setProven(true).addVoters(name);
+        replica
+            .setOwner(owner)
+            .setLeader(name)
+            .setProven(true)
+            .addVoters(name)
+            .addAllDisputes(disputes);
         var record = inspection.addShardsBuilder().setShard(shard).setIndex(1);
         record.setState(ShardRecord.State.FORMED).addVoters(name);
       }

@@ -1,7 +1,9 @@
 package gavel.ports;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The house's accounts system. */
 public interface SettlementSink {
@@ -27,6 +29,13 @@ public interface SettlementSink {
   record BooksRead(long recovery, long firstToken, long bookings, long digest) {}
 
   /**
+   * A point in the history of the bundled receiver's books.
+   *
+   * @param run random for each start of the receiver
+   */
+  record Position(long run, long bookings) {}
+
+  /**
    * Makes one attempt without blocking.
    *
    * @param time the time in Unix milliseconds by the shard's voters, since this machine's clock may
@@ -45,6 +54,20 @@ public interface SettlementSink {
    */
   default void fence(int shard, long token, long time, BooksRead read, Consumer<Outcome> done) {
     done.accept(Outcome.FAILED);
+  }
+
+  /**
+   * Asks the bundled receiver whether its books have passed through these positions. If not, that
+   * is a {@link Outcome#CONFLICT}. It changes nothing, and does not block.
+   */
+  default void check(
+      int shard, long token, long time, List<Position> positions, Consumer<Outcome> done) {
+    done.accept(Outcome.FAILED);
+  }
+
+  /** Called within a {@code done}: the position in that answer, if the receiver gave one. */
+  default @Nullable Position position() {
+    return null;
   }
 
   /** Why the last attempt that {@link Outcome#FAILED} did so. Called on any thread. */

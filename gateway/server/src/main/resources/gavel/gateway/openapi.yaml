@@ -427,6 +427,38 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/Settlement"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}/hold:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+    get:
+      operationId: getHold
+      tags: [Money]
+      summary: Why the sale's charges wait, if they do
+      security: [bearer: [viewer]]
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Hold"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}/hold/release:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+    post:
+      operationId: releaseHold
+      tags: [Money]
+      summary: Decide the sale's disputes, and let its charges go to the accounts system
+      security: [bearer: [admin]]
+      parameters:
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/based_on"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Release"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Hold"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/sales/{sale}/results:
     parameters:
       - $ref: "#/components/parameters/sale"
@@ -1096,7 +1128,7 @@ components:
       required: [type, sequence, at]
       additionalProperties: false
       properties:
-        type: {enum: [bid_accepted, bid_refused, closed, lot_created, lot_changed, opened, ask_set, fair_warning, hammered, reopened, reserve_lowered, maximum_cut, adjusted, sale_created, sale_changed, paused, resumed, bidder_changed]}
+        type: {enum: [bid_accepted, bid_refused, closed, lot_created, lot_changed, opened, ask_set, fair_warning, hammered, reopened, reserve_lowered, maximum_cut, adjusted, sale_created, sale_changed, paused, resumed, bidder_changed, charges_released]}
         sequence: {type: integer, format: int64}
         at: {$ref: "#/components/schemas/Time"}
         bidder: {$ref: "#/components/schemas/Id"}
@@ -1239,6 +1271,7 @@ components:
         withdrawn: {type: integer, format: int64}
         void: {type: integer, format: int64}
         unsettled: {type: integer, format: int64}
+        charges_held: {const: true, description: Present while the sale has a hold.}
         bidders: {type: integer, format: int64}
         pending_bidders: {type: integer, format: int64}
         approved_bidders: {type: integer, format: int64}
@@ -1255,6 +1288,46 @@ components:
       type: object
       allOf: [{$ref: "#/components/schemas/Amounts"}]
       unevaluatedProperties: false
+    Hold:
+      type: object
+      required: [held, version, disputes, lost_lots]
+      additionalProperties: false
+      properties:
+        held: {type: boolean}
+        version: {type: integer, format: int64}
+        disputes: {type: array, description: The first 200., items: {$ref: "#/components/schemas/Dispute"}}
+        lost_lots:
+          type: array
+          description: The charges among the first 200 bookings of lots that the sale does not have.
+          items: {$ref: "#/components/schemas/Booking"}
+    Dispute:
+      type: object
+      required: [kind]
+      additionalProperties: false
+      properties:
+        kind: {enum: [refused, overruled, booked_twice, unfenced]}
+        ledgers: {$ref: "#/components/schemas/Booking"}
+        books: {$ref: "#/components/schemas/Booking"}
+        reoffered_as: {type: string, description: The lot that last offered the same goods in the ledgers' history.}
+    Booking:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Amounts"}]
+      required: [id, lot, outcome, buyer, at]
+      unevaluatedProperties: false
+      properties:
+        id: {type: string}
+        lot: {type: string}
+        outcome: {$ref: "#/components/schemas/LotStatus"}
+        buyer: {type: [string, "null"]}
+        at: {$ref: "#/components/schemas/Time"}
+    Release:
+      type: object
+      required: [version, withdraw]
+      additionalProperties: false
+      properties:
+        version: {type: integer, format: int64, description: The version of the hold that was read.}
+        withdraw: {type: array, maxItems: 200, description: Lots that would sell goods a second time., items: {type: string}}
+        reason: {type: string}
     Settlement:
       type: object
       description: As frozen at the close. The last adjustment, if any, says who owes what now.

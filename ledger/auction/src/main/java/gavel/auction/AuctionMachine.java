@@ -6,7 +6,6 @@ import gavel.ports.StateMachine;
 import gavel.ports.Store;
 import gavel.protocol.auction.BooksGiven;
 import gavel.protocol.auction.Command;
-import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.OwnerCommand;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Result;
@@ -16,8 +15,6 @@ import gavel.protocol.disk.Batch;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -74,6 +71,8 @@ public final class AuctionMachine implements StateMachine {
   private final Outbox outbox;
   private final Settlements settlements;
   private final Reconciliation reconciliation;
+  private final Disputes disputes;
+  private final BooksPositions positions;
   private final Views views;
   private final Installer installer;
   private final Commands commands;
@@ -94,6 +93,8 @@ public final class AuctionMachine implements StateMachine {
     settlements = new Settlements(books, timers, registry, outbox);
     views = new Views(books, settlements);
     reconciliation = new Reconciliation(books, timers, registry, settlements, outbox);
+    disputes = new Disputes(books);
+    positions = new BooksPositions(shard.state);
     var catalogue = new Catalogue(books, timers, views, reconciliation);
     installer = new Installer(books, catalogue, registry);
     commands = new Commands(books, timers, registry, settlements, views, catalogue, installer);
@@ -166,18 +167,8 @@ public final class AuctionMachine implements StateMachine {
    * undelivered settlement or adjustment that the booking has overruled.
    */
   public static ByteString booked(Settlement settlement) {
-    return booked(settlement, Map.of());
-  }
-
-  /**
-   * The same, with an operator's word on voids whose re-offers were lost.
-   *
-   * @param reoffers by a void's settlement id, the lot that last offered its goods, or "" for none
-   */
-  public static ByteString booked(Settlement settlement, Map<String, String> reoffers) {
-    var word = OwnerCommand.LostReoffer.newBuilder();
-    String close = settlement.getAdjusts().isEmpty() ? settlement.getId() : settlement.getAdjusts();
-    Optional.ofNullable(reoffers.get(close)).ifPresent(word::setLot);
+    // A shard that is still in format 3 then leaves a lost void as it is.
+    var word = OwnerCommand.LostReoffer.getDefaultInstance();
     return command(OwnerCommand.newBuilder().setBooked(settlement).setLostReoffer(word));
   }
 
@@ -285,8 +276,8 @@ public final class AuctionMachine implements StateMachine {
   /** Whether a query may read many records. */
   public static boolean isList(Query query) {
     return switch (query.getKind()) {
-      case LOTS, RESULTS, HISTORY, INVOICE, INVOICES, REGISTRATIONS, MY_BIDS -> true;
       case SALE, LOT, SETTLEMENT, REGISTRATION, SUMMARY, IMPORT, BID_ANSWER, UNRECOGNIZED -> false;
+      case LOTS, RESULTS, HISTORY, INVOICE, INVOICES, REGISTRATIONS, MY_BIDS, HOLD -> true;
     };
   }
 
@@ -320,23 +311,9 @@ public final class AuctionMachine implements StateMachine {
     return outbox.isDelivered(settlement.getSequence());
   }
 
-  /**
-   * Whether this follows a settlement that is still to be delivered: the one that it adjusts, or
-   * the void of a lot that it may re-offer. A recovery that found only the re-offer in the books
-   * would sell the same goods again.
-   */
-  public boolean awaitsItsSettlement(Settlement pending) {
-    var reoffers = new Reoffers(books);
-    String sale = pending.getSale();
-    String first =
-        pending.getAdjusts().isEmpty() ? reoffers.voidOf(sale, pending.getLot()) : pending.getLot();
-    var lostVoids = new LostVoids(books, outbox);
-    if (first.isEmpty() || !outbox.hasCloseOf(sale, first)) {
-      return lostVoids.holdUp(pending);
-    }
-    // Charges wait for voids, so a void waits only for an earlier void, and no wait is circular.
-    return pending.getOutcome() != LotStatus.VOID
-        || (lostVoids.pendingVoid(sale, first) != null && !reoffers.isCircular(sale, first));
+  /** What decides whether a pending settlement may be delivered. */
+  public Clearance clearance() {
+    return new Clearance(books, outbox);
   }
 
   public int format() {
@@ -448,16 +425,28 @@ public final class AuctionMachine implements StateMachine {
         }
       }
       case CLOSE_DUE -> timers.closeDue(command.getCloseDue(), settlements::closeOnTime, installer);
-      case SETTLED -> outbox.delivered(command.getSettled().getSequencesList());
+      case SETTLED -> {
+        outbox.delivered(command.getSettled().getSequencesList());
+        positions.note(command.getSettled());
+      }
+      case REFUSED -> outbox.refused(command.getRefused());
+      case RESENDING -> positions.resending(command.getResending());
+      case FENCE_DOUBTED -> disputes.fenceDoubted(command.getFenceDoubted());
+      case FENCE_SHOWN -> disputes.fenceShown(command.getFenceShown());
       case RESTORED -> {
         long epoch = command.getRestored();
         if (epoch > shard.state.getEpoch() && epoch <= Shard.MAX_EPOCH) {
           shard.recordRestore(epoch);
+          positions.forget();
         }
       }
       case BOOKED -> {
+        if (shard.rules().holdsDisputedCharges()) {
+          return new Comparison(books, reconciliation).booked(command.getBooked(), installer);
+        }
         return command.hasLostReoffer()
-            ? reconciliation.booked(command.getBooked(), command.getLostReoffer(), installer)
+            ? new NamedReoffers(books, outbox, reconciliation)
+                .booked(command.getBooked(), command.getLostReoffer(), installer)
             : reconciliation.booked(command.getBooked(), installer);
       }
       case GAP -> shard.recordGap(command.getGap());
@@ -468,7 +457,13 @@ public final class AuctionMachine implements StateMachine {
       case BOOKS_READ -> shard.booksRead(command.getBooksRead());
       case BOOKS_GIVEN -> shard.booksGiven(command.getBooksGiven());
       case OVERRULE_FULLY -> shard.overruleFully(command.getFollowLostLots());
-      case UPGRADE -> shard.upgrade(command.getUpgrade());
+      case UPGRADE -> {
+        boolean guessed = shard.rules().guessesReoffers();
+        shard.upgrade(command.getUpgrade());
+        if (guessed && !shard.rules().guessesReoffers()) {
+          new LostVoids(books, outbox).notePending();
+        }
+      }
       case BODY_NOT_SET -> {}
     }
     if (command.getListReserves()) {
@@ -477,7 +472,7 @@ public final class AuctionMachine implements StateMachine {
     return Result.getDefaultInstance();
   }
 
-  private static ByteString command(OwnerCommand.Builder owner) {
+  static ByteString command(OwnerCommand.Builder owner) {
     return Command.newBuilder().setOwner(owner).build().toByteString();
   }
 }

@@ -31,6 +31,7 @@ final class Commands {
   private final Installer installer;
   private final Clerk clerk;
   private final Corrections corrections;
+  private final Releases releases;
   private final Revisions revisions;
   private final Answers answers;
   private final OpenEnds openEnds;
@@ -58,6 +59,7 @@ final class Commands {
     staging = new Staging(books, catalogue, registry);
     clerk = new Clerk(books, bidding, registry, settlements, views);
     corrections = new Corrections(books, bidding, catalogue, settlements, views);
+    releases = new Releases(books, timers, settlements);
   }
 
   ByteString apply(Command logged, long readAt) {
@@ -122,7 +124,8 @@ final class Commands {
       case PUT_BIDDER, PUT_BIDDERS, ROSTRUM, PAUSE, RESUME -> Role.CLERK;
       case WITHDRAW, REOFFER, LOWER_RESERVE -> Role.CLERK;
       case IMPORT_STEP -> command.getImportStep().hasLots() ? Role.ADMIN : Role.CLERK;
-      case PUT_SALE, PUT_LOT, PUT_LOTS, ADJUST, MAKE_LINK, OWNER, BODY_NOT_SET -> Role.ADMIN;
+      case PUT_SALE, PUT_LOT, PUT_LOTS, ADJUST, RELEASE, MAKE_LINK, OWNER, BODY_NOT_SET ->
+          Role.ADMIN;
     };
   }
 
@@ -196,6 +199,7 @@ final class Commands {
       case PUT_SALE -> sales.update(sale, command);
       case PAUSE -> sales.pause(sale, command);
       case RESUME -> sales.resume(sale, command);
+      case RELEASE -> releases.release(sale, command);
       case PUT_LOT -> catalogue.putLot(sale, command);
       case PUT_LOTS -> {
         var list = command.getPutLots();

@@ -70,6 +70,21 @@ final class Keys {
     return new Keys('S');
   }
 
+  /** By sale, lot and digest: a Dispute that is open. */
+  static Keys disputes() {
+    return new Keys('x');
+  }
+
+  /** Likewise, one that staff have decided. */
+  static Keys decidedDisputes() {
+    return new Keys('X');
+  }
+
+  /** A Hold, with only its version. */
+  static Keys hold(String sale) {
+    return new Keys('y').text(sale);
+  }
+
   static Keys sale(String sale) {
     return sales().text(sale);
   }

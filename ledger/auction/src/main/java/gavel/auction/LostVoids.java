@@ -49,6 +49,21 @@ final class LostVoids {
     return voids;
   }
 
+  /** For a resend that is under way when a shard stops guessing re-offers from their ids. */
+  void notePending() {
+    outbox.pending(0, mayHaveAny() ? Integer.MAX_VALUE : 0).stream()
+        .filter(it -> it.getOutcome() == LotStatus.VOID)
+        .map(Settlement::getSale)
+        .distinct()
+        .forEach(this::note);
+  }
+
+  /** Whether the sale may have re-offered anything. */
+  boolean mayHaveReoffers(String saleId) {
+    Sale sale = books.findSale(saleId);
+    return kept.any(saleId) != null || (sale != null && sale.state.getVoided() > 0);
+  }
+
   /** Whether this is a charge in a sale with such a void that is being sent again. */
   boolean holdUp(Settlement pending) {
     if (pending.getOutcome() != LotStatus.SOLD || !mayHaveAny()) {

@@ -37,6 +37,7 @@ final class OpenEnds {
       case ROSTRUM -> List.of(command.getRostrum().getLot());
       case WITHDRAW -> List.of(command.getWithdraw().getLot());
       case REOFFER -> List.of(command.getReoffer().getLot());
+      case RELEASE -> command.getRelease().getWithdrawList();
       case LOWER_RESERVE -> List.of(command.getLowerReserve().getLot());
       case PUT_LOT -> List.of(command.getPutLot().getLot());
       case PUT_LOTS -> ids(command.getPutLots().getLotsList());

@@ -9,11 +9,13 @@ final class Outbox {
   private final Books books;
   private final Records records;
   private final Shard shard;
+  private final Disputes disputes;
 
   Outbox(Books books) {
     this.books = books;
     this.records = books.records;
     this.shard = books.shard;
+    disputes = new Disputes(books);
   }
 
   /** Gives a settlement its sequences and its time, and queues it. */
@@ -135,6 +137,7 @@ final class Outbox {
       Settlement settlement = records.find(key(sequence), Settlement.parser());
       if (settlement != null) {
         records.delete(key(sequence));
+        disputes.leftTheOutbox(settlement);
         shard.state.setUnsettled(shard.state.getUnsettled() - 1);
         if (isKept(sequence)) {
           records.delete(Keys.pendingKept(sequence));
@@ -147,6 +150,14 @@ final class Outbox {
     List<Settlement> first = pending(0, 1);
     shard.state.setSettledThrough(
         first.isEmpty() ? shard.state.getSettlements() : first.getFirst().getSequence() - 1);
+  }
+
+  /** The receiver has another body under its id. It stays pending, and its sale is held. */
+  void refused(long sequence) {
+    Settlement settlement = records.find(key(sequence), Settlement.parser());
+    if (settlement != null) {
+      disputes.raise(Disputes.refusalOf(settlement));
+    }
   }
 
   /** Whether this pending one is a kept booking, whose sale and lot may not exist. */

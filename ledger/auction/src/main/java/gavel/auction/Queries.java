@@ -36,6 +36,7 @@ final class Queries {
   private final Invoices invoices;
   private final Eligibility eligibility;
   private final Revisions revisions;
+  private final Disputes disputes;
 
   Queries(Books books, Settlements settlements, Views views) {
     this.books = books;
@@ -45,6 +46,7 @@ final class Queries {
     invoices = new Invoices(books, settlements);
     eligibility = new Eligibility(books);
     revisions = new Revisions(books);
+    disputes = new Disputes(books);
   }
 
   Result answer(Query query) {
@@ -74,6 +76,8 @@ final class Queries {
       case REGISTRATIONS ->
           asStaff(sale, query, () -> byNumber(query, n -> registrations(sale, query, n)));
       case SUMMARY -> asStaff(sale, query, () -> summary(sale));
+      case HOLD ->
+          asStaff(sale, query, () -> Result.newBuilder().setHold(disputes.view(sale.id)).build());
       case IMPORT -> asStaff(sale, query, () -> Staging.progress(sale));
       case INVOICE ->
           asBidder(
@@ -118,7 +122,7 @@ final class Queries {
   private Result summary(Sale sale) {
     var summary = Views.summary(books.shard, sale).toBuilder();
     summary.getSaleBuilder().setRevision(revisions.of(sale));
-    return Result.newBuilder().setSummary(summary).build();
+    return Result.newBuilder().setSummary(summary.setChargesHeld(disputes.hold(sale.id))).build();
   }
 
   private Result results(Sale sale, Query query) {

@@ -6,7 +6,6 @@ import gavel.protocol.auction.Amounts;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.LotStatus;
-import gavel.protocol.auction.OwnerCommand;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.SaleTerms;
 import gavel.protocol.auction.Settlement;
@@ -16,7 +15,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +37,7 @@ final class Reconciliation {
   private final Outbox outbox;
   private final KeptBookings kept;
   private final Reoffers reoffers;
-  private final LostVoids lostVoids;
+  private final Withdrawals withdrawals;
 
   Reconciliation(
       Books books, Timers timers, Registry registry, Settlements settlements, Outbox outbox) {
@@ -51,7 +49,7 @@ final class Reconciliation {
     this.outbox = outbox;
     kept = new KeptBookings(books);
     reoffers = new Reoffers(books);
-    lostVoids = new LostVoids(books, outbox);
+    withdrawals = new Withdrawals(books, timers, settlements);
   }
 
   /** Refuses a client's command that could contradict the books. The refusal is not recorded. */
@@ -83,52 +81,6 @@ final class Reconciliation {
                 .formatted(booking.getCurrency()));
   }
 
-  /** A void whose re-offer is not known gives way only once an operator has named that. */
-  Result booked(Settlement booking, OwnerCommand.LostReoffer reoffer, Installer installer) {
-    if (!contradictsLostVoid(booking)) {
-      return booked(booking, installer);
-    }
-    String sale = booking.getSale();
-    String named = reoffer.getLot();
-    if (!reoffer.hasLot()) {
-      return Code.BOOKING_DIFFERS.result(
-          ("the ledgers have it as void, and have lost which lot re-offered it, so the sale's"
-                  + " charges wait. Vouch with --reoffer %s=LOT to withdraw that lot, or with"
-                  + " nothing after the = if there is none")
-              .formatted(Settlements.id(sale, booking.getLot())));
-    }
-    if (!named.isEmpty() && !mayBeLastOffer(sale, named)) {
-      return Code.BOOKING_DIFFERS.result(
-          "--reoffer must name a lot of the sale that is not void, which %s is not"
-              .formatted(named));
-    }
-    Result result = booked(booking, installer);
-    if (!named.isEmpty() && !result.hasRefusal()) {
-      // The resend may have stopped before it, and only what is queued can be taken back.
-      new Resending(books, outbox).resendChain(sale, named);
-      withdrawReoffer(sale, reoffers.chain(sale, named).getLast());
-    }
-    return result;
-  }
-
-  private boolean contradictsLostVoid(Settlement booking) {
-    if (!lostVoids.mayHaveAny()
-        || !Limits.isId(booking.getSale())
-        || !Limits.isId(booking.getLot())) {
-      return false;
-    }
-    Settlement known = lostVoids.pendingVoid(booking.getSale(), booking.getLot());
-    return known != null
-        && (booking.getOutcome() != LotStatus.VOID || known.getClosedAt() != booking.getClosedAt())
-        && lostVoids.endsInOne(booking.getSale(), booking.getLot());
-  }
-
-  private boolean mayBeLastOffer(String sale, String lot) {
-    return Limits.isId(lot)
-        && (reoffers.find(sale, lot) != null || !kept.of(sale, lot).isEmpty())
-        && !lostVoids.endsInOne(sale, lot);
-  }
-
   Result booked(Settlement booking, Installer installer) {
     Sale sale = books.findSaleToChange(booking.getSale());
     if (sale == null) {
@@ -149,7 +101,7 @@ final class Reconciliation {
   void created(Sale sale, Lot lot) {
     kept.take(sale, lot).forEach(booking -> apply(sale, lot, booking));
     // Whichever of a lost void and its re-offer is entered first.
-    if (shard.rules().followsLostLots() && lot.is(LotStatus.VOID)) {
+    if (shard.rules().guessesReoffers() && lot.is(LotStatus.VOID)) {
       lot.state.setReofferLost(true);
     }
   }
@@ -186,7 +138,7 @@ final class Reconciliation {
   /** A kept booking that is being sent again gives way, with the adjustments that follow it. */
   private Result overruleKept(Settlement known, Settlement booking) {
     String last = reoffers.chain(known.getSale(), known.getLot()).getLast();
-    forgetKept(known.getSale(), known.getLot(), Outbox.told(known));
+    withdrawals.forgetKept(known.getSale(), known.getLot(), Outbox.told(known));
     kept.keep(booking);
     if (booking.getOutcome() != LotStatus.VOID && !last.equals(known.getLot())) {
       withdrawReoffer(known.getSale(), last);
@@ -195,12 +147,10 @@ final class Reconciliation {
     return Result.newBuilder().setSettlement(view).build();
   }
 
-  private void forgetKept(String sale, String lot, long from) {
-    kept.of(sale, lot).stream().filter(it -> Outbox.told(it) >= from).forEach(kept::forget);
-    outbox.drop(sale, lot, from);
-  }
-
   private Result apply(Sale sale, Lot lot, Settlement booking) {
+    if (shard.rules().holdsDisputedCharges()) {
+      compareUnnumberedCopies(sale, lot, booking);
+    }
     if (shard.rules().overrulesFully() && hasAnotherBody(lot, booking)) {
       takeUpResentCopies(sale, lot, booking.getId());
     }
@@ -229,10 +179,27 @@ final class Reconciliation {
     return DONE;
   }
 
+  /**
+   * A copy whose sequence was lost is refused by any books that have its id. It is settled if they
+   * prove to have the same charge, and otherwise gives way to them.
+   */
+  private void compareUnnumberedCopies(Sale sale, Lot lot, Settlement booking) {
+    if (!lot.isClosed() || Settlements.asSent(lot).allMatch(it -> Outbox.told(it) != 0)) {
+      return;
+    }
+    for (Settlement copy : outbox.pendingOf(sale, lot)) {
+      if (copy.getSequenceLost() && copy.getId().equals(booking.getId())) {
+        if (chargesAlike(copy, booking) && copy.getClosedAt() == booking.getClosedAt()) {
+          outbox.delivered(List.of(copy.getSequence()));
+        } else {
+          takeUpResentCopies(sale, lot, booking.getId());
+        }
+      }
+    }
+  }
+
   private boolean hasAnotherBody(Lot lot, Settlement booking) {
-    return Stream.concat(
-            Stream.of(lot.state.getSettlement()),
-            lot.state.getAdjustmentsList().stream().map(it -> asSent(lot, it)))
+    return Settlements.asSent(lot)
         .filter(known -> known.getId().equals(booking.getId()) && !mayOverrule(known))
         .filter(known -> Outbox.told(known) != 0)
         .anyMatch(known -> !chargesAlike(known, booking) || differsInForm(known, booking));
@@ -245,7 +212,7 @@ final class Reconciliation {
   private void takeUpResentCopies(Sale sale, Lot lot, String id) {
     Set<String> seen = new HashSet<>();
     for (Settlement copy : outbox.pendingOf(sale, lot).reversed()) {
-      if (copy.getSequenceLost()) {
+      if (copy.getSequenceLost() && !shard.rules().holdsDisputedCharges()) {
         continue;
       }
       if (!seen.add(copy.getId())) {
@@ -304,46 +271,17 @@ final class Reconciliation {
   }
 
   /** The void that made it does not stand, so it would sell the same goods again. */
-  private void withdrawReoffer(String saleId, String id) {
-    Lot lot = reoffers.find(saleId, id);
-    if (lot == null) {
-      kept.of(saleId, id).stream()
-          .filter(it -> it.getAdjusts().isEmpty() && it.getOutcome() == LotStatus.SOLD)
-          .filter(it -> outbox.hasKeptCopy(it.getId()))
-          .findFirst()
-          .ifPresent(this::withdrawKept);
-      return;
+  void withdrawReoffer(String sale, String id) {
+    Lot lot = reoffers.find(sale, id);
+    if (lot != null && lot.is(LotStatus.SOLD) && !shard.rules().followsLostLots()) {
+      takeBackIfUnsent(books.saleToChange(sale), lot);
     }
-    Sale sale = books.saleToChange(saleId);
-    if (lot.is(LotStatus.SOLD)) {
-      takeBackIfUnsent(sale, lot);
-    }
-    if (!lot.isClosed()) {
-      var why =
-          Event.newBuilder()
-              .setReason("the accounts system has booked the lot that this re-offers");
-      settlements.close(sale, lot, LotStatus.WITHDRAWN, why);
-      timers.reindex(sale);
-    }
+    String why = "the accounts system has booked the lot that this re-offers";
+    withdrawals.withdraw(sale, id, Event.newBuilder().setReason(why));
   }
 
-  /** Merely forgotten, the lot could be entered and sold again. */
-  private void withdrawKept(Settlement sold) {
-    var withdrawn = sold.toBuilder().setOutcome(LotStatus.WITHDRAWN).clearBuyer().clearPaddle();
-    withdrawn.clearHammer().clearPremium().clearTax().clearTotal();
-    forgetKept(sold.getSale(), sold.getLot(), 0);
-    kept.keep(withdrawn.build());
-    outbox.addKept(withdrawn.build());
-  }
-
-  /** A re-offer waits for its void, as does a resent copy, so no delivery is under way. */
+  /** For entries that format 3 logged at first. */
   private void takeBackIfUnsent(Sale sale, Lot lot) {
-    if (shard.rules().followsLostLots() && outbox.hasCloseOf(lot)) {
-      outbox.drop(sale.id, lot.id(), 0);
-      settlements.takeBack(sale, lot);
-      return;
-    }
-    // The rest is for entries that format 3 logged at first.
     if (!outbox.isDelivered(lot.state.getResentAs())) {
       takeUpResentCopies(sale, lot, lot.state.getSettlement().getId());
     }
@@ -386,7 +324,7 @@ final class Reconciliation {
     }
     // A lot that the sale had before the void is not its re-offer.
     lot.state.setReofferLost(
-        shard.rules().followsLostLots()
+        shard.rules().guessesReoffers()
             && booking.getOutcome() == LotStatus.VOID
             && books.findLot(sale, Reoffers.usualId(lot.id())) == null);
     record(booking, () -> settlements.recordClose(sale, lot, recover(sale, booking), event()));

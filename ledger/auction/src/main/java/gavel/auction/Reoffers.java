@@ -6,8 +6,8 @@ import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Which lot re-offers which, also among lots that a recovery knows only from their bookings. A
- * booking names no other lot, so those are linked only by the id that Gavel gives a re-offer.
+ * Which lot re-offers which. A booking names no other lot, so a void that is known only from its
+ * booking has no known re-offer. Entries of format 3 took it to be the lot with the usual id.
  */
 final class Reoffers {
   private static final String SUFFIX = "-R";
@@ -41,6 +41,10 @@ final class Reoffers {
     if (lot != null && !lot.state.getReofferedAs().isEmpty()) {
       return lot.state.getReofferedAs();
     }
+    return books.shard.rules().guessesReoffers() ? guess(sale, id, lot) : "";
+  }
+
+  private String guess(String sale, String id, @Nullable Lot lot) {
     if (!(lot != null && lot.state.getReofferLost()) && !isKeptVoid(sale, id)) {
       return "";
     }
@@ -74,7 +78,6 @@ final class Reoffers {
   }
 
   private boolean isKeptVoid(String sale, String lot) {
-    return books.shard.rules().followsLostLots()
-        && kept.of(sale, lot).stream().anyMatch(it -> it.getOutcome() == LotStatus.VOID);
+    return kept.of(sale, lot).stream().anyMatch(it -> it.getOutcome() == LotStatus.VOID);
   }
 }

@@ -202,6 +202,16 @@ record Rules(int format, boolean overrulesFully, boolean followsLostLots, boolea
     return format >= 3;
   }
 
+  /** A sale's charges wait for staff while the ledgers and the books may disagree about it. */
+  boolean holdsDisputedCharges() {
+    return format >= 4;
+  }
+
+  /** A lost void is taken to have been re-offered as the lot that has the usual id. */
+  boolean guessesReoffers() {
+    return followsLostLots && format < 4;
+  }
+
   /** A sale's settlements can be delivered again. */
   boolean resendsSettlements() {
     return format >= 3;

@@ -46,6 +46,7 @@ final class Sales {
                     books.shard.rules().datesRecoveries() ? books.shard.state.getEpoch() : 0)
                 .build());
     books.history.add(sale, History.byStaff(Event.Type.SALE_CREATED, command));
+    new Disputes(books).saleCreated(sale.id);
     return result(sale).toBuilder().setCreated(true).build();
   }
 

@@ -346,6 +346,13 @@ final class Settlements {
     return "stl_" + HexFormat.of().formatHex(digest, 0, ID_BYTES);
   }
 
+  /** A closed lot's settlement and then its adjustments, as they are delivered. */
+  static Stream<Settlement> asSent(Lot lot) {
+    Settlement close = lot.state.getSettlement();
+    return Stream.concat(
+        Stream.of(close), lot.state.getAdjustmentsList().stream().map(it -> asSent(close, it)));
+  }
+
   /** An adjustment of this settlement, as it is delivered. */
   static Settlement asSent(Settlement settlement, Adjustment adjustment) {
     return settlement.toBuilder()

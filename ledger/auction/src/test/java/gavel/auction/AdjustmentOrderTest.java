@@ -22,10 +22,10 @@ class AdjustmentOrderTest {
     var adjust = Adjust.newBuilder().setLot("2").setHammer(pounds(200));
     accepted(room.send(room.staff().setAdjust(adjust)));
     List<Settlement> pending = room.machine.pendingSettlements(0, 10);
-    assertThat(pending).map(room.machine::awaitsItsSettlement).containsExactly(false, false, true);
+    assertThat(pending).map(room::mustWait).containsExactly(false, false, true);
 
     room.entry(AuctionMachine.settled(List.of(room.settlement("2").getSettlement().getSequence())));
-    assertThat(room.machine.awaitsItsSettlement(pending.getLast())).isFalse();
+    assertThat(room.mustWait(pending.getLast())).isFalse();
   }
 
   @Test
@@ -35,9 +35,9 @@ class AdjustmentOrderTest {
     room.exact("A", "1-R", 100);
     room.runUntil(at("20:00:00"));
     List<Settlement> pending = room.machine.pendingSettlements(0, 10);
-    assertThat(pending).map(room.machine::awaitsItsSettlement).containsExactly(false, true);
+    assertThat(pending).map(room::mustWait).containsExactly(false, true);
 
     room.entry(AuctionMachine.settled(List.of(pending.getFirst().getSequence())));
-    assertThat(room.machine.awaitsItsSettlement(pending.getLast())).isFalse();
+    assertThat(room.mustWait(pending.getLast())).isFalse();
   }
 }

@@ -178,11 +178,9 @@ class LostHistoryTest {
     List<Settlement> pending = empty.machine.pendingSettlements(0, 10);
     List<Settlement> closes = pending.stream().filter(it -> it.getAdjusts().isEmpty()).toList();
     assertThat(pending).hasSize(3);
-    assertThat(closes).hasSize(2).noneMatch(empty.machine::awaitsItsSettlement);
+    assertThat(closes).hasSize(2).noneMatch(empty::mustWait);
     empty.entry(AuctionMachine.settled(closes.stream().map(Settlement::getSequence).toList()));
-    assertThat(empty.machine.pendingSettlements(0, 10))
-        .hasSize(1)
-        .noneMatch(empty.machine::awaitsItsSettlement);
+    assertThat(empty.machine.pendingSettlements(0, 10)).hasSize(1).noneMatch(empty::mustWait);
   }
 
   @Test

@@ -352,7 +352,7 @@ class OverruledTailTest {
 
   private List<Settlement> sendable() {
     return survivor.machine.pendingSettlements(0, 1000).stream()
-        .filter(it -> !survivor.machine.awaitsItsSettlement(it))
+        .filter(it -> !survivor.mustWait(it))
         .toList();
   }
 

@@ -1,37 +1,42 @@
 package gavel.auction;
 
+import static gavel.auction.Histories.adjust;
+import static gavel.auction.Histories.books;
+import static gavel.auction.Histories.charged;
+import static gavel.auction.Histories.history;
+import static gavel.auction.Histories.laterVoid;
+import static gavel.auction.Histories.reoffer;
+import static gavel.auction.Histories.reofferedAs9000;
+import static gavel.auction.Histories.sell;
 import static gavel.auction.Saleroom.accepted;
 import static gavel.auction.Saleroom.at;
 import static gavel.auction.Saleroom.lot;
 import static gavel.auction.Saleroom.parse;
-import static gavel.auction.Saleroom.pounds;
 import static gavel.auction.Saleroom.terms;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import gavel.protocol.auction.Adjust;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.OwnerCommand;
-import gavel.protocol.auction.Reoffer;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.Settlement;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A shard recovers from one history's books, and then resends to those of another. */
+/**
+ * A shard recovers from one history's books, and then resends to those of another, as stored logs
+ * of format 3 have it. {@link DisputesTest} has today's rules.
+ */
 class ResentLostLotsTest {
-  private final Saleroom room = new Saleroom();
+  private final Saleroom room = Saleroom.withFirstRules();
   private final List<Settlement> toBob = books(sell(history(), "1", "bob"));
 
   ResentLostLotsTest() {
-    room.entry(AuctionMachine.overruleFully());
+    room.entry(AuctionMachine.upgrade(3), AuctionMachine.overruleFully());
   }
 
   @ParameterizedTest
@@ -153,7 +158,7 @@ class ResentLostLotsTest {
     resend();
 
     assertThat(sendable()).extracting(Settlement::getLot).containsExactly("1");
-    assertThat(give(toBob).getRefusal().getDetail()).contains("--reoffer " + voidId() + "=LOT");
+    assertThat(give(toBob).getRefusal().getDetail()).contains("finish the upgrade");
     assertThat(sendable()).extracting(Settlement::getLot).containsExactly("1");
 
     assertThat(name("9000").hasSettlement()).as("overruled").isTrue();
@@ -220,7 +225,7 @@ class ResentLostLotsTest {
     resend();
 
     assertThat(sendable()).extracting(Settlement::getLot).containsExactly(voided);
-    room.entry(AuctionMachine.booked(other, Map.of(other.getId(), reoffer)));
+    name(other, reoffer);
     assertThat(room.view(reoffer).getStatus()).isEqualTo(LotStatus.WITHDRAWN);
     assertThat(charged(books(room))).isEmpty();
   }
@@ -243,7 +248,7 @@ class ResentLostLotsTest {
     Settlement other = laterVoid().getFirst();
     assertThat(Saleroom.code(give(List.of(other)))).isEqualTo("booking_differs");
 
-    room.entry(AuctionMachine.booked(other, Map.of(other.getId(), "9000")));
+    name(other, "9000");
 
     assertThat(charged(books(room))).extracting(Settlement::getLot).containsExactly("2");
   }
@@ -279,38 +284,8 @@ class ResentLostLotsTest {
     assertThat(resent()).extracting(Settlement::getLot).containsExactlyInAnyOrder("1", "1-R");
   }
 
-  /** Expected to fail: both histories have the void, and the books do not name its re-offer. */
-  @Test
-  void aReofferGoesIfTheBooksHaveSoldAnotherOfTheSameLot() {
-    sell(reoffer(room.open(terms(), lot("1")), "1", "9000"), "9000", "ann");
-    assertThat(room.view("9000").getStatus()).isEqualTo(LotStatus.SOLD);
-
-    give(laterVoid());
-
-    List<Settlement> charged = charged(books(room));
-    assertThatThrownBy(() -> assertThat(charged).isEmpty()).isInstanceOf(AssertionError.class);
-  }
-
-  /** Lot 1 is void, and Bob has bought 1-R. */
-  private static List<Settlement> laterVoid() {
-    Saleroom other = history();
-    other.runUntil(other.now + 1000);
-    return books(sell(reoffer(other, "1", ""), "1-R", "bob"));
-  }
-
-  /** Lot 1 is void, and Ann has bought its re-offer and lot 2. */
-  private static List<Settlement> reofferedAs9000() {
-    Saleroom lost = reoffer(Saleroom.of(terms(), lot("1"), lot("2")), "1", "9000");
-    accepted(lost.max("ann", "2", 200));
-    return books(sell(lost, "9000", "ann"));
-  }
-
   private static Settlement saleOf(String lot, List<Settlement> books) {
     return books.stream().filter(it -> it.getLot().equals(lot)).findFirst().orElseThrow();
-  }
-
-  private String voidId() {
-    return toBob.getFirst().getId();
   }
 
   private void restore(List<Settlement> books) {
@@ -320,8 +295,14 @@ class ResentLostLotsTest {
 
   /** Gives the books in which Bob has lot 1, with an operator's word on its re-offer. */
   private Result name(String reoffer) {
-    var booked = AuctionMachine.booked(toBob.getFirst(), Map.of(voidId(), reoffer));
-    return parse(room.entry(booked).getFirst());
+    return name(toBob.getFirst(), reoffer);
+  }
+
+  private Result name(Settlement booking, String reoffer) {
+    var word = OwnerCommand.LostReoffer.newBuilder().setLot(reoffer);
+    return room.send(
+        Command.newBuilder()
+            .setOwner(OwnerCommand.newBuilder().setBooked(booking).setLostReoffer(word)));
   }
 
   private void enter(String lots) {
@@ -348,51 +329,6 @@ class ResentLostLotsTest {
   }
 
   private List<Settlement> sendable() {
-    return sendable(room);
-  }
-
-  private static List<Settlement> sendable(Saleroom room) {
-    return room.machine.pendingSettlements(0, 1000).stream()
-        .filter(it -> !room.machine.awaitsItsSettlement(it))
-        .toList();
-  }
-
-  /** Delivers all that is pending, and returns it as the receiver would. */
-  private static List<Settlement> books(Saleroom room) {
-    List<Settlement> books = new ArrayList<>();
-    while (room.machine.unsettledLots() > 0) {
-      List<Settlement> sent = sendable(room);
-      assertThat(sent).isNotEmpty();
-      room.entry(AuctionMachine.settled(sent.stream().map(Settlement::getSequence).toList()));
-      sent.forEach(
-          it ->
-              books.add(it.toBuilder().setSequence(Outbox.told(it)).clearPublicSequence().build()));
-    }
-    return books;
-  }
-
-  private static List<Settlement> charged(List<Settlement> books) {
-    return books.stream().filter(it -> it.getOutcome() == LotStatus.SOLD).toList();
-  }
-
-  private static Saleroom history() {
-    return Saleroom.of(terms(), lot("1"));
-  }
-
-  private static Saleroom sell(Saleroom room, String lot, String buyer) {
-    accepted(room.max(buyer, lot, 200));
-    room.runUntil(at("20:00:00"));
-    return room;
-  }
-
-  private static Saleroom reoffer(Saleroom room, String lot, String as) {
-    accepted(room.send(room.staff().setReoffer(Reoffer.newBuilder().setLot(lot).setNewLot(as))));
-    return room;
-  }
-
-  private static Saleroom adjust(Saleroom room, long hammer) {
-    var adjust = Adjust.newBuilder().setLot("1").setHammer(pounds(hammer));
-    accepted(room.send(room.staff().setAdjust(adjust)));
-    return room;
+    return Histories.sendable(room);
   }
 }

@@ -20,6 +20,7 @@ import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.Resume;
 import gavel.protocol.auction.SaleTerms;
+import gavel.protocol.auction.Settlement;
 import gavel.protocol.auction.SettlementView;
 import gavel.protocol.disk.Batch;
 import java.time.Instant;
@@ -215,6 +216,10 @@ final class Saleroom {
   LotView view(String lot) {
     ByteString view = Objects.requireNonNull(machine.view(SALE, lot));
     return Records.parse(view.toByteArray(), LotView.parser());
+  }
+
+  boolean mustWait(Settlement pending) {
+    return machine.clearance().mustWait(pending, false);
   }
 
   long end(String lot) {

@@ -383,6 +383,12 @@ public final class Agent {
     return Math.max(agreedFormat, copy.agreedFormat());
   }
 
+  /** The epoch of the last restore, if that fenced the lost owners with marks. Otherwise 0. */
+  public long restoredByMark() {
+    Policy policy = copy.policy();
+    return policy == null ? 0 : policy.getRestoredByMark();
+  }
+
   public boolean isLeaving() {
     return leaving;
   }

@@ -28,12 +28,14 @@ final class BooksCheck {
   private final AuctionMachine auction;
   private final Services services;
   private final LongSupplier wallTime;
+  private final BooksWatch books;
   private boolean asking;
   private long restsUntil = Long.MIN_VALUE;
   private @Nullable BooksGiven answered;
   private Outcome answer = Outcome.FAILED;
 
-  BooksCheck(AuctionMachine auction, Services services, LongSupplier wallTime) {
+  BooksCheck(AuctionMachine auction, Services services, LongSupplier wallTime, BooksWatch books) {
+    this.books = books;
     this.auction = auction;
     this.services = services;
     this.wallTime = wallTime;
@@ -86,7 +88,7 @@ final class BooksCheck {
 
   private void shutOut(
       BooksGiven given, BooksGiven recovery, int shard, long token, Consumer<Outcome> then) {
-    Consumer<Outcome> done = outcome -> services.loop().execute(() -> then.accept(outcome));
+    Consumer<Outcome> done = books.hearing(then);
     long time = wallTime.getAsLong();
     if (given.getByMark()) {
       ByteString mark = Marks.of(recovery, shard).toByteString();

@@ -113,6 +113,7 @@ public final class LedgerNode implements Link.Listener {
             new ReadTurns(loop),
             this::expectEntry,
             () -> agent().agreedFormat(),
+            () -> agent().restoredByMark(),
             accounts);
     replicas = new Replicas(services, recovered);
     requests = new GatewayRequests(replicas, peers, publisher.roll());

@@ -36,4 +36,10 @@ public final class Marks {
         .setClosedAt(recovery.getAt())
         .build();
   }
+
+  /** The mark with which a shard tries the receiver's fence. See {@link FenceProbe}. */
+  static Settlement probe(BooksGiven restore, int shard) {
+    Settlement mark = of(restore, shard);
+    return mark.toBuilder().setId(mark.getId() + "_probe").setLot(shard + "-probe").build();
+  }
 }

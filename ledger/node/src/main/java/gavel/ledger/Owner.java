@@ -3,6 +3,7 @@ package gavel.ledger;
 import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
 import gavel.auction.Formats;
+import gavel.auction.SettlementCommands;
 import gavel.consensus.Raft;
 import gavel.consensus.Role;
 import gavel.ports.Release;
@@ -56,6 +57,7 @@ final class Owner {
   /** The format in which a command that is queued now will be applied. */
   private int format = AuctionMachine.FORMAT;
 
+  private long doubtedFence = Long.MAX_VALUE;
   private boolean deposed;
 
   Owner(Replica replica, Raft raft, ShardState state, Services services) {
@@ -85,6 +87,8 @@ final class Owner {
       // No node that can link is older, so no client's command meets the rules before these.
       stepTo(Release.PREVIOUS_FORMAT);
       upgrade();
+      doubtedFence = auction.clearance().lastDoubt();
+      doubtFence();
     } else {
       hearing = null;
       undecided = null;
@@ -116,6 +120,15 @@ final class Owner {
   void reconciled() {
     if (settler != null) {
       settler.reconciled();
+    }
+  }
+
+  /** It comes before any sale is made, also in a shard that is new. See {@link FenceProbe}. */
+  private void doubtFence() {
+    long epoch = services.restoredByMark().getAsLong();
+    if (epoch > doubtedFence && format >= SettlementCommands.FORMAT) {
+      doubtedFence = epoch;
+      enqueue(SettlementCommands.fenceDoubted(epoch), (_, _) -> {});
     }
   }
 
@@ -191,6 +204,7 @@ final class Owner {
     }
     boolean tickWanted = false;
     upgrade();
+    doubtFence();
     if (undecided != null && hammers != null) {
       undecided.expire();
       hammers.drive(this);

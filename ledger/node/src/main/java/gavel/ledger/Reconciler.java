@@ -3,6 +3,7 @@ package gavel.ledger;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.auction.AuctionMachine;
+import gavel.auction.SettlementCommands;
 import gavel.ports.Link;
 import gavel.protocol.auction.BooksGiven;
 import gavel.protocol.auction.Result;
@@ -46,6 +47,14 @@ final class Reconciler {
       reply.accept(unavailable(request, "has no owner"));
     } else if (auction.format() < 3) {
       reply.accept(unavailable(request, "waits until every ledger node has been upgraded"));
+    } else if (request.hasResending()) {
+      owner.enqueue(
+          SettlementCommands.resending(request.getResending()),
+          (status, _) ->
+              reply.accept(
+                  status == Status.OK
+                      ? Answer.getDefaultInstance()
+                      : unavailable(request, "changed its owner")));
     } else if (!request.getResend().isEmpty()) {
       owner.enqueue(AuctionMachine.overruleFully(), (_, _) -> {});
       owner.enqueue(
@@ -94,14 +103,16 @@ final class Reconciler {
     List<Settlement> bookings = request.getBookingsList();
     owner.enqueue(AuctionMachine.overruleFully(), (_, _) -> {});
     List<ByteString> commands = new ArrayList<>();
-    bookings.forEach(
-        booking -> commands.add(AuctionMachine.booked(booking, request.getReoffersMap())));
+    bookings.forEach(booking -> commands.add(AuctionMachine.booked(booking)));
     commands.add(AuctionMachine.reconciled(request.getSale()));
     commands.add(
         request.hasToConfirm() && !hasOwnMark()
             ? AuctionMachine.booksGiven(
                 request.getToConfirm().toBuilder().setEpoch(request.getEpoch()).build())
             : AuctionMachine.booksRead(request.getEpoch()));
+    if (request.getReceiverDrained()) {
+      commands.add(SettlementCommands.fenceShown(auction.clearance().lastDoubt()));
+    }
     unanswered = commands.size();
     for (int i = 0; i < commands.size(); i++) {
       Optional<Settlement> booking =

@@ -7,6 +7,7 @@ import gavel.ports.Loop;
 import gavel.ports.SettlementSink;
 import java.util.function.IntConsumer;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /** What all the replicas on a node share. */
@@ -28,4 +29,5 @@ record Services(
     ReadTurns readTurns,
     IntConsumer expectEntry,
     IntSupplier agreedFormat,
+    LongSupplier restoredByMark,
     SettlementSink accounts) {}

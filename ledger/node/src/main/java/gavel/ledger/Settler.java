@@ -2,6 +2,8 @@ package gavel.ledger;
 
 import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
+import gavel.auction.Clearance;
+import gavel.auction.SettlementCommands;
 import gavel.ports.SettlementSink.Outcome;
 import gavel.protocol.auction.Settlement;
 import gavel.protocol.wire.Reply.Status;
@@ -19,17 +21,28 @@ final class Settler {
   private final Services services;
   private final DeliveryWindow window;
   private final BooksCheck booksCheck;
+  private final Clearance clearance;
+  private final BooksWatch books;
+  private final FenceProbe fenceProbe;
   private final Troubles troubles = new Troubles();
   private List<Long> booked = new ArrayList<>();
   private boolean confirming;
   private boolean logging;
 
+  // What settlements were last made to wait for.
+  private long disputesEnded;
+  private boolean booksLost;
+
   Settler(AuctionMachine auction, Replica replica, Services services) {
     this.auction = auction;
     this.replica = replica;
     this.services = services;
-    window = new DeliveryWindow(auction::pendingSettlements, auction::awaitsItsSettlement);
-    booksCheck = new BooksCheck(auction, services, this::wallTime);
+    clearance = auction.clearance();
+    window =
+        new DeliveryWindow(auction::pendingSettlements, it -> clearance.mustWait(it, booksLost));
+    books = new BooksWatch(clearance, services, this::wallTime);
+    booksCheck = new BooksCheck(auction, services, this::wallTime, books);
+    fenceProbe = new FenceProbe(clearance, services, this::wallTime);
   }
 
   void created() {
@@ -43,12 +56,19 @@ final class Settler {
 
   void drive(Owner owner) {
     booksCheck.drive(owner);
-    if (!booked.isEmpty() && !logging) {
+    books.drive(owner);
+    fenceProbe.drive(owner);
+    if (disputesEnded != clearance.disputesEnded() || booksLost != books.areLost()) {
+      disputesEnded = clearance.disputesEnded();
+      booksLost = books.areLost();
+      reconciled();
+    }
+    if ((!booked.isEmpty() || books.hasNews()) && !logging) {
       List<Long> sequences = booked;
       booked = new ArrayList<>();
       logging = true;
       owner.enqueue(
-          AuctionMachine.settled(sequences),
+          books.settled(sequences),
           (_, _) -> {
             logging = false;
             window.logged(sequences);
@@ -64,7 +84,7 @@ final class Settler {
             confirming = false;
             if (status == Status.OK) {
               long time = wallTime();
-              window.take().forEach(settlement -> deliver(settlement, owner.token(), time));
+              window.take().forEach(settlement -> deliver(owner, settlement, time));
             }
           });
     }
@@ -72,9 +92,11 @@ final class Settler {
 
   /** Why settlements are not being booked, or "". */
   String trouble() {
-    return auction.awaitsBooks()
-        ? booksCheck.trouble()
-        : troubles.describe(auction::isDelivered, services.accounts().lastFailure());
+    if (auction.awaitsBooks()) {
+      return booksCheck.trouble();
+    }
+    String pending = troubles.describe(auction::isDelivered, services.accounts().lastFailure());
+    return booksLost ? BooksWatch.LOST + (pending.isEmpty() ? "" : "; " + pending) : pending;
   }
 
   /** The shard's own time may stay ahead of every clock for hours, so it only breaks a tie. */
@@ -83,21 +105,18 @@ final class Settler {
     return services.wallClocks().median(voters, replica.clock().now());
   }
 
-  private void deliver(Settlement settlement, long token, long time) {
+  private void deliver(Owner owner, Settlement settlement, long time) {
     services
         .accounts()
         .deliver(
             replica.shard(),
-            token,
+            owner.token(),
             time,
             settlement.toByteString(),
-            outcome -> services.loop().execute(() -> delivered(settlement, outcome)));
+            books.hearing(outcome -> delivered(owner, settlement, outcome)));
   }
 
-  private void delivered(Settlement settlement, Outcome answer) {
-    // A receiver that still has it has it under the sequence that was lost.
-    boolean kept = answer == Outcome.CONFLICT && settlement.getSequenceLost();
-    Outcome outcome = kept ? Outcome.BOOKED : answer;
+  private void delivered(Owner owner, Settlement settlement, Outcome outcome) {
     long sequence = settlement.getSequence();
     long now = services.loop().millis();
     if (troubles.note(settlement, outcome) && outcome == Outcome.FENCED) {
@@ -108,6 +127,7 @@ final class Settler {
     switch (outcome) {
       case BOOKED -> {
         booked.add(sequence);
+
         window.booked(sequence);
       }
       case CONFLICT -> {
@@ -115,6 +135,9 @@ final class Settler {
             .addKeyValue("settlement", settlement.getId())
             .log("the receiver has booked this id with a different body");
         window.conflicted(sequence, now);
+        if (clearance.isUndisputed(settlement)) {
+          owner.enqueue(SettlementCommands.refused(sequence), (_, _) -> {});
+        }
       }
       case FENCED, FAILED -> window.failed(sequence, now);
     }

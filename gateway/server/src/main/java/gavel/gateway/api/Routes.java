@@ -56,6 +56,8 @@ final class Routes {
           Route.of(GET, SALE + "/results.csv", VIEWER, ResultsExport::start).withQuery("bom"),
           Route.of(GET, SALE + "/invoices", VIEWER, InvoiceRoutes::list).paged(),
           Route.of(GET, SALE + "/invoices/{bidder}", VIEWER, InvoiceRoutes::one),
+          Route.of(GET, SALE + "/hold", VIEWER, HoldRoutes::get),
+          Route.of(POST, SALE + "/hold/release", ADMIN, HoldRoutes::release).conditional(),
           Route.of(GET, SALE + "/my/invoice", BIDDER, InvoiceRoutes::one),
           Route.of(PUT, SALE + "/my/registration", BIDDER, BidderRoutes::register),
           Route.of(GET, SALE + "/my/registration", BIDDER, BidderRoutes::registration),

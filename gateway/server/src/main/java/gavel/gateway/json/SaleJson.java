@@ -176,6 +176,9 @@ public final class SaleJson {
         .number("bidders", summary.getBidders())
         .number("pending_bidders", summary.getPendingBidders())
         .number("approved_bidders", summary.getApprovedBidders());
+    if (summary.getChargesHeld()) {
+      out.flag("charges_held", true);
+    }
     if (summary.hasTotals()) {
       out.nested("totals", totals -> MoneyJson.amounts(totals, summary.getTotals()));
     }

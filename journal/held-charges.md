@@ -1,0 +1,66 @@
+# Where a recovery cannot know, the charges wait
+
+**Problem.** A recovery merges the ledgers' history with the accounts system's bookings. A booking has no bids, no terms and no link to another lot, and 0.4.0 filled those gaps with guesses.
+A separate review listed where they go wrong:
+
+| The guess | What went wrong | How it was known |
+|---|---|---|
+| Two voids of one lot are the same void | Each history had sold its own re-offer, and both buyers were charged | A unit test that was expected to fail |
+| A lost void was re-offered as `LOT-R` | An unrelated lot of that name was withdrawn, and the true re-offer was charged | Reading |
+| A 422 for a close whose sequence was lost means "I have it" | It can also mean another buyer | Reading |
+| Terms that give the booked amounts are the close's terms | Two tables can agree at one price and differ at the next | Reading |
+| A house's receiver lets shard 0's token count for every shard | One written for 0.3.0 booked a lost shard's webhook after the restore | A script on real processes |
+| A receiver keeps what it has confirmed | With its disk emptied, the status said healthy | Run over HTTP |
+
+Earlier fixes had each refined the merge, and each left a narrower case open. The missing facts are on no disk, so there would always be a next one.
+
+## One mechanism
+
+Any disagreement is now a dispute in the shard's log. A sale with an open dispute delivers no charge. Staff see both sides, name the lots to withdraw, and release the rest.
+None of this was timed; it adds nothing to a bid's path.
+
+| Question | Options | Choice, and why |
+|---|---|---|
+| What waits | The lots that are linked to the disputed one, or the whole sale | The sale. The links are what was lost |
+| Which disagreements | Only those about a void, or all | All. Only voids can charge two buyers, but somebody was told that they had won in the others too, and one rule is easier to state |
+| What the lot shows meanwhile | The ledgers' side until staff decide, or the booking at once | The booking. No receiver can take a second body under an id, so there is nothing to choose, and an adjustment can move the lot afterwards |
+| Who decides | The operator, with `--reoffer`, or the house | The house. An operator of many houses does not know which lots are the same goods. The option is gone, and `NamedReoffers` only replays it |
+| Two voids that may be a clerk's retry | Let them pass, or hold | Hold. 0.4.0 let them pass so as not to leave a conflict after an ordinary vouch. A release is one form |
+| Whether a hold fails `gavel status --check` | | No. It can last until the house's staff are at work, and rolling restarts wait on that check |
+
+A release names the version of the hold that staff read, since the books' side of a refusal usually arrives after the refusal. Decided disputes are kept, or each rerun of a vouch would hold the sale again.
+
+A re-offer's resent copy used to wait for its void through the guessed link. An upgrade in the middle of a resend would have dropped that wait, so the step to format 4 notes the voids that are pending.
+
+## A receiver that may not shut lost shards out
+
+The lost shard's sale is not in the backup, so any sale that is made after the restore may be it.
+
+| Option | Verdict |
+|---|---|
+| Refuse to finish the restore unless the receiver passes a probe | Every receiver written for 0.3.0 would be left with no restore |
+| Hold every new sale after any restore from a file | It punishes receivers that follow the guide |
+| Probe during the restore, and note the result in the restored shards | This was the first design. A new sale goes to the emptiest shard, which is often one made after the restore, and that would know nothing |
+| Note the restore in the directory, and let each shard probe (chosen) | A shard probes only once it has a new sale. No sale is placed while a recovery is unfinished, so the probe cannot overtake shard 0's mark |
+
+A booked probe can never be refused again, and mending the receiver says nothing of what it booked meanwhile. So only a fresh export with the operator's word ends the doubt.
+
+**What is left.** Such a lot can still be knocked down a second time, because nothing tells the ledgers of the late booking. Its second buyer is not charged. A receiver that ignores tokens altogether is not probed after a vouch; its late booking shows as a 422.
+
+## Lost books
+
+| Option | Verdict |
+|---|---|
+| The receiver answers with an id and a count | A copy has the same id, and passes the count again as soon as other shards book more |
+| Ask for the shard's last booking | A delivery after the loss moves that mark before anyone asks |
+| A random id for each start, with the count at which it began (chosen) | The books can say exactly whether they passed through a position. It costs one row for each start, and one call from each shard every 2 s |
+| Resend without an operator | The receiver may have been started on the wrong folder, and the newest copy should go back first |
+
+A resend says when it begins and ends. If it cleared the positions at its start, an interrupted one would hide the loss. If it cleared them at its end, it would hide a second loss during it.
+
+**What is left.** A re-offer that is delivered in the 2 s before the loss is noticed can reach books that lack its void. If those books have sold the lot, both buyers are booked, the resend's 422 shows it, and the house must credit one.
+Closing that gap needs each webhook to carry the position that it presumes.
+
+## Tests
+
+`DisputesTest` has the rules. `RecoveryIT` has the probe, the 422 and a release on real processes, and `OperationsIT` the emptied receiver. `ReceiverTest` puts books back and lets them grow.
