@@ -143,6 +143,7 @@ final class GatewayCommand implements Callable<Integer> {
             listen,
             ledgers,
             secrets.cluster(),
+            secrets.pinnedCluster(),
             secrets.token(),
             providers.stream().map(IdentityProvider::parse).toList(),
             lanes,

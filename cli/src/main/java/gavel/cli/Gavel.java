@@ -2,6 +2,7 @@ package gavel.cli;
 
 import gavel.cli.operator.BackupCommand;
 import gavel.cli.operator.DrainCommand;
+import gavel.cli.operator.InitCommand;
 import gavel.cli.operator.ResendCommand;
 import gavel.cli.operator.RestartCommand;
 import gavel.cli.operator.RestoreCommand;
@@ -39,6 +40,7 @@ public final class Gavel {
           UpCommand.class,
           DownCommand.class,
           StartCommand.class,
+          InitCommand.class,
           StatusCommand.class,
           DrainCommand.class,
           RestartCommand.class,

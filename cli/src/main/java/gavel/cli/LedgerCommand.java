@@ -5,6 +5,7 @@ import gavel.cli.operator.LedgerMonitor;
 import gavel.directory.Settings;
 import gavel.gateway.auth.MetricsToken;
 import gavel.ledger.LedgerSettings;
+import gavel.ports.OwnCluster;
 import gavel.protocol.wire.Node;
 import gavel.storage.LedgerConfig;
 import gavel.storage.LedgerProcess;
@@ -55,7 +56,8 @@ final class LedgerCommand implements Callable<Integer> {
       names = "--found",
       split = ",",
       paramLabel = "NAME=HOST:PORT",
-      description = "Start a new cluster of these nodes. Give it on their first start only.")
+      description =
+          "Found a cluster of these nodes, as 'gavel init' does. Give it on their first start only.")
   List<String> founders = new ArrayList<>();
 
   @Mixin NodeOptions node;
@@ -84,10 +86,10 @@ final class LedgerCommand implements Callable<Integer> {
       description = "A folder in memory that outlives the process but not a reboot.")
   Path witness = LedgerConfig.DEFAULT_WITNESS_DIR;
 
-  @Option(names = "--replicas", paramLabel = "N", description = "With --found: copies of a shard.")
+  @Option(names = "--replicas", paramLabel = "N", description = "At a founding: copies of a shard.")
   int replicas = Settings.DEFAULT_REPLICAS;
 
-  @Option(names = "--shards-per-node", paramLabel = "N", description = "With --found.")
+  @Option(names = "--shards-per-node", paramLabel = "N", description = "At a founding.")
   int shardsPerNode = Settings.DEFAULT_SHARDS_PER_NODE;
 
   @Option(
@@ -106,9 +108,9 @@ final class LedgerCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     LedgerProcess.preload();
     Secrets secrets = node.secrets();
-    var peers = new FoundersPeers(node.secretsFile(), name, address());
-    var settings = LedgerSettings.of(place(peers), electionMillis);
-    var config = new LedgerConfig(settings, listen, data, witness, secrets.cluster());
+    var cluster = new OwnCluster(secrets.pinnedCluster());
+    var settings = LedgerSettings.of(place(), electionMillis);
+    var config = new LedgerConfig(settings, listen, data, witness, secrets.cluster(), cluster);
     Ports.requireFree(listen);
     if (monitor != null) {
       Ports.requireFree(monitor);
@@ -116,7 +118,6 @@ final class LedgerCommand implements Callable<Integer> {
     var ledger =
         LedgerProcess.start(
             config, new WebhookSink(accounts, secrets.webhook(), secrets::authorities));
-    peers.follow(() -> ledger.ask(it -> it.agent().nodes()).join());
     if (monitor != null) {
       // It answers until the process ends, through the hand-over too.
       var _ =
@@ -142,7 +143,7 @@ final class LedgerCommand implements Callable<Integer> {
     return address;
   }
 
-  private Settings place(FoundersPeers peers) throws IOException {
+  private Settings place() {
     List<Node> founding = nodes(founders);
     if (founding.stream().anyMatch(founder -> founder.getName().isEmpty())) {
       throw new Failure("--found takes NAME=HOST:PORT for each node");
@@ -151,17 +152,14 @@ final class LedgerCommand implements Callable<Integer> {
       throw new Failure("--found does not list " + name + "; a node that joins takes --seed");
     }
     if (seeds.isEmpty() && founding.isEmpty()) {
-      throw new Failure("give --seed to join a cluster, or --found to start a new one");
-    }
-    var asked = new ArrayList<>(seeds.isEmpty() ? founding : nodes(seeds));
-    if (founding.size() == 1) {
-      asked.addAll(nodes(peers.recall()));
+      throw new Failure(
+          "give --seed to join a cluster or to wait for 'gavel init', or --found to start a new one");
     }
     return new Settings(
         name,
         address(),
         zone == null ? "" : zone,
-        asked,
+        seeds.isEmpty() ? founding : nodes(seeds),
         founding,
         replicas,
         shardsPerNode,

@@ -25,10 +25,6 @@ final class NodeOptions {
     return Secrets.read(secrets);
   }
 
-  Path secretsFile() {
-    return secrets;
-  }
-
   /** Never returns. SIGTERM or Ctrl-C closes the node, and then the JVM ends. */
   static int serve(String name, AutoCloseable node) throws InterruptedException {
     Logger log = LoggerFactory.getLogger("Node");

@@ -5,6 +5,7 @@ import gavel.cli.ClusterFile.Role;
 import gavel.cli.operator.Ledgers;
 import gavel.cli.operator.Survey;
 import gavel.protocol.directory.ClusterStatus.NodeView;
+import gavel.protocol.directory.NodeStatus;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -48,6 +49,12 @@ final class Readiness implements AutoCloseable {
 
   private boolean ledgersAre(Predicate<NodeView> wanted) {
     Survey survey = ledgers.survey();
+    for (NodeStatus status : survey.statuses().values()) {
+      if (status.getHeld()
+          && started.stream().anyMatch(node -> node.name().equals(status.getNode().getName()))) {
+        throw new Failure(status.getNode().getName() + " says: " + status.getWaiting());
+      }
+    }
     return survey.serving()
         && started.stream()
             .filter(node -> node.role() == Role.LEDGER)

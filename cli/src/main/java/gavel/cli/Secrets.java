@@ -81,6 +81,20 @@ public final class Secrets {
     return entry("webhook");
   }
 
+  /** The only cluster that processes with this file may belong to, or "" for any. */
+  public String pinnedCluster() {
+    String id = entries.getProperty("cluster_id", "").strip();
+    if (!id.matches("([0-9a-f]{16})?")) {
+      throw new Failure(file + " has a cluster_id that is not an id, as 'gavel status' prints one");
+    }
+    return id;
+  }
+
+  public static String howToPin(String id) {
+    return "To keep every process to this cluster, give each copy of the secrets file the line: cluster_id="
+        + id;
+  }
+
   private List<String> entry(String name) {
     String value = entries.getProperty(name, "").strip();
     if (value.isEmpty()) {

@@ -106,8 +106,14 @@ class OperationsIT {
     String restored = gavel("restore", backup, "--dir", dir).succeeded();
     assertThat(restored).contains("Bookings reconciled: 2.");
     assertThat(epochIn(restored)).isGreaterThan(triedEpoch);
-    // A disk of the lost cluster that is put back by mistake must give way.
+    // A disk of the lost cluster that is put back by mistake holds the restore, and is left alone.
     Files.move(temp.resolve("ledger-3"), folder.dataDir("ledger-3"));
+    gavel("start", "ledger-3", "--dir", dir).succeeded();
+    await(survey -> survey.statuses().containsKey("ledger-3"));
+    gavel("up", "--dir", dir, "--detach").failedWithOneLine("is held because ledger-3");
+    gavel("down", "--dir", dir).succeeded();
+    assertThat(folder.dataDir("ledger-3").resolve("damaged")).doesNotExist();
+    Files.move(folder.dataDir("ledger-3"), temp.resolve("ledger-3"));
     gavel("up", "--dir", dir, "--detach").succeeded();
     await(Survey::healthy);
 

@@ -3,7 +3,10 @@ package gavel.cli.operator;
 import gavel.cli.ClusterFile;
 import gavel.cli.ClusterFolder;
 import gavel.cli.Failure;
+import gavel.cli.Secrets;
+import gavel.ports.Canvass;
 import gavel.ports.Link;
+import gavel.ports.OwnCluster;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Control;
@@ -46,23 +49,54 @@ public final class Ledgers implements AutoCloseable {
   private static final int DIALS_AT_ONCE = 64;
 
   private final List<String> seeds;
+  private final OwnCluster cluster;
   private final EventLoopGroup group = Sockets.loops("tool", 1);
   private final NettyLoop loop = new NettyLoop(group.next());
   private final NettyNetwork network;
   private final Map<String, Connection> connections = new HashMap<>();
   private long nextId;
 
-  Ledgers(List<String> seeds, List<String> secrets) {
+  Ledgers(List<String> seeds, List<String> secrets, OwnCluster cluster) {
     this.seeds = seeds;
-    network = new NettyNetwork(loop, new Identity("operator", Link.Role.TOOL, "", secrets));
+    this.cluster = cluster;
+    network =
+        new NettyNetwork(loop, new Identity("operator", Link.Role.TOOL, "", secrets, cluster));
   }
 
   public static Ledgers of(ClusterFolder folder) throws IOException {
-    return new Ledgers(
+    return of(
         folder.read().nodes(ClusterFile.Role.LEDGER).stream()
             .map(ClusterFile.Node::address)
             .toList(),
-        folder.secrets().cluster());
+        folder.secrets());
+  }
+
+  /** Keeps to the pinned cluster, or else to the one that the seeds are in, now or later. */
+  static Ledgers of(List<String> seeds, Secrets secrets) {
+    var ledgers = new Ledgers(seeds, secrets.cluster(), new OwnCluster(secrets.pinnedCluster()));
+    Canvass first = ledgers.learnCluster();
+    if (first.isDivided()) {
+      ledgers.close();
+      throw new Failure(first.division());
+    }
+    return ledgers;
+  }
+
+  /** Reaches only nodes that are in no cluster. */
+  static Ledgers ofNoCluster(List<String> seeds, List<String> secrets) {
+    return new Ledgers(seeds, secrets, new OwnCluster(""));
+  }
+
+  private Canvass learnCluster() {
+    var first = new CompletableFuture<Canvass>();
+    loop.execute(() -> Canvass.learn(loop, network, seeds, cluster, first::complete));
+    return first.join();
+  }
+
+  Canvass canvass() {
+    var canvass = new CompletableFuture<Canvass>();
+    loop.execute(() -> Canvass.ask(loop, network, seeds, canvass::complete));
+    return canvass.join();
   }
 
   /**

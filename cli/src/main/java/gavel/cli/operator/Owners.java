@@ -64,7 +64,6 @@ final class Owners {
         survey.cluster().getShardsList().stream()
             .filter(view -> view.getRecord().getShard() == shard)
             .map(ShardView::getOwner)
-            .filter(owner -> !survey.isFromBeforeTheRestore(owner))
             .flatMap(owner -> survey.node(owner).stream())
             .findFirst()
             .map(owner -> ledgers.ask(owner.getNode().getAddress(), ask).join())

@@ -4,6 +4,8 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.cli.ClusterFile;
 import gavel.cli.ClusterFolder;
 import gavel.cli.Failure;
+import gavel.cli.LocalCluster;
+import gavel.cli.Secrets;
 import gavel.directory.Epochs;
 import gavel.ledger.Restore;
 import gavel.protocol.auction.BooksGiven;
@@ -78,7 +80,7 @@ public final class RestoreCommand implements Callable<Integer> {
   private record Contents(Instant takenAt, List<Fact> facts, BackupPart digest) {}
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     if (data != null && name != null && bookings != null) {
       restore(data, name, bookings);
     } else if (data != null || name != null || bookings != null) {
@@ -95,6 +97,10 @@ public final class RestoreCommand implements Callable<Integer> {
       }
       String first = ledgers.getFirst().name();
       restore(folder.dataDir(first), first, Books.in(folder));
+      // A gateway keeps to the lost cluster for as long as it runs.
+      for (ClusterFile.Node gateway : cluster.nodes(ClusterFile.Role.GATEWAY)) {
+        LocalCluster.stop(folder, gateway.name());
+      }
     }
     return 0;
   }
@@ -134,6 +140,9 @@ public final class RestoreCommand implements Callable<Integer> {
           "Restored the backup of %s into %s as epoch %d. Bookings reconciled: %d.%n"
               + "Start the nodes and the receiver, wait until 'gavel status' says healthy, then resume each paused sale.%n",
           backup.takenAt, node, epoch, booked.size() - unknown);
+      out.printf(
+          "It is a new cluster, %s, so restart any gateway that is running.%n%s%n",
+          disk.clusterId(), Secrets.howToPin(disk.clusterId()));
       if (byMark) {
         out.println(
             "Sales are held at first. Once the status says that the lost owners are shut out, export"

@@ -36,7 +36,7 @@ import tools.jackson.databind.json.JsonMapper;
     description = "Shows nodes, shards, owners, tokens and lag. Works without a quorum.")
 public final class StatusCommand implements Callable<Integer> {
   private static final Status UNKNOWN =
-      new Status(false, false, 0, List.of(), List.of(), List.of());
+      new Status(null, false, false, 0, List.of(), List.of(), List.of());
 
   @Spec CommandSpec spec;
   @Mixin Target target;
@@ -77,6 +77,7 @@ public final class StatusCommand implements Callable<Integer> {
       List<HeldCharges> heldCharges) {}
 
   record Status(
+      @Nullable String clusterId,
       boolean serving,
       boolean healthy,
       int format,
@@ -120,6 +121,7 @@ public final class StatusCommand implements Callable<Integer> {
       List<Shard> shards =
           survey.cluster().getShardsList().stream().map(view -> shard(view, survey)).toList();
       return new Status(
+          survey.clusterId().orElse(null),
           survey.serving(),
           survey.healthy() && shards.stream().noneMatch(Shard::booksLost),
           survey.format(),
@@ -196,6 +198,9 @@ public final class StatusCommand implements Callable<Integer> {
   }
 
   private static void print(Status status, PrintWriter out) {
+    if (status.clusterId != null) {
+      out.printf("Cluster %s%n%n", status.clusterId);
+    }
     table(
         out,
         "NODE ROLE ADDRESS ZONE STATE REPLICAS OWNS",

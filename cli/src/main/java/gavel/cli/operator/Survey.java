@@ -1,6 +1,5 @@
 package gavel.cli.operator;
 
-import gavel.directory.Epochs;
 import gavel.directory.Overview;
 import gavel.directory.Shards;
 import gavel.protocol.directory.Answer;
@@ -19,7 +18,7 @@ public final class Survey {
   private final ClusterStatus cluster;
   private final List<ShardRecord> shards;
   private final long replicas;
-  private final long restoredIn;
+  private final String clusterId;
 
   Survey(List<NodeStatus> answered, Answer.Inspection newest) {
     for (NodeStatus status : answered) {
@@ -30,7 +29,7 @@ public final class Survey {
     }
     cluster = Overview.of(newest.getNodesList(), newest.getShardsList(), statuses);
     shards = newest.getShardsList();
-    restoredIn = newest.getPolicy().getRestoredIn();
+    clusterId = newest.getStatus().getClusterId();
     // A node that answers but has yet to be registered counts too: it is about to get replicas.
     long active = cluster.getNodesList().stream().filter(n -> !n.getNode().getDraining()).count();
     replicas = Math.min(newest.getPolicy().getReplicas(), active);
@@ -91,10 +90,9 @@ public final class Survey {
     return view(shard).filter(view -> !view.getOwner().isEmpty()).isPresent();
   }
 
-  /** Such nodes may elect owners of their own, for whom the same numbers mean other shards. */
-  boolean isFromBeforeTheRestore(String node) {
-    NodeStatus status = statuses.get(node);
-    return status != null && Epochs.of(status.getRevision()) < restoredIn;
+  /** Empty until the cluster has one. */
+  Optional<String> clusterId() {
+    return Optional.of(clusterId).filter(id -> !id.isEmpty());
   }
 
   /** Why the receiver takes nothing from the shard, or "". */
@@ -130,7 +128,7 @@ public final class Survey {
         .findFirst();
   }
 
-  Map<String, NodeStatus> statuses() {
+  public Map<String, NodeStatus> statuses() {
     return statuses;
   }
 

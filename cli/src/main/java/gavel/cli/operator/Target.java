@@ -35,8 +35,6 @@ final class Target {
     if (ledgers.isEmpty() != (secrets == null)) {
       throw new Failure("--ledger and --secrets go together");
     }
-    return secrets == null
-        ? Ledgers.of(folder)
-        : new Ledgers(ledgers, Secrets.read(secrets).cluster());
+    return secrets == null ? Ledgers.of(folder) : Ledgers.of(ledgers, Secrets.read(secrets));
   }
 }

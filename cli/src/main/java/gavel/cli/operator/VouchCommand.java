@@ -5,6 +5,7 @@ import gavel.cli.Failure;
 import gavel.cli.Poll;
 import gavel.directory.Vouching;
 import gavel.protocol.directory.Ask;
+import gavel.protocol.directory.NodeRecord;
 import gavel.protocol.directory.NodeStatus;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -79,7 +80,7 @@ public final class VouchCommand implements Callable<Integer> {
     Books books = Books.read(source);
     PrintWriter out = spec.commandLine().getOut();
     try (Ledgers ledgers = target.connect()) {
-      Survey survey = ledgers.survey();
+      Survey survey = withLostNodesBack(ledgers);
       Map<String, NodeStatus> statuses = survey.statuses();
       var vouching =
           new Vouching(lost, statuses, survey.shards(), books.lastEpoch(), Instant.now());
@@ -100,6 +101,29 @@ public final class VouchCommand implements Callable<Integer> {
     }
   }
 
+  /** An emptied node cannot find its cluster by itself if all of its seeds were emptied too. */
+  private Survey withLostNodesBack(Ledgers ledgers) throws InterruptedException {
+    Survey first = ledgers.survey();
+    List<NodeRecord> empty =
+        first.statuses().values().stream()
+            .filter(status -> status.getRevision() == 0 && !status.getHeld())
+            .map(NodeStatus::getNode)
+            .filter(node -> lost.contains(node.getName()))
+            .toList();
+    if (empty.isEmpty() || first.shards().isEmpty()) {
+      return first;
+    }
+    Ask invite = Ask.newBuilder().setInvite(Ask.Empty.getDefaultInstance()).build();
+    empty.forEach(node -> ledgers.ask(node.getAddress(), invite).join());
+    Poll.until(
+        Ledgers.OWNER_WAIT,
+        () ->
+            ledgers.survey().statuses().values().stream()
+                .filter(status -> empty.contains(status.getNode()))
+                .allMatch(status -> status.getRevision() > 0));
+    return ledgers.survey();
+  }
+
   private int vouchForDisks() throws IOException {
     if (!lost.isEmpty() || bookings != null) {
       throw new Failure("--no-old-disks is no recovery, and takes neither --lost nor --bookings");
@@ -114,6 +138,7 @@ public final class VouchCommand implements Callable<Integer> {
       }
       survey.statuses().values().stream()
           .filter(status -> status.getFormat() >= AuctionMachine.FORMAT)
+          .filter(status -> status.getReplicasCount() > 0)
           .map(status -> ledgers.ask(status.getNode().getAddress(), word))
           .toList()
           .forEach(answer -> Ledgers.accepted(answer.join()));

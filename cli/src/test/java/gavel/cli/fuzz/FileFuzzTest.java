@@ -7,7 +7,6 @@ import gavel.cli.Failure;
 import gavel.cli.Secrets;
 import gavel.cli.operator.RestoreCommand;
 import java.io.ByteArrayOutputStream;
-import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
@@ -28,7 +27,7 @@ class FileFuzzTest {
   @TempDir Path temp;
 
   @Test
-  void aDamagedBackupIsRefusedUnlessItsContentIsWhole() throws IOException {
+  void aDamagedBackupIsRefusedUnlessItsContentIsWhole() throws Exception {
     byte[] good = Files.readAllBytes(BACKUP);
     assertThat(restores(good)).isTrue();
     for (int round = 0; round < Damage.rounds(150); round++) {
@@ -39,7 +38,7 @@ class FileFuzzTest {
   }
 
   @Test
-  void damageUnderAGoodChecksumIsRestoredOrRefused() throws IOException {
+  void damageUnderAGoodChecksumIsRestoredOrRefused() throws Exception {
     byte[] content = unpacked(BACKUP);
     int refused = 0;
     for (int round = 0; round < Damage.rounds(60); round++) {
@@ -53,7 +52,7 @@ class FileFuzzTest {
   }
 
   /** A refusal must be in words, and leave the folder ready for another try. */
-  private boolean restores(byte[] backup) throws IOException {
+  private boolean restores(byte[] backup) throws Exception {
     Path file = Files.write(temp.resolve("backup"), backup);
     Path bookings = Files.writeString(temp.resolve("bookings"), "");
     Path data = Files.createTempDirectory(temp, "data");
@@ -81,14 +80,14 @@ class FileFuzzTest {
     }
   }
 
-  private static byte[] unpacked(Path file) throws IOException {
+  private static byte[] unpacked(Path file) throws Exception {
     try (var in = new GZIPInputStream(Files.newInputStream(file))) {
       return in.readAllBytes();
     }
   }
 
   @Test
-  void aSecretsFileNeverYieldsAnEmptySecret() throws IOException {
+  void aSecretsFileNeverYieldsAnEmptySecret() throws Exception {
     Path file = temp.resolve("secrets");
     for (int round = 0; round < Damage.rounds(1_000); round++) {
       String text = damage.text("token=one\ncluster=" + "new".repeat(12) + ", old\n");

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import gavel.auction.AuctionMachine;
 import gavel.directory.Epochs;
 import gavel.directory.Shards;
+import gavel.ports.Affiliations;
 import gavel.ports.Link;
+import gavel.ports.OwnCluster;
 import gavel.protocol.auction.Dispute;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Control;
@@ -25,6 +27,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -59,12 +62,18 @@ class DrainAndVouchTest {
             + ","
             + new Ledger("restored", 1, looksBeforeTheElection).address;
 
-    int status =
-        new CommandLine(new DrainCommand())
-            .setOut(new PrintWriter(new StringWriter()))
-            .execute("any", "--detach", "--ledger=" + seeds, secrets());
+    String[] options = {"any", "--detach", "--ledger=" + seeds, secrets()};
+    var printed = new StringWriter();
+    var drain = new CommandLine(new DrainCommand());
+    drain.setOut(new PrintWriter(printed)).setErr(new PrintWriter(printed, true));
 
-    assertThat(status).isZero();
+    assertThat(drain.execute(options)).isOne();
+    assertThat(printed.toString()).contains("different clusters", clusterOf(0), clusterOf(1));
+    assertThat(asked).isEmpty();
+
+    Files.writeString(
+        temp.resolve("secrets"), "\ncluster_id=" + clusterOf(1), StandardOpenOption.APPEND);
+    assertThat(drain.execute(options)).isZero();
     assertThat(asked).containsExactly("restored");
   }
 
@@ -90,6 +99,10 @@ class DrainAndVouchTest {
     assertThat(printed.toString()).contains("The charges of sale spring wait", "An admin releases");
   }
 
+  private static String clusterOf(long epoch) {
+    return "%016x".formatted(epoch);
+  }
+
   private String secrets() throws IOException {
     return "--secrets=" + Files.writeString(temp.resolve("secrets"), "cluster=" + SECRET);
   }
@@ -105,7 +118,13 @@ class DrainAndVouchTest {
       this.name = name;
       this.epoch = epoch;
       this.looksBeforeTheElection = looksBeforeTheElection;
-      var self = new Identity(name, Link.Role.LEDGER, "", List.of(SECRET));
+      var self =
+          new Identity(
+              name,
+              Link.Role.LEDGER,
+              "",
+              List.of(SECRET),
+              OwnCluster.of(Affiliations.memberOf(clusterOf(epoch))));
       var any = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
       address =
           "127.0.0.1:"

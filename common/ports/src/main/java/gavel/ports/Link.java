@@ -1,5 +1,6 @@
 package gavel.ports;
 
+import gavel.protocol.cluster.Affiliation;
 import gavel.protocol.wire.Message;
 
 /** An authenticated connection to another node. Used only on its {@link Loop}. */
@@ -47,6 +48,9 @@ public interface Link {
 
   /** Hears of links. It is never called from inside a {@link Link} or {@link Network} method. */
   interface Listener {
+    /** The other end has proved the secret and named its cluster. The link may yet be refused. */
+    default void greeted(Link link, Affiliation theirs) {}
+
     void opened(Link link);
 
     void received(Link link, Message message);

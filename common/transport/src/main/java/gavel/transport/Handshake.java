@@ -3,8 +3,10 @@ package gavel.transport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import gavel.ports.Affiliations;
 import gavel.ports.Link;
 import gavel.ports.Release;
+import gavel.protocol.cluster.Affiliation;
 import gavel.protocol.handshake.Greeting;
 import java.io.IOException;
 import java.net.ProtocolException;
@@ -28,10 +30,11 @@ final class Handshake {
   private static final SecureRandom RANDOM = new SecureRandom();
 
   /** What the other end said about itself. */
-  record Peer(String name, Link.Role role, String address) {}
+  record Peer(String name, Link.Role role, String address, Affiliation affiliation) {}
 
   private final Identity self;
   private final boolean dialer;
+  private final Affiliation stated;
   private final byte[] ours;
   private byte[] theirs = {};
   private byte[] certificate = {};
@@ -39,6 +42,7 @@ final class Handshake {
   Handshake(Identity self, boolean dialer) {
     this.self = self;
     this.dialer = dialer;
+    stated = self.cluster().get();
     byte[] nonce = new byte[32];
     RANDOM.nextBytes(nonce);
     ours =
@@ -48,6 +52,7 @@ final class Handshake {
             .setName(self.name())
             .setRole(self.role().name())
             .setAddress(self.address())
+            .setAffiliation(stated)
             .setNonce(ByteString.copyFrom(nonce))
             .build()
             .toByteArray();
@@ -80,7 +85,26 @@ final class Handshake {
     }
     Greeting greeting = Greeting.parseFrom(theirs);
     return new Peer(
-        greeting.getName(), Link.Role.valueOf(greeting.getRole()), greeting.getAddress());
+        greeting.getName(),
+        Link.Role.valueOf(greeting.getRole()),
+        greeting.getAddress(),
+        greeting.hasAffiliation() ? greeting.getAffiliation() : Affiliations.WITHOUT_ID);
+  }
+
+  /** This end may have joined a cluster since it greeted, and the link must be right for both. */
+  boolean admits(Peer peer) {
+    return admits(stated, peer) && admits(self.cluster().get(), peer);
+  }
+
+  private boolean admits(Affiliation own, Peer peer) {
+    return dialer
+        ? Affiliations.mayLink(self.role(), own, peer.affiliation())
+        : Affiliations.mayLink(peer.role(), peer.affiliation(), own);
+  }
+
+  /** Whether a refusal is between two clusters, and not just the end of a canvass. */
+  boolean isBetweenMembers(Peer peer) {
+    return Affiliations.isMember(stated) && Affiliations.isMember(peer.affiliation());
   }
 
   private byte[] proof(String secret, boolean byDialer) {

@@ -1,6 +1,7 @@
 package gavel.transport;
 
 import com.google.protobuf.CodedOutputStream;
+import gavel.ports.Affiliations;
 import gavel.ports.Link;
 import gavel.protocol.handshake.Greeting;
 import gavel.protocol.wire.Envelope;
@@ -73,7 +74,7 @@ final class NettyLink implements Link {
   private final Runnable endOfTurn = this::endTurn;
 
   private volatile State state = State.AWAITING_GREETING;
-  private Handshake.Peer peer = new Handshake.Peer("", Role.TOOL, "");
+  private Handshake.Peer peer = new Handshake.Peer("", Role.TOOL, "", Affiliations.NONE);
   private @Nullable Channel channel;
   private int queuedBytes;
   private boolean flushDue;
@@ -292,12 +293,17 @@ final class NettyLink implements Link {
       case AWAITING_GREETING -> answer(ByteBufUtil.getBytes(frame));
       case AWAITING_PROOF -> {
         peer = handshake.verify(ByteBufUtil.getBytes(frame));
-        LinkThread thread = network.threadFor(peer.role());
-        if (thread == null) {
-          open();
+        loop.run(() -> listener.greeted(this, peer.affiliation()));
+        if (handshake.admits(peer)) {
+          admit();
+        } else if (handshake.isBetweenMembers(peer)) {
+          abandon(
+              "it %s, and this process %s"
+                  .formatted(
+                      Affiliations.describe(peer.affiliation()),
+                      Affiliations.describe(network.self().cluster().get())));
         } else {
-          state = State.MOVING;
-          channel().deregister().addListener(_ -> moveTo(thread));
+          end();
         }
       }
       case OPEN -> {
@@ -305,6 +311,16 @@ final class NettyLink implements Link {
         loop.run(() -> deliver(envelope));
       }
       case MOVING, CLOSED -> {}
+    }
+  }
+
+  private void admit() {
+    LinkThread thread = network.threadFor(peer.role());
+    if (thread == null) {
+      open();
+    } else {
+      state = State.MOVING;
+      channel().deregister().addListener(_ -> moveTo(thread));
     }
   }
 

@@ -3,6 +3,7 @@ package gavel.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import gavel.ports.Affiliations;
 import gavel.ports.Link;
 import gavel.protocol.handshake.Greeting;
 import java.io.IOException;
@@ -22,7 +23,7 @@ class HandshakeTest {
   void acceptsAProofFromTheSameSession() throws IOException {
     listener.prove(dialer.greeting(), CERTIFICATE);
     assertThat(listener.verify(dialer.prove(listener.greeting(), CERTIFICATE)))
-        .isEqualTo(new Handshake.Peer("a", Link.Role.GATEWAY, ""));
+        .isEqualTo(new Handshake.Peer("a", Link.Role.GATEWAY, "", Affiliations.WITHOUT_ID));
   }
 
   @Test

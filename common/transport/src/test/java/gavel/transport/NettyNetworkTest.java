@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import gavel.ports.Affiliations;
 import gavel.ports.Link;
+import gavel.ports.OwnCluster;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Request;
 import io.netty.channel.EventLoopGroup;
@@ -55,7 +57,10 @@ class NettyNetworkTest {
     }
 
     End(String name, Link.Role role, boolean tls, String... secrets) {
-      var self = new Identity(name, role, name + ":1", List.of(secrets));
+      this(new Identity(name, role, name + ":1", List.of(secrets)), tls);
+    }
+
+    End(Identity self, boolean tls) {
       network = new NettyNetwork(loop, self, address -> !tls);
     }
 
@@ -114,6 +119,24 @@ class NettyNetworkTest {
     testOver.countDown();
     loops.shutdownGracefully(0, 5, SECONDS).syncUninterruptibly();
     assertThat(failures).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"LEDGER, two", "GATEWAY, two", "TOOL, two", "LEDGER, ''", "GATEWAY, ''"})
+  void refusesAnotherClusterThatHasTheSameSecret(Link.Role role, String id) throws Exception {
+    End ledger = memberOf("one", Link.Role.LEDGER);
+    int port = ledger.listen();
+    End stranger = memberOf(id, role);
+    stranger.dial(port);
+    assertThat(stranger.next()).isEqualTo("closed");
+
+    memberOf("one", role).dial(port);
+    assertThat(((Link) ledger.next()).peer()).isEqualTo("of one");
+  }
+
+  private End memberOf(String id, Link.Role role) {
+    var cluster = OwnCluster.of(Affiliations.memberOf(id));
+    return new End(new Identity("of " + id, role, "", List.of("secret"), cluster), false);
   }
 
   @ParameterizedTest

@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,7 +61,6 @@ final class Ledgers {
   private final Map<String, Ledger> byAddress = new LinkedHashMap<>();
   private final Map<Long, RelayedLink> relayed = new LinkedHashMap<>();
   private final Map<String, Long> beatsAt = new HashMap<>();
-  private final RestoredSide side = new RestoredSide();
   private final long startedAt;
   private List<Node> lastRoster = List.of();
   private long lastRelayed;
@@ -111,20 +109,16 @@ final class Ledgers {
 
   /** The next responsive node in turn, for a question that any can answer. */
   @Nullable Link next() {
-    List<Link> links = responsive(side::includes);
+    List<Link> links = responsive();
     return links.isEmpty() ? null : links.get(Math.floorMod(turn++, links.size()));
   }
 
   /** The links on which a Beat has come lately. */
   List<Link> responsive() {
-    return responsive(_ -> true);
-  }
-
-  private List<Link> responsive(Predicate<Beat> wanted) {
     List<Link> links = new ArrayList<>();
     long since = loop.millis() - QUIET_MILLIS;
     for (Ledger ledger : byAddress.values()) {
-      if (ledger.link != null && ledger.beatAt >= since && wanted.test(ledger.beat)) {
+      if (ledger.link != null && ledger.beatAt >= since) {
         links.add(ledger.link);
       }
     }
@@ -314,7 +308,6 @@ final class Ledgers {
       heardAt = now;
       if (message.hasBeat()) {
         beat = message.getBeat();
-        side.heard(beat);
         relayRounds = 0;
         beatAt = now;
         beatsAt.put(from.peer(), now);
@@ -331,7 +324,7 @@ final class Ledgers {
         if (inner != null) {
           inner.received(message.getRelayed());
         }
-      } else if (side.includes(beat) || !(message.hasLocated() || message.hasControl())) {
+      } else {
         onMessage.accept(from, message);
       }
     }

@@ -111,7 +111,6 @@ final class FakeCluster implements Loop, Network {
     @Nullable Wire wire;
     long token;
     long clockError;
-    long restoredIn;
     boolean silent;
 
     /** How far its monotonic clock is ahead of the router's, if it asks for watermarks. */
@@ -132,7 +131,6 @@ final class FakeCluster implements Loop, Network {
 
     void beat() {
       Beat.Builder beat = Beat.newBuilder().setNode(name).setTime(EPOCH + millis() + clockError);
-      beat.setRestoredIn(restoredIn);
       if (uptime != null) {
         beat.setClock(uptime + millis());
       }

@@ -8,6 +8,7 @@ import gavel.gateway.stream.BidRates;
 import gavel.gateway.stream.Streams;
 import gavel.ports.Link;
 import gavel.ports.Loop;
+import gavel.ports.OwnCluster;
 import gavel.routing.Intake;
 import gavel.routing.Router;
 import gavel.transport.HttpHeads;
@@ -73,7 +74,13 @@ public final class Gateway implements AutoCloseable {
     shedGrace = timing.shedGrace();
     tls = config.tls();
     var tokens = new Tokens(config.tokenSecrets(), config.providers(), timing.forTokens());
-    var self = new Identity(config.name(), Link.Role.GATEWAY, "", config.clusterSecrets());
+    var self =
+        new Identity(
+            config.name(),
+            Link.Role.GATEWAY,
+            "",
+            config.clusterSecrets(),
+            new OwnCluster(config.pinnedCluster()));
     var metrics =
         new Metrics(
             connections::get,
@@ -82,6 +89,7 @@ public final class Gateway implements AutoCloseable {
     var bidRates = new BidRates(limits.bidsPerSecond(), timing::nanosForBidRates);
     api = new Api(config, tokens, bidRates);
     loops = timing.lanes(config.lanes());
+    ClusterFinder.start(new NettyLoop(loops.next()), self, config.ledgers());
     for (EventExecutor executor : loops) {
       var loop = new NettyLoop((EventLoop) executor);
       var lane =

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param listen where clients connect; port 0 picks a free one
  * @param ledgers host:port of some ledger nodes, from which the rest are learnt
  * @param clusterSecrets authenticate links to ledgers; the first is current
+ * @param pinnedCluster the id of the cluster to serve, or "" for the one that the ledgers are in
  * @param tokenSecrets verify the tokens that gateways issue; the first signs new ones
  * @param providers the houses' own identity providers
  * @param lanes threads, each with its own clients and its own links to ledgers
@@ -27,6 +28,7 @@ public record GatewayConfig(
     InetSocketAddress listen,
     List<String> ledgers,
     List<String> clusterSecrets,
+    String pinnedCluster,
     List<String> tokenSecrets,
     List<IdentityProvider> providers,
     int lanes,

@@ -120,6 +120,7 @@ final class Rehearsal {
         new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
         List.of(owner),
         List.of(secret),
+        "",
         List.of(secret),
         List.of(),
         lanes,

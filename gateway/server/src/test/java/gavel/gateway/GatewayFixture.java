@@ -70,6 +70,7 @@ abstract class GatewayFixture {
         listen,
         List.of(ownerAddress),
         secrets,
+        "",
         secrets,
         List.of(providers),
         1,

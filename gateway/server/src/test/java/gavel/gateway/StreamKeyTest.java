@@ -95,6 +95,7 @@ class StreamKeyTest extends GatewayFixture {
             usual.listen(),
             usual.ledgers(),
             usual.clusterSecrets(),
+            usual.pinnedCluster(),
             usual.tokenSecrets(),
             List.of(IdentityProvider.parse("h,https://id.example,gavel," + keys)),
             1,

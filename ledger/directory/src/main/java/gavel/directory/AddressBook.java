@@ -4,9 +4,10 @@ import gavel.protocol.directory.NodeRecord;
 import gavel.protocol.directory.ShardRecord;
 import gavel.protocol.wire.Node;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Where nodes are: from the saved copy, and before there is one, from the settings. */
@@ -14,14 +15,19 @@ final class AddressBook {
   private final Settings settings;
   private final Records copy;
   private final Node self;
-  private final List<Node> configured;
+  private final Set<Node> configured;
 
   AddressBook(Settings settings, Records copy) {
     this.settings = settings;
     this.copy = copy;
     self = Node.newBuilder().setName(settings.name()).setAddress(settings.address()).build();
-    configured =
-        Stream.concat(settings.founders().stream(), settings.seeds().stream()).distinct().toList();
+    configured = new LinkedHashSet<>(settings.founders());
+    configured.addAll(settings.seeds());
+  }
+
+  /** Adds a fellow founder, whom the settings need not name. */
+  void add(String name, String address) {
+    configured.add(Node.newBuilder().setName(name).setAddress(address).build());
   }
 
   static Node node(NodeRecord record) {
@@ -34,12 +40,6 @@ final class AddressBook {
 
   boolean isSelf(Node node) {
     return node.getName().equals(settings.name()) || node.getAddress().equals(settings.address());
-  }
-
-  /** Whether it is a founder or a seed. */
-  boolean isConfigured(String name, String address) {
-    return configured.stream()
-        .anyMatch(node -> node.getName().equals(name) || node.getAddress().equals(address));
   }
 
   @Nullable Node node(String name) {

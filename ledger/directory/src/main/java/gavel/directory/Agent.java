@@ -2,8 +2,10 @@ package gavel.directory;
 
 import gavel.ports.Link;
 import gavel.ports.Loop;
+import gavel.ports.OwnCluster;
 import gavel.ports.Release;
 import gavel.ports.Store;
+import gavel.protocol.cluster.Founding;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Control;
@@ -23,7 +25,6 @@ import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Node;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +53,9 @@ public final class Agent {
   private final Reporter reporter;
   private final HouseAudit houseAudit;
   private final Inquiry inquiry;
-  private final Beginning beginning;
+  private final Orientation orientation;
+  private final OwnCluster cluster;
+  private final Charter charter;
   private final FormerMembers formerMembers;
   private final NodeRecord self;
   private @Nullable Director director;
@@ -71,10 +74,17 @@ public final class Agent {
    * @param saved this node's copy of the directory. A crash may lose its latest writes, but not an
    *     earlier one without the later ones.
    */
-  public Agent(Loop loop, RandomGenerator random, Settings settings, Store saved, Host host) {
+  public Agent(
+      Loop loop,
+      RandomGenerator random,
+      Settings settings,
+      Store saved,
+      Host host,
+      OwnCluster cluster) {
     this.loop = loop;
     this.settings = settings;
     this.host = host;
+    this.cluster = cluster;
     copy = new Records(saved);
     book = new AddressBook(settings, copy);
     calls = new Calls(loop, random.nextLong(), this::send);
@@ -84,7 +94,8 @@ public final class Agent {
     mover = new Mover(settings.name(), host);
     reporter = new Reporter(loop, copy, client, this::obey);
     inquiry = new Inquiry(loop, settings, copy, calls, client, book);
-    beginning = new Beginning(loop, settings, copy, host, inquiry);
+    orientation = new Orientation(host, inquiry);
+    charter = new Charter(settings, cluster, random);
     formerMembers = new FormerMembers(loop, copy, calls);
     self =
         NodeRecord.newBuilder()
@@ -94,10 +105,15 @@ public final class Agent {
             .build();
   }
 
-  /** Call once the node's replicas are open. */
+  /** Call once the node's replicas are open, and it is a member of a cluster. */
   public void start() {
     copier.readLocal();
-    beginning.tick(status());
+    List<Founding.Voter> voters = cluster.get().getFounding().getVotersList();
+    voters.forEach(voter -> book.add(voter.getName(), voter.getAddress()));
+    if (!voters.isEmpty() && copy.revision() == 0) {
+      host.found(Shards.DIRECTORY, voters.stream().map(Founding.Voter::getName).toList());
+    }
+    orientation.tick(status());
     loop.every(TICK_MILLIS, this::tick);
   }
 
@@ -116,7 +132,7 @@ public final class Agent {
             .orElse(ReplicaStatus.getDefaultInstance());
     client.observe(directory.getLeader());
     copier.readLocal();
-    beginning.tick(status);
+    orientation.tick(status);
     boolean following = directory.getProven() && !directory.getLeader().isEmpty();
     if (!following && ticks++ % TICKS_PER_PULL == 0) {
       copier.pull();
@@ -125,7 +141,8 @@ public final class Agent {
       director = null;
     } else {
       if (director == null || director.token() != directory.getToken()) {
-        director = new Director(loop, settings, host, copy, copier, directory.getToken(), format);
+        director =
+            new Director(loop, settings, charter, host, copy, copier, directory.getToken(), format);
       }
       director.tick(directory);
       formerMembers.tick();
@@ -156,7 +173,7 @@ public final class Agent {
     if (link.peerRole() == Link.Role.LEDGER && ask.getPull().getSince() > 0) {
       if (ask.getPull().getToFormerMember()) {
         inquiry.calledBy(link, ask.getPull().getSince());
-      } else if (settings.founders().isEmpty()) {
+      } else {
         copier.calledBy(link);
       }
     }
@@ -191,11 +208,11 @@ public final class Agent {
     }
   }
 
-  /** A control message that names this node's cluster, if it knows it. */
+  /** A control message with the founding's date, which tells apart clusters that have no id. */
   public Message envelope(Control control) {
     Message.Builder message = Message.newBuilder().setControl(control);
-    foundedAt().ifPresent(message::setFoundedAt);
-    return message.build();
+    Policy policy = copy.policy();
+    return (policy == null ? message : message.setFoundedAt(policy.getFoundedAt())).build();
   }
 
   private void serve(Ask ask, Consumer<Answer> reply) {
@@ -309,39 +326,9 @@ public final class Agent {
     return book.node(name);
   }
 
-  /** What tells this cluster from another, once this node has a copy of the directory. */
-  public OptionalLong foundedAt() {
-    Policy policy = copy.policy();
-    return policy == null ? OptionalLong.empty() : OptionalLong.of(policy.getFoundedAt());
-  }
-
-  /**
-   * Whether this cluster was founded by a release that dates it, and is at this format or later.
-   */
-  public boolean isDatedAndAt(int least) {
-    return foundedAt().orElse(0) != 0 && copy.agreedFormat() >= least;
-  }
-
-  /** Whether this caller may be left over from an earlier cluster, for all this node knows yet. */
-  public boolean isWaryOf(Link link) {
-    return beginning.isFounding() && !book.isConfigured(link.peer(), link.peerAddress());
-  }
-
-  /** The epoch of the last restore or 0, once this node has a copy of the directory. */
-  public OptionalLong restoredIn() {
-    Policy policy = copy.policy();
-    return policy == null ? OptionalLong.empty() : OptionalLong.of(policy.getRestoredIn());
-  }
-
-  /** When that restore was run, or 0 if that is not known. */
-  public long restoredAt() {
-    Policy policy = copy.policy();
-    return policy == null ? 0 : policy.getRestoredAt();
-  }
-
-  /** Whether no other node has joined, as far as this node's copy says, or founds with it. */
-  public boolean isOnlyNode() {
-    return copy.nodes().size() <= 1 && !beginning.hasFellowFounders();
+  /** Null until this node has a copy of the directory. */
+  public @Nullable Policy policy() {
+    return copy.policy();
   }
 
   /** Whether this node's copy says that a shard was given up before it could hold a sale. */
@@ -364,7 +351,8 @@ public final class Agent {
         .setSuspectDisk(suspectDisk)
         .setFormat(format)
         .setAgreedFormat(agreedFormat())
-        .setWaiting(beginning.waiting())
+        .setWaiting(orientation.waiting())
+        .setClusterId(cluster.get().getId())
         .build();
   }
 

@@ -1,6 +1,7 @@
 package gavel.directory;
 
 import com.google.protobuf.TextFormat;
+import gavel.ports.Affiliations;
 import gavel.ports.Loop;
 import gavel.ports.Release;
 import gavel.protocol.directory.Answer;
@@ -33,11 +34,8 @@ import org.slf4j.LoggerFactory;
 final class Director {
   private static final Logger LOG = LoggerFactory.getLogger(Director.class);
 
-  /** The format of the first release that keeps the two sides of a restore apart. */
-  private static final int RESTORE_FORMAT = 3;
-
   private final Loop loop;
-  private final Settings settings;
+  private final Charter charter;
   private final Host host;
   private final Records records;
   private final Copier copier;
@@ -60,13 +58,14 @@ final class Director {
   Director(
       Loop loop,
       Settings settings,
+      Charter charter,
       Host host,
       Records records,
       Copier copier,
       long token,
       int format) {
     this.loop = loop;
-    this.settings = settings;
+    this.charter = charter;
     this.host = host;
     this.records = records;
     this.copier = copier;
@@ -96,6 +95,9 @@ final class Director {
     } else if (roster.agreedFormat() > policy.getFormat()) {
       // From this entry on, a node of an older release is sent nothing and so cannot be elected.
       changes = List.of(Change.newBuilder().setAgree(roster.agreedFormat()).build());
+    } else if (policy.getClusterId().isEmpty() && policy.getFormat() >= Affiliations.FORMAT) {
+      String id = charter.id(roster.statuses().values());
+      changes = List.of(Change.newBuilder().setIdentify(id).build());
     } else {
       changes = planner.placeReplicas(policy);
       planner.placeOwners();
@@ -126,12 +128,7 @@ final class Director {
   private List<Change> beginning(ReplicaStatus directory) {
     return List.of(
         Change.newBuilder()
-            .setPolicy(
-                Policy.newBuilder()
-                    .setReplicas(settings.replicas())
-                    .setShardsPerNode(settings.shardsPerNode())
-                    .setFormat(format)
-                    .setFoundedAt(loop.wallMillis()))
+            .setPolicy(charter.policy().setFormat(format).setFoundedAt(loop.wallMillis()))
             .build(),
         Change.newBuilder()
             .setCreate(
@@ -166,21 +163,6 @@ final class Director {
   }
 
   private void report(NodeStatus status, Consumer<Answer> reply) {
-    Policy policy = records.policy();
-    if (policy == null && status.getRevision() > records.revision()) {
-      reply.accept(Answers.unavailable("this cluster is new, so that copy is of another one"));
-      return;
-    }
-    if (policy != null && Epochs.of(status.getRevision()) < policy.getRestoredIn()) {
-      // Its replicas may be the lost cluster's, which it finds out by copying the directory.
-      reply.accept(Answers.unavailable("this node has yet to hear of the last restore"));
-      return;
-    }
-    if (policy != null && policy.getRestoredIn() > 0 && status.getFormat() < RESTORE_FORMAT) {
-      // Its logs count as the lost cluster's, so a shard that was placed on it would be lost too.
-      reply.accept(Answers.unavailable("this node's release is older than the last restore"));
-      return;
-    }
     NodeRecord known = records.node(status.getNode().getName());
     if (known != null
         && !known.getAddress().equals(status.getNode().getAddress())

@@ -51,6 +51,7 @@ public final class DirectoryMachine implements StateMachine {
         case RELEASE_PREFIX -> release(change.getReleasePrefix());
         case REVOKE -> revoke(change.getRevoke(), stamp);
         case AGREE -> agree(change.getAgree());
+        case IDENTIFY -> identify(change.getIdentify());
         case BODY_NOT_SET -> {}
       }
     }
@@ -95,6 +96,13 @@ public final class DirectoryMachine implements StateMachine {
     Policy policy = records.policy();
     if (policy != null && format > policy.getFormat()) {
       records.write(Fact.newBuilder().setPolicy(policy.toBuilder().setFormat(format)));
+    }
+  }
+
+  private void identify(String id) {
+    Policy policy = records.policy();
+    if (policy != null && policy.getClusterId().isEmpty()) {
+      records.write(Fact.newBuilder().setPolicy(policy.toBuilder().setClusterId(id)));
     }
   }
 

@@ -1,5 +1,6 @@
 package gavel.directory;
 
+import gavel.ports.Release;
 import gavel.protocol.directory.Change;
 import gavel.protocol.directory.Fact;
 import gavel.protocol.directory.ShardRecord;
@@ -66,13 +67,17 @@ public final class Epochs {
   }
 
   /** The changes that give an empty directory these sales and shards, all on one node. */
-  public static List<Change> rebuild(long epoch, Instant now, List<Fact> facts, String node) {
+  public static List<Change> rebuild(
+      long epoch, Instant now, List<Fact> facts, String node, String clusterId) {
     List<Change> changes = new ArrayList<>();
     changes.add(Change.newBuilder().setEpoch(epoch).build());
     facts.stream()
         .filter(Fact::hasPolicy)
         .map(fact -> fact.getPolicy().toBuilder().setRestoredIn(epoch))
         .map(policy -> policy.setRestoredAt(now.toEpochMilli()))
+        .map(policy -> policy.setParentId(policy.getClusterId()).setClusterId(clusterId))
+        // No older release can link to a cluster that has always had an id.
+        .map(policy -> policy.setFormat(Release.FORMAT))
         .forEach(policy -> changes.add(Change.newBuilder().setPolicy(policy).build()));
     for (ShardRecord shard : shards(facts)) {
       int id = shard.getShard();

@@ -80,7 +80,7 @@ final class Inquiry {
   }
 
   /** Asks the seeds that have yet to answer. */
-  void ask() {
+  private void ask() {
     deadline = Math.min(deadline, loop.millis() + PATIENCE_MILLIS);
     List.copyOf(silent).forEach(this::ask);
   }
@@ -93,7 +93,7 @@ final class Inquiry {
 
   /** Takes note of the revision that another ledger node's copy has. */
   void calledBy(Link link, long revision) {
-    // A node with no copy has no past to be outdated, and may be founding another cluster.
+    // A node with no copy has no past to be outdated.
     if (copy.revision() > 0 && revision > copy.revision()) {
       Node node = Node.newBuilder().setName(link.peer()).setAddress(link.peerAddress()).build();
       caller = new Caller(node, revision, loop.millis() + PATIENCE_MILLIS);
@@ -103,10 +103,6 @@ final class Inquiry {
   /** An operator says that no disk is old, so silent nodes hide nothing. Members still count. */
   void vouch() {
     vouched = true;
-  }
-
-  Set<Node> silent() {
-    return silent;
   }
 
   boolean isOutOfPatience() {

@@ -126,7 +126,9 @@ class RecordsTest {
     machine.apply(
         1,
         0,
-        Epochs.rebuild(1, Instant.EPOCH, shards, "n").stream().map(Change::toByteString).toList());
+        Epochs.rebuild(1, Instant.EPOCH, shards, "n", "restored").stream()
+            .map(Change::toByteString)
+            .toList());
     List<String> sole = new ArrayList<>();
     for (String house : List.of("north", "north", "south", "north")) {
       var sale = SaleRecord.newBuilder().setSale("s" + sole.size()).setHouse(house).setShard(1);

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import gavel.directory.ToyCluster.Group;
+import gavel.ports.Affiliations;
 import gavel.ports.Link;
 import gavel.ports.Loop;
 import gavel.ports.MemoryStore;
+import gavel.ports.OwnCluster;
+import gavel.protocol.cluster.Affiliation;
 import gavel.protocol.directory.Control;
 import gavel.protocol.directory.ReplicaStatus;
 import gavel.protocol.raft.Bearings;
@@ -35,6 +38,7 @@ final class ToyNode implements Host {
 
   private final ToyCluster cluster;
   private final String name;
+  private final OwnCluster own;
   private final MemoryStore saved = new MemoryStore();
   private int life;
 
@@ -42,7 +46,27 @@ final class ToyNode implements Host {
     this.cluster = cluster;
     this.settings = settings;
     name = settings.name();
-    agent = new Agent(new Life(life), cluster.random, settings, saved, this);
+    own = OwnCluster.of(affiliation(settings));
+    agent = new Agent(new Life(life), cluster.random, settings, saved, this, own);
+  }
+
+  private static Affiliation affiliation(Settings settings) {
+    Affiliation.Builder toy = Affiliations.WITHOUT_ID.toBuilder();
+    List<String> voters =
+        settings.founders().stream()
+            .map(Node::getName)
+            .sorted()
+            .limit(settings.replicas())
+            .toList();
+    if (voters.contains(settings.name())) {
+      toy.getFoundingBuilder()
+          .setReplicas(settings.replicas())
+          .setShardsPerNode(settings.shardsPerNode());
+      voters.forEach(
+          voter ->
+              toy.getFoundingBuilder().addVotersBuilder().setName(voter).setAddress(voter + ":1"));
+    }
+    return toy.build();
   }
 
   void start() {
@@ -52,7 +76,7 @@ final class ToyNode implements Host {
 
   void kill() {
     up = false;
-    agent = new Agent(new Life(++life), cluster.random, settings, saved, this);
+    agent = new Agent(new Life(++life), cluster.random, settings, saved, this, own);
   }
 
   private final class Life implements Loop {

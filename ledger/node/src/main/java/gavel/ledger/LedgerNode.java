@@ -4,16 +4,21 @@ import gavel.auction.Cache;
 import gavel.consensus.Raft;
 import gavel.directory.Agent;
 import gavel.directory.GatewayReleases;
-import gavel.directory.Shards;
 import gavel.ledger.disk.Database;
 import gavel.ledger.disk.Disk;
+import gavel.ledger.disk.FolderId;
 import gavel.ledger.disk.Journal;
 import gavel.ledger.disk.Recovered;
+import gavel.ledger.disk.Space;
 import gavel.ledger.disk.Spaces;
+import gavel.ports.Affiliations;
 import gavel.ports.Link;
 import gavel.ports.Loop;
 import gavel.ports.Network;
+import gavel.ports.OwnCluster;
 import gavel.ports.SettlementSink;
+import gavel.protocol.cluster.Affiliation;
+import gavel.protocol.directory.Policy;
 import gavel.protocol.raft.Membership;
 import gavel.protocol.raft.RaftMessage;
 import gavel.protocol.wire.Beat;
@@ -58,14 +63,18 @@ public final class LedgerNode implements Link.Listener {
   private final Agent agent;
   private final Vetting vetting;
   private final Namesakes namesakes;
-  private final RestoreDivide divide;
+  private final Origins origins;
+  private final Joining joining;
+  private final OwnCluster cluster;
+  private final Journal journal;
 
   /** They hold a log that a blank replica lacks, and send none until a pulse names its format. */
   private final Set<String> donors = new TreeSet<>();
 
   /**
-   * Reads the disk and starts running.
+   * Reads the disk, and starts running once it is a member of a cluster.
    *
+   * @param cluster what the network states in its handshakes, which this node sets
    * @throws gavel.ledger.disk.DamagedDiskException if the disk must be treated as lost
    */
   public LedgerNode(
@@ -73,10 +82,12 @@ public final class LedgerNode implements Link.Listener {
       Loop loop,
       RandomGenerator random,
       Network network,
+      OwnCluster cluster,
       Disk disk,
       SettlementSink accounts) {
     this.name = settings.name();
     this.loop = loop;
+    this.cluster = cluster;
     format = settings.format();
     var recovered = new Recovered(name, disk, settings.logMemoryBytes());
     LOG.atInfo()
@@ -85,7 +96,8 @@ public final class LedgerNode implements Link.Listener {
         .log("read the log");
     var inUse = recovered.shards().values().stream().map(Recovered.Shard::space).toList();
     var spaces = new Spaces(loop, disk.database(), inUse);
-    var journal = new Journal(name, disk, recovered, spaces, random, settings.segmentBytes());
+    journal = new Journal(name, disk, recovered, spaces, random, settings.segmentBytes());
+    Space local = spaces.open(Spaces.LOCAL);
     peers = new Peers(name, loop, network, this, peer -> agent().addressOf(peer));
     snapshots =
         new SnapshotSender(loop, random, disk.database(), peers, settings.snapshotChunkBytes());
@@ -122,16 +134,24 @@ public final class LedgerNode implements Link.Listener {
     gatewayReleases = new GatewayReleases(loop);
     relays = new Relays(loop, peers, this);
     var host = new DirectoryHost(replicas, peers, control -> agent().envelope(control));
-    agent = new Agent(loop, random, settings.place(), spaces.open(Spaces.LOCAL), host);
+    agent = new Agent(loop, random, settings.place(), local, host, cluster);
     agent.setFormat(format);
     agent.setGateways(gatewayReleases);
-    agent.start();
     var lives = new Lives(name, loop, random, journal, recovered);
     vetting = new Vetting(name, lives, agent);
     namesakes = new Namesakes(loop, peers, agent::addressOf);
-    divide =
-        new RestoreDivide(
-            name, lives, agent, replicas, () -> peers.sendOnEveryLink(pulseMessage(fellows())));
+    FolderId.pair(recovered, local, spaces, journal, random);
+    boolean hasData = !recovered.shards().isEmpty() || agent.status().getRevision() > 0;
+    boolean predatesIds = hasData && recovered.affiliation().equals(Affiliations.NONE);
+    cluster.set(predatesIds ? Affiliations.WITHOUT_ID : recovered.affiliation());
+    origins = new Origins(cluster, agent, replicas.all().stream().map(Replica::raft).toList());
+    joining = new Joining(services, network, cluster, () -> run(spaces));
+    joining.start();
+  }
+
+  private void run(Spaces spaces) {
+    LOG.info("this node {}", Affiliations.describe(cluster.get()));
+    agent.start();
     replicas.start(this::ticked);
     loop.every(PULSE_MILLIS, this::pulse);
     publisher.name(agent.nodes());
@@ -202,6 +222,13 @@ public final class LedgerNode implements Link.Listener {
   }
 
   @Override
+  public void greeted(Link link, Affiliation theirs) {
+    if (!cluster.isMember()) {
+      joining.greeted(link, theirs);
+    }
+  }
+
+  @Override
   public void opened(Link link) {
     switch (link.peerRole()) {
       case LEDGER -> {
@@ -218,8 +245,11 @@ public final class LedgerNode implements Link.Listener {
 
   @Override
   public void received(Link link, Message message) {
-    if (link.peerRole() == Link.Role.LEDGER
-        && (vetting.isForeign(link, message) || divide.isRival(link, message))) {
+    if (!cluster.isMember()) {
+      joining.received(link, message);
+      return;
+    }
+    if (link.peerRole() == Link.Role.LEDGER && origins.isForeign(link, message)) {
       return;
     }
     Publisher.Gateway gateway = publisher.gateway(link);
@@ -253,9 +283,6 @@ public final class LedgerNode implements Link.Listener {
 
   /** One that is not may still ask the directory, which is how a second process learns to stop. */
   private boolean isBelieved(Link link, Message message) {
-    if (mayBeOfAnEarlierCluster(link, message) || isAcrossARestore(link, message)) {
-      return false;
-    }
     if (message.hasPulse()) {
       vetting.introduced(link, message.getPulse());
     }
@@ -278,30 +305,6 @@ public final class LedgerNode implements Link.Listener {
       sendPulses();
     }
     return !vetting.isOutlived(link);
-  }
-
-  /** The directory is taken from anyone: if its members can lead, their cluster is alive. */
-  private boolean mayBeOfAnEarlierCluster(Link link, Message message) {
-    int shard =
-        switch (message.getBodyCase()) {
-          case REPLICATION -> message.getReplication().getShard();
-          case SNAPSHOT_CHUNK -> message.getSnapshotChunk().getShard();
-          default -> Shards.DIRECTORY;
-        };
-    return shard != Shards.DIRECTORY && agent.isWaryOf(link);
-  }
-
-  private boolean isAcrossARestore(Link link, Message message) {
-    divide.review();
-    if (!message.hasPulse()) {
-      divide.takesPart(link);
-    } else {
-      divide.heard(link, message.getPulse());
-      if (divide.isBehind(link)) {
-        link.send(pulseMessage(link.peer()));
-      }
-    }
-    return divide.separates(link);
   }
 
   private void expectEntry(int bytes) {
@@ -361,7 +364,8 @@ public final class LedgerNode implements Link.Listener {
     exports.closed(link);
     vetting.closed(link);
     namesakes.closed(link);
-    divide.closed(link);
+    origins.closed(link);
+    joining.closed(link);
     if (peers.closed(link)) {
       wallClocks.forget(link.peer());
       replicas.all().forEach(replica -> replica.drive(raft -> raft.peerLost(link.peer())));
@@ -370,7 +374,7 @@ public final class LedgerNode implements Link.Listener {
 
   /** Shares wall clocks with every fellow member, which also keeps links ready for an election. */
   private void pulse() {
-    divide.review();
+    followPolicy();
     for (Replica replica : replicas.all()) {
       replica.adjustClock();
       replica.setAbandoned(agent.isAbandoned(replica.shard()));
@@ -380,6 +384,27 @@ public final class LedgerNode implements Link.Listener {
       donors.clear();
     }
     sendPulses();
+  }
+
+  /** The directory's policy ends a founding, and brings its id to a cluster that had none. */
+  private void followPolicy() {
+    Policy policy = agent.policy();
+    if (policy == null) {
+      return;
+    }
+    Affiliation.Builder next = cluster.get().toBuilder().clearFounding();
+    if (next.getId().isEmpty()
+        && !policy.getClusterId().isEmpty()
+        && format >= Affiliations.FORMAT) {
+      origins
+          .own()
+          .filter(Origins.of(policy)::equals)
+          .ifPresent(origin -> next.setId(policy.getClusterId()).setOrigin(origin));
+    }
+    if (!next.build().equals(cluster.get())) {
+      cluster.set(next.build());
+      journal.addAffiliation(cluster.get(), () -> {});
+    }
   }
 
   private static boolean isBlank(Replica replica) {
@@ -427,13 +452,13 @@ public final class LedgerNode implements Link.Listener {
             .setGraceMillis(crowding.graceMillis());
     replicas.diskHealth().describe(pulse);
     vetting.describe(pulse, others);
-    divide.describe(pulse);
+    origins.describe(pulse);
     return pulse;
   }
 
   private Beat.Builder beat() {
     Beat.Builder beat = Beat.newBuilder().setNode(name);
-    agent.restoredIn().ifPresent(beat::setRestoredIn);
+    origins.own().ifPresent(origin -> beat.setRestoredIn(origin.getRestoredIn()));
     var times = LongStream.builder();
     for (Replica replica : replicas.all()) {
       if (replica.clock().isSet()) {

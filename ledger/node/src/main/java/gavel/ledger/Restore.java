@@ -11,6 +11,7 @@ import gavel.ledger.disk.Space;
 import gavel.ledger.disk.Spaces;
 import gavel.protocol.auction.BooksGiven;
 import gavel.protocol.auction.Settlement;
+import gavel.protocol.cluster.Affiliation;
 import gavel.protocol.directory.Change;
 import gavel.protocol.directory.Fact;
 import gavel.protocol.directory.Pairs;
@@ -41,6 +42,7 @@ public final class Restore {
   public static final String NOT_RESTORED = "Booked but not restored: ";
 
   private final String node;
+  private final String clusterId;
   private final Spaces spaces;
   private final Cache cache = new Cache(Cache.DEFAULT_BYTES);
   private final Map<Integer, Space> loaded = new HashMap<>();
@@ -52,8 +54,10 @@ public final class Restore {
 
   private long epoch;
 
-  public Restore(String node, Spaces spaces) {
+  /** {@code clusterId} must be newly drawn: the restored cluster is not the one that was lost. */
+  public Restore(String node, String clusterId, Spaces spaces) {
     this.node = node;
+    this.clusterId = clusterId;
     this.spaces = spaces;
   }
 
@@ -78,7 +82,7 @@ public final class Restore {
   public void begin(long newEpoch, Instant now, List<Fact> facts, Runnable breathe) {
     epoch = newEpoch;
     ShardState directory = open(Shards.DIRECTORY);
-    for (Change change : Epochs.rebuild(epoch, now, facts, node)) {
+    for (Change change : Epochs.rebuild(epoch, now, facts, node, clusterId)) {
       apply(directory, change.toByteString());
       breathe.run();
     }
@@ -164,7 +168,11 @@ public final class Restore {
                     .setSpace(state.space().id())
                     .setSave(
                         SavedState.restoring(state.index(), Epochs.start(epoch), List.of(node)))));
-    return WalBatch.newBuilder().setMark(mark).setCheckpoint(checkpoint).build();
+    return WalBatch.newBuilder()
+        .setMark(mark)
+        .setCheckpoint(checkpoint)
+        .setAffiliation(Affiliation.newBuilder().setStage(Affiliation.Stage.HELD).setId(clusterId))
+        .build();
   }
 
   private Space space(int shard) {

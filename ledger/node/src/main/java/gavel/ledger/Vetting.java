@@ -2,28 +2,19 @@ package gavel.ledger;
 
 import gavel.directory.Agent;
 import gavel.ports.Link;
-import gavel.protocol.directory.Ask;
-import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Pulse;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides whether the ledger at the other end of a link is to be believed: it may be of another
- * cluster, or an earlier life of its name. A link's first message is a pulse, which says both.
- * Older releases say neither, and are believed unless the cluster is too new to have them.
+ * Finds out whether the ledger at the other end of a link is an earlier life of its name, or this
+ * node one of its own. A link's first message is a pulse, which names the lives.
  */
 final class Vetting {
   private static final Logger LOG = LoggerFactory.getLogger(Vetting.class);
-
-  /** The format of the first release that says who it is. */
-  static final int FIRST_FORMAT = 3;
 
   /** What a pulse has changed. */
   enum News {
@@ -40,10 +31,6 @@ final class Vetting {
   private final Lives lives;
   private final Agent agent;
   private final Map<Link, Long> lifeOf = new HashMap<>();
-  private final Map<Link, Long> foundingOf = new HashMap<>();
-
-  private final Set<Link> ofOlderRelease = new HashSet<>();
-  private final Set<Link> ignored = new HashSet<>();
 
   /** Whether any pulse on a link has told of as many syncs as that life is known to have made. */
   private final Map<Link, Boolean> level = new HashMap<>();
@@ -59,7 +46,6 @@ final class Vetting {
 
   /** Says who this node is, and what it knows of these others. */
   void describe(Pulse.Builder pulse, Iterable<String> others) {
-    agent.foundedAt().ifPresent(pulse::setFoundedAt);
     pulse.putLives(self, lives.of(self)).setProgress(lives.progressOf(self));
     others.forEach(other -> pulse.putLives(other, lives.of(other)));
   }
@@ -67,58 +53,6 @@ final class Vetting {
   /** Tells one node how far it had got, which shows it if its witness went back with its disk. */
   void remind(Pulse.Builder pulse, String to) {
     pulse.setYourProgress(lives.progressOf(to));
-  }
-
-  /** Whether the message comes from another cluster that has the same secret. */
-  boolean isForeign(Link link, Message message) {
-    Long theirs = foundingOf(link, message);
-    OptionalLong ours = agent.foundedAt();
-    if (theirs == null || ours.isEmpty() || theirs == ours.getAsLong()) {
-      return false;
-    }
-    boolean older = ofOlderRelease.contains(link);
-    boolean callsAMember =
-        older ? message.hasReplication() : message.getPulse().containsLives(self);
-    if (theirs < ours.getAsLong() && callsAMember && agent.isOnlyNode()) {
-      throw new IllegalStateException(
-          "%s founded a new cluster, but is a member of the older one that %s is in; to rejoin that,"
-                  .formatted(self, link.peer())
-              + " start it on an empty folder without --found");
-    }
-    if (ignored.add(link)) {
-      LOG.atError()
-          .addKeyValue("node", link.peer())
-          .addKeyValue("address", link.peerAddress())
-          .log(
-              older
-                  ? "ignoring a ledger node whose release is older than this cluster"
-                  : "ignoring a ledger node of another cluster");
-    }
-    return true;
-  }
-
-  /** Null if it is not known. Older releases found clusters with no date, which reads as 0. */
-  private @Nullable Long foundingOf(Link link, Message message) {
-    if (message.getPulse().hasFoundedAt()) {
-      foundingOf.put(link, message.getPulse().getFoundedAt());
-    } else if (message.hasFoundedAt()) {
-      foundingOf.put(link, message.getFoundedAt());
-    } else if (!foundingOf.containsKey(link) && showsOlderRelease(link, message)) {
-      ofOlderRelease.add(link);
-    }
-    return ofOlderRelease.contains(link) && agent.isDatedAndAt(FIRST_FORMAT)
-        ? Long.valueOf(0)
-        : foundingOf.get(link);
-  }
-
-  /** Such a node may report before its first pulse. */
-  private boolean showsOlderRelease(Link link, Message message) {
-    Ask ask = message.getControl().getAsk();
-    return message.hasPulse()
-        ? message.getPulse().getFormat() < FIRST_FORMAT && message.getPulse().getLivesCount() == 0
-        : ask.hasReport()
-            && ask.getReport().getFormat() < FIRST_FORMAT
-            && !lifeOf.containsKey(link);
   }
 
   /** Notes the sender's own life, even if nothing else that it says is believed yet. */
@@ -204,8 +138,5 @@ final class Vetting {
   void closed(Link link) {
     lifeOf.remove(link);
     level.remove(link);
-    foundingOf.remove(link);
-    ofOlderRelease.remove(link);
-    ignored.remove(link);
   }
 }

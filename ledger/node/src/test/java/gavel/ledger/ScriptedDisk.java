@@ -3,6 +3,7 @@ package gavel.ledger;
 import com.google.protobuf.ByteString;
 import gavel.ledger.disk.Database;
 import gavel.ledger.disk.Disk;
+import gavel.ledger.disk.Spaces;
 import gavel.ledger.disk.Wal;
 import gavel.ledger.disk.Witness;
 import gavel.protocol.disk.Applied;
@@ -66,8 +67,10 @@ final class ScriptedDisk implements Wal, Database, Witness {
   }
 
   @Override
-  public byte[] get(long space, byte[] key) {
-    return Applied.newBuilder().setIndex(applied).build().toByteArray();
+  public byte @Nullable [] get(long space, byte[] key) {
+    return space == Spaces.LOCAL
+        ? null
+        : Applied.newBuilder().setIndex(applied).build().toByteArray();
   }
 
   @Override

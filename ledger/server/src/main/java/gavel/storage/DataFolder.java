@@ -55,11 +55,6 @@ final class DataFolder implements AutoCloseable {
     return root.resolve(STATE);
   }
 
-  /** Where the last damaged log and state are kept for an operator to look at. */
-  Path setAsideTo() {
-    return root.resolve(SET_ASIDE);
-  }
-
   /** Whether damage was found and has not been set aside yet. */
   boolean isMarkedDamaged() {
     return isMarkedDamaged(root);
@@ -81,20 +76,27 @@ final class DataFolder implements AutoCloseable {
   }
 
   /**
-   * Leaves the folder empty. A crash part of the way leaves it marked, so the next start ends it.
+   * Moves the log and the state to a new numbered folder under {@code damaged/}, and returns that.
+   * Nothing there is ever replaced. The marker moves last, so the next start finishes after a
+   * crash.
    */
-  void setAside() throws IOException {
-    Folders.create(setAsideTo());
+  Path setAside() throws IOException {
+    Path all = Folders.create(root.resolve(SET_ASIDE));
+    int number = 1;
+    while (Files.exists(all.resolve(Integer.toString(number)))) {
+      number++;
+    }
+    Path kept = Folders.create(all.resolve(Integer.toString(number)));
+    Folders.sync(all);
     for (Path part : List.of(log(), state(), marker())) {
       if (Files.exists(part)) {
-        Path kept = setAsideTo().resolve(part.getFileName());
-        delete(kept);
-        Files.move(part, kept);
-        Folders.sync(setAsideTo());
+        Files.move(part, kept.resolve(part.getFileName()));
+        Folders.sync(kept);
         Folders.sync(root);
       }
     }
     Folders.create(log());
+    return kept;
   }
 
   private Path marker() {

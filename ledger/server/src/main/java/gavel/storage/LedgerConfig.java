@@ -1,6 +1,7 @@
 package gavel.storage;
 
 import gavel.ledger.LedgerSettings;
+import gavel.ports.OwnCluster;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
@@ -10,13 +11,15 @@ import java.util.List;
  *
  * @param witnessDir a folder in memory that outlives the process but not a reboot
  * @param secrets the cluster's secrets, the one in use first
+ * @param cluster of no cluster yet; the node sets it
  */
 public record LedgerConfig(
     LedgerSettings settings,
     InetSocketAddress listen,
     Path dataDir,
     Path witnessDir,
-    List<String> secrets) {
+    List<String> secrets,
+    OwnCluster cluster) {
   public static final Path DEFAULT_WITNESS_DIR = Path.of("/dev/shm");
 
   /** Leaves out the secrets. */

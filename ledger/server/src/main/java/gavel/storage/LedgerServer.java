@@ -11,6 +11,7 @@ import gavel.transport.NettyNetwork;
 import gavel.transport.Sockets;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -49,7 +50,13 @@ final class LedgerServer implements AutoCloseable {
     var place = config.settings().place();
     network =
         new NettyNetwork(
-            loop, new Identity(place.name(), Link.Role.LEDGER, place.address(), config.secrets()));
+            loop,
+            new Identity(
+                place.name(),
+                Link.Role.LEDGER,
+                place.address(),
+                config.secrets(),
+                config.cluster()));
     for (int i = 0; i < LINK_THREADS; i++) {
       network.addThread(new NettyLoop(threads.next(), this::failed));
     }
@@ -67,9 +74,9 @@ final class LedgerServer implements AutoCloseable {
 
   private Opened open(LedgerConfig config, SettlementSink accounts) throws IOException {
     if (folder.isMarkedDamaged()) {
-      folder.setAside();
+      Path kept = folder.setAside();
       LOG.atError()
-          .addKeyValue("kept_in", folder.setAsideTo())
+          .addKeyValue("kept_in", kept)
           .log("starting empty, to catch up from the other replicas");
     }
     var place = config.settings().place();
@@ -83,7 +90,8 @@ final class LedgerServer implements AutoCloseable {
     try {
       var node =
           CompletableFuture.supplyAsync(
-              () -> new LedgerNode(settings, loop, random, network, disk, accounts),
+              () ->
+                  new LedgerNode(settings, loop, random, network, config.cluster(), disk, accounts),
               loop.eventLoop());
       return new Opened(log, database, node.join());
     } catch (CompletionException e) {

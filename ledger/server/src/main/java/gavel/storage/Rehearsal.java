@@ -5,7 +5,9 @@ import static gavel.storage.LedgerProcess.REHEARSAL_THREADS;
 import gavel.auction.AuctionMachine;
 import gavel.directory.Settings;
 import gavel.ledger.LedgerSettings;
+import gavel.ports.Canvass;
 import gavel.ports.Link;
+import gavel.ports.OwnCluster;
 import gavel.ports.SettlementSink;
 import gavel.protocol.wire.Node;
 import gavel.routing.Router;
@@ -102,8 +104,10 @@ final class Rehearsal {
     for (int i = 0; i < NODES; i++) {
       servers.add(start(nodes.get(i), addresses.get(i), nodes));
     }
-    try (var network = new NettyNetwork(loop, new Identity("g", Link.Role.GATEWAY, "", secrets))) {
+    var self = new Identity("g", Link.Role.GATEWAY, "", secrets, new OwnCluster(""));
+    try (var network = new NettyNetwork(loop, self)) {
       List<String> seeds = nodes.stream().map(Node::getAddress).toList();
+      loop.execute(() -> Canvass.learn(loop, network, seeds, self.cluster(), _ -> {}));
       var routers = Stream.generate(() -> new Router(loop, network, seeds)).limit(LANES).toList();
       return sell(loop, routers, SPARSE) + (LONG ? sellUntilCompiled(loop, routers) : 0);
     }
@@ -153,7 +157,13 @@ final class Rehearsal {
         new LedgerSettings(
             place, 1000, 1 << 20, 8 << 20, 16 << 20, 64 << 10, AuctionMachine.FORMAT);
     var config =
-        new LedgerConfig(settings, listen, scratch.resolve(self.getName()), scratch, secrets);
+        new LedgerConfig(
+            settings,
+            listen,
+            scratch.resolve(self.getName()),
+            scratch,
+            secrets,
+            new OwnCluster(""));
     return new LedgerServer(REHEARSAL_THREADS, config, NO_ACCOUNTS, failed::completeExceptionally);
   }
 }

@@ -3,6 +3,7 @@ package gavel.storage;
 import gavel.ledger.Lives;
 import gavel.ledger.Restore;
 import gavel.ledger.disk.Spaces;
+import gavel.ports.Affiliations;
 import gavel.ports.Loop;
 import gavel.protocol.disk.WalBatch;
 import java.io.IOException;
@@ -20,6 +21,7 @@ public final class RestoredFolder implements AutoCloseable {
   private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
   private final Path root;
   private final String node;
+  private final String clusterId = Affiliations.drawId(new SecureRandom());
   private final DataFolder folder;
   private final RocksDatabase database;
   private final Spaces spaces;
@@ -38,12 +40,16 @@ public final class RestoredFolder implements AutoCloseable {
     database = new RocksDatabase(folder.state(), tasks::add, this::fail);
     spaces = new Spaces(new Inline(), database, List.of());
     spaces.numberFrom(System.currentTimeMillis());
-    restore = new Restore(node, spaces);
+    restore = new Restore(node, clusterId, spaces);
   }
 
   /** Whether a folder holds no ledger's data. */
   public static boolean isEmpty(Path root) {
     return !Files.exists(root.resolve("log")) && !Files.exists(root.resolve("state"));
+  }
+
+  public String clusterId() {
+    return clusterId;
   }
 
   public Restore restore() {

@@ -40,6 +40,24 @@ class DataFolderTest {
     assertThat(Files.getPosixFilePermissions(root)).isEqualTo(OPEN);
   }
 
+  @Test
+  void nothingThatWasSetAsideIsEverReplaced() throws IOException {
+    // Where 0.4.0 put it.
+    Files.writeString(Files.createDirectories(root.resolve("damaged/log")).resolve("segment"), "0");
+    try (var folder = new DataFolder(root)) {
+      for (String time : List.of("1", "2")) {
+        Files.writeString(folder.log().resolve("segment"), time);
+        folder.markDamaged("by the test");
+        folder.setAside();
+      }
+    }
+
+    assertThat(root.resolve("damaged/log/segment")).hasContent("0");
+    assertThat(root.resolve("damaged/1/log/segment")).hasContent("1");
+    assertThat(root.resolve("damaged/2/log/segment")).hasContent("2");
+    assertThat(root.resolve("log")).isEmptyDirectory();
+  }
+
   private void assertPrivate(List<String> parts) throws IOException {
     for (String part : parts) {
       assertThat(Files.getPosixFilePermissions(root.resolve(part)))

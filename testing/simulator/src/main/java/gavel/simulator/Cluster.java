@@ -43,6 +43,15 @@ final class Cluster {
     return new Gateway(network, evidence, name, scenario.ledgers().subList(0, seeds));
   }
 
+  /** An operator takes {@code --found} away only once the founding is over. */
+  void stopFounding(Machine machine) {
+    if (machines.stream()
+        .map(Machine::running)
+        .anyMatch(running -> running != null && running.node().agent().policy() != null)) {
+      machine.stopFounding();
+    }
+  }
+
   static List<ReplicaStatus> replicasOn(Machine machine) {
     Machine.Running running = machine.running();
     return running == null ? List.of() : running.node().agent().status().getReplicasList();

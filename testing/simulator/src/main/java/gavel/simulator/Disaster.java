@@ -33,11 +33,11 @@ final class Disaster {
 
   private void strike() {
     Machine lost = world.pick(badDisks.get());
+    if (world.chance(0.5)) {
+      cluster.stopFounding(lost);
+    }
     cluster.machines.forEach(machine -> machine.stop(false));
     lost.disk.wipe();
-    if (world.chance(0.5)) {
-      lost.stopFounding();
-    }
     reconnect();
     if (world.chance(0.5)) {
       isolateOne();

@@ -304,7 +304,7 @@ final class Faults {
       machine.disk.wipe();
     }
     if (world.chance(0.5)) {
-      machine.stopFounding();
+      cluster.stopFounding(machine);
     }
   }
 

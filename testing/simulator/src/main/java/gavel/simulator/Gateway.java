@@ -2,17 +2,21 @@ package gavel.simulator;
 
 import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
+import gavel.ports.Canvass;
 import gavel.ports.Link;
+import gavel.ports.OwnCluster;
 import gavel.protocol.auction.LotView;
 import gavel.routing.Failure;
 import gavel.routing.Outcome;
 import gavel.routing.Router;
 import gavel.routing.Watcher;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One run of a gateway: the production router, and a screen for each lot that it watches. */
 final class Gateway {
@@ -23,30 +27,62 @@ final class Gateway {
   private final World world;
   private final SimNetwork network;
   private final Evidence evidence;
-  private final Router router;
+
   private final Map<Lot, Screen> screens = new LinkedHashMap<>();
+  private final List<Consumer<Router>> untilListening = new ArrayList<>();
+
+  /**
+   * Null until the seeds have been asked for their cluster. A real gateway is not listening yet.
+   */
+  private @Nullable Router router;
+
   private long stalledAt;
 
   Gateway(SimNetwork network, Evidence evidence, String name, List<String> seeds) {
+    this(network, evidence, name, seeds, "");
+  }
+
+  Gateway(SimNetwork network, Evidence evidence, String name, List<String> seeds, String pin) {
     this.world = network.world;
     this.evidence = evidence;
     long clockError = world.between(-7_200_000, 7_200_000);
     process = new SimProcess(world, network, name, Link.Role.GATEWAY, () -> clockError);
-    router = new Router(process, process, seeds);
+    process.cluster = new OwnCluster(pin);
     this.network = network;
     process.onRunning = _ -> stalledAt = world.time();
+    Canvass.learn(process, process, seeds, process.cluster, _ -> listen(seeds));
+  }
+
+  private void listen(List<String> seeds) {
+    if (router == null) {
+      router = new Router(process, process, seeds);
+      stalledAt = world.time();
+      untilListening.forEach(this::call);
+    }
+  }
+
+  private void call(Consumer<Router> call) {
+    if (router == null) {
+      untilListening.add(call);
+    } else {
+      call.accept(router);
+    }
   }
 
   /** Makes one request. A client whose gateway has died or frozen cannot know what became of it. */
   <T> void request(BiConsumer<Router, Consumer<Outcome<T>>> request, Consumer<Outcome<T>> done) {
+    if (router == null) {
+      world.after(1, () -> done.accept(new Outcome.Failed<>(Failure.NO_QUORUM)));
+      return;
+    }
     var exchange =
         new Object() {
           final int pausesBefore = process.isRunning() ? process.pauses() : -1;
           boolean answered;
           boolean abandoned;
         };
-    process.execute(
-        () ->
+    tell(
+        router ->
             request.accept(
                 router,
                 outcome -> {
@@ -71,7 +107,7 @@ final class Gateway {
 
   /** Calls the router, for something that has no answer. */
   void tell(Consumer<Router> notice) {
-    process.execute(() -> notice.accept(router));
+    process.execute(() -> call(notice));
   }
 
   /** An owner's "try again" for an undecided bid is a 503 like any other. */
@@ -90,13 +126,13 @@ final class Gateway {
     if (!screens.containsKey(lot)) {
       Screen screen = new Screen();
       screens.put(lot, screen);
-      process.execute(() -> router.watch(lot.topic(), screen));
+      tell(router -> router.watch(lot.topic(), screen));
     }
   }
 
   void unwatch(Lot lot) {
     screens.remove(lot);
-    process.execute(() -> router.unwatch(lot.topic()));
+    tell(router -> router.unwatch(lot.topic()));
   }
 
   /** Reads a lot, as for a GET or a new watcher's first view. */
@@ -123,7 +159,7 @@ final class Gateway {
 
   /** Whether server time is right, though this machine's clock is hours out. */
   boolean knowsTheTime() {
-    return Math.abs(router.serverTime() - world.time()) < 100;
+    return router != null && Math.abs(router.serverTime() - world.time()) < 100;
   }
 
   /** Whether every screen shows its lot's newest version, with no warning. */

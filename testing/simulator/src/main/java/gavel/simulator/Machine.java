@@ -4,7 +4,10 @@ import gavel.auction.AuctionMachine;
 import gavel.directory.Settings;
 import gavel.ledger.LedgerNode;
 import gavel.ledger.LedgerSettings;
+import gavel.ports.Affiliations;
 import gavel.ports.Link;
+import gavel.ports.OwnCluster;
+import gavel.protocol.cluster.Affiliation;
 import gavel.protocol.wire.Node;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +27,9 @@ final class Machine {
   List<String> founders;
 
   List<String> seeds;
+
+  /** The cluster id in its secrets file, or "". */
+  String pin = "";
 
   private final SimNetwork network;
   private final World world;
@@ -55,6 +61,11 @@ final class Machine {
     return running;
   }
 
+  /** Of no cluster while the node is down. */
+  Affiliation affiliation() {
+    return running == null ? Affiliations.NONE : running.process().cluster.get();
+  }
+
   void start() {
     if (running != null) {
       return;
@@ -62,12 +73,14 @@ final class Machine {
     world.note(() -> name + " starts");
     var process = new SimProcess(world, network, name, Link.Role.LEDGER, () -> skew + clockStep);
     process.format = format;
+    process.cluster = new OwnCluster(pin);
     var node =
         new LedgerNode(
             settings(),
             process,
             world.split(),
             process,
+            process.cluster,
             disk.open(process),
             (shard, token, _, body, done) -> receiver.deliver(name, shard, token, body, done));
     process.acceptor = node;

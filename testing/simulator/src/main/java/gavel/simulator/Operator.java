@@ -60,6 +60,17 @@ final class Operator {
     world.after(SURVEY_MILLIS, () -> done.accept(survey));
   }
 
+  /** Why a node does not go on, as {@code gavel status} would show it. */
+  String waitingOf(String node) {
+    var waiting = new StringBuilder();
+    ask(
+        node,
+        Ask.newBuilder().setInspect(Inspect.getDefaultInstance()),
+        answer -> waiting.append(answer.getInspection().getStatus().getWaiting()));
+    world.run(SURVEY_MILLIS);
+    return waiting.toString();
+  }
+
   Vouching plan(List<String> lost, Survey survey) {
     Instant now = Instant.ofEpochMilli(world.time());
     return new Vouching(lost, survey.statuses, survey.newest.getShardsList(), 0, now);

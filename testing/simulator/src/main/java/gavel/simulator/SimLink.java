@@ -1,7 +1,9 @@
 package gavel.simulator;
 
 import com.google.protobuf.TextFormat;
+import gavel.ports.Affiliations;
 import gavel.ports.Link;
+import gavel.protocol.cluster.Affiliation;
 import gavel.protocol.wire.Message;
 import java.util.ArrayDeque;
 import java.util.Objects;
@@ -24,6 +26,9 @@ final class SimLink implements Link {
   private final SimProcess process;
   private final Listener listener;
 
+  /** A greeting is written when the dial begins. */
+  private final boolean wasMember;
+
   /** Arrivals at the other end that have not happened yet. */
   private final Queue<Runnable> inFlight = new ArrayDeque<>();
 
@@ -39,13 +44,30 @@ final class SimLink implements Link {
     this.world = network.world;
     this.process = process;
     this.listener = listener;
+    wasMember = process.cluster.isMember();
   }
 
+  /** The handshake. A command with no cluster of its own names one node, and takes that one's. */
   void join(SimLink accepted) {
-    if (!closed) {
-      open(accepted);
-      accepted.open(this);
+    if (closed) {
+      return;
     }
+    Affiliation ledger = accepted.process.cluster.get();
+    Affiliation dialer = process.role == Role.TOOL && !wasMember ? ledger : process.cluster.get();
+    greet(accepted, ledger);
+    accepted.greet(this, dialer);
+    if (Affiliations.mayLink(process.role, dialer, ledger)
+        && (process.role == Role.TOOL || wasMember)) {
+      open();
+      accepted.open();
+    } else {
+      close();
+    }
+  }
+
+  private void greet(SimLink peer, Affiliation theirs) {
+    other = peer;
+    process.execute(() -> listener.greeted(this, theirs));
   }
 
   @Override
@@ -162,8 +184,7 @@ final class SimLink implements Link {
     }
   }
 
-  private void open(SimLink peer) {
-    other = peer;
+  private void open() {
     open = true;
     process.links.add(this);
     process.execute(() -> listener.opened(this));

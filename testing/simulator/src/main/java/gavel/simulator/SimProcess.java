@@ -3,6 +3,7 @@ package gavel.simulator;
 import gavel.ports.Link;
 import gavel.ports.Loop;
 import gavel.ports.Network;
+import gavel.ports.OwnCluster;
 import gavel.ports.Release;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -30,6 +31,8 @@ final class SimProcess implements Loop, Network {
   int format = Release.FORMAT;
 
   Link.@Nullable Listener acceptor;
+
+  OwnCluster cluster = new OwnCluster("");
 
   /** Hears each change of {@link #isRunning}. */
   Consumer<Boolean> onRunning = _ -> {};

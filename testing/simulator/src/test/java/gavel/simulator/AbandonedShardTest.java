@@ -16,7 +16,7 @@ class AbandonedShardTest {
     var world = new World(seed, null);
     var cluster = new Cluster(world, Scenario.calm(3, 4), new Evidence(world, true));
     Machine founder = cluster.machines.getLast();
-    for (int millis = 0; millis < 10_000 && Cluster.replicasOn(founder).isEmpty(); millis++) {
+    for (int millis = 0; millis < 10_000 && !isFoundingAShard(founder); millis++) {
       world.run(1);
     }
     founder.stop(false);
@@ -35,5 +35,11 @@ class AbandonedShardTest {
     world.run(5000);
 
     assertThat(Cluster.replicasOn(founder)).noneMatch(it -> abandoned.contains(it.getShard()));
+  }
+
+  /** Its first replica may instead be one that is moved to it, to make room for a new shard. */
+  private static boolean isFoundingAShard(Machine machine) {
+    return Cluster.replicasOn(machine).stream()
+        .anyMatch(replica -> replica.getToken() == 0 && replica.getVotersCount() > 0);
   }
 }

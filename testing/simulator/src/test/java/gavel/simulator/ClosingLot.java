@@ -113,39 +113,40 @@ abstract class ClosingLot {
    * it is asked to stand down it has no clients, and so no bids to report.
    */
   void addLane(UnaryOperator<Watermark.Builder> report) {
-    new SimProcess(world, cluster.network, "odd", Link.Role.GATEWAY, () -> 0)
-        .dial(
-            owner().name,
-            new Link.Listener() {
-              private long awayUntil;
+    var lane = new SimProcess(world, cluster.network, "odd", Link.Role.GATEWAY, () -> 0);
+    lane.cluster.set(owner().affiliation());
+    lane.dial(
+        owner().name,
+        new Link.Listener() {
+          private long awayUntil;
 
-              @Override
-              public void opened(Link link) {}
+          @Override
+          public void opened(Link link) {}
 
-              @Override
-              public void received(Link link, Message message) {
-                if (message.hasStandDown()) {
-                  onStandDown.accept(message.getStandDown());
-                }
-                if (message.getStandDown() && world.time() >= awayUntil) {
-                  awayUntil = world.time() + 60_000;
-                }
-                if (!message.hasBeat()) {
-                  return;
-                }
-                long clock = message.getBeat().getClock();
-                var mark = Watermark.newBuilder().setBeat(clock);
-                message
-                    .getBeat()
-                    .getOwnedList()
-                    .forEach(o -> mark.addShardsBuilder().setShard(o.getShard()));
-                var said = world.time() < awayUntil ? mark.setLeaving(true) : report.apply(mark);
-                link.send(Message.newBuilder().setWatermark(said).build());
-              }
+          @Override
+          public void received(Link link, Message message) {
+            if (message.hasStandDown()) {
+              onStandDown.accept(message.getStandDown());
+            }
+            if (message.getStandDown() && world.time() >= awayUntil) {
+              awayUntil = world.time() + 60_000;
+            }
+            if (!message.hasBeat()) {
+              return;
+            }
+            long clock = message.getBeat().getClock();
+            var mark = Watermark.newBuilder().setBeat(clock);
+            message
+                .getBeat()
+                .getOwnedList()
+                .forEach(o -> mark.addShardsBuilder().setShard(o.getShard()));
+            var said = world.time() < awayUntil ? mark.setLeaving(true) : report.apply(mark);
+            link.send(Message.newBuilder().setWatermark(said).build());
+          }
 
-              @Override
-              public void closed(Link link) {}
-            });
+          @Override
+          public void closed(Link link) {}
+        });
   }
 
   void at(long fromEnd, Runnable action) {

@@ -1,16 +1,10 @@
 package gavel.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.directory.Agent;
-import gavel.directory.Shards;
-import gavel.ports.Link;
-import gavel.protocol.directory.NodeStatus;
 import gavel.protocol.directory.ReplicaStatus;
-import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Node;
-import gavel.protocol.wire.Pulse;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -23,7 +17,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class EarlierClusterTest {
   private static final int A_WHILE_MILLIS = 10_000;
   private static final int FOUNDERS = 3;
-  private static final int OLD_FORMAT = 2;
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
@@ -45,9 +38,8 @@ class EarlierClusterTest {
     site.assertNewClusterIsItsOwn();
   }
 
-  /** An open bug: journal/bugs/earlier-cluster-spoils-a-new-one.md. */
   @Test
-  void theyAreKnownToLeaveOneOnANodeThatOnlyJoins() {
+  void norOnANodeThatOnlyJoins() {
     var site = new Site(0, 10);
     List<String> founders = site.machine(0).founders;
     List<String> voters =
@@ -65,79 +57,26 @@ class EarlierClusterTest {
 
     site.foundAgain(joiner);
 
-    assertThat(Cluster.replicasOn(joiner)).anyMatch(it -> it.getVotersList().equals(voters));
+    assertThat(Cluster.replicasOn(joiner))
+        .isNotEmpty()
+        .noneMatch(it -> it.getVotersList().equals(voters));
+    assertThat(joiner.affiliation()).isEqualTo(site.machine(0).affiliation());
   }
 
   @Test
-  void aWipedFounderStillJoinsADirectoryThatOnlyOtherNodesHold() {
+  void aWipedFounderWhoseSeedsAreRetiredJoinsCallersThatHaveThePinnedId() {
     var site = new Site(0, 5);
     site.drain(1);
     site.drain(2);
     Machine founder = site.machine(0);
-    var foundedAt = agentOn(founder).foundedAt();
+    founder.pin = founder.affiliation().getId();
     site.cluster.machines.forEach(machine -> machine.stop(false));
     founder.disk.wipe();
 
     List.of(founder, site.machine(3), site.machine(4)).forEach(Machine::start);
     site.world.run(2 * A_WHILE_MILLIS);
 
-    assertThat(agentOn(founder).foundedAt()).isEqualTo(foundedAt);
     assertThat(Cluster.replicasOn(founder)).hasSizeGreaterThan(1).allMatch(r -> r.getProven());
-  }
-
-  @Test
-  void aNodeThatLearntOfAnotherClusterAfterItsLinkOpenedIsNotTakenIn() {
-    var site = new Site(0, 3);
-    Pulse.Builder blank = Pulse.newBuilder().setFormat(site.machine(0).format).putLives("stray", 1);
-
-    site.call(
-        Message.newBuilder().setPulse(blank).build(),
-        report(blank.getFormat()).setFoundedAt(1).build());
-
-    site.assertNewClusterIsItsOwn();
-  }
-
-  @Test
-  void aReleaseOlderThanTheClusterIsNotBelieved() {
-    var site = new Site(0, 3);
-    Message report = report(OLD_FORMAT).build();
-
-    site.call(report, oldPulse(), report, replication(9));
-
-    site.assertNewClusterIsItsOwn();
-  }
-
-  @Test
-  void aSoleFounderStopsWhenAnOlderReleaseCallsItAsAMember() {
-    var site = new Site(0, 3);
-    site.cluster.machines.forEach(machine -> machine.stop(false));
-    Machine founder = site.machine(0);
-    founder.disk.wipe();
-    founder.seeds = List.of(founder.name);
-    founder.founders = founder.seeds;
-    founder.start();
-    site.world.run(A_WHILE_MILLIS);
-
-    assertThatThrownBy(() -> site.call(oldPulse(), replication(Shards.DIRECTORY)))
-        .hasMessageContaining("founded a new cluster");
-  }
-
-  private static Message oldPulse() {
-    return Message.newBuilder().setPulse(Pulse.newBuilder().setFormat(OLD_FORMAT)).build();
-  }
-
-  private static Message replication(int shard) {
-    var message = Message.newBuilder();
-    message.getReplicationBuilder().setShard(shard).getRaftBuilder().setTerm(1);
-    return message.build();
-  }
-
-  private static Message.Builder report(int format) {
-    var status = NodeStatus.newBuilder().setFormat(format).setRevision(100);
-    status.getNodeBuilder().setName("stray").setAddress("stray");
-    var message = Message.newBuilder();
-    message.getControlBuilder().getAskBuilder().setDirect(true).setReport(status);
-    return message;
   }
 
   private static Agent agentOn(Machine machine) {
@@ -180,26 +119,6 @@ class EarlierClusterTest {
       world.run(A_WHILE_MILLIS);
       cluster.machines.stream().filter(it -> !emptied.contains(it)).forEach(it -> it.stop(true));
       world.run(A_WHILE_MILLIS);
-    }
-
-    /** Sends these to every machine, from a ledger node that none of them knows. */
-    void call(Message... messages) {
-      var stray = new SimProcess(world, cluster.network, "stray", Link.Role.LEDGER, () -> 0);
-      var listener =
-          new Link.Listener() {
-            @Override
-            public void opened(Link link) {
-              List.of(messages).forEach(link::send);
-            }
-
-            @Override
-            public void received(Link link, Message ignored) {}
-
-            @Override
-            public void closed(Link link) {}
-          };
-      cluster.machines.forEach(machine -> stray.dial(machine.name, listener));
-      world.run(1000);
     }
 
     void assertNewClusterIsItsOwn() {

@@ -1,15 +1,17 @@
 package gavel.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import gavel.ledger.disk.DamagedDiskException;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A node's state database is put back from before a wipe, beside the log that it has now. */
+/** Half of a node's folder is put back from before a wipe, beside the other half as it is now. */
 class OldStateTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
-  void noShardTakesAnothersDataForItsOwn(int seed) {
+  void aLogAndAStateOfDifferentFoldersAreNotOpened(int seed) {
     var sale = new CalmSale(seed, 3, true);
     sale.bidding = false;
     sale.world.run(1000);
@@ -21,11 +23,25 @@ class OldStateTest {
     node.start();
     assertThat(sale.world.poll(sale.cluster::isWhole, 20_000)).isTrue();
 
+    sale.world.run(5000);
     node.stop(true);
-    node.disk.restore(new SimDisk.Image(node.disk.backUp().log(), old.state()));
-    node.start();
 
+    SimDisk.Image now = node.disk.backUp();
+    node.disk.restore(new SimDisk.Image(now.log(), old.state()));
+    assertIsNotOpened(node);
+    node.disk.restore(new SimDisk.Image(old.log(), now.state()));
+    assertIsNotOpened(node);
+
+    node.disk.restore(now);
+    node.start();
     assertThat(sale.world.poll(sale.cluster::isWhole, 20_000)).isTrue();
     sale.cluster.requireEqualReplicas();
+  }
+
+  private static void assertIsNotOpened(Machine node) {
+    assertThatThrownBy(node::start)
+        .isInstanceOf(DamagedDiskException.class)
+        .hasMessageContaining("not of one data folder");
+    node.stop(false);
   }
 }

@@ -62,7 +62,7 @@ class SecondHistoryTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
-  void aClusterFoundedAgainWithNoSeedsStopsAndIsNotBelieved(int seed) {
+  void aClusterFoundedAgainWithNoSeedsIsNotBelieved(int seed) {
     var house = new House(seed, 3).foundedByOne().grow().bid();
     house.cluster.machines.forEach(machine -> machine.stop(false));
     house.a.disk.wipe();
@@ -74,17 +74,18 @@ class SecondHistoryTest {
 
     List.of(house.b, house.c).forEach(Machine::start);
 
-    assertThatThrownBy(() -> house.world.run(A_WHILE_MILLIS))
-        .hasMessageContaining("founded a new cluster");
+    house.world.run(A_WHILE_MILLIS);
+    assertThat(house.a.affiliation().getId())
+        .isNotEmpty()
+        .isNotEqualTo(house.b.affiliation().getId());
+    assertThat(house.cluster.gateways)
+        .flatMap(gateway -> gateway.process.links)
+        .isNotEmpty()
+        .noneMatch(link -> link.peer().equals(house.a.name));
+
     house.a.stop(false);
     house.a.disk.wipe();
     house.a.stopFounding();
-    // They have seen the second cluster's tokens, which are higher.
-    house.cluster.gateways.replaceAll(
-        old -> {
-          old.process.kill(true);
-          return house.cluster.newGateway(old.process.name);
-        });
     house.assertNothingIsLost();
   }
 

@@ -103,6 +103,7 @@ class TwinTest {
   private List<Message> call(Machine machine, String name, int millis, Message... messages) {
     var process = new SimProcess(world, cluster.network, "elsewhere", Link.Role.LEDGER, () -> 0);
     process.claimedName = name;
+    process.cluster.set(machine.affiliation());
     List<Message> heard = new ArrayList<>();
     process.dial(
         machine.name,

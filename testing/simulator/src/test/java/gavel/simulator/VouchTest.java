@@ -3,8 +3,10 @@ package gavel.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.directory.Epochs;
+import gavel.ports.Link;
 import gavel.protocol.auction.Settlement;
 import gavel.protocol.directory.ReplicaStatus;
+import gavel.protocol.wire.Message;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -97,14 +99,21 @@ class VouchTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
-  void emptiedSeedsCopyTheDirectoryFromWhoeverCallsThem(int seed) {
+  void emptiedSeedsCopyTheDirectoryFromCallersOnceAnOperatorInvitesThem(int seed) {
     var evening = new Evening(seed, 5);
     for (Machine machine : List.of(evening.a, evening.b)) {
       machine.seeds = List.of(evening.a.name, evening.b.name);
       evening.empty(machine);
     }
     evening.reconnect();
-    evening.world.run(15_000);
+    evening.world.run(2000);
+    var command =
+        new SimProcess(evening.world, evening.cluster.network, "vouch", Link.Role.TOOL, () -> 0);
+    command.cluster.set(evening.c.affiliation());
+    var invite = Message.newBuilder();
+    invite.getControlBuilder().getAskBuilder().getInviteBuilder();
+    command.dial(evening.a.name, new Caller(List.of(invite.build())));
+    evening.world.run(13_000);
 
     assertThat(evening.survey().statuses.values())
         .hasSize(5)

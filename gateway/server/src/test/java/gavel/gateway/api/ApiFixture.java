@@ -87,6 +87,7 @@ class ApiFixture {
             InetSocketAddress.createUnresolved("memory", 0),
             seeds,
             SECRETS,
+            "",
             SECRETS,
             List.of(),
             1,

@@ -1,5 +1,6 @@
 package gavel.ledger.disk;
 
+import gavel.protocol.cluster.Affiliation;
 import gavel.protocol.disk.Checkpoint;
 import gavel.protocol.disk.ShardSave;
 import gavel.protocol.disk.WalBatch;
@@ -39,6 +40,8 @@ public final class Journal {
   private final Map<String, Long> lives;
   private final Map<String, Long> othersProgress;
   private long progress;
+  private Affiliation affiliation;
+  private long folder;
   private WalBatch.Builder next = WalBatch.newBuilder();
   private List<Runnable> waiting = new ArrayList<>();
   private long bytesSinceCheckpoint;
@@ -63,6 +66,8 @@ public final class Journal {
     lives = new TreeMap<>(recovered.lives());
     othersProgress = new TreeMap<>(recovered.othersProgress());
     progress = recovered.progress();
+    affiliation = recovered.affiliation();
+    folder = recovered.folder();
     checkpointDue = segmentBytes;
     bytesSinceCheckpoint =
         recovered.checkpointed() ? recovered.bytesSinceCheckpoint() : segmentBytes;
@@ -79,6 +84,19 @@ public final class Journal {
     lives.put(name, life);
     next.putLives(name, life);
     setProgressOf(name, 0);
+    waiting.add(synced);
+  }
+
+  /** Queues the folder's cluster, like a save. */
+  public void addAffiliation(Affiliation cluster, Runnable synced) {
+    affiliation = cluster;
+    next.setAffiliation(cluster);
+    waiting.add(synced);
+  }
+
+  void addFolder(long id, Runnable synced) {
+    folder = id;
+    next.setFolder(id);
     waiting.add(synced);
   }
 
@@ -139,6 +157,7 @@ public final class Journal {
     } else {
       checkpointDue = segmentBytes;
       next.setCheckpoint(checkpoint).putAllLives(lives).putAllOthersProgress(othersProgress);
+      next.setAffiliation(affiliation).setFolder(folder);
     }
   }
 

@@ -1,6 +1,8 @@
 package gavel.ledger.disk;
 
 import gavel.consensus.SavedState;
+import gavel.ports.Affiliations;
+import gavel.protocol.cluster.Affiliation;
 import gavel.protocol.disk.Checkpoint;
 import gavel.protocol.disk.ShardSave;
 import gavel.protocol.disk.WalBatch;
@@ -15,7 +17,7 @@ public final class Recovered {
    * The data folder's format. It rises with the shards' too, so that an older release refuses the
    * folder instead of replaying its log by the wrong rules.
    */
-  public static final int FORMAT = 2;
+  public static final int FORMAT = 3;
 
   /** One replica's log, and the space that holds what it has applied. */
   public record Shard(SavedState state, long space) {}
@@ -28,6 +30,8 @@ public final class Recovered {
   private final Map<String, Long> lives = new TreeMap<>();
   private final Map<String, Long> othersProgress = new TreeMap<>();
   private long progress;
+  private Affiliation affiliation = Affiliations.NONE;
+  private long folder;
   private long lastMark;
   private boolean trusted;
   private boolean checkpointed;
@@ -49,6 +53,7 @@ public final class Recovered {
     if (!checkpointed && bytesSinceCheckpoint > 0) {
       throw new DamagedDiskException("the log has lost its first segment");
     }
+    FolderId.check(folder, disk.database());
     if (trusted) {
       // The log may be a batch ahead of the witness, and the node is about to act on that batch.
       disk.witness().write(lastMark);
@@ -64,6 +69,16 @@ public final class Recovered {
   /** The newest life of each node that this one has heard of, itself included. */
   public Map<String, Long> lives() {
     return Collections.unmodifiableMap(lives);
+  }
+
+  /** The folder's cluster, as far as the log names one. */
+  public Affiliation affiliation() {
+    return affiliation;
+  }
+
+  /** The log's {@link FolderId}, or 0. */
+  long folder() {
+    return folder;
   }
 
   long progress() {
@@ -89,6 +104,8 @@ public final class Recovered {
   }
 
   private void read(WalBatch batch) {
+    affiliation = batch.hasAffiliation() ? batch.getAffiliation() : affiliation;
+    folder = batch.getFolder() == 0 ? folder : batch.getFolder();
     progress = batch.getProgress();
     othersProgress.putAll(batch.getOthersProgressMap());
     lastMark = batch.getMark();

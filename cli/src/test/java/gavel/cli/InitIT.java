@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,8 +16,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A cluster that begins with ledger 0, whose command line says --found and names no other. */
-class SoleFounderIT {
+/** Ledgers whose arguments never change, and name only ledger 0 as a seed. */
+class InitIT {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
   private final List<Process> nodes = new ArrayList<>();
@@ -37,67 +38,37 @@ class SoleFounderIT {
   }
 
   @Test
-  void onAnEmptyDiskItWaitsForThoseWhoJoinedItAndThenJoinsThem() throws Exception {
-    found("disk");
-    awaitStatus("Healthy");
-    stopAll();
-    start(0, "disk", "--seed=" + address(0));
-    join(1);
-    join(2);
+  void aClusterIsFoundedOnceAndItsWipedFounderRejoinsIt() throws Exception {
+    start(0, "disk");
+    start(1, "disk 1");
+    start(2, "disk 2");
+    String id = operate("init").succeeded().replaceAll("(?s).*cluster_id=", "").strip();
     awaitStatus("l0 l1 l2");
-    awaitStatus("Healthy");
-    Path note = temp.resolve("secrets.peers/l0@" + address(0));
-    assertThat(Poll.until(PATIENCE, () -> !Files.exists(note) || note.toFile().length() > 20))
-        .isTrue();
+    assertThat(awaitStatus("Healthy")).contains(id);
+    operate("init").failedWithOneLine("a cluster already exists");
     stopAll();
 
-    found("new disk");
-
-    assertThat(awaitStatus("not founding", "Healthy")).contains(address(1), address(2));
+    start(0, "new disk");
+    assertThat(awaitStatus("run gavel init", "Healthy")).doesNotContain("Healthy");
     operate("vouch", "--no-old-disks").failedWithOneLine("waiting for that word");
-    join(1);
-    join(2);
-    awaitStatus("l0 l1 l2");
-    awaitStatus("Healthy");
+    start(1, "disk 1");
+    start(2, "disk 2");
+    assertThat(awaitStatus("Healthy")).contains(id, "l0 l1 l2");
+
+    Files.writeString(
+        temp.resolve("secrets"), "cluster_id=0123456789abcdef\n", StandardOpenOption.APPEND);
+    assertThat(operate("status").err()).contains("it is in cluster " + id);
+    operate("init").failedWithOneLine("pins cluster");
   }
 
-  @Test
-  void oneThatNobodyJoinedMayBeginAgain() throws Exception {
-    found("disk");
-    awaitStatus("Healthy");
-    stopAll();
-
-    found("new disk");
-
-    awaitStatus("Healthy");
-  }
-
-  @Test
-  void itFoundsThoughItCannotKeepItsNote() throws Exception {
-    Files.createFile(temp.resolve("secrets.peers"));
-
-    found("disk");
-
-    awaitStatus("Healthy");
-    assertThat(temp.resolve("disk.log")).content().contains("cannot note which nodes join");
-  }
-
-  private void found(String disk) throws IOException {
-    start(0, disk, "--found=l0=" + address(0));
-  }
-
-  private void join(int node) throws IOException {
-    start(node, "disk " + node, "--seed=" + address(0));
-  }
-
-  private void start(int node, String disk, String place) throws IOException {
+  private void start(int node, String disk) throws IOException {
     ProcessBuilder command =
         Run.command(
             Run.GAVEL,
             "ledger",
             "--name=l" + node,
             "--listen=" + address(node),
-            place,
+            "--seed=" + address(0),
             "--shards-per-node=1",
             "--data=" + temp.resolve(disk),
             "--witness=" + temp.resolve("witness"),

@@ -1,0 +1,50 @@
+package gavel.ports;
+
+import gavel.protocol.cluster.Affiliation;
+
+/** What this process says of its cluster on every link. One thread sets it, and any may read it. */
+public final class OwnCluster {
+  private final String pin;
+  private volatile Affiliation affiliation = Affiliations.NONE;
+
+  /**
+   * Of a process that has yet to learn its cluster.
+   *
+   * @param pin the only id that an operator allows it, or "" for any
+   */
+  public OwnCluster(String pin) {
+    this.pin = pin;
+  }
+
+  public static OwnCluster of(Affiliation affiliation) {
+    var cluster = new OwnCluster("");
+    cluster.set(affiliation);
+    return cluster;
+  }
+
+  public String pin() {
+    return pin;
+  }
+
+  public Affiliation get() {
+    return affiliation;
+  }
+
+  public boolean isMember() {
+    return Affiliations.isMember(affiliation);
+  }
+
+  /** An id, once it has been set, stays until the process stops. */
+  public void set(Affiliation next) {
+    String id = next.getId();
+    if (!affiliation.getId().isEmpty() && !affiliation.getId().equals(id)) {
+      throw new IllegalStateException("cluster " + affiliation.getId() + " cannot become " + id);
+    }
+    if (!pin.isEmpty() && !id.isEmpty() && !pin.equals(id)) {
+      throw new IllegalStateException(
+          "the data folder belongs to cluster %s, but the secrets file has cluster_id=%s"
+              .formatted(id, pin));
+    }
+    affiliation = next;
+  }
+}

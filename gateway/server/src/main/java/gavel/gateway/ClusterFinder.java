@@ -1,0 +1,44 @@
+package gavel.gateway;
+
+import gavel.ports.Affiliations;
+import gavel.ports.Canvass;
+import gavel.transport.Identity;
+import gavel.transport.NettyLoop;
+import gavel.transport.NettyNetwork;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Learns the one cluster that all of a gateway's lanes serve. Until then, none of them links. */
+final class ClusterFinder {
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterFinder.class);
+
+  private final Identity self;
+  private final NettyNetwork network;
+  private final CompletableFuture<Void> asked = new CompletableFuture<>();
+  private String logged = "";
+
+  private ClusterFinder(NettyLoop loop, Identity self) {
+    this.self = self;
+    network = new NettyNetwork(loop, self);
+  }
+
+  /** Returns once the seeds have been asked once. If need be, it goes on asking on the loop. */
+  static void start(NettyLoop loop, Identity self, List<String> seeds) {
+    var finder = new ClusterFinder(loop, self);
+    loop.execute(() -> Canvass.learn(loop, finder.network, seeds, self.cluster(), finder::heard));
+    finder.asked.join();
+  }
+
+  private void heard(Canvass canvass) {
+    if (self.cluster().isMember()) {
+      network.close();
+      LOG.info("{} {}", self.name(), Affiliations.describe(self.cluster().get()));
+    } else if (canvass.isDivided() && !logged.equals(canvass.division())) {
+      logged = canvass.division();
+      LOG.error("serving nothing, since {}", logged);
+    }
+    asked.complete(null);
+  }
+}

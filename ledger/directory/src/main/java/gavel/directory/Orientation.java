@@ -1,0 +1,72 @@
+package gavel.directory;
+
+import gavel.protocol.directory.NodeStatus;
+import gavel.protocol.directory.ReplicaStatus;
+import gavel.protocol.raft.Bearings;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Orients replicas that wait to be proven, since an old disk could otherwise start a second history
+ * beside the one that other nodes hold.
+ */
+final class Orientation {
+  private static final Logger LOG = LoggerFactory.getLogger(Orientation.class);
+
+  private static final int MOST_NAMED = 10;
+
+  private final Host host;
+  private final Inquiry inquiry;
+  private boolean warned;
+  private String waiting = "";
+
+  Orientation(Host host, Inquiry inquiry) {
+    this.host = host;
+    this.inquiry = inquiry;
+  }
+
+  /** Whom it is waiting for and what an operator can do, or "". */
+  String waiting() {
+    return waiting;
+  }
+
+  void tick(NodeStatus status) {
+    waiting = "";
+    for (ReplicaStatus replica : status.getReplicasList()) {
+      boolean hasPast = replica.getVotersCount() > 0 || replica.getToken() > 0;
+      if (hasPast && !replica.getProven() && replica.getLeader().isEmpty()) {
+        orient(replica);
+      }
+    }
+  }
+
+  private void orient(ReplicaStatus replica) {
+    Bearings bearings = inquiry.bearings(replica);
+    host.orient(replica.getShard(), bearings);
+    if (replica.getVotersCount() == 1 && !bearings.getMayBeAlone()) {
+      warn(
+          "this disk may be older than the cluster's other ledger nodes, so it waits for them; if"
+              + " there have never been any, run gavel vouch");
+    } else if (!bearings.getAsked() && waiting.isEmpty()) {
+      List<String> awaited = inquiry.awaited();
+      warn(
+          "this disk may be an old copy whose shards have since moved, so it waits to hear from "
+              + String.join(", ", awaited.stream().limit(MOST_NAMED).toList())
+              + (awaited.size() > MOST_NAMED ? " and others" : "")
+              + "; start them, or if no ledger node was put back on an old disk, run"
+              + " gavel vouch --no-old-disks");
+    }
+  }
+
+  private void warn(String advice) {
+    if (!inquiry.isOutOfPatience()) {
+      return;
+    }
+    waiting = advice;
+    if (!warned) {
+      warned = true;
+      LOG.warn(advice);
+    }
+  }
+}

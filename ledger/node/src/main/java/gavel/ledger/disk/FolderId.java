@@ -1,0 +1,51 @@
+package gavel.ledger.disk;
+
+import gavel.ports.Store;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.random.RandomGenerator;
+
+/**
+ * A random number that a log and its state database share, so that neither is used beside another
+ * folder's. The two cannot be written at once. So the state takes the number, then the log, and
+ * then the state notes that the log has it: a crash at any point leaves a pair that passes.
+ */
+public final class FolderId {
+  // In the local space, below the keys of the directory's copy.
+  private static final byte[] ID = {0, 1};
+  private static final byte[] LOGGED = {0, 2};
+
+  private FolderId() {}
+
+  /**
+   * Call before anything changes the database.
+   *
+   * @throws DamagedDiskException if the log and the state are of different folders
+   */
+  static void check(long ofLog, Database state) {
+    boolean paired =
+        ofLog == 0
+            ? state.get(Spaces.LOCAL, LOGGED) == null
+            : Arrays.equals(bytes(ofLog), state.get(Spaces.LOCAL, ID)) || state.spaces().isEmpty();
+    if (!paired) {
+      throw new DamagedDiskException("the log and the state are not of one data folder");
+    }
+  }
+
+  /** Takes whichever steps are left. It must make the first change to the database. */
+  public static void pair(
+      Recovered recovered, Store local, Spaces spaces, Journal journal, RandomGenerator random) {
+    if (local.get(LOGGED) != null) {
+      return;
+    }
+    byte[] saved = local.get(ID);
+    long known = saved == null ? recovered.folder() : ByteBuffer.wrap(saved).getLong();
+    long id = known == 0 ? random.nextLong() | 1 : known;
+    local.put(ID, bytes(id));
+    spaces.makeDurable(() -> journal.addFolder(id, () -> local.put(LOGGED, new byte[] {1})));
+  }
+
+  private static byte[] bytes(long id) {
+    return ByteBuffer.allocate(Long.BYTES).putLong(id).array();
+  }
+}
