@@ -11,6 +11,8 @@ they give the amounts that were booked. Otherwise it is refused as `terms_unknow
 
 **Cost.** Staff may have to enter the lost terms first. Two tables of premiums that agree at the booked price cannot be told apart; the present one is taken.
 
-**Tests.** `LostHistoryTest.anAdjustmentNeverChargesByTermsThatDoNotGiveTheBooking`.
+**Later.** That was a guess, and 0.5.0 dropped it: staff give the premium and tax.
+
+**Tests.** `LostHistoryTest.anAdjustmentNeverGuessesTheTermsOfARecoveredClose`.
 
 **Other ways.** Putting the terms in the webhook would settle it, but changes bytes that receivers compare, and does nothing for what is already booked.

@@ -212,6 +212,11 @@ record Rules(int format, boolean overrulesFully, boolean followsLostLots, boolea
     return followsLostLots && format < 4;
   }
 
+  /** A recovered close is taken to have had any terms that give its amounts. */
+  boolean guessesLostTerms() {
+    return format < 4;
+  }
+
   /** A sale's settlements can be delivered again. */
   boolean resendsSettlements() {
     return format >= 3;

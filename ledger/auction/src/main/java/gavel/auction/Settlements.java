@@ -276,7 +276,7 @@ final class Settlements {
 
   /**
    * What the close's terms charge for this hammer price. A close that was recovered from the books
-   * comes without its terms, so only such terms are used as give the amounts that were booked.
+   * comes without its terms, so they are known only at prices that it has had.
    */
   private @Nullable Amounts adjustedAmounts(
       Sale sale, Lot lot, SettlementView before, long hammer) {
@@ -289,6 +289,9 @@ final class Settlements {
     }
     if (hammer == before.getAmounts().getHammer()) {
       return before.getAmounts();
+    }
+    if (!books.shard.rules().guessesLostTerms()) {
+      return null;
     }
     List<Amounts> booked = List.of(amounts(before.getSettlement()), before.getAmounts());
     return Stream.of(chargeTerms(sale, lot), lot.state.getCharges())

@@ -233,7 +233,7 @@ class LostHistoryTest {
   }
 
   @Test
-  void anAdjustmentNeverChargesByTermsThatDoNotGiveTheBooking() {
+  void anAdjustmentNeverGuessesTheTermsOfARecoveredClose() {
     restore(copy);
     copy.now = at("21:00:00");
     accepted(copy.send(staff(copy).setResume(Resume.getDefaultInstance())));
@@ -244,7 +244,9 @@ class LostHistoryTest {
     assertThat(code(adjust(Adjust.newBuilder().setHammer(pounds(80))))).isEqualTo("terms_unknown");
 
     accepted(copy.send(staff(copy).setPutSale(withPremium())));
-    Result lowered = accepted(adjust(Adjust.newBuilder().setHammer(pounds(80))));
+    var lower = Adjust.newBuilder().setHammer(pounds(80));
+    assertThat(code(adjust(lower))).as("other terms may agree at the booked price").isEqualTo("terms_unknown");
+    Result lowered = accepted(adjust(lower.setPremium(pounds(20)).setTax(0)));
     assertThat(lowered.getSettlement().getAmounts().getTotal()).isEqualTo(pounds(100));
   }
 

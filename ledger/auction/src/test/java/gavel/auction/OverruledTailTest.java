@@ -327,7 +327,7 @@ class OverruledTailTest {
               survivor
                   .staff()
                   .setKey("to 80")
-                  .setAdjust(Adjust.newBuilder().setLot("1").setHammer(pounds(80)));
+                  .setAdjust(adjustmentTo(80));
         };
     accepted(survivor.send(again));
 
@@ -371,8 +371,12 @@ class OverruledTailTest {
     return room;
   }
 
+  private static Adjust.Builder adjustmentTo(long hammer) {
+    return Adjust.newBuilder().setLot("1").setHammer(pounds(hammer)).setPremium(0).setTax(0);
+  }
+
   private static Saleroom adjust(Saleroom room, long hammer) {
-    var adjust = Adjust.newBuilder().setLot("1").setHammer(pounds(hammer));
+    var adjust = adjustmentTo(hammer);
     accepted(room.send(room.staff().setKey("to " + hammer).setAdjust(adjust)));
     return room;
   }

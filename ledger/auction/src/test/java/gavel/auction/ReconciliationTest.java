@@ -221,7 +221,7 @@ class ReconciliationTest {
   }
 
   private static Command.Builder adjust(Saleroom room, long hammer) {
-    var adjust = Adjust.newBuilder().setLot("2").setHammer(pounds(hammer));
+    var adjust = Adjust.newBuilder().setLot("2").setHammer(pounds(hammer)).setPremium(0).setTax(0);
     return room.staff().setKey("adjust to " + hammer).setAdjust(adjust);
   }
 
