@@ -58,8 +58,10 @@ A booked probe can never be refused again, and mending the receiver says nothing
 
 A resend says when it begins and ends. If it cleared the positions at its start, an interrupted one would hide the loss. If it cleared them at its end, it would hide a second loss during it.
 
-**What is left.** A re-offer that is delivered in the 2 s before the loss is noticed can reach books that lack its void. If those books have sold the lot, both buyers are booked, the resend's 422 shows it, and the house must credit one.
-Closing that gap needs each webhook to carry the position that it presumes.
+A re-offer must not reach books that have lost its void, since they may have sold the lot. At first the owner held such charges once it had noticed the loss. That was too late: a charge that is being retried
+while the receiver is down can arrive before the next check. Now the charge carries the position that it presumes, and the receiver refuses it.
+
+**What is left.** A house's own receiver gives no position, so its losses are not noticed. If it is given books of another history, a re-offer can be booked there beside the first sale. The resend's 422 shows it, and the house must credit one buyer.
 
 ## Tests
 

@@ -9,6 +9,7 @@ import gavel.ports.SettlementSink.BooksRead;
 import gavel.ports.SettlementSink.Position;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
@@ -18,6 +19,7 @@ import org.slf4j.LoggerFactory;
 final class Deliveries {
   static final int FENCED = 412;
   static final int BODY_DIFFERS = 422;
+  static final int BOOKS_LOST = 424;
 
   /** The {@code webhook-id} with which a recovered shard raises its fence. */
   static final String FENCE_ID = "fence";
@@ -44,6 +46,12 @@ final class Deliveries {
     if (!charge.id().equals(request.id)) {
       throw invalid("the body's id is not the " + Signatures.ID);
     }
+    List<Position> after =
+        received.headers().getAll(Runs.HEADER).stream()
+            .map(Runs::parse)
+            .filter(Objects::nonNull)
+            .toList();
+    requirePassed(after, BOOKS_LOST);
     if (await(bookkeeper.book(new Delivery(charge, request.body, request.fence)))
         == Verdict.BODY_DIFFERS) {
       LOG.atError()
@@ -69,9 +77,12 @@ final class Deliveries {
   }
 
   private void check(Signed request) {
-    List<Position> positions = List.of(Json.MAPPER.readValue(request.body, Position[].class));
-    if (await(bookkeeper.check(positions)) == Verdict.LOST) {
-      throw new Refused(BODY_DIFFERS, "books_lost", "the books lack what they once confirmed");
+    requirePassed(List.of(Json.MAPPER.readValue(request.body, Position[].class)), BODY_DIFFERS);
+  }
+
+  private void requirePassed(List<Position> positions, int otherwise) {
+    if (!positions.isEmpty() && await(bookkeeper.check(positions)) == Verdict.LOST) {
+      throw new Refused(otherwise, "books_lost", "the books lack what they once confirmed");
     }
   }
 

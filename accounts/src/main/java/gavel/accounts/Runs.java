@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * not show a loss, since books that were put back from a copy soon grow past it again.
  */
 final class Runs {
-  /** The header in which an answer gives the books' position. */
+  /** In an answer, where the books stand. In a webhook, a position that they must have passed. */
   static final String HEADER = "Gavel-Books";
 
   /** Earlier releases ignore it, so it needs no format of its own. */

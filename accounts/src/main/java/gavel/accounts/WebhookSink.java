@@ -68,7 +68,24 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
   @Override
   public void deliver(
       int shard, long token, long time, ByteString settlement, Consumer<Outcome> done) {
-    call(done, () -> request(Charge.of(Settlement.parseFrom(settlement)), shard, token, time));
+    deliver(shard, token, time, settlement, List.of(), done);
+  }
+
+  @Override
+  public void deliver(
+      int shard,
+      long token,
+      long time,
+      ByteString settlement,
+      List<Position> after,
+      Consumer<Outcome> done) {
+    call(
+        done,
+        () -> {
+          var request = request(Charge.of(Settlement.parseFrom(settlement)), shard, token, time);
+          after.forEach(it -> request.headers().add(Runs.HEADER, Runs.header(it)));
+          return request;
+        });
   }
 
   @Override
@@ -151,6 +168,7 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
     return switch (status) {
       case Deliveries.FENCED -> Outcome.FENCED;
       case Deliveries.BODY_DIFFERS -> Outcome.CONFLICT;
+      case Deliveries.BOOKS_LOST -> failed("HTTP 424; its books lack what a charge must follow");
       case 401 -> failed("HTTP 401; compare the webhook secrets and the clocks");
       case 404 -> failed("HTTP 404; check the URL, and that a bundled receiver is of this version");
       default -> failed("HTTP " + status);

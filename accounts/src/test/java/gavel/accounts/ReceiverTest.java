@@ -255,6 +255,24 @@ class ReceiverTest {
     assertThat(check(first, book(1))).isEqualTo(Outcome.CONFLICT);
   }
 
+  @Test
+  void aChargeIsNotBookedWithoutWhatItMustFollow(@TempDir Path empty) throws Exception {
+    Position first = book(1);
+    assertThat(sendAfter(first, 2)).isEqualTo(BOOKED);
+
+    restartOn(empty);
+
+    assertThat(sendAfter(first, 3)).isEqualTo(Outcome.FAILED);
+    assertThat(balances()).isEmpty();
+  }
+
+  private Outcome sendAfter(Position after, int lot) throws Exception {
+    var outcome = new CompletableFuture<Outcome>();
+    var body = sold(lot).build().toByteString();
+    sink.deliver(1, 1, System.currentTimeMillis(), body, List.of(after), outcome::complete);
+    return outcome.get();
+  }
+
   private void restartOn(Path folder) throws Exception {
     stop();
     data = folder;

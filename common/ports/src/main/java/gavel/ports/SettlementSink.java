@@ -45,6 +45,17 @@ public interface SettlementSink {
    */
   void deliver(int shard, long token, long time, ByteString settlement, Consumer<Outcome> done);
 
+  /** The same, but the bundled receiver takes it only into books that have passed through these. */
+  default void deliver(
+      int shard,
+      long token,
+      long time,
+      ByteString settlement,
+      List<Position> after,
+      Consumer<Outcome> done) {
+    deliver(shard, token, time, settlement, done);
+  }
+
   /**
    * Asks the bundled receiver to take nothing more under a lower token, unless it has done so since
    * its books were read. That is a {@link Outcome#CONFLICT}, and changes nothing. It is {@link

@@ -29,17 +29,17 @@ public final class Clearance {
     return shard.rules().holdsDisputedCharges();
   }
 
+  public boolean mustWait(Settlement pending) {
+    return disputes.holdUp(pending) || awaitsItsSettlement(pending);
+  }
+
   /**
-   * Whether this may not be delivered yet.
-   *
-   * @param booksLost whether the receiver has lost bookings, of which a void may be one
+   * What the books must have passed through to take this. A re-offer needs them to have its void.
    */
-  public boolean mustWait(Settlement pending, boolean booksLost) {
-    return disputes.holdUp(pending)
-        || awaitsItsSettlement(pending)
-        || (booksLost
-            && pending.getOutcome() == LotStatus.SOLD
-            && lostVoids.mayHaveReoffers(pending.getSale()));
+  public List<BooksPosition> presumedBy(Settlement pending) {
+    return pending.getOutcome() == LotStatus.SOLD && lostVoids.mayHaveReoffers(pending.getSale())
+        ? booksPositions()
+        : List.of();
   }
 
   /** Whether a 422 for this would raise a dispute. */

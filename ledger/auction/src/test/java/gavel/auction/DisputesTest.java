@@ -230,9 +230,10 @@ class DisputesTest {
   void aReofferIsNotSentToBooksThatMayHaveLostItsVoid() {
     books(reoffer(room.open(terms(), lot("1")), "1", ""));
 
+    BooksPosition withVoid = reach(1, 1);
     Settlement charge = sendable(sell(room, "1-R", "ann")).getFirst();
 
-    assertThat(room.machine.clearance().mustWait(charge, true)).isTrue();
+    assertThat(room.machine.clearance().presumedBy(charge)).containsExactly(withVoid);
   }
 
   @Test

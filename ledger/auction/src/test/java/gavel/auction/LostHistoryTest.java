@@ -245,7 +245,9 @@ class LostHistoryTest {
 
     accepted(copy.send(staff(copy).setPutSale(withPremium())));
     var lower = Adjust.newBuilder().setHammer(pounds(80));
-    assertThat(code(adjust(lower))).as("other terms may agree at the booked price").isEqualTo("terms_unknown");
+    assertThat(code(adjust(lower)))
+        .as("other terms may agree at the booked price")
+        .isEqualTo("terms_unknown");
     Result lowered = accepted(adjust(lower.setPremium(pounds(20)).setTax(0)));
     assertThat(lowered.getSettlement().getAmounts().getTotal()).isEqualTo(pounds(100));
   }

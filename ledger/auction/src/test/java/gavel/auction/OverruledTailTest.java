@@ -323,11 +323,7 @@ class OverruledTailTest {
           case WITHDRAWN ->
               survivor.staff().setKey("w").setWithdraw(Withdraw.newBuilder().setLot("1"));
           case VOIDED -> survivor.staff().setKey("v").setReoffer(Reoffer.newBuilder().setLot("1"));
-          default ->
-              survivor
-                  .staff()
-                  .setKey("to 80")
-                  .setAdjust(adjustmentTo(80));
+          default -> survivor.staff().setKey("to 80").setAdjust(adjustmentTo(80));
         };
     accepted(survivor.send(again));
 

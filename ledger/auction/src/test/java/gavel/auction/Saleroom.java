@@ -219,7 +219,7 @@ final class Saleroom {
   }
 
   boolean mustWait(Settlement pending) {
-    return machine.clearance().mustWait(pending, false);
+    return machine.clearance().mustWait(pending);
   }
 
   long end(String lot) {

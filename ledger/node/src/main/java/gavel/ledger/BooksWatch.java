@@ -104,8 +104,12 @@ public final class BooksWatch {
             owner.shard(),
             owner.token(),
             wallTime.getAsLong(),
-            asked.stream().map(it -> new Position(it.getRun(), it.getBookings())).toList(),
+            forSink(asked),
             outcome -> services.loop().execute(() -> answered(asked, outcome)));
+  }
+
+  static List<Position> forSink(List<BooksPosition> positions) {
+    return positions.stream().map(it -> new Position(it.getRun(), it.getBookings())).toList();
   }
 
   private void answered(List<BooksPosition> asked, Outcome outcome) {

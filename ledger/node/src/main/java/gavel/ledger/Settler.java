@@ -29,17 +29,14 @@ final class Settler {
   private boolean confirming;
   private boolean logging;
 
-  // What settlements were last made to wait for.
   private long disputesEnded;
-  private boolean booksLost;
 
   Settler(AuctionMachine auction, Replica replica, Services services) {
     this.auction = auction;
     this.replica = replica;
     this.services = services;
     clearance = auction.clearance();
-    window =
-        new DeliveryWindow(auction::pendingSettlements, it -> clearance.mustWait(it, booksLost));
+    window = new DeliveryWindow(auction::pendingSettlements, clearance::mustWait);
     books = new BooksWatch(clearance, services, this::wallTime);
     booksCheck = new BooksCheck(auction, services, this::wallTime, books);
     fenceProbe = new FenceProbe(clearance, services, this::wallTime);
@@ -58,9 +55,8 @@ final class Settler {
     booksCheck.drive(owner);
     books.drive(owner);
     fenceProbe.drive(owner);
-    if (disputesEnded != clearance.disputesEnded() || booksLost != books.areLost()) {
+    if (disputesEnded != clearance.disputesEnded()) {
       disputesEnded = clearance.disputesEnded();
-      booksLost = books.areLost();
       reconciled();
     }
     if ((!booked.isEmpty() || books.hasNews()) && !logging) {
@@ -96,7 +92,7 @@ final class Settler {
       return booksCheck.trouble();
     }
     String pending = troubles.describe(auction::isDelivered, services.accounts().lastFailure());
-    return booksLost ? BooksWatch.LOST + (pending.isEmpty() ? "" : "; " + pending) : pending;
+    return books.areLost() ? BooksWatch.LOST + (pending.isEmpty() ? "" : "; " + pending) : pending;
   }
 
   /** The shard's own time may stay ahead of every clock for hours, so it only breaks a tie. */
@@ -113,6 +109,7 @@ final class Settler {
             owner.token(),
             time,
             settlement.toByteString(),
+            BooksWatch.forSink(clearance.presumedBy(settlement)),
             books.hearing(outcome -> delivered(owner, settlement, outcome)));
   }
 
