@@ -78,9 +78,8 @@ final class Calls implements Locator.Listener {
     long now = loop.millis();
     call.cameAt = watermarks.intake.cameAt();
     call.delayed = watermarks.intake.queuedFor() >= DELAYED_MILLIS;
-    boolean tooLate = call.delayed && now - call.cameAt >= Deadlines.FAILOVER;
-    if (tooLate || !hasRoomFor(call, shard, now)) {
-      boolean ownerless = !tooLate && shard != null && !hasLiveOwner(shard, now);
+    if (!hasRoomFor(call, shard, now)) {
+      boolean ownerless = shard != null && !hasLiveOwner(shard, now);
       Failure why = ownerless ? Failure.NO_QUORUM : Failure.OVERLOADED;
       turnedAway(call, shard);
       loop.execute(() -> call.end(new Outcome.Failed<>(why)));

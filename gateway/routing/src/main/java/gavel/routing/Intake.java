@@ -24,6 +24,12 @@ public final class Intake {
   /** Once the connections that came during a stall are accepted, enough to read their requests. */
   private static final int CATCH_UP_TICKS = 3;
 
+  /**
+   * A request that was put off gets this long, however late it is. Decoding it was most of its cost,
+   * so a lane that refused all late requests would stay late, and decide none.
+   */
+  private static final long LEAST_PATIENCE_MILLIS = Deadlines.ANSWER - Deadlines.CALL;
+
   private static final class Stall {
     final long from;
     boolean accepted;
@@ -81,7 +87,7 @@ public final class Intake {
       resumed = reading;
       deferred = reading;
       try {
-        since(reading.at(), step);
+        since(Math.max(reading.at(), loop.millis() + LEAST_PATIENCE_MILLIS - Deadlines.CALL), step);
       } finally {
         resumed = null;
         deferred = null;
@@ -108,7 +114,7 @@ public final class Intake {
   private Consumer<Runnable> whenAccepted = Runnable::run;
   private LongConsumer onStall = _ -> {};
 
-  Intake(Loop loop) {
+  public Intake(Loop loop) {
     this.loop = loop;
     awakeAt = loop.millis();
   }
@@ -195,7 +201,7 @@ public final class Intake {
   }
 
   /** When the oldest bid that has yet to be routed may have come, or {@code Long.MAX_VALUE}. */
-  long oldest() {
+  public long oldest() {
     long oldest = isCatchingUp() ? stalledFrom() : Long.MAX_VALUE;
     for (Hold hold : holds) {
       oldest = Math.min(oldest, hold.reading.from());
@@ -203,7 +209,8 @@ public final class Intake {
     return deferrals.isEmpty() ? oldest : Math.min(oldest, deferrals.element().reading.from());
   }
 
-  void tick() {
+  /** Call every few tens of milliseconds. A longer silence is taken for a stall. */
+  public void tick() {
     long now = loop.millis();
     if (isCatchingUp()) {
       stalls.forEach(stall -> stall.ticks += stall.accepted ? 1 : 0);

@@ -104,10 +104,16 @@ class CreditRoutingTest extends RouterFixture {
     theRequestAt(a);
     cluster.pass(Deadlines.CALL - 1500 + 50);
     assertThat(heard).containsExactly("OVERLOADED");
+  }
 
+  @Test
+  void aRequestThatWasPutOffPastItsDeadlineStillHasTimeToBeDecided() {
+    Intake.Deferral input = router.intake().defer(null);
+    cluster.pass(Deadlines.CALL);
     input.run(() -> bids("hot", "ann", 1));
-    assertThat(a.requests()).as("dropped unstarted").isEmpty();
-    assertThat(heard).containsExactly("OVERLOADED", "OVERLOADED");
+    cluster.pass(500);
+    a.answer(theRequestAt(a), "receipt");
+    assertThat(heard).containsExactly("receipt");
   }
 
   private void grant(int commands) {

@@ -1,5 +1,6 @@
 package gavel.gateway;
 
+import gavel.gateway.input.Turnstile;
 import gavel.gateway.api.Api;
 import gavel.gateway.auth.IdsCheck;
 import gavel.gateway.auth.MetricsToken;
@@ -106,8 +107,8 @@ public final class Gateway implements AutoCloseable {
                         limits,
                         config.lanes(),
                         metrics.stream);
-                return new Lane(
-                    limits, bodyRoom, api.lane(router, requests), streams, metrics, wayIn);
+var turnstile = new Turnstile(timing.forInput(loop), router.intake());
+return new Lane(limits, bodyRoom, turnstile, api.lane(router, requests), streams, metrics, wayIn);
               });
       if (!lane.awaitUninterruptibly().isSuccess()) {
         release();
@@ -306,12 +307,14 @@ public final class Gateway implements AutoCloseable {
               connections.decrementAndGet();
               place.leave();
             });
+    var http = new HttpConnection(lane, channel, place);
+    channel.pipeline().addLast("inlet", http.inlet);
     if (tls != null) {
       channel.pipeline().addLast("tls", tls.get().newHandler(channel.alloc()));
     }
     channel
         .pipeline()
         .addLast("codec", new HttpServerCodec(HttpHeads.limits(), HttpConnection.MAX_EARLY_PARTS))
-        .addLast("http", new HttpConnection(lane, channel, place));
+        .addLast("http", http);
   }
 }

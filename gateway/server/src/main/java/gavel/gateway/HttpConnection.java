@@ -1,5 +1,7 @@
 package gavel.gateway;
 
+import gavel.gateway.input.Turnstile.Rank;
+import gavel.gateway.input.Inlet;
 import gavel.gateway.api.Api;
 import gavel.gateway.json.Problem;
 import gavel.gateway.stream.Faults;
@@ -37,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * Gathers one connection's requests and answers them one at a time. A request that arrives early
  * waits. Once a few do, the socket is not read, so at most one more read's worth is ever held.
  */
-final class HttpConnection extends ChannelInboundHandlerAdapter {
+final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet.Reader {
   /** How long a closing connection is still read, so that unread input cannot reset it. */
   private static final long LINGER_MILLIS = 2_000;
 
@@ -50,7 +52,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** Netty reads even a paused socket to its end once the client has half closed it. */
   static final int MAX_EARLY_PARTS = 1_024;
 
+  /** Holds a whole request from a browser, or a step of a TLS handshake. */
+  private static final int BYTES_A_VISIT = 4 << 10;
+
   private static final Set<String> CHECKS = Set.of("/healthz", "/readyz", "/metrics");
+
+  final Inlet inlet;
 
   private final Lane lane;
   private final SocketChannel channel;
@@ -67,6 +74,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private @Nullable Semaphore heldIn;
   private int heldBytes;
   private boolean answering;
+
+  /** Whether the last request was a short command, as the next then probably is. */
+  private boolean commanding;
 
   /** Whether the last request that came early is a bidder's command. */
   private boolean earlyCommand;
@@ -91,6 +101,20 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     this.lane = lane;
     this.channel = channel;
     backlog = new Backlog(channel);
+    inlet = new Inlet(lane.turnstile(), this);
+  }
+
+  @Override
+  public Rank rank() {
+    if (closing || body.readableBytes() > SMALL_BYTES) {
+      return Rank.BACKGROUND;
+    }
+    return commanding && place.isPersonal() ? Rank.BIDDERS : Rank.ARRIVALS;
+  }
+
+  @Override
+  public int bytesAVisit() {
+    return BYTES_A_VISIT;
   }
 
   @Override
@@ -247,7 +271,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     ByteBuf whole = body;
     head = null;
     body = Unpooled.EMPTY_BUFFER;
-    awaitAnswer(!request.method().equals(HttpMethod.GET) && whole.readableBytes() <= SMALL_BYTES);
+    commanding = !request.method().equals(HttpMethod.GET) && whole.readableBytes() <= SMALL_BYTES;
+    awaitAnswer(commanding);
     overtakable =
         EarlyRequests.mayBeOvertaken(request)
             || (keepsAlive(request) && lane.api().isBiddersCommand(request));
@@ -398,12 +423,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   /** Netty fails a channel that is told to read on after its input has ended. */
   private void readIfThereIsRoom() {
-    channel.config().setAutoRead(early.hasRoom() && !channel.isInputShutdown());
+    inlet.want(early.hasRoom() && !channel.isInputShutdown());
   }
 
   private void linger() {
     closing = true;
-    channel.config().setAutoRead(true);
+    inlet.want(true);
     closeAfter(LINGER_MILLIS);
     SslHandler tls = channel.pipeline().get(SslHandler.class);
     if (tls != null) {
@@ -428,6 +453,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private void timeOut() {
     if (backlog.isShrinking()) {
       expectProgress();
+    } else if (inlet.isBehind() && !closing) {
+      closeAfter(LINGER_MILLIS);
     } else {
       channel.close();
     }

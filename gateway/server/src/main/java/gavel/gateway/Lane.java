@@ -1,5 +1,6 @@
 package gavel.gateway;
 
+import gavel.gateway.input.Turnstile;
 import gavel.gateway.api.Api;
 import gavel.gateway.json.Problem;
 import gavel.gateway.stream.Allowance;
@@ -26,30 +27,30 @@ final class Lane {
   private final Metrics metrics;
   private final WayIn wayIn;
   private final RequestRates rates;
+  private final Turnstile turnstile;
   private final Set<HttpConnection> connections = new HashSet<>();
   private final SequencedMap<HttpConnection, Long> sendingSince = new LinkedHashMap<>();
   private boolean stopping;
 
-  Lane(
-      Limits limits,
-      BodyRoom bodyRoom,
-      Api.Lane api,
-      Streams streams,
-      Metrics metrics,
-      WayIn wayIn) {
+Lane(Limits limits, BodyRoom bodyRoom, Turnstile turnstile, Api.Lane api, Streams streams, Metrics metrics, WayIn wayIn) {
     this.limits = limits;
     this.bodyRoom = bodyRoom;
     this.api = api;
     this.streams = streams;
     this.metrics = metrics;
-    this.wayIn = wayIn;
-    wayIn.add(api);
+this.turnstile = turnstile;
+this.wayIn = wayIn;
+wayIn.add(api);
     rates = new RequestRates(limits.requestsPerSecond(), api.tokens());
     api.router().onStandDown(() -> sendAway(0));
   }
 
   Api.Lane api() {
     return api;
+  }
+
+  Turnstile turnstile() {
+    return turnstile;
   }
 
   Limits limits() {

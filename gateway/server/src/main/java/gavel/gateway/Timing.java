@@ -26,6 +26,11 @@ interface Timing {
     return lane;
   }
 
+  /** A lane as its turnstile sees it. */
+  default Loop forInput(NettyLoop lane) {
+    return lane;
+  }
+
   default long nanosForBidRates() {
     return System.nanoTime();
   }

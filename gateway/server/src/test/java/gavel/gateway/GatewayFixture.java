@@ -1,5 +1,10 @@
 package gavel.gateway;
 
+import javax.net.ssl.TrustManager;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.SSLContext;
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.gateway.auth.IdentityProvider;
@@ -99,6 +104,23 @@ abstract class GatewayFixture {
 
   BlockingStream stream() throws IOException {
     return new BlockingStream(socket());
+  }
+
+  static X509Bundle identity() throws Exception {
+    return new CertificateBuilder()
+        .subject("CN=localhost")
+        .setIsCertificateAuthority(true)
+        .buildSelfSigned();
+  }
+
+  BlockingStream secureStream(X509Bundle trusted) throws Exception {
+    return new BlockingStream(secureSocket(trusted));
+  }
+
+  SSLSocket secureSocket(X509Bundle trusted) throws Exception {
+    SSLContext client = SSLContext.getInstance("TLS");
+    client.init(null, new TrustManager[] {trusted.toTrustManager()}, null);
+    return (SSLSocket) client.getSocketFactory().createSocket(socket(), "localhost", 0, true);
   }
 
   BlockingStream bidder(String name) throws IOException {

@@ -510,23 +510,6 @@ class GatewayTest extends GatewayFixture {
     expect(before, "lot 1 v2");
   }
 
-  private static X509Bundle identity() throws Exception {
-    return new CertificateBuilder()
-        .subject("CN=localhost")
-        .setIsCertificateAuthority(true)
-        .buildSelfSigned();
-  }
-
-  private BlockingStream secureStream(X509Bundle trusted) throws Exception {
-    return new BlockingStream(secureSocket(trusted));
-  }
-
-  private SSLSocket secureSocket(X509Bundle trusted) throws Exception {
-    SSLContext client = SSLContext.getInstance("TLS");
-    client.init(null, new TrustManager[] {trusted.toTrustManager()}, null);
-    return (SSLSocket) client.getSocketFactory().createSocket(socket(), "localhost", 0, true);
-  }
-
   /** Everything that the gateway says before it closes the connection. */
   private String exchange(String request) throws IOException {
     try (Socket socket = socket()) {

@@ -141,6 +141,16 @@ final class ScriptedOwner extends StandInOwner {
     run(() -> Objects.requireNonNull(lastHeard).send(order));
   }
 
+  /** Beats, and returns the one lane's answer. */
+  Watermark watermark() throws InterruptedException {
+    run(
+        () -> {
+          watermarks.clear();
+          beatAll();
+        });
+    return watermarks.take();
+  }
+
   void hold() {
     run(() -> holding = true);
   }

@@ -1,5 +1,6 @@
 package gavel.gateway;
 
+import java.util.concurrent.atomic.AtomicLong;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -38,6 +39,18 @@ final class ScriptedTiming implements Timing {
   private final MockTicker sockets = Ticker.newMockTicker();
   private final Queue<Timer> streamTimers =
       new PriorityBlockingQueue<>(1, Comparator.comparingLong(Timer::due));
+  private final AtomicLong inputNanos = new AtomicLong();
+  private volatile CompletableFuture<Boolean> turnstileOpen = CompletableFuture.completedFuture(true);
+
+  /** From now on each rank has time for one more read, and the rest of its input must wait. */
+  void shutTurnstile() {
+    turnstileOpen = new CompletableFuture<>();
+  }
+
+  void openTurnstileAfter(Duration wait) {
+    inputNanos.addAndGet(wait.toNanos());
+    turnstileOpen.complete(true);
+  }
 
   /** Ages tokens, and returns once the streams' timers that fall due have run. */
   void passForStreams(Duration time) {
@@ -80,6 +93,21 @@ final class ScriptedTiming implements Timing {
       @Override
       public void schedule(long delayNanos, Runnable task) {
         inRealTime(lane, delayNanos, task);
+      }
+    };
+  }
+
+  @Override
+  public Loop forInput(NettyLoop lane) {
+    return new NettyLoop(lane.eventLoop()) {
+      @Override
+      public long nanos() {
+        return inputNanos.addAndGet(turnstileOpen.isDone() ? 0 : MILLISECONDS.toNanos(10));
+      }
+
+      @Override
+      public void execute(Runnable task) {
+        var _ = turnstileOpen.thenRun(() -> lane.execute(task));
       }
     };
   }

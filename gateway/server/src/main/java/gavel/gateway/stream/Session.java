@@ -1,5 +1,7 @@
 package gavel.gateway.stream;
 
+import io.netty.buffer.ByteBuf;
+import gavel.routing.Failure;
 import com.google.protobuf.ByteString;
 import gavel.gateway.auth.Caller;
 import gavel.gateway.auth.KeyWait;
@@ -29,6 +31,9 @@ final class Session {
   /** A read is acted on whole, and one could hold thousands of tiny bad messages. */
   private static final int MAX_UNREADABLE_A_READ = 32;
 
+  /** Of late input, so many bids are placed even so. Only a busier stream has any refused. */
+  private static final int ASSURED_BIDS = 4;
+
   private final Streams lane;
   private final Socket socket;
   private final Screen screen;
@@ -41,7 +46,14 @@ final class Session {
   private @Nullable String unchecked;
 
   private int bidsInFlight;
+
+  // Since the present read began.
   private int unreadable;
+  private int placed;
+  private int turnedAway;
+
+  /** The sale in which a bid was last turned away. This bidder may bid there, and its owner will be told. */
+  private String turnedAwayIn = "";
 
   Session(Streams lane, Socket socket, Screen screen) {
     this.lane = lane;
@@ -83,8 +95,22 @@ final class Session {
     }
   }
 
+  /** Once a bid has been turned away, so are those like it that follow in the same read. */
+  void turnAwayMore(ByteBuf frames) {
+    if (turnedAway > 0) {
+      int more = lane.quickRefusal.refuse(frames, turnedAwayIn, socket::send);
+      turnedAway += more;
+      socket.charge(more);
+    }
+  }
+
   void readEnded() {
+    if (turnedAway > 0) {
+      lane.metrics.turnedAway.inc(turnedAway);
+    }
     unreadable = 0;
+    placed = 0;
+    turnedAway = 0;
   }
 
   void end() {
@@ -237,6 +263,13 @@ final class Session {
     Command command = Bids.command(caller, lot.getSale(), lot.getLot(), key, message);
     long start = lane.loop.nanos();
     socket.throttle(lane.bidRates.admitFromStream(caller));
+    if (socket.inlet.isLate() && ++placed > ASSURED_BIDS) {
+      turnedAway++;
+      turnedAwayIn = lot.getSale();
+      lane.router.turnedAway(turnedAwayIn);
+      socket.send(Messages.error(Problem.of(Failure.OVERLOADED), message));
+      return;
+    }
     bidsInFlight++;
     boolean onlyARetry = UnsafeKeys.isUnsafe(key);
     Consumer<Outcome<ByteString>> reply =

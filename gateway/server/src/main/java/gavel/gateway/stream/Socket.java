@@ -1,5 +1,9 @@
 package gavel.gateway.stream;
 
+import io.netty.buffer.ByteBuf;
+import java.util.Objects;
+import gavel.gateway.input.Turnstile.Rank;
+import gavel.gateway.input.Inlet;
 import gavel.gateway.Places;
 import gavel.gateway.json.Problem;
 import gavel.gateway.stream.Sweeper.Turn;
@@ -27,11 +31,8 @@ import org.jspecify.annotations.Nullable;
 final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implements Inlet.Reader {
   private static final int MAX_BACKLOG_BYTES = 64 << 10;
 
-  /**
-   * Far more than one read holds. Netty reads a socket to its end, paused or not, once the client
-   * has half closed it.
-   */
-  static final int MAX_BYTES_A_TURN = 128 << 10;
+  /** A few bids, so that a round of a crowd is short. */
+  private static final int BYTES_A_VISIT = 512;
 
   private static final int HEADER_BYTES = 6;
   private static final int BYTES_A_UNIT = 256;
@@ -40,8 +41,8 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   /** Time for a bidder to open another stream before this one is closed. */
   private static final long NOTICE_NANOS = 5_000_000_000L;
 
-  /** For so long, a stream's first message need not queue, since it may be a bidder's token. */
-  private static final long NEW_MILLIS = 2_000;
+  /** A stream counts as arriving for its first few frames, which may hold a token and a bid. */
+  private static final int FIRST_FRAMES = 8;
 
   private enum State {
     OPEN,
@@ -62,10 +63,9 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
 
   private State state = State.OPEN;
   private @Nullable ByteArrayOutputStream fragments;
-  private long newUntil;
+  private long frames;
   private boolean throttled;
   private long throttledUntil;
-  private boolean reading = true;
   private int bytesThisTurn;
   private int silentChecks;
   private int blockedChecks;
@@ -75,13 +75,13 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     this.place = place;
     this.lane = lane;
     this.channel = channel;
-    newUntil = lane.loop.millis() + NEW_MILLIS;
-    inlet = new Inlet(lane.turnstile, this);
+    inlet = Objects.requireNonNull(channel.pipeline().get(Inlet.class));
     outbox = new Outbox(channel, this::unblocked);
     screen = new Screen(lane, outbox);
     session = new Session(lane, this, screen);
     outbox.await(handshake);
     lane.sweeper.welcome(screen);
+    inlet.handTo(this);
   }
 
   @Override
@@ -93,12 +93,12 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
       return;
     }
     bytesThisTurn += HEADER_BYTES + frame.content().readableBytes();
-    if (bytesThisTurn > MAX_BYTES_A_TURN) {
+    if (bytesThisTurn > Inlet.MAX_BYTES) {
       channel.close();
       return;
     }
     silentChecks = 0;
-    newUntil = Long.MIN_VALUE;
+    frames++;
     charge(1 + frame.content().readableBytes() / BYTES_A_UNIT);
     if (state == State.CLOSING) {
       return;
@@ -149,20 +149,31 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     }
   }
 
-  void charge(int units) {
-    long wait = session.allowance().spend(units, lane.loop.nanos());
-    if (wait > 0 || !session.isSignedIn()) {
-      lane.turnstile.spend(units);
-    }
-    throttle(wait);
+  void turnAwayMore(ByteBuf frames) {
+    session.turnAwayMore(frames);
   }
 
-  /** Strangers must, and anyone who is ahead of their rate. */
+  void charge(int units) {
+    throttle(session.allowance().spend(units, lane.loop.nanos()));
+  }
+
   @Override
-  public boolean mustQueue() {
-    return session.isSignedIn()
-        ? session.allowance().isOverdrawnBy(0, lane.loop.nanos())
-        : lane.loop.millis() >= newUntil;
+  public Rank rank() {
+    if (!session.isSignedIn()) {
+      return frames < FIRST_FRAMES ? Rank.ARRIVALS : Rank.BACKGROUND;
+    }
+    boolean overdrawn = session.allowance().isOverdrawnBy(0, lane.loop.nanos());
+    return overdrawn ? Rank.BACKGROUND : Rank.BIDDERS;
+  }
+
+  @Override
+  public int bytesAVisit() {
+    return BYTES_A_VISIT;
+  }
+
+  @Override
+  public void caughtUp() {
+    pace();
   }
 
   /** Stops reading for at least this long, from the end of the present read. */
@@ -182,20 +193,14 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   }
 
   /** Starts or stops reading, and closes a draining stream that has had all its answers. */
-  @Override
-  public void pace() {
-    if (state == State.DRAINING && session.bidsInFlight() == 0) {
+  void pace() {
+    if (state == State.DRAINING && session.bidsInFlight() == 0 && !inlet.isBehind()) {
       close(WebSocketCloseStatus.SERVICE_RESTART);
     }
-    boolean read =
+    inlet.want(
         !throttled
-            && !inlet.isHolding()
             && session.bidsInFlight() < lane.limits.bidsInFlight()
-            && !(outbox.isBlocked() && outbox.queuedBytes() > MAX_BACKLOG_BYTES);
-    if (read != reading) {
-      reading = read;
-      channel.config().setAutoRead(read);
-    }
+            && !(outbox.isBlocked() && outbox.queuedBytes() > MAX_BACKLOG_BYTES));
   }
 
   /** Sends the client away. A bidder is warned first, since a bid may be on its way here. */

@@ -16,6 +16,7 @@ public final class StreamMetrics {
   final Counter sweepSeconds;
   final Counter pacedSeconds;
   final Counter throttled;
+  final Counter turnedAway;
   private final Histogram bidSeconds;
 
   public StreamMetrics(PrometheusRegistry registry) {
@@ -27,6 +28,7 @@ public final class StreamMetrics {
     sweepSeconds = counter(registry, "sweep_seconds", "Lane time spent writing to watchers");
     pacedSeconds = counter(registry, "paced_seconds", "Time that sweeps waited for the network");
     throttled = counter(registry, "throttled", "Times that a stream was paused for its rate");
+    turnedAway = counter(registry, "turned_away", "Bids on streams that a lane had no time for");
     bidSeconds = answerSeconds(registry, "stream_bid_seconds", "a bid on a stream");
   }
 

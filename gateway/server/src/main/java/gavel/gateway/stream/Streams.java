@@ -45,7 +45,7 @@ public final class Streams {
   final StreamMetrics metrics;
   final Sweeper sweeper;
   final Suspends suspends;
-  final Turnstile turnstile;
+  final QuickRefusal quickRefusal = new QuickRefusal();
   final Feeds feeds = new Feeds(this);
   final Batch batch = new Batch();
   final Bidders bidders = new Bidders();
@@ -76,7 +76,6 @@ public final class Streams {
     this.limits = limits;
     this.metrics = metrics;
     sweeper = new Sweeper(loop, lanes, metrics);
-    turnstile = new Turnstile(loop);
     suspends = new Suspends(loop, router::serverTimeHeardAt);
     decoding =
         WebSocketDecoderConfig.newBuilder()
@@ -110,14 +109,13 @@ public final class Streams {
     // A vanished client never fills its socket, and the kernel would resend to it for 15 minutes.
     int patience = Math.toIntExact(limits.idleTimeout().toMillis());
     channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, patience);
-    channel.config().setAutoRead(true);
     var socket = new Socket(this, channel, place, handshake);
     sockets.add(socket);
     metrics.streams.inc();
     channel.pipeline().remove(WebSocketFrameEncoder.class);
     channel.pipeline().removeLast();
-    String decoder = channel.pipeline().context(WebSocketFrameDecoder.class).name();
-    channel.pipeline().addBefore(decoder, "inlet", socket.inlet);
+    var decoder = new SkippingDecoder(decoding, socket::turnAwayMore);
+    channel.pipeline().replace(WebSocketFrameDecoder.class, "frames", decoder);
     channel.pipeline().addLast("text", new Utf8FrameValidator(false));
     channel.pipeline().addLast("stream", socket);
   }

@@ -1,0 +1,302 @@
+package gavel.gateway.input;
+
+import gavel.gateway.input.Turnstile.Rank;
+import gavel.ports.Deadlines;
+import gavel.routing.Intake.Deferral;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelHandlerContext;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The first handler of a client's connection. It holds what has been read, undecoded, while that must
+ * wait at the {@link Turnstile}, and leaves the rest in the socket.
+ *
+ * <p>Neither wait may cost a bidder a lot. So each has a {@link Deferral}, which holds closes back and
+ * dates any bid from when the wait began.
+ */
+public final class Inlet extends ChannelDuplexHandler {
+  /** With this much held, the socket is not read. */
+  private static final int FULL_BYTES = 16 << 10;
+
+  /**
+   * Far more than one read holds. Netty reads a socket to its end, paused or not, once the client has
+   * half closed it.
+   */
+  public static final int MAX_BYTES = 128 << 10;
+
+  /**
+   * More than a bidder's whole burst. Input beyond this has waited for its own sender, who could
+   * otherwise hold closes back for ever by keeping a socket full.
+   */
+  static final int MAX_UNREAD_BYTES = 256 << 10;
+
+  /** Of a client that has hung up, so much is handled at once. It covers any one bid. */
+  private static final int LAST_BYTES = 4 << 10;
+
+  /** What the connection is being used for. */
+  public interface Reader {
+    Rank rank();
+
+    /** How much it is given each time that its turn comes. */
+    int bytesAVisit();
+
+    /** Hears that {@link #isBehind} may have become false. */
+    default void caughtUp() {}
+  }
+
+  /** One read of the socket. */
+  private static final class Chunk {
+    final ByteBuf bytes;
+
+    /** The earliest that it can have come. */
+    final long since;
+
+    @Nullable Deferral deferral;
+
+    Chunk(ByteBuf bytes, long since) {
+      this.bytes = bytes;
+      this.since = since;
+    }
+
+    void release() {
+      if (deferral != null) {
+        deferral.release();
+        deferral = null;
+      }
+    }
+  }
+
+  private final Turnstile turnstile;
+  private final Queue<Chunk> chunks = new ArrayDeque<>(1);
+  private @Nullable ChannelHandlerContext context;
+  private Reader reader;
+  private int heldBytes;
+  private long reads;
+  private boolean wanted = true;
+  private boolean paused;
+  private boolean late;
+
+  /** From when the socket was paused, until it has been read to its end. */
+  private @Nullable Deferral unread;
+
+  private long unreadSince;
+  private int unreadBytes;
+
+  public Inlet(Turnstile turnstile, Reader reader) {
+    this.turnstile = turnstile;
+    this.reader = reader;
+  }
+
+  /** Gives the connection another use. */
+  public void handTo(Reader next) {
+    reader = next;
+    want(true);
+  }
+
+  /** Says whether the reader, for its part, would have the socket read. */
+  public void want(boolean input) {
+    wanted = input;
+    steer();
+  }
+
+  /** Whether the lane has put off some of this client's input. */
+  public boolean isBehind() {
+    return !chunks.isEmpty() || unread != null;
+  }
+
+  /** Whether the input being handled has waited so long that most of it should be refused. */
+  public boolean isLate() {
+    return late;
+  }
+
+  Rank rank() {
+    return reader.rank();
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    this.context = context;
+  }
+
+  @Override
+  public void handlerRemoved(ChannelHandlerContext context) {
+    dropAll();
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    Rank rank = rank();
+    if (!isBehind() && turnstile.isOpen(rank)) {
+      long start = turnstile.loop.nanos();
+      context.fireChannelRead(message);
+      turnstile.spend(rank, turnstile.loop.nanos() - start);
+      return;
+    }
+    ByteBuf bytes = (ByteBuf) message;
+    if (heldBytes < MAX_BYTES) {
+      hold(bytes, rank != Rank.BACKGROUND);
+    } else {
+      context.close();
+    }
+    bytes.release();
+  }
+
+  private void hold(ByteBuf bytes, boolean mayHaveBids) {
+    long now = turnstile.loop.millis();
+    var chunk =
+        new Chunk(
+            Unpooled.wrappedBuffer(ByteBufUtil.getBytes(bytes)),
+            unread == null ? now : unreadSince);
+    chunk.deferral = mayHaveBids ? turnstile.intake.defer(unread) : null;
+    if (chunks.isEmpty()) {
+      turnstile.await(this);
+    }
+    chunks.add(chunk);
+    reads++;
+    heldBytes += bytes.readableBytes();
+    unreadBytes += bytes.readableBytes();
+    boolean emptied = bytes.isWritable();
+    if (emptied || unreadBytes >= MAX_UNREAD_BYTES) {
+      releaseUnread();
+    }
+    paused |=
+        heldBytes >= FULL_BYTES
+            || (emptied && (chunks.size() > 1 || heldBytes > reader.bytesAVisit()));
+    if (paused && mayHaveBids && unread == null) {
+      unread = turnstile.intake.defer(null);
+      unreadSince = now;
+      unreadBytes = 0;
+    }
+    steer();
+  }
+
+  /** Takes one turn. Late input goes all at once, so that no backlog outlasts the load. */
+  void visit() {
+    if (oldestIsLate()) {
+      late = true;
+      while (oldestIsLate()) {
+        pass(chunks.element().bytes.readableBytes());
+      }
+      late = false;
+    } else {
+      pass(reader.bytesAVisit());
+    }
+    if (rank() == Rank.BACKGROUND) {
+      chunks.forEach(Chunk::release);
+      releaseUnread();
+    }
+    if (chunks.isEmpty()) {
+      resume();
+    } else {
+      turnstile.await(this);
+    }
+    context().fireChannelReadComplete();
+  }
+
+  private boolean oldestIsLate() {
+    return !chunks.isEmpty()
+        && rank() != Rank.BACKGROUND
+        && chunks.element().deferral != null
+        && turnstile.loop.millis() - chunks.element().since >= Deadlines.TURN;
+  }
+
+  private void pass(int most) {
+    for (int left = most; left > 0 && !chunks.isEmpty(); ) {
+      if (!context().channel().isActive()) {
+        dropAll();
+        return;
+      }
+      Chunk chunk = chunks.element();
+      int length = Math.min(left, chunk.bytes.readableBytes());
+      left -= length;
+      heldBytes -= length;
+      ByteBuf slice = chunk.bytes.readRetainedSlice(length);
+      if (!chunk.bytes.isReadable()) {
+        chunks.remove();
+      }
+      if (chunk.deferral == null) {
+        context().fireChannelRead(slice);
+      } else {
+        chunk.deferral.run(() -> context().fireChannelRead(slice));
+      }
+      if (!chunk.bytes.isReadable()) {
+        chunk.release();
+      }
+    }
+  }
+
+  private void resume() {
+    paused = false;
+    steer();
+    if (unread != null) {
+      long before = reads;
+      turnstile.afterReading(
+          () -> {
+            if (reads == before) {
+              releaseUnread();
+              reader.caughtUp();
+            }
+          });
+    }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    if (chunks.isEmpty()) {
+      context.fireChannelReadComplete();
+    } else if (context.channel().unsafe().recvBufAllocHandle().lastBytesRead() < 0) {
+      passLast();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    passLast();
+    context.fireExceptionCaught(cause);
+  }
+
+  /** The input has ended, and Netty is about to close the connection unless a bid keeps it open. */
+  private void passLast() {
+    if (rank() != Rank.BACKGROUND) {
+      pass(LAST_BYTES);
+    }
+    dropAll();
+    context().fireChannelReadComplete();
+  }
+
+  /** A decoder that has had only part of a message asks for more, even of a paused socket. */
+  @Override
+  public void read(ChannelHandlerContext context) {
+    if (context.channel().config().isAutoRead()) {
+      context.read();
+    }
+  }
+
+  private void steer() {
+    context().channel().config().setAutoRead(wanted && !paused);
+  }
+
+  private void dropAll() {
+    chunks.forEach(Chunk::release);
+    chunks.clear();
+    heldBytes = 0;
+    releaseUnread();
+  }
+
+  private void releaseUnread() {
+    if (unread != null) {
+      unread.release();
+      unread = null;
+    }
+  }
+
+  private ChannelHandlerContext context() {
+    return Objects.requireNonNull(context);
+  }
+}

@@ -1,0 +1,111 @@
+package gavel.gateway.input;
+
+import gavel.ports.Loop;
+import gavel.routing.Intake;
+import java.util.ArrayDeque;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Queue;
+
+/**
+ * Bounds the time that clients' input takes in each turn of a lane. Between turns the lane reads the
+ * ledgers' answers and writes to its watchers, so no amount of input can keep it from those. Input
+ * beyond the bound waits in its {@link Inlet}, and the inlets take turns.
+ */
+public final class Turnstile {
+  /** Each rank has its own time in every turn, so none can starve another. */
+  public enum Rank {
+    /** Signed-in streams within their rates, and people's HTTP connections that send commands. */
+    BIDDERS(8),
+    /** Handshakes, new streams and other HTTP requests, any of which may yet bring a bid. */
+    ARRIVALS(4),
+    /** Uploads, and streams that are anonymous or ahead of their rate. No close waits for these. */
+    BACKGROUND(2);
+
+    private final long nanosATurn;
+
+    Rank(long millisATurn) {
+      nanosATurn = millisATurn * 1_000_000;
+    }
+  }
+
+  /** One poll reports at least 4,096 sockets, and each that is full doubles the next. */
+  private static final int TURNS_TO_READ_ALL = 3;
+
+  private static final class Line {
+    final Queue<Inlet> waiting = new ArrayDeque<>();
+    long spentNanos;
+  }
+
+  private record Reminder(long turn, Runnable task) {}
+
+  final Loop loop;
+  final Intake intake;
+
+  private final Map<Rank, Line> lines = new EnumMap<>(Rank.class);
+  private final Queue<Reminder> reminders = new ArrayDeque<>();
+  private final Runnable endOfTurn = this::endTurn;
+  private long turns;
+  private boolean planned;
+
+  public Turnstile(Loop loop, Intake intake) {
+    this.loop = loop;
+    this.intake = intake;
+  }
+
+  /** Whether input of this rank may be handled as it is read. */
+  boolean isOpen(Rank rank) {
+    Line line = line(rank);
+    return line.spentNanos < rank.nanosATurn && line.waiting.isEmpty();
+  }
+
+  void spend(Rank rank, long nanos) {
+    line(rank).spentNanos += nanos;
+    plan();
+  }
+
+  void await(Inlet inlet) {
+    line(inlet.rank()).waiting.add(inlet);
+    plan();
+  }
+
+  /** Runs a task once every socket that now has input, and is not paused, has been read. */
+  void afterReading(Runnable task) {
+    reminders.add(new Reminder(turns + TURNS_TO_READ_ALL, task));
+    plan();
+  }
+
+  private Line line(Rank rank) {
+    return lines.computeIfAbsent(rank, _ -> new Line());
+  }
+
+  private void plan() {
+    if (!planned) {
+      planned = true;
+      loop.execute(endOfTurn);
+    }
+  }
+
+  private void endTurn() {
+    turns++;
+    while (!reminders.isEmpty() && reminders.element().turn() <= turns) {
+      reminders.remove().task().run();
+    }
+    lines.forEach(this::serve);
+    planned = !reminders.isEmpty();
+    for (Line line : lines.values()) {
+      planned |= !line.waiting.isEmpty();
+    }
+    if (planned) {
+      loop.schedule(0, endOfTurn);
+    }
+  }
+
+  private void serve(Rank rank, Line line) {
+    line.spentNanos = 0;
+    long start = loop.nanos();
+    while (!line.waiting.isEmpty() && loop.nanos() - start < rank.nanosATurn) {
+      line.waiting.remove().visit();
+    }
+  }
+}

@@ -1,0 +1,195 @@
+package gavel.gateway.stream;
+
+import java.util.function.Consumer;
+import io.netty.buffer.ByteBuf;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import gavel.gateway.json.Answer;
+import gavel.gateway.json.Bids;
+import gavel.gateway.json.Problem;
+import gavel.routing.Failure;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refuses bids as overloaded without decoding them. At ten times its capacity a lane refuses nine bids
+ * for each that it takes, so a refusal must cost a small part of a bid. It knows only the form that
+ * clients usually write, one frame with a flat object and no escapes, and leaves any other alone.
+ */
+final class QuickRefusal {
+  private static final byte[] ERROR = Answer.of(Problem.of(Failure.OVERLOADED)).message();
+  private static final String[] NAMES = {"sale", "lot", "key", "type"};
+  private static final int SALE = 0;
+  private static final int TYPE = 3;
+
+  /** What goes before each member that the refusal repeats. */
+  private static final byte[][] LEADS =
+      Arrays.stream(NAMES, 0, TYPE)
+          .map(name -> (",\"" + name + "\":").getBytes(US_ASCII))
+          .toArray(byte[][]::new);
+
+  private static final byte WHOLE_TEXT = (byte) 0x81;
+  private static final int TWO_BYTE_LENGTH = 126;
+  private static final int MASK_BYTES = 4;
+  private static final int LONGEST_BID = 1024;
+
+  private final byte[] frames = new byte[4 << 10];
+  private final byte[] json = new byte[LONGEST_BID];
+
+  /** A refusal is under five times as long as the shortest bid. */
+  private final byte[] refusals = new byte[5 * frames.length];
+
+  private int length;
+  private int written;
+
+  // Where each named value lies in the message, with its quotes.
+  private final int[] starts = new int[NAMES.length];
+  private final int[] ends = new int[NAMES.length];
+
+  /**
+   * Takes frames for as long as they are plainly bids in this sale, and returns how many.
+   *
+   * @param send gets the frames that refuse them
+   */
+  int refuse(ByteBuf input, String sale, Consumer<byte[]> send) {
+    int count = 0;
+    while (true) {
+      int end = Math.min(frames.length, input.readableBytes());
+      input.getBytes(input.readerIndex(), frames, 0, end);
+      written = 0;
+      int at = 0;
+      for (int next; (next = unmask(at, end)) > 0 && isBidIn(sale); at = next) {
+        writeRefusal();
+        count++;
+      }
+      if (at == 0) {
+        return count;
+      }
+      input.skipBytes(at);
+      send.accept(Arrays.copyOf(refusals, written));
+    }
+  }
+
+  /** Reads one short, masked text frame (RFC 6455, section 5.2). Returns its end, or else -1. */
+  private int unmask(int at, int end) {
+    if (end - at < 4 || frames[at] != WHOLE_TEXT || frames[at + 1] >= 0) {
+      return -1;
+    }
+    int code = frames[at + 1] & 0x7F;
+    length = code < TWO_BYTE_LENGTH ? code : (frames[at + 2] & 0xFF) << 8 | (frames[at + 3] & 0xFF);
+    int mask = at + (code < TWO_BYTE_LENGTH ? 2 : 4);
+    int text = mask + MASK_BYTES;
+    if (code > TWO_BYTE_LENGTH || length > LONGEST_BID || text + length > end) {
+      return -1;
+    }
+    for (int i = 0; i < length; i++) {
+      json[i] = (byte) (frames[text + i] ^ frames[mask + (i & 3)]);
+    }
+    return text + length;
+  }
+
+  private boolean isBidIn(String sale) {
+    Arrays.fill(ends, 0);
+    boolean isBid =
+        findMembers()
+            && says(starts[TYPE], ends[TYPE], "bid")
+            && says(starts[SALE], ends[SALE], sale);
+    for (int i = 0; i < LEADS.length; i++) {
+      int chars = ends[i] - starts[i] - 2;
+      isBid &= chars > 0 && chars <= Bids.MAX_KEY_CHARS;
+    }
+    return isBid;
+  }
+
+  /** Its length always needs two bytes. */
+  private void writeRefusal() {
+    int head = written;
+    written += 4;
+    write(ERROR, 0, ERROR.length - 1);
+    for (int i = 0; i < LEADS.length; i++) {
+      write(LEADS[i], 0, LEADS[i].length);
+      write(json, starts[i], ends[i]);
+    }
+    refusals[written++] = '}';
+    int size = written - head - 4;
+    refusals[head] = WHOLE_TEXT;
+    refusals[head + 1] = TWO_BYTE_LENGTH;
+    refusals[head + 2] = (byte) (size >> 8);
+    refusals[head + 3] = (byte) size;
+  }
+
+  private void write(byte[] bytes, int from, int to) {
+    System.arraycopy(bytes, from, refusals, written, to - from);
+    written += to - from;
+  }
+
+  private boolean findMembers() {
+    int at = 0;
+    for (char before = '{'; at < length && json[at] == before; before = ',') {
+      int name = skipSpace(at + 1);
+      int nameEnd = endOfText(name);
+      if (nameEnd < 0 || json[nameEnd] != ':') {
+        return false;
+      }
+      int value = skipSpace(nameEnd + 1);
+      at = endOfText(value);
+      if (at < 0) {
+        at = endOfWord(value);
+      } else if (!note(name, nameEnd, value, at)) {
+        return false;
+      }
+    }
+    return at == length - 1 && json[at] == '}';
+  }
+
+  /** Returns false if the member is one of ours, and has come twice. */
+  private boolean note(int name, int nameEnd, int value, int valueEnd) {
+    for (int i = 0; i < NAMES.length; i++) {
+      if (says(name, nameEnd, NAMES[i])) {
+        boolean first = ends[i] == 0;
+        starts[i] = value;
+        ends[i] = valueEnd;
+        return first;
+      }
+    }
+    return true;
+  }
+
+  private boolean says(int start, int end, String text) {
+    if (end - start != text.length() + 2) {
+      return false;
+    }
+    for (int i = 0; i < text.length(); i++) {
+      if (json[start + 1 + i] != text.charAt(i)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** The index after a quoted text of plain ASCII that more follows, or else -1. */
+  private int endOfText(int start) {
+    if (start < length && json[start] == '"') {
+      for (int at = start + 1; at < length - 1 && json[at] >= ' ' && json[at] != '\\'; at++) {
+        if (json[at] == '"') {
+          return at + 1;
+        }
+      }
+    }
+    return -1;
+  }
+
+  /** The index after a whole number, or a word such as {@code true}. */
+  private int endOfWord(int start) {
+    int at = start;
+    while (at < length
+        && ((json[at] >= '0' && json[at] <= '9') || (json[at] >= 'a' && json[at] <= 'z'))) {
+      at++;
+    }
+    return at;
+  }
+
+  private int skipSpace(int at) {
+    return at < length && json[at] == ' ' ? at + 1 : at;
+  }
+}

@@ -1,0 +1,94 @@
+package gavel.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.gateway.auth.Role;
+import gavel.ports.Deadlines;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.pkitesting.X509Bundle;
+import java.io.IOException;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What becomes of bids that have to wait at the turnstile, and what their owner is told. */
+class BusyLaneTest extends GatewayFixture {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lateBidsHoldTheEndUntilTheyArePlacedWithTheirDatesOrTurnedAway(boolean secure)
+      throws Exception {
+    X509Bundle identity = identity();
+    if (secure) {
+      SslContext tls = SslContextBuilder.forServer(identity.toKeyManagerFactory()).build();
+      restart(Rehearsal.config(ownerAddress, SECRET, 1, Limits.DEFAULT, () -> tls));
+    }
+    BlockingStream ann = secure ? secureStream(identity) : stream();
+    BlockingStream newcomer = secure ? secureStream(identity) : stream();
+    ann.send(auth(token()));
+    watching(ann, "1");
+    owner.withholdUpdates();
+    time.shutTurnstile();
+    ping(ann);
+    ann.send(IntStream.range(1, 8).mapToObj(amount -> bid("2", amount)).toArray(String[]::new));
+    ping(newcomer);
+    assertThat(owner.watermark().hasLocating()).isTrue();
+    assertThat(owner.readTimes).isEmpty();
+
+    time.passForRequests(Duration.ofMillis(400));
+    time.openTurnstileAfter(Duration.ofMillis(Deadlines.TURN));
+    List<String> answers = new ArrayList<>();
+    for (int i = 1; i < 8; i++) {
+      var answer = read(ann);
+      answers.add(answer.get("key").asString() + " " + answer.get("code").asString());
+    }
+    assertThat(String.join(", ", answers.stream().sorted().toList()))
+        .isEqualTo(
+            "k1 too_low, k2 too_low, k3 too_low, k4 too_low, "
+                + "k5 overloaded, k6 overloaded, k7 overloaded");
+    assertThat(owner.watermark().getShards(0).hasTurnedAwayAt()).isTrue();
+
+    ann.send(bid("2", 5));
+    expect(ann, "too_low 2 v1");
+    assertThat(owner.readTimes.getLast() - owner.readTimes.getFirst()).isGreaterThan(390);
+  }
+
+  @Test
+  void anHttpBidThatWaitsHoldsTheEndAndIsAnsweredThoughItsClientHalfCloses() throws Exception {
+    BlockingStream other = watching(bidder("bob"), "2");
+    BlockingStream newcomer = stream();
+    Socket socket = socket();
+    expectNothing(other);
+    time.shutTurnstile();
+    ping(newcomer);
+    String bid =
+        "POST /v1/sales/s/lots/1/bids HTTP/1.1\r\nIdempotency-Key: k\r\nAuthorization: Bearer "
+            + token()
+            + "\r\nContent-Length: 13\r\n\r\n{\"amount\":20}";
+    socket.getOutputStream().write(bid.getBytes(UTF_8));
+    ping(other);
+    assertThat(owner.watermark().hasLocating()).isTrue();
+    assertThat(owner.readTimes).isEmpty();
+
+    socket.shutdownOutput();
+    assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8)).startsWith("HTTP/1.1 201");
+    assertThat(owner.watermark().hasLocating()).isFalse();
+    time.openTurnstileAfter(Duration.ZERO);
+  }
+
+  private static String token() {
+    return TOKENS.issue("h", "ann", Role.BIDDER, Duration.ofHours(1));
+  }
+
+  /** By the pong, the lane has read whatever anyone sent before the ping. */
+  private static void ping(BlockingStream stream) throws IOException {
+    stream.send(json("{'type':'ping','id':1}"));
+    expect(stream, "pong");
+  }
+}

@@ -1,0 +1,245 @@
+package gavel.gateway.input;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.gateway.input.Turnstile.Rank;
+import gavel.ports.Deadlines;
+import gavel.ports.Loop;
+import gavel.routing.Intake;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A lane on a clock of its own. A byte takes a microsecond to handle, or nothing if it is late. */
+class TurnstileTest implements Loop {
+  private static final int READ_BYTES = 16 << 10;
+  private static final long NOTHING_HELD = Long.MAX_VALUE;
+
+  private final List<Runnable> tasks = new ArrayList<>();
+  private final List<Client> clients = new ArrayList<>();
+  private final Intake intake = new Intake(this);
+  private final Turnstile turnstile = new Turnstile(this, intake);
+  private long nanos;
+
+  private final class Client extends SimpleChannelInboundHandler<ByteBuf> implements Inlet.Reader {
+    final Inlet inlet = new Inlet(turnstile, this);
+    final EmbeddedChannel channel = new EmbeddedChannel(inlet, this);
+    final ByteBuf socket = Unpooled.buffer();
+    final ByteArrayOutputStream got = new ByteArrayOutputStream();
+    Rank rank;
+    int late;
+
+    Client(Rank rank) {
+      this.rank = rank;
+      clients.add(this);
+    }
+
+    Client sending(int bytes) {
+      socket.writeZero(bytes);
+      return this;
+    }
+
+    void poll() {
+      if (socket.isReadable() && channel.isActive() && channel.config().isAutoRead()) {
+        int length = Math.min(READ_BYTES, socket.readableBytes());
+        channel.writeInbound(Unpooled.buffer(READ_BYTES).writeBytes(socket, length));
+      }
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) throws IOException {
+      int length = bytes.readableBytes();
+      late += inlet.isLate() ? length : 0;
+      nanos += inlet.isLate() ? 0 : length * 1000L;
+      bytes.readBytes(got, length);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      context.close();
+    }
+
+    @Override
+    public Rank rank() {
+      return rank;
+    }
+
+    @Override
+    public int bytesAVisit() {
+      return 256;
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aCrowdIsServedWholeAndInOrderOverShortTurns(Rank rank) {
+    var flood = new byte[2048];
+    new Random(1).nextBytes(flood);
+    crowd(rank, 100, 0).forEach(client -> client.socket.writeBytes(flood));
+    assertThat(turn()).isLessThan(20);
+    clients.getLast().socket.writeByte(7);
+    while (!tasks.isEmpty() || clients.getLast().socket.isReadable()) {
+      assertThat(turn()).isLessThan(20);
+    }
+    assertThat(clients).allSatisfy(it -> assertThat(it.got.toByteArray()).startsWith(flood));
+    assertThat(clients.getLast().got.toByteArray()).hasSize(flood.length + 1).endsWith(7);
+    assertThat(intake.oldest()).isEqualTo(NOTHING_HELD);
+  }
+
+  @Test
+  void eachRankKeepsItsShareWhenAllAreFlooded() {
+    List<List<Client>> crowds = Stream.of(Rank.values()).map(it -> crowd(it, 500, 2048)).toList();
+    while (millis() < 700) {
+      turn();
+    }
+    assertThat(crowds)
+        .map(crowd -> Math.round(crowd.stream().mapToInt(it -> it.got.size()).sum() / 100_000f))
+        .containsExactly(4, 2, 1);
+  }
+
+  @Test
+  void aBidderWaitsForNoStranger() {
+    crowd(Rank.BACKGROUND, 100, 2048);
+    turn();
+    Client bidder = new Client(Rank.BIDDERS).sending(2048);
+    bidder.poll();
+    assertThat(bidder.got.size()).isEqualTo(2048);
+    assertThat(intake.oldest()).as("and nor does a close").isEqualTo(NOTHING_HELD);
+  }
+
+  @Test
+  void atTenTimesCapacityAQuietBidderIsServedAndNoBacklogOutlastsTheLoad() {
+    List<Client> crowd = crowd(Rank.BIDDERS, 200, 0);
+    var quiet = new Client(Rank.BIDDERS);
+    for (int tenth = 1; tenth <= 50; tenth++) {
+      crowd.forEach(client -> client.sending(5000));
+      quiet.sending(100);
+      while (millis() < tenth * 100L) {
+        turn();
+      }
+    }
+    assertThat(quiet.got.size()).isEqualTo(5000);
+    assertThat(quiet.late).isZero();
+    settle();
+    assertThat(millis()).isLessThan(5000 + Deadlines.TURN + 200);
+    assertThat(crowd).allMatch(client -> client.got.size() == 250_000);
+    assertThat(crowd).allSatisfy(it -> assertThat(it.got.size() - it.late).isGreaterThan(20_000));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"BIDDERS", "ARRIVALS"})
+  void closesAreHeldBackForEveryByteUntilItIsHandledWhetherOrNotItHasBeenRead(Rank rank) {
+    record Sent(Client by, int through, long polledAt) {}
+    var random = new Random(2);
+    List<Client> crowd = crowd(rank, 50, 0);
+    List<Sent> sent = new ArrayList<>();
+    boolean anyUnread = false;
+    while (millis() < 4000) {
+      Client client = crowd.get(random.nextInt(50)).sending(random.nextInt(1, READ_BYTES));
+      clients.forEach(Client::poll);
+      sent.add(new Sent(client, client.socket.writerIndex(), millis()));
+      if (random.nextBoolean()) {
+        turn();
+      }
+      sent.removeIf(it -> it.by().got.size() >= it.through());
+      sent.forEach(it -> assertThat(intake.oldest()).isLessThanOrEqualTo(it.polledAt()));
+      anyUnread |= client.socket.isReadable();
+    }
+    assertThat(anyUnread).isTrue();
+    settle();
+    assertThat(intake.oldest()).isEqualTo(NOTHING_HELD);
+  }
+
+  @Test
+  void aClientThatKeepsItsSocketFullCannotHoldClosesBackForEver() {
+    crowd(Rank.BIDDERS, 10, 2048);
+    new Client(Rank.BIDDERS).sending(100 * Inlet.MAX_UNREAD_BYTES);
+    while (millis() < 2000) {
+      turn();
+    }
+    assertThat(intake.oldest()).isGreaterThan(1000);
+  }
+
+  @Test
+  void aClientThatOverrunsItsRateStopsHoldingClosesBack() {
+    List<Client> crowd = crowd(Rank.BIDDERS, 10, 8192);
+    turn();
+    crowd.forEach(client -> client.rank = Rank.BACKGROUND);
+    turn();
+    assertThat(crowd.getLast().inlet.isBehind()).isTrue();
+    assertThat(intake.oldest()).isEqualTo(NOTHING_HELD);
+  }
+
+  @Test
+  void aBidThatHasBeenReadIsHandledThoughItsClientHangsUp() {
+    crowd(Rank.BIDDERS, 100, 2048);
+    Client gone = new Client(Rank.BIDDERS).sending(100);
+    turn();
+    assertThat(gone.got.size()).isZero();
+    gone.channel.pipeline().fireExceptionCaught(new IOException("reset"));
+    assertThat(gone.got.size()).isEqualTo(100);
+  }
+
+  @Test
+  void whatAClosedConnectionLeftIsDropped() {
+    Client gone = crowd(Rank.BIDDERS, 100, 2048).getLast();
+    turn();
+    gone.channel.close();
+    settle();
+    assertThat(gone.got.size()).isZero();
+    assertThat(intake.oldest()).isEqualTo(NOTHING_HELD);
+  }
+
+  private List<Client> crowd(Rank rank, int count, int bytesEach) {
+    return Stream.generate(() -> new Client(rank).sending(bytesEach)).limit(count).toList();
+  }
+
+  /** Returns how many milliseconds it took. */
+  private long turn() {
+    long start = millis();
+    clients.forEach(Client::poll);
+    List<Runnable> due = List.copyOf(tasks);
+    tasks.clear();
+    due.forEach(Runnable::run);
+    intake.tick();
+    nanos += 100_000;
+    return millis() - start;
+  }
+
+  private void settle() {
+    while (!tasks.isEmpty()) {
+      turn();
+    }
+  }
+
+  @Override
+  public long nanos() {
+    return nanos;
+  }
+
+  @Override
+  public long wallMillis() {
+    return 0;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    tasks.add(task);
+  }
+
+  @Override
+  public void schedule(long delayNanos, Runnable task) {
+    tasks.add(task);
+  }
+}
