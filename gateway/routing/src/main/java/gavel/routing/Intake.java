@@ -25,8 +25,8 @@ public final class Intake {
   private static final int CATCH_UP_TICKS = 3;
 
   /**
-   * A request that was put off gets this long, however late it is. Decoding it was most of its cost,
-   * so a lane that refused all late requests would stay late, and decide none.
+   * A request that was put off gets this long, however late it is. Decoding it was most of its
+   * cost, so a lane that refused all late requests would stay late, and decide none.
    */
   private static final long LEAST_PATIENCE_MILLIS = Deadlines.ANSWER - Deadlines.CALL;
 

@@ -1,10 +1,10 @@
 package gavel.gateway;
 
-import gavel.gateway.input.Turnstile;
 import gavel.gateway.api.Api;
 import gavel.gateway.auth.IdsCheck;
 import gavel.gateway.auth.MetricsToken;
 import gavel.gateway.auth.Tokens;
+import gavel.gateway.input.Turnstile;
 import gavel.gateway.stream.BidRates;
 import gavel.gateway.stream.Streams;
 import gavel.ports.Link;
@@ -107,8 +107,15 @@ public final class Gateway implements AutoCloseable {
                         limits,
                         config.lanes(),
                         metrics.stream);
-var turnstile = new Turnstile(timing.forInput(loop), router.intake());
-return new Lane(limits, bodyRoom, turnstile, api.lane(router, requests), streams, metrics, wayIn);
+                var turnstile = new Turnstile(timing.forInput(loop), router.intake());
+                return new Lane(
+                    limits,
+                    bodyRoom,
+                    turnstile,
+                    api.lane(router, requests),
+                    streams,
+                    metrics,
+                    wayIn);
               });
       if (!lane.awaitUninterruptibly().isSuccess()) {
         release();

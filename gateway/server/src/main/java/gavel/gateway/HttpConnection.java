@@ -1,8 +1,8 @@
 package gavel.gateway;
 
-import gavel.gateway.input.Turnstile.Rank;
-import gavel.gateway.input.Inlet;
 import gavel.gateway.api.Api;
+import gavel.gateway.input.Inlet;
+import gavel.gateway.input.Turnstile.Rank;
 import gavel.gateway.json.Problem;
 import gavel.gateway.stream.Faults;
 import gavel.transport.HttpHeads;

@@ -1,7 +1,7 @@
 package gavel.gateway;
 
-import gavel.gateway.input.Turnstile;
 import gavel.gateway.api.Api;
+import gavel.gateway.input.Turnstile;
 import gavel.gateway.json.Problem;
 import gavel.gateway.stream.Allowance;
 import gavel.gateway.stream.Streams;
@@ -32,15 +32,22 @@ final class Lane {
   private final SequencedMap<HttpConnection, Long> sendingSince = new LinkedHashMap<>();
   private boolean stopping;
 
-Lane(Limits limits, BodyRoom bodyRoom, Turnstile turnstile, Api.Lane api, Streams streams, Metrics metrics, WayIn wayIn) {
+  Lane(
+      Limits limits,
+      BodyRoom bodyRoom,
+      Turnstile turnstile,
+      Api.Lane api,
+      Streams streams,
+      Metrics metrics,
+      WayIn wayIn) {
     this.limits = limits;
     this.bodyRoom = bodyRoom;
     this.api = api;
     this.streams = streams;
     this.metrics = metrics;
-this.turnstile = turnstile;
-this.wayIn = wayIn;
-wayIn.add(api);
+    this.turnstile = turnstile;
+    this.wayIn = wayIn;
+    wayIn.add(api);
     rates = new RequestRates(limits.requestsPerSecond(), api.tokens());
     api.router().onStandDown(() -> sendAway(0));
   }

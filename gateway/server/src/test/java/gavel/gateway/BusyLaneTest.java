@@ -77,7 +77,8 @@ class BusyLaneTest extends GatewayFixture {
     assertThat(owner.readTimes).isEmpty();
 
     socket.shutdownOutput();
-    assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8)).startsWith("HTTP/1.1 201");
+    assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+        .startsWith("HTTP/1.1 201");
     assertThat(owner.watermark().hasLocating()).isFalse();
     time.openTurnstileAfter(Duration.ZERO);
   }

@@ -202,7 +202,7 @@ final class ScriptedOwner extends StandInOwner {
 
   @Override
   void answer(Link link, Request request) {
-    Result scripted = result == null && request.hasQuery() ? INVALID : result;
+    Result scripted = result == null && request.hasQuery() && !holding ? INVALID : result;
     if (scripted != null) {
       var reply = Reply.newBuilder().setId(request.getId()).setToken(1);
       link.send(Message.newBuilder().setReply(reply.setResult(scripted.toByteString())).build());

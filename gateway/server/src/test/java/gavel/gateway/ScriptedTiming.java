@@ -1,6 +1,5 @@
 package gavel.gateway;
 
-import java.util.concurrent.atomic.AtomicLong;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -18,6 +17,7 @@ import java.util.Comparator;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.PriorityBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Nothing in the gateway times out or expires until the test says so. Streams, requests and sockets
@@ -40,7 +40,8 @@ final class ScriptedTiming implements Timing {
   private final Queue<Timer> streamTimers =
       new PriorityBlockingQueue<>(1, Comparator.comparingLong(Timer::due));
   private final AtomicLong inputNanos = new AtomicLong();
-  private volatile CompletableFuture<Boolean> turnstileOpen = CompletableFuture.completedFuture(true);
+  private volatile CompletableFuture<Boolean> turnstileOpen =
+      CompletableFuture.completedFuture(true);
 
   /** From now on each rank has time for one more read, and the rest of its input must wait. */
   void shutTurnstile() {

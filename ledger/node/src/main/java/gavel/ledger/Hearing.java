@@ -1,6 +1,7 @@
 package gavel.ledger;
 
 import gavel.auction.AuctionMachine;
+import gavel.ports.Deadlines;
 import gavel.ports.Loop;
 import gavel.protocol.wire.Reply.Status;
 import gavel.protocol.wire.Watermark;
@@ -30,7 +31,7 @@ final class Hearing {
   static final long SLACK_MILLIS = 80;
 
   /** The longest silence before time is given back. It is well inside a gateway's patience. */
-  static final long WAIT_MILLIS = 1500;
+  static final long WAIT_MILLIS = Deadlines.SILENCE;
 
   /** Lanes speak five times a second. */
   private static final long QUIET_MILLIS = 500;

@@ -14,19 +14,19 @@ import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The first handler of a client's connection. It holds what has been read, undecoded, while that must
- * wait at the {@link Turnstile}, and leaves the rest in the socket.
+ * The first handler of a client's connection. It holds what has been read, undecoded, while that
+ * must wait at the {@link Turnstile}, and leaves the rest in the socket.
  *
- * <p>Neither wait may cost a bidder a lot. So each has a {@link Deferral}, which holds closes back and
- * dates any bid from when the wait began.
+ * <p>Neither wait may cost a bidder a lot. So each has a {@link Deferral}, which holds closes back
+ * and dates any bid from when the wait began.
  */
 public final class Inlet extends ChannelDuplexHandler {
   /** With this much held, the socket is not read. */
   private static final int FULL_BYTES = 16 << 10;
 
   /**
-   * Far more than one read holds. Netty reads a socket to its end, paused or not, once the client has
-   * half closed it.
+   * Far more than one read holds. Netty reads a socket to its end, paused or not, once the client
+   * has half closed it.
    */
   public static final int MAX_BYTES = 128 << 10;
 

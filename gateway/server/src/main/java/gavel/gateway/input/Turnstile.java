@@ -8,9 +8,9 @@ import java.util.Map;
 import java.util.Queue;
 
 /**
- * Bounds the time that clients' input takes in each turn of a lane. Between turns the lane reads the
- * ledgers' answers and writes to its watchers, so no amount of input can keep it from those. Input
- * beyond the bound waits in its {@link Inlet}, and the inlets take turns.
+ * Bounds the time that clients' input takes in each turn of a lane. Between turns the lane reads
+ * the ledgers' answers and writes to its watchers, so no amount of input can keep it from those.
+ * Input beyond the bound waits in its {@link Inlet}, and the inlets take turns.
  */
 public final class Turnstile {
   /** Each rank has its own time in every turn, so none can starve another. */

@@ -1,20 +1,20 @@
 package gavel.gateway.stream;
 
-import java.util.function.Consumer;
-import io.netty.buffer.ByteBuf;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import gavel.gateway.json.Answer;
 import gavel.gateway.json.Bids;
 import gavel.gateway.json.Problem;
 import gavel.routing.Failure;
+import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 
 /**
- * Refuses bids as overloaded without decoding them. At ten times its capacity a lane refuses nine bids
- * for each that it takes, so a refusal must cost a small part of a bid. It knows only the form that
- * clients usually write, one frame with a flat object and no escapes, and leaves any other alone.
+ * Refuses bids as overloaded without decoding them. At ten times its capacity a lane refuses nine
+ * bids for each that it takes, so a refusal must cost a small part of a bid. It knows only the form
+ * that clients usually write, one frame with a flat object and no escapes, and leaves any other
+ * alone.
  */
 final class QuickRefusal {
   private static final byte[] ERROR = Answer.of(Problem.of(Failure.OVERLOADED)).message();

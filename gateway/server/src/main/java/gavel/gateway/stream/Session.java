@@ -1,7 +1,5 @@
 package gavel.gateway.stream;
 
-import io.netty.buffer.ByteBuf;
-import gavel.routing.Failure;
 import com.google.protobuf.ByteString;
 import gavel.gateway.auth.Caller;
 import gavel.gateway.auth.KeyWait;
@@ -13,7 +11,9 @@ import gavel.gateway.json.Problem;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Result;
 import gavel.protocol.wire.Topic;
+import gavel.routing.Failure;
 import gavel.routing.Outcome;
+import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +52,10 @@ final class Session {
   private int placed;
   private int turnedAway;
 
-  /** The sale in which a bid was last turned away. This bidder may bid there, and its owner will be told. */
+  /**
+   * The sale in which a bid was last turned away. This bidder may bid there, and its owner will be
+   * told.
+   */
   private String turnedAwayIn = "";
 
   Session(Streams lane, Socket socket, Screen screen) {

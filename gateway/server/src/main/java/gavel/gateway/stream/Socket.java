@@ -1,12 +1,11 @@
 package gavel.gateway.stream;
 
-import io.netty.buffer.ByteBuf;
-import java.util.Objects;
-import gavel.gateway.input.Turnstile.Rank;
-import gavel.gateway.input.Inlet;
 import gavel.gateway.Places;
+import gavel.gateway.input.Inlet;
+import gavel.gateway.input.Turnstile.Rank;
 import gavel.gateway.json.Problem;
 import gavel.gateway.stream.Sweeper.Turn;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -22,6 +21,7 @@ import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.io.ByteArrayOutputStream;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**

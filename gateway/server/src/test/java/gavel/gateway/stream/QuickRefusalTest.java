@@ -1,18 +1,18 @@
 package gavel.gateway.stream;
 
-import java.util.Arrays;
-import java.io.ByteArrayOutputStream;
-import io.netty.handler.codec.http.websocketx.WebSocket13FrameEncoder;
-import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
-import io.netty.channel.embedded.EmbeddedChannel;
-import io.netty.buffer.Unpooled;
-import io.netty.buffer.ByteBuf;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.gateway.json.Fields;
 import gavel.gateway.json.Problem;
 import gavel.routing.Failure;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocket13FrameEncoder;
+import java.io.ByteArrayOutputStream;
+import java.util.Arrays;
 import java.util.Random;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -70,7 +70,8 @@ class QuickRefusalTest {
   }
 
   private static void checkAgainstParser(byte[] json, byte[] refusal) {
-    assertThat(Fields.parse(Arrays.copyOfRange(refusal, 4, refusal.length)).id("sale")).isEqualTo("s");
+    assertThat(Fields.parse(Arrays.copyOfRange(refusal, 4, refusal.length)).id("sale"))
+        .isEqualTo("s");
     Fields message;
     try {
       message = Fields.parse(json);
@@ -79,7 +80,6 @@ class QuickRefusalTest {
       return;
     }
     assertThat(message.id("type")).isEqualTo("bid");
-    assertThat(refusal)
-        .isEqualTo(Messages.error(Problem.of(Failure.OVERLOADED), message));
+    assertThat(refusal).isEqualTo(Messages.error(Problem.of(Failure.OVERLOADED), message));
   }
 }
