@@ -36,6 +36,10 @@ class RollingUpgradeIT {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final String SALE = "/v1/sales/spring";
   private static final String LOT = SALE + "/lots/1";
+
+  /** A request that only the new format can hold. */
+  private static final String RENAME = SALE + "/lots/2?same_goods=true";
+
   private static final long STEP = 100;
 
   private final AtomicLong highest = new AtomicLong(STEP);
@@ -47,6 +51,9 @@ class RollingUpgradeIT {
   private ClusterFolder folder;
   private ClusterFile cluster;
   private PatientApi staff;
+
+  /** Each bid names it, so that owners of the previous release log a field that is new to them. */
+  private long edition;
 
   /** Bids through one gateway, so that each gateway is known to work at each stage. */
   private final class Bidder {
@@ -66,7 +73,7 @@ class RollingUpgradeIT {
       try (var client = new GavelClient(List.of(URI.create(gateway)), PATIENCE)) {
         for (int count = 1; bidding; count++) {
           long amount = count % 5 == 0 ? STEP : highest.addAndGet(STEP);
-          var bid = new Bid("spring", "1", name + "-" + count, amount, Bid.Kind.EXACT);
+          var bid = new Bid("spring", "1", name + "-" + count, amount, Bid.Kind.EXACT, edition);
           Answer answer = client.bid(token, bid);
           answers.put(bid, answer);
           if (answer.status() == 201) {
@@ -93,8 +100,9 @@ class RollingUpgradeIT {
         Map.of(
             "title", "Spring", "currency", "GBP", "registration", "open", "increments", increments);
     assertThat(staff.sendJson("PUT", SALE, terms)).matches(Api.Answer::ok);
-    var vase = Map.of("title", "Vase", "opening", STEP, "ends_at", "2099-01-01T00:00:00.000Z");
-    assertThat(staff.sendJson("PUT", LOT, vase)).matches(Api.Answer::ok);
+    assertThat(staff.sendJson("PUT", LOT, lot("Vase"))).matches(Api.Answer::ok);
+    assertThat(staff.sendJson("PUT", SALE + "/lots/2", lot("Jug"))).matches(Api.Answer::ok);
+    edition = staff.get(SALE).body().get("edition").asLong();
     bidders.add(new Bidder("ann", cluster.gateways().getFirst()));
     bidders.add(new Bidder("bob", cluster.gateways().getLast()));
   }
@@ -134,10 +142,19 @@ class RollingUpgradeIT {
     awaitReceipts(60);
     await(survey -> survey.notUpgraded().equals(List.of("gateway-2")));
     await(survey -> survey.healthy() && survey.format() == Release.PREVIOUS_FORMAT);
+    Api early = staff.api().keyed("rename");
+    PatientApi.first(
+        () -> early.sendJson("PUT", RENAME, lot("Urn")),
+        answer -> answer.body().path("code").asString("").equals("upgrading"));
 
     upgrade("gateway-2");
     await(survey -> survey.format() == Release.FORMAT && survey.notUpgraded().isEmpty());
+    PatientApi.first(() -> early.sendJson("PUT", RENAME, lot("Urn")), Api.Answer::ok);
     awaitReceipts(5);
+  }
+
+  private static Map<String, Object> lot(String title) {
+    return Map.of("title", title, "opening", STEP, "ends_at", "2099-01-01T00:00:00.000Z");
   }
 
   private void upgrade(String node) throws Exception {
