@@ -59,7 +59,7 @@ This is where each stands. What those tests showed outright is in [bugs/](bugs).
 
 | What | Where it stands |
 |---|---|
-| Sales that 0.1.0 placed for the wrong house are not listed | Expected failure in `AccessApiTest` |
+| Sales that 0.1.0 placed for the wrong house are not listed | [Fixed in 0.5.0](previous-release-only.md#two-leftovers-of-old-data) |
 | A private client chooses its rate key | [forwarded address forged](bugs/forwarded-address-forged.md) |
 | One token cannot be revoked | That would be a feature |
 | Late errors, prices and failovers under overload; small nodes cannot own a hot lot | [times missed under overload](bugs/times-missed-under-overload.md). The runs on separate machines and at 1,000 nodes were not repeated |

@@ -41,3 +41,36 @@ A 0.4.0 owner steps from 1 straight to 3. A step to 2 that 0.3.0 logged still ap
 Builds from `815d35b` on all say that they read format 3, but it gained commands until 0.4.0 was final. Their data opens whole in later builds. They cannot run side by side:
 a separately run test upgraded one ledger at a time from `815d35b`, which ignored the directory's new `agree` entry, and its copy of the directory then skipped a drain.
 Stop all ledgers to move between such builds. An upgrade from 0.3.0 is not affected.
+
+## Format 4
+
+About 80 places asked `hasFirstRules()` or `hasThirdRules()`, which said nothing of what differed. They now ask `Rules` for one of 38 named features.
+Three of those were switched on by commands in format 3, and are always on in format 4. That broke one test, which had resent a kept adjustment without the
+command that a real resend always logs first.
+
+**Gateways count too.** A gateway of 0.4.0 knows nothing of what format 4 asks of gateways, such as revoked tokens, so the format must shut it out. It must therefore not begin while one is in use.
+
+| Option | Why not |
+|---|---|
+| An operator's command begins the format | A forgotten step would leave the fixes off in silence |
+| Gateways register in the directory | They come and go freely, so each one that is retired would need a command |
+| Begin when no old gateway is linked | Just after a ledger's restart none is linked yet. If all gateways were old, all would be shut out |
+| The same, but only after 3 s without one, and with an upgraded gateway linked | Chosen. A mistake then shuts out some gateways, never all |
+
+Only the last was built. An old gateway that is down for over 3 s after the rest are upgraded is shut out until it is upgraded too.
+
+**How to refuse a program that cannot be changed.** The one refusal that 0.4.0 logs with a fitting reason is a greeting of another wire version. So a listener now greets second, and
+answers an old gateway or tool with version 2. By the order of the frames, the dialler waits no longer than before.
+At first old ledger nodes were to be refused the same way, which would have been one rule for all. But a node learns from pulses that it has been outlived, so two old nodes that a vouch had
+named lost would have sold on undisturbed. They still link, and `FormatGate` guards the logs.
+
+**Finding a command's format.** Until the step, the owner looks at every command. In a loop on a busy machine, so only roughly, with three rounds each:
+
+| | A plain bid | A bid with a field from 500 |
+|---|---|---|
+| 0.4.0: parse it, and walk it by reflection | 1,950 to 2,240 ns | 2,010 to 2,530 ns |
+| Skim its tags | 200 to 350 ns | 570 to 1,020 ns |
+
+The first version still hid a bid's new fields by reflection on each replica, and the pages name an edition in every bid. The skimmer now cuts those fields out. Other commands keep them as
+unknown fields, because their digests cover them. The same skimmer tells which directory changes and facts need format 4, in place of a list of kinds.
+No storm has been timed in mid-upgrade.

@@ -35,5 +35,5 @@ Keeping a sale's first revision in the directory would also have kept the order,
 last sale's id would have made a simpler cursor, but a claim can still move an id that no house has created yet, and a page
 after it would then skip sales.
 
-Sales that 0.1.0 placed for the wrong house stay so until their own house repeats the `PUT`, because only the shard knows whose
-they are. `AccessApiTest.aSaleThatTheDirectoryHasUnderAnotherHouseIsStillNotListed` shows it.
+Sales that 0.1.0 placed for the wrong house stayed so until their own house repeated the `PUT`, because only the shard knows whose
+they are. Since 0.5.0 [owners mend that](previous-release-only.md#two-leftovers-of-old-data).

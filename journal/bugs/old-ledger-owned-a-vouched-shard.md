@@ -14,8 +14,7 @@ for each other. Seed 178 of the simulator found that.
 
 **Cost.** The shard waits until that node is upgraded.
 
-**Test.** `UpgradeTest.anOldNodeThatStartsDuringAVouchTakesNoPartUntilItIsUpgraded`.
-
-**Still open,** found by a separately run test of the fix. If both old nodes return with their disks, against the runbook, they are a quorum by themselves. They learn the vouch's token, sell unpaused, and the
+**What was left,** found by a separately run test of the fix. If both old nodes return with their disks, against the runbook, they are a quorum by themselves. They learn the vouch's token, sell unpaused, and the
 upgraded node applies their bids as `paused`. Refusing their entries has not been tried. It would not stop their receipts, since 0.3.0 cannot be changed, but the status would no longer say healthy.
-`testing/known-issues/old_release_sells_after_a_vouch.py` shows the receipt. A vouch that old nodes hold up does not say that they are the cause, and the directory's shard is not gated.
+
+**Since 0.5.0,** a ledger of 0.3.0 [cannot link at all](../previous-release-only.md), and this fix has been deleted.

@@ -14,7 +14,7 @@ could still mislead it, a sale in use is also located again every 5 s, with no r
 
 **Test.** `CommandRoutingTest.aNewEpochHasEverySaleLocatedAgain` and `aSaleThatIsInUseIsLocatedAgainNowAndThen`.
 
-**Still open** for gateways of 0.3.0, whose code has no way to forget a route, so the runbook has them restarted. `testing/known-issues/old_gateway_keeps_lost_routes.py` shows it, given a build of that release.
+**Gateways of 0.3.0** have no way to forget a route, so they kept the bug until 0.5.0 [refused them](../previous-release-only.md).
 Repeating the sale's `PUT` through that gateway also mends its route, as a run with that build showed.
 
 No small fix on the ledgers' side was found, by reading that release's router. A route changes only with the answer to a question that the gateway has asked.

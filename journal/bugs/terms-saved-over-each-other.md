@@ -12,4 +12,4 @@ one did. The form then shows the sale as it is, keeping the edits that are still
 
 **Cost.** One more read for each save.
 
-**Tests.** Three in `clients/web/e2e/crossings.js`, and `CrossingEditsApiTest`. `FormatsTest.crossingEditsAreStillNotRefusedUntilTheUpgradeIsComplete` is expected to fail.
+**Tests.** Three in `clients/web/e2e/crossings.js`, and `CrossingEditsApiTest`. Edits went unguarded in an upgrade from 0.3.0, which [can no longer happen](../previous-release-only.md).
