@@ -267,6 +267,7 @@ class OperationsIT {
     assertThat(staff.api().sendJson("POST", SALE + "/resume", Map.of()).status()).isEqualTo(503);
     gavel("vouch", "--dir", dir).succeeded();
     assertThat(get(SALE + "/lots/1").get("status").asString()).isEqualTo("withdrawn");
+    await(Survey::healthy);
     send(cluster.staffToken(), SALE + "/resume", "at last", "{\"reason\": \"x\"}", 200);
   }
 

@@ -286,7 +286,7 @@ class RecoveryIT {
     words.addAll(List.of(options));
     gavel(words.toArray()).succeeded();
     startAll();
-    await(Survey::serving);
+    await(survey -> survey.serving() && survey.cluster().getShardsList().stream().allMatch(shard -> shard.getRecord().getVotersCount() > 1));
   }
 
   private void loseAllButTheFirstOf(List<Path> disks) throws Exception {

@@ -77,10 +77,19 @@ public final class RestoreCommand implements Callable<Integer> {
           "The epoch that the last restore or vouch printed, if that was in the last hour.")
   long afterEpoch;
 
+  @Option(
+      names = "--replicas",
+      paramLabel = "N",
+      description = "Copies of each shard, if not as many as the lost cluster wanted.")
+  @Nullable Integer replicas;
+
   private record Contents(Instant takenAt, List<Fact> facts, BackupPart digest) {}
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (replicas != null && replicas < 1) {
+      throw new Failure("--replicas must be at least 1");
+    }
     if (data != null && name != null && bookings != null) {
       restore(data, name, bookings);
     } else if (data != null || name != null || bookings != null) {
@@ -105,6 +114,12 @@ public final class RestoreCommand implements Callable<Integer> {
     return 0;
   }
 
+  private Fact withReplicas(Fact fact) {
+    return replicas == null || !fact.hasPolicy()
+        ? fact
+        : fact.toBuilder().setPolicy(fact.getPolicy().toBuilder().setReplicas(replicas)).build();
+  }
+
   private void restore(Path into, String node, Path bookedAt) throws IOException {
     Books books = Books.read(bookedAt);
     List<Settlement> booked = books.bookings();
@@ -118,6 +133,7 @@ public final class RestoreCommand implements Callable<Integer> {
       Optional<BooksGiven> toConfirm = shortfall.toConfirm(books);
       boolean byMark = toConfirm.filter(BooksGiven::getByMark).isPresent();
       backup.facts.replaceAll(fact -> restoredByMark(fact, byMark ? epoch : 0));
+      backup.facts.replaceAll(this::withReplicas);
       digest(() -> disk.restore().begin(epoch, Instant.now(), backup.facts, disk::breathe));
       int unknown = 0;
       for (Settlement booking : booked) {

@@ -36,7 +36,7 @@ import tools.jackson.databind.json.JsonMapper;
     description = "Shows nodes, shards, owners, tokens and lag. Works without a quorum.")
 public final class StatusCommand implements Callable<Integer> {
   private static final Status UNKNOWN =
-      new Status(null, false, false, 0, List.of(), List.of(), List.of());
+      new Status(null, false, false, 0, 0, List.of(), List.of(), List.of());
 
   @Spec CommandSpec spec;
   @Mixin Target target;
@@ -80,6 +80,7 @@ public final class StatusCommand implements Callable<Integer> {
       @Nullable String clusterId,
       boolean serving,
       boolean healthy,
+      int replicasWanted,
       int format,
       List<String> notUpgraded,
       List<Node> nodes,
@@ -124,6 +125,7 @@ public final class StatusCommand implements Callable<Integer> {
           survey.clusterId().orElse(null),
           survey.serving(),
           survey.healthy() && shards.stream().noneMatch(Shard::booksLost),
+          survey.replicasWanted(),
           survey.format(),
           survey.notUpgraded(),
           nodes,
@@ -244,6 +246,13 @@ public final class StatusCommand implements Callable<Integer> {
     }
     nodesByReason.forEach(
         (why, nodes) -> out.printf("On %s: %s.%n", String.join(", ", nodes), why));
+    long ledgers =
+        status.nodes.stream().filter(n -> n.role == ClusterFile.Role.LEDGER && !n.draining).count();
+    if (ledgers < status.replicasWanted) {
+      out.printf(
+          "Each shard should have %d replicas, each on its own ledger node. Start %d more.%n",
+          status.replicasWanted, status.replicasWanted - ledgers);
+    }
     List<String> members =
         status.shards.stream().flatMap(s -> s.waitsFor.stream()).distinct().sorted().toList();
     if (!members.isEmpty()) {

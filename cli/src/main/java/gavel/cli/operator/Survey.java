@@ -17,7 +17,7 @@ public final class Survey {
   private final Map<String, NodeStatus> statuses = new TreeMap<>();
   private final ClusterStatus cluster;
   private final List<ShardRecord> shards;
-  private final long replicas;
+  private final int replicas;
   private final String clusterId;
 
   Survey(List<NodeStatus> answered, Answer.Inspection newest) {
@@ -30,9 +30,7 @@ public final class Survey {
     cluster = Overview.of(newest.getNodesList(), newest.getShardsList(), statuses);
     shards = newest.getShardsList();
     clusterId = newest.getStatus().getClusterId();
-    // A node that answers but has yet to be registered counts too: it is about to get replicas.
-    long active = cluster.getNodesList().stream().filter(n -> !n.getNode().getDraining()).count();
-    replicas = Math.min(newest.getPolicy().getReplicas(), active);
+    replicas = newest.getPolicy().getReplicas();
   }
 
   /** Any other process under that name is a second one, which is about to stop. */
@@ -59,7 +57,7 @@ public final class Survey {
             .allMatch(shard -> !shard.getOwner().isEmpty() && shard.getRecord().getIndex() > 0);
   }
 
-  /** Whether every shard has all the replicas that it can have, and they are all current. */
+  /** Whether every shard has all the replicas that the policy wants, and they are all current. */
   public boolean healthy() {
     return serving()
         && cluster.getShardsList().stream().noneMatch(ClusterStatus.ShardView::getAwaitsBooks)
@@ -84,6 +82,11 @@ public final class Survey {
   /** The running ledger nodes and gateways of an older release. */
   public List<String> notUpgraded() {
     return List.copyOf(Overview.outdated(statuses));
+  }
+
+  /** How many copies of each shard the cluster is meant to keep. */
+  int replicasWanted() {
+    return replicas;
   }
 
   boolean hasOwner(int shard) {

@@ -3,12 +3,14 @@ package gavel.directory;
 import gavel.ports.Release;
 import gavel.protocol.directory.Change;
 import gavel.protocol.directory.Fact;
+import gavel.protocol.directory.Policy;
 import gavel.protocol.directory.ShardRecord;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A restore from backup starts a new epoch. Tokens, log indexes, revisions and lots' versions all
@@ -66,6 +68,14 @@ public final class Epochs {
     return (token & VOUCHED) != 0;
   }
 
+  /**
+   * Whether a shard of a restored cluster has yet to reach a quorum of the replicas that it should
+   * have. A vouch is the operator's word to go on with the disks that there are.
+   */
+  public static boolean awaitsReplicas(@Nullable Policy policy, long token, int voters) {
+    return of(token) > 0 && !isVouched(token) && (policy == null || voters < policy.getLeastVoters());
+  }
+
   /** The changes that give an empty directory these sales and shards, all on one node. */
   public static List<Change> rebuild(
       long epoch, Instant now, List<Fact> facts, String node, String clusterId) {
@@ -75,6 +85,7 @@ public final class Epochs {
         .filter(Fact::hasPolicy)
         .map(fact -> fact.getPolicy().toBuilder().setRestoredIn(epoch))
         .map(policy -> policy.setRestoredAt(now.toEpochMilli()))
+        .map(policy -> policy.setLeastVoters(policy.getReplicas() / 2 + 1))
         .map(policy -> policy.setParentId(policy.getClusterId()).setClusterId(clusterId))
         // No older release can link to a cluster that has always had an id.
         .map(policy -> policy.setFormat(Release.FORMAT))

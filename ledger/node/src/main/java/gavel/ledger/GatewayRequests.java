@@ -3,10 +3,14 @@ package gavel.ledger;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.auction.AuctionMachine;
+import gavel.directory.Epochs;
 import gavel.directory.Shards;
 import gavel.ports.Deadlines;
 import gavel.protocol.auction.Actor;
 import gavel.protocol.auction.Query;
+import gavel.protocol.auction.Refusal;
+import gavel.protocol.auction.Result;
+import gavel.protocol.directory.Policy;
 import gavel.protocol.wire.Credit;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Reply;
@@ -16,14 +20,28 @@ import gavel.protocol.wire.Topic;
 import gavel.protocol.wire.Unwatch;
 import gavel.protocol.wire.Watermark;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Passes gateways' requests to the owners on this node, and sends back the answers. */
 final class GatewayRequests {
+  private static final ByteString AWAITING_REPLICAS =
+      Result.newBuilder()
+          .setRefusal(
+              Refusal.newBuilder()
+                  .setStatus(503)
+                  .setCode("recovering")
+                  .setDetail("the sale is held until more ledger nodes have copied the restore; retry with the same key"))
+          .build()
+          .toByteString();
+
   private final Replicas replicas;
   private final Peers peers;
   private final Roll roll;
+  private final Supplier<@Nullable Policy> policy;
 
-  GatewayRequests(Replicas replicas, Peers peers, Roll roll) {
+  GatewayRequests(Replicas replicas, Peers peers, Roll roll, Supplier<@Nullable Policy> policy) {
+    this.policy = policy;
     this.roll = roll;
     this.replicas = replicas;
     this.peers = peers;
@@ -48,7 +66,14 @@ final class GatewayRequests {
           }
         };
     switch (request.getBodyCase()) {
-      case COMMAND -> submit(gateway, owner, request, answer);
+      case COMMAND -> {
+        int voters = replica.raft().membership().getVotersCount();
+        if (Epochs.awaitsReplicas(policy.get(), owner.token(), voters)) {
+          answer.give(Status.OK, AWAITING_REPLICAS);
+        } else {
+          submit(gateway, owner, request, answer);
+        }
+      }
       case QUERY, BODY_NOT_SET -> {
         ByteString query = request.getQuery();
         owner.read(

@@ -128,7 +128,7 @@ public final class LedgerNode implements Link.Listener {
             () -> agent().restoredByMark(),
             accounts);
     replicas = new Replicas(services, recovered);
-    requests = new GatewayRequests(replicas, peers, publisher.roll());
+    requests = new GatewayRequests(replicas, peers, publisher.roll(), () -> agent().policy());
     largeEntries = new LargeEntries(name, replicas, peers);
     exports = new Exports(replicas, settings.snapshotChunkBytes());
     gatewayReleases = new GatewayReleases(loop);

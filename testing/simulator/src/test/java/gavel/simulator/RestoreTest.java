@@ -11,12 +11,15 @@ import gavel.ledger.disk.Disk;
 import gavel.ledger.disk.Spaces;
 import gavel.ports.Affiliations;
 import gavel.ports.Link;
+import gavel.protocol.auction.Command;
+import gavel.protocol.auction.Result;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Fact;
 import gavel.protocol.directory.Pairs;
 import gavel.protocol.directory.Policy;
 import gavel.protocol.directory.Pull;
 import gavel.protocol.directory.ReplicaStatus;
+import gavel.routing.Outcome;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -203,6 +206,32 @@ class RestoreTest {
     restoreOn(restored, EPOCH);
 
     assertThatThrownBy(restored::start).hasMessageContaining("cluster_id=" + restored.pin);
+  }
+
+  @Test
+  void aRestoredShardTakesNoCommandUntilAQuorumOfItsReplicasHasIt() {
+    cluster.machines.forEach(machine -> machine.stop(true));
+    first.forEach(RestoreTest::empty);
+    restoreOn(restored, EPOCH);
+    restored.start();
+    world.run(2 * A_WHILE_MILLIS);
+    Gateway gateway = gatewayOf(first, "");
+    assertThat(putASale(gateway).getRefusal().getCode()).isEqualTo("recovering");
+
+    sound.getFirst().start();
+    world.run(3 * A_WHILE_MILLIS);
+
+    assertThat(putASale(gateway).getCreated()).isTrue();
+  }
+
+  private Result putASale(Gateway gateway) {
+    Command.Builder command = Command.newBuilder().setSale("sale").setKey("key").setActor(Messages.STAFF);
+    command.getPutSaleBuilder().setTitle("A sale").setCurrency("GBP");
+    List<Outcome<ByteString>> outcomes = new ArrayList<>();
+    gateway.tell(
+        router -> router.create("sale", Messages.HOUSE, command.build().toByteString(), outcomes::add));
+    world.run(3000);
+    return Messages.parse(Result.parser(), ((Outcome.Done<ByteString>) outcomes.getFirst()).value());
   }
 
   private void restoreProperly() {
