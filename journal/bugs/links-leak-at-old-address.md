@@ -6,7 +6,8 @@
 
 **Cause.** A link was filed under whoever answered, so the next message for the absent name dialled again.
 
-**Fix.** An address is not dialled while the link that its last dial gave is open.
+**Fix.** An address is not dialled while the link that its last dial gave is open. That later proved too strong for
+[host names that lead to another node for a while](stale-address-kept.md).
 
 **Cost.** None found.
 

@@ -1,5 +1,6 @@
 package gavel.routing;
 
+import gavel.ports.Deadlines;
 import gavel.ports.Link;
 import gavel.ports.Loop;
 import gavel.ports.Network;
@@ -51,7 +52,7 @@ final class Ledgers {
    * A lane that has reached no owner for this long may have been given up, with one gap. Its
    * bidders must be told now, to reach another gateway within that gap.
    */
-  static final long CUT_OFF_MILLIS = 1500;
+  static final long CUT_OFF_MILLIS = Deadlines.SILENCE;
 
   private final Loop loop;
   private final Network network;
