@@ -16,6 +16,7 @@ import { keepEveryFigure, offerNewLotsInTurn, withdrawDespiteBids } from "./cons
 import { CROSSINGS } from "./crossings.js";
 import { DELAYS } from "./delays.js";
 import { runEvening } from "./evening.js";
+import { releaseHeldCharges } from "./holds.js";
 import {
   editOnlyWhatWasAsked,
   importInDoubt,
@@ -124,6 +125,9 @@ test("two guests on different gateways bid against each other in the demo", asyn
   await two.emulateMedia({ colorScheme: "dark" });
   await fits(two, "bidder-dark");
 });
+
+test("staff see both sides of a dispute, and release the charges", () =>
+  releaseHeldCharges({ cluster, browser }));
 
 test("a house runs an evening, from catalogue to invoices", () => runEvening({ cluster, browser }));
 
