@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { after, afterEach, test } from "node:test";
+import { after, afterEach } from "node:test";
 import { bidUpTo, fits, press, sees, startBrowser, tap } from "./browser.js";
 import {
   followAnAdjustment,
@@ -17,6 +17,7 @@ import { CROSSINGS } from "./crossings.js";
 import { DELAYS } from "./delays.js";
 import { runEvening } from "./evening.js";
 import { releaseHeldCharges } from "./holds.js";
+import { test } from "./part.js";
 import {
   editOnlyWhatWasAsked,
   importInDoubt,
