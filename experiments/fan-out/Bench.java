@@ -33,7 +33,7 @@ public final class Bench {
     boolean warmUp = Boolean.parseBoolean(args[3]);
     Gateway.start(
         new GatewayConfig(
-            "bench", listen, List.of(args[2]), secrets, secrets, List.of(), 1, null, true, false,
+            "bench", listen, List.of(args[2]), secrets, "", secrets, List.of(), 1, null, true, false,
             List.of(), Limits.DEFAULT, warmUp));
     System.out.println("ready " + new Tokens(secrets).issue("h", "b", Role.BIDDER, Duration.ofHours(1)));
   }

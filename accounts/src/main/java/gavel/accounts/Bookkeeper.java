@@ -26,19 +26,21 @@ final class Bookkeeper implements AutoCloseable {
   private final Database database;
   private final Books books;
   private final Runs runs;
+  private final ServedCluster served;
   private volatile Position position;
   private final Thread thread = Thread.ofPlatform().name("bookkeeper").unstarted(this::run);
 
-  private Bookkeeper(Database database) throws SQLException {
+  private Bookkeeper(Database database, String pinnedCluster) throws SQLException {
     this.database = database;
     this.books = new Books(database);
     runs = new Runs(database);
+    served = new ServedCluster(database, pinnedCluster, () -> System.nanoTime() / 1_000_000);
     position = runs.position();
   }
 
-  static Bookkeeper start(Database database) throws IOException {
+  static Bookkeeper start(Database database, String pinnedCluster) throws IOException {
     try {
-      var bookkeeper = new Bookkeeper(database);
+      var bookkeeper = new Bookkeeper(database, pinnedCluster);
       bookkeeper.thread.start();
       return bookkeeper;
     } catch (SQLException e) {
@@ -52,16 +54,17 @@ final class Bookkeeper implements AutoCloseable {
   }
 
   /** Completes once the verdict is on disk, and fails if nothing can be said. */
-  CompletableFuture<Verdict> book(Delivery delivery) {
-    return submit(() -> books.book(delivery));
+  CompletableFuture<Verdict> book(String cluster, Delivery delivery) {
+    return submit(cluster, () -> books.book(delivery));
   }
 
-  CompletableFuture<Verdict> fence(Fence fence, BooksRead read) {
-    return submit(() -> books.fence(fence, read));
+  CompletableFuture<Verdict> fence(String cluster, Fence fence, BooksRead read) {
+    return submit(cluster, () -> books.fence(fence, read));
   }
 
-  CompletableFuture<Verdict> check(List<Position> positions) {
+  CompletableFuture<Verdict> check(String cluster, List<Position> positions) {
     return submit(
+        cluster,
         () -> {
           for (Position asked : positions) {
             if (!runs.passedThrough(asked)) {
@@ -72,8 +75,11 @@ final class Bookkeeper implements AutoCloseable {
         });
   }
 
-  private CompletableFuture<Verdict> submit(Database.Work<Verdict> work) {
-    var job = new Job(work, new CompletableFuture<>());
+  private CompletableFuture<Verdict> submit(String cluster, Database.Work<Verdict> work) {
+    var job =
+        new Job(
+            () -> served.admits(cluster) ? work.run() : Verdict.OTHER_CLUSTER,
+            new CompletableFuture<>());
     if (!waiting.offer(job)) {
       job.answer().completeExceptionally(new RejectedExecutionException("too many are waiting"));
     }

@@ -15,6 +15,7 @@ final class Books {
     ALREADY_BOOKED,
     BODY_DIFFERS,
     FENCED,
+    OTHER_CLUSTER,
     RAISED,
     GROWN,
     WHOLE,

@@ -106,6 +106,7 @@ final class Database implements AutoCloseable {
     script(SENDERS);
     script(RECOVERIES);
     script(Runs.TABLE);
+    script(ServedCluster.TABLE);
     // A crash can leave a commit written but not synced, and a repeat would be told it is booked.
     rows("PRAGMA wal_checkpoint(FULL)", row -> row.getInt(1));
   }

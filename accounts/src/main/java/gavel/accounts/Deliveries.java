@@ -17,6 +17,7 @@ import org.slf4j.LoggerFactory;
 
 /** Checks and answers the ledgers' webhooks. */
 final class Deliveries {
+  static final int OTHER_CLUSTER = 409;
   static final int FENCED = 412;
   static final int BODY_DIFFERS = 422;
   static final int BOOKS_LOST = 424;
@@ -38,7 +39,7 @@ final class Deliveries {
   }
 
   /** A request whose signatures are good. */
-  private record Signed(String id, String body, Fence fence) {}
+  private record Signed(String id, String body, Fence fence, String cluster) {}
 
   Map<String, Object> receive(Request received) {
     Signed request = read(received);
@@ -46,6 +47,7 @@ final class Deliveries {
     if (!charge.id().equals(request.id)) {
       throw invalid("the body's id is not the " + Signatures.ID);
     }
+<<<<<<< HEAD
     List<Position> after =
         received.headers().getAll(Runs.HEADER).stream()
             .map(Runs::parse)
@@ -53,6 +55,9 @@ final class Deliveries {
             .toList();
     requirePassed(after, BOOKS_LOST);
     if (await(bookkeeper.book(new Delivery(charge, request.body, request.fence)))
+=======
+    if (await(bookkeeper.book(request.cluster, new Delivery(charge, request.body, request.fence)))
+>>>>>>> 845e59a (Keep the bundled receiver's books to one cluster)
         == Verdict.BODY_DIFFERS) {
       LOG.atError()
           .addKeyValue("id", request.id)
@@ -77,18 +82,24 @@ final class Deliveries {
   }
 
   private void check(Signed request) {
+<<<<<<< HEAD
     requirePassed(List.of(Json.MAPPER.readValue(request.body, Position[].class)), BODY_DIFFERS);
   }
 
   private void requirePassed(List<Position> positions, int otherwise) {
     if (!positions.isEmpty() && await(bookkeeper.check(positions)) == Verdict.LOST) {
       throw new Refused(otherwise, "books_lost", "the books lack what they once confirmed");
+=======
+    List<Position> positions = List.of(Json.MAPPER.readValue(request.body, Position[].class));
+    if (await(bookkeeper.check(request.cluster, positions)) == Verdict.LOST) {
+      throw new Refused(BODY_DIFFERS, "books_lost", "the books lack what they once confirmed");
+>>>>>>> 845e59a (Keep the bundled receiver's books to one cluster)
     }
   }
 
   private void fence(Signed request) {
     BooksRead read = Json.MAPPER.readValue(request.body, BooksRead.class);
-    if (await(bookkeeper.fence(request.fence, read)) == Verdict.GROWN) {
+    if (await(bookkeeper.fence(request.cluster, request.fence, read)) == Verdict.GROWN) {
       throw new Refused(BODY_DIFFERS, "books_grown", "earlier owners have booked more than that");
     }
   }
@@ -99,6 +110,9 @@ final class Deliveries {
       verdict = coming.join();
     } catch (CompletionException e) {
       throw new Refused(503, "unavailable", "the books cannot be written just now; try again");
+    }
+    if (verdict == Verdict.OTHER_CLUSTER) {
+      throw new Refused(OTHER_CLUSTER, "other_cluster", "these books serve another cluster");
     }
     if (verdict == Verdict.FENCED) {
       throw new Refused(FENCED, "fenced", "a higher token has been seen for this shard");
@@ -111,13 +125,17 @@ final class Deliveries {
     String fenceText = received.header(Fence.HEADER);
     verify(received, Signatures.OF_BODY, body);
     verify(received, Signatures.OF_FENCE, fenceText);
+    String cluster = received.header(ServedCluster.HEADER);
+    if (!cluster.isEmpty()) {
+      verify(received, Signatures.OF_CLUSTER, cluster);
+    }
     received.trust().run();
 
     Fence fence = Fence.parse(fenceText);
     if (fence == null) {
       throw invalid(Fence.HEADER + " must be like 'shard=3, token=7'");
     }
-    return new Signed(received.header(Signatures.ID), body, fence);
+    return new Signed(received.header(Signatures.ID), body, fence, cluster);
   }
 
   private void verify(Request received, String name, String payload) {

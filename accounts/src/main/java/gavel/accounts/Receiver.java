@@ -60,13 +60,14 @@ public final class Receiver implements AutoCloseable {
       @Nullable SslContext tls,
       Path data,
       Signatures signatures,
+      String pinnedCluster,
       Staff staff,
       int maxConnections)
       throws IOException {
     Database writing = Database.open(data);
     this.reports = new Reports(Database.open(data));
     this.staff = staff;
-    this.bookkeeper = Bookkeeper.start(writing);
+    this.bookkeeper = Bookkeeper.start(writing, pinnedCluster);
     this.deliveries = new Deliveries(signatures, bookkeeper);
     this.port = new HttpPort(listen, tls, maxConnections, this::handle);
   }
@@ -76,9 +77,11 @@ public final class Receiver implements AutoCloseable {
       @Nullable SslContext tls,
       Path data,
       List<String> webhookSecrets,
+      String pinnedCluster,
       Staff staff)
       throws IOException {
-    return new Receiver(listen, tls, data, new Signatures(webhookSecrets), staff, MAX_CONNECTIONS);
+    return new Receiver(
+        listen, tls, data, new Signatures(webhookSecrets), pinnedCluster, staff, MAX_CONNECTIONS);
   }
 
   public InetSocketAddress address() {

@@ -21,6 +21,8 @@ final class Signatures {
    */
   static final String OF_FENCE = "Gavel-Fence-Signature";
 
+  static final String OF_CLUSTER = "Gavel-Cluster-Signature";
+
   private final List<Webhook> keys = new ArrayList<>();
 
   Signatures(List<String> secrets) {

@@ -36,6 +36,7 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
   private static final int MAX_IN_FLIGHT = 4096;
 
   private final Signatures signatures;
+  private final Supplier<String> clusterId;
   private final Semaphore room = new Semaphore(MAX_IN_FLIGHT);
   private final EventLoop loop;
   private final Poster poster;
@@ -45,14 +46,19 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
   private long nextWarningAt = System.nanoTime();
 
   /** For an https URL, {@code authorities} are trusted as well as those that the JDK comes with. */
-  public WebhookSink(URI url, List<String> secrets, Supplier<List<X509Certificate>> authorities) {
-    this(url, secrets, authorities, TIMEOUT);
+  public WebhookSink(
+      URI url,
+      List<String> secrets,
+      Supplier<List<X509Certificate>> authorities,
+      Supplier<String> clusterId) {
+    this(url, secrets, authorities, clusterId, TIMEOUT);
   }
 
   WebhookSink(
       URI url,
       List<String> secrets,
       Supplier<List<X509Certificate>> authorities,
+      Supplier<String> clusterId,
       Duration timeout) {
     if (!Set.of("http", "https").contains(String.valueOf(url.getScheme()))
         || url.getHost() == null
@@ -60,6 +66,7 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
       throw new IllegalArgumentException("the accounts URL must be like https://HOST/PATH");
     }
     signatures = new Signatures(secrets);
+    this.clusterId = clusterId;
     var thread = new DefaultThreadFactory("webhooks", /* daemon= */ true);
     loop = new MultiThreadIoEventLoopGroup(1, thread, NioIoHandler.newFactory()).next();
     poster = new Poster(url, InetAddress::getAllByName, authorities, loop, timeout);
@@ -152,6 +159,13 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
         .add(Signatures.OF_BODY, signatures.sign(id, now, body))
         .add(Fence.HEADER, fence.header())
         .add(Signatures.OF_FENCE, signatures.sign(id, now, fence.header()));
+    String cluster = clusterId.get();
+    if (!cluster.isEmpty()) {
+      request
+          .headers()
+          .add(ServedCluster.HEADER, cluster)
+          .add(Signatures.OF_CLUSTER, signatures.sign(id, now, cluster));
+    }
     return request;
   }
 
@@ -168,7 +182,14 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
     return switch (status) {
       case Deliveries.FENCED -> Outcome.FENCED;
       case Deliveries.BODY_DIFFERS -> Outcome.CONFLICT;
+<<<<<<< HEAD
       case Deliveries.BOOKS_LOST -> failed("HTTP 424; its books lack what a charge must follow");
+=======
+      case Deliveries.OTHER_CLUSTER ->
+          failed(
+              "HTTP 409; if a bundled receiver goes on saying so, it serves another cluster, and takes this one only with cluster_id=%s in its secrets file"
+                  .formatted(clusterId.get()));
+>>>>>>> 845e59a (Keep the bundled receiver's books to one cluster)
       case 401 -> failed("HTTP 401; compare the webhook secrets and the clocks");
       case 404 -> failed("HTTP 404; check the URL, and that a bundled receiver is of this version");
       default -> failed("HTTP " + status);

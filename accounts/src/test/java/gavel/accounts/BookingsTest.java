@@ -25,7 +25,8 @@ class BookingsTest {
   @ParameterizedTest
   @ValueSource(ints = {17, 200, 30_000})
   void aCopyWithADamagedLogIsRefused(int offset) throws Exception {
-    try (var receiver = Receiver.start(ANY_PORT, null, data, List.of(SECRET), (token, _) -> token);
+    try (var receiver =
+            Receiver.start(ANY_PORT, null, data, List.of(SECRET), "", (token, _) -> token);
         var sink = patientSink(Samples.url(receiver.address(), "/v1/settlements"), SECRET)) {
       for (int number = 1; number <= 5; number++) {
         deliver(sink, 1, 9, sold(number)).get();

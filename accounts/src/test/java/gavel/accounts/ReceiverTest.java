@@ -59,7 +59,7 @@ class ReceiverTest {
 
   @BeforeEach
   void start() throws IOException {
-    receiver = Receiver.start(ANY_PORT, null, data, List.of(SECRET), (token, _) -> token);
+    receiver = Receiver.start(ANY_PORT, null, data, List.of(SECRET), "", (token, _) -> token);
     sink = patientSink(url("/v1/settlements"), SECRET);
   }
 
@@ -306,7 +306,7 @@ class ReceiverTest {
     receiver.close();
     receiver =
         new Receiver(
-            ANY_PORT, null, data, new Signatures(List.of(SECRET)), (token, _) -> token, limit);
+            ANY_PORT, null, data, new Signatures(List.of(SECRET)), "", (token, _) -> token, limit);
     List<Socket> strangers = new ArrayList<>();
     try (var ledger = patientSink(url("/v1/settlements"), SECRET)) {
       for (int i = 0; i < 3 * limit; i++) {

@@ -235,7 +235,8 @@ class WebhookSinkTest {
   }
 
   private static void assertTimesOut(URI url) throws Exception {
-    try (var sink = new WebhookSink(url, List.of(SECRET), List::of, Duration.ofMillis(300))) {
+    try (var sink =
+        new WebhookSink(url, List.of(SECRET), List::of, () -> "", Duration.ofMillis(300))) {
       assertThat(deliver(sink, 1, 1, sold(1)).get()).isEqualTo(Outcome.FAILED);
     }
   }
@@ -268,8 +269,9 @@ class WebhookSinkTest {
   void refusesBadSettingsAtOnce() {
     URI url = Samples.url(server.getAddress(), "/");
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> new WebhookSink(URI.create("books"), List.of(SECRET), List::of));
+        .isThrownBy(
+            () -> new WebhookSink(URI.create("books"), List.of(SECRET), List::of, () -> ""));
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> new WebhookSink(url, List.of("whsec_!"), List::of));
+        .isThrownBy(() -> new WebhookSink(url, List.of("whsec_!"), List::of, () -> ""));
   }
 }

@@ -62,6 +62,7 @@ final class AccountsCommand implements Callable<Integer> {
             http.tls(listen, secrets),
             data,
             secrets.webhook(),
+            secrets.pinnedCluster(),
             (token, sale) -> house(tokens, token, sale));
     Future<?> review =
         ForkJoinPool.commonPool()

@@ -117,7 +117,9 @@ final class LedgerCommand implements Callable<Integer> {
     }
     var ledger =
         LedgerProcess.start(
-            config, new WebhookSink(accounts, secrets.webhook(), secrets::authorities));
+            config,
+            new WebhookSink(
+                accounts, secrets.webhook(), secrets::authorities, () -> cluster.get().getId()));
     if (monitor != null) {
       // It answers until the process ends, through the hand-over too.
       var _ =

@@ -40,7 +40,7 @@ class SettlementFuzzTest {
     var any = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     var booked = new HashSet<String>();
     int rounds = Damage.rounds(1_000);
-    try (var receiver = Receiver.start(any, null, temp, List.of(SECRET), (token, _) -> token);
+    try (var receiver = Receiver.start(any, null, temp, List.of(SECRET), "", (token, _) -> token);
         var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
       var url = URI.create("http://127.0.0.1:" + receiver.address().getPort() + "/v1/settlements");
       for (int round = 0; round < rounds; round++) {

@@ -1,0 +1,82 @@
+package gavel.accounts;
+
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the books to one cluster. A restore has a new id, and so has a rehearsal of one. What tells
+ * them apart is that the real cluster goes on calling during a rehearsal. So a newcomer takes over
+ * only if the served cluster stays silent while it asks, and is otherwise barred for good. An
+ * operator's pin overrules all of that. Called inside a transaction.
+ */
+final class ServedCluster {
+  static final String HEADER = "Gavel-Cluster";
+
+  /** Earlier releases ignore it. A cluster that is here and is not served is barred. */
+  static final String TABLE =
+      "CREATE TABLE IF NOT EXISTS clusters (id TEXT PRIMARY KEY, served INTEGER NOT NULL) STRICT";
+
+  /** An owner that has had anything booked calls every 2 s. */
+  static final long SILENCE_MILLIS = 5000;
+
+  /** The most that one call adds, so that a pause of this process does not pass for silence. */
+  private static final long STEP_MILLIS = 1000;
+
+  private static final Logger LOG = LoggerFactory.getLogger(ServedCluster.class);
+
+  private record Newcomer(long calledAt, long waitedMillis) {}
+
+  private final Database database;
+  private final String pin;
+  private final LongSupplier millis;
+  private final Map<String, Newcomer> newcomers = new HashMap<>();
+
+  /** {@code pin} is the only id to serve, or "". */
+  ServedCluster(Database database, String pin, LongSupplier millis) {
+    this.database = database;
+    this.pin = pin;
+    this.millis = millis;
+  }
+
+  /** Takes note of a call. A cluster that has no id yet sends "", and only its tokens judge it. */
+  boolean admits(String id) throws SQLException {
+    if (id.isEmpty()) {
+      return true;
+    }
+    if (!pin.isEmpty() && !pin.equals(id)) {
+      return false;
+    }
+    String served = database.first("SELECT id FROM clusters WHERE served", row -> row.getString(1));
+    if (!id.equals(served)) {
+      if (served != null && pin.isEmpty() && (isBarred(id) || !hasWaited(id))) {
+        return false;
+      }
+      database.update("UPDATE clusters SET served = 0");
+      database.update("INSERT OR REPLACE INTO clusters VALUES (?, 1)", id);
+      newcomers.remove(id);
+      LOG.atInfo().addKeyValue("cluster", id).log("serving a new cluster");
+    }
+    for (String rival : newcomers.keySet()) {
+      database.update("INSERT OR IGNORE INTO clusters VALUES (?, 0)", rival);
+      LOG.atWarn().addKeyValue("cluster", rival).log("barring a cluster that ran beside this one");
+    }
+    newcomers.clear();
+    return true;
+  }
+
+  private boolean isBarred(String id) throws SQLException {
+    return !database.rows("SELECT 1 FROM clusters WHERE id = ?", row -> true, id).isEmpty();
+  }
+
+  private boolean hasWaited(String id) {
+    long now = millis.getAsLong();
+    Newcomer last = newcomers.getOrDefault(id, new Newcomer(now, 0));
+    long waited = last.waitedMillis + Math.min(now - last.calledAt, STEP_MILLIS);
+    newcomers.put(id, new Newcomer(now, waited));
+    return waited >= SILENCE_MILLIS;
+  }
+}

@@ -1,0 +1,115 @@
+package gavel.accounts;
+
+import static gavel.accounts.Samples.ANY_PORT;
+import static gavel.accounts.Samples.SECRET;
+import static gavel.accounts.Samples.deliver;
+import static gavel.accounts.Samples.sold;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.ports.SettlementSink.BooksRead;
+import gavel.ports.SettlementSink.Outcome;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class ServedClusterTest {
+  @TempDir Path data;
+  private Database database;
+  private ServedCluster served;
+  private long now;
+
+  @BeforeEach
+  void serveTheLiveCluster() throws Exception {
+    database = Database.open(data);
+    restart("");
+    assertThat(served.admits("live")).isTrue();
+  }
+
+  @AfterEach
+  void close() throws SQLException {
+    database.close();
+  }
+
+  @Test
+  void aRehearsalNeitherBooksNorFencesTheLiveClusterOut() throws Exception {
+    try (var receiver = Receiver.start(ANY_PORT, null, data, List.of(SECRET), "", (it, _) -> it);
+        var live = sinkOf("live", receiver);
+        var rehearsal = sinkOf("rehearsal", receiver)) {
+      var fenced = new CompletableFuture<Outcome>();
+      long time = System.currentTimeMillis();
+      rehearsal.fence(Fence.EVERY_SHARD, 99, time, new BooksRead(1, 99, 0, 0), fenced::complete);
+
+      assertThat(fenced.get()).isEqualTo(Outcome.FAILED);
+      assertThat(deliver(rehearsal, 1, 99, sold(1).setBuyer("bob")).get())
+          .isEqualTo(Outcome.FAILED);
+      assertThat(rehearsal.lastFailure()).contains("another cluster");
+      assertThat(deliver(live, 1, 1, sold(1)).get()).isEqualTo(Outcome.BOOKED);
+    }
+  }
+
+  @Test
+  void aRestoreTakesOverFromAClusterThatStaysSilentAndThatOneCannotReturn() throws Exception {
+    assertThat(served.admits("restored")).isFalse();
+    assertThat(keepsAsking("restored")).isTrue();
+
+    assertThat(keepsAsking("live")).isFalse();
+  }
+
+  @Test
+  void oneThatRanBesideTheServedClusterStaysBarredWhenThatFallsSilent() throws Exception {
+    served.admits("rehearsal");
+    served.admits("live");
+    restart("");
+
+    assertThat(keepsAsking("rehearsal")).isFalse();
+  }
+
+  @Test
+  void aPauseOfTheReceiverIsNotSilence() throws Exception {
+    served.admits("rehearsal");
+    now += 100 * ServedCluster.SILENCE_MILLIS;
+
+    assertThat(served.admits("rehearsal")).isFalse();
+  }
+
+  @Test
+  void aPinChoosesAtOnceAndTheChoiceOutlastsIt() throws Exception {
+    served.admits("restored");
+    served.admits("live");
+
+    restart("restored");
+    assertThat(keepsAsking("live")).isFalse();
+    assertThat(served.admits("restored")).isTrue();
+
+    restart("");
+    assertThat(served.admits("restored")).isTrue();
+  }
+
+  private void restart(String pin) {
+    served = new ServedCluster(database, pin, () -> now);
+  }
+
+  private boolean keepsAsking(String id) throws SQLException {
+    for (long end = now + 2 * ServedCluster.SILENCE_MILLIS; now < end; now += 500) {
+      served.admits(id);
+    }
+    return served.admits(id);
+  }
+
+  private static WebhookSink sinkOf(String cluster, Receiver receiver) {
+    return new WebhookSink(
+        Samples.url(receiver.address(), "/v1/settlements"),
+        List.of(SECRET),
+        List::of,
+        () -> cluster,
+        Duration.ofMinutes(5));
+  }
+}
