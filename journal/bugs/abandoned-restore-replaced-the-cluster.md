@@ -15,9 +15,11 @@ the caller's restore, which shows that the restore was passed over. The restored
 
 **Test.** `RestoreDivideTest.aNodeOnAnAbandonedRestoreStopsAndTheOthersGoOn`.
 
-**What remains.** A later restore still wins if its node has begun no life in the cluster since, because a wanted restore looks the same: `soAreDisksThatStillMakeUpTheOldDirectory` pins that.
+**What remained in 0.4.0.** A later restore still wins if its node has begun no life in the cluster since, because a wanted restore looks the same: `soAreDisksThatStillMakeUpTheOldDirectory` pins that.
 It also wins if it was made by an earlier build, which recorded no time. The test for abandonment compares two readings of that node's clock.
 
 **A regression,** found by a separately run test of the fix. A wanted restore looks abandoned to old disks if its node once booted with a fast clock, or ran in the old cluster after the restore was written.
 Old ledgers that are started against the runbook then keep running, and a lone restored node stops until they are stopped. Gateways took routes from them and lost sales, until they
 [asked only the restored directory](old-directory-answered-gateways.md). With that, the finder's script lost nothing in two runs. The fix stays, since the bug that it ends wiped a sound majority.
+
+**In 0.5.0.** [Cluster ids](../cluster-id.md) replaced this fix and ended what remained, with its regression. The tests are now in `RestoreTest`.

@@ -32,3 +32,5 @@ The case of the empty node passes without its pulse too, for no reason that I fo
 - Stop any node that hears of a later restore. A rehearsal that reaches the real nodes would then stop them all.
 - Refuse to lift a shard that has not formed. A fresh founder raises the term by itself, so the old log wins in the new epoch all the same.
 - Never use a number twice. Shard numbers are dense, and the lost ones are not known.
+
+**In 0.5.0.** [Cluster ids](../cluster-id.md) replaced this fix: such a node cannot link to a restored cluster, and keeps its data. `RestoreTest` and `GainingAnIdTest` replaced `RestoreDivideTest`.

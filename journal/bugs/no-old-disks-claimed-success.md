@@ -9,4 +9,4 @@
 **Fix.** It refuses unless some node's advice names this option, and points to `gavel status`, which says what would help. It costs nothing. The advice is matched as text, since
 every build that can wait in this way already sends it.
 
-**Test.** `SoleFounderIT` gives the word to a waiting founder.
+**Test.** `InitIT` gives the word to a waiting founder.

@@ -16,3 +16,5 @@ and they elected an owner of the old directory. Every other new sale was placed 
 **What is left.** A gateway that has heard no owner of the restored cluster since it started cannot know of it. That is the [known issue](../../README.md#known-issues) of former members on old disks.
 
 **Test.** `RestoredSideTest`. The finder's script, which showed both forms in two runs of two, passed once for each.
+
+**In 0.5.0.** [Cluster ids](../cluster-id.md) replaced `RestoredSide`. A gateway keeps to one cluster, and a pinned one does so from its start. The tests are in `RestoreTest`.

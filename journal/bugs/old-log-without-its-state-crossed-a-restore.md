@@ -14,3 +14,5 @@ as it does with its state. In the same test the three stopped once, and nobody w
 Treating every missing `state/` as damage was not built: a log that begins at the first entry can rebuild it.
 
 **Test.** `RestoreDivideTest.soIsOneThatHasItsLogButHasLostItsState`.
+
+**In 0.5.0.** [Cluster ids](../cluster-id.md) replaced this fix: such a node cannot link to a restored cluster, and keeps its data. `RestoreTest` and `GainingAnIdTest` replaced `RestoreDivideTest`.

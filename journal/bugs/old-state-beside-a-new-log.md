@@ -18,3 +18,5 @@ Naming the shard beside the applied index was not built. It would change bytes t
 **Test.** `OldStateTest`.
 
 **What remains.** Spaces keep their numbers, so a log and a database that earlier builds both began can still be mixed up.
+
+**In 0.5.0.** The log and the state [share a random number](../cluster-id.md#the-folder), which ends this for any pair that was whole when 0.5.0 first opened it.

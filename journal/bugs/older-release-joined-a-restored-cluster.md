@@ -11,3 +11,5 @@
 **Cost.** The status does not show such a node as up. The other nodes' logs name it.
 
 **Test.** `RestoreDivideTest.norCanItJoinByCopyingTheRestoredDirectory`.
+
+**In 0.5.0.** [Cluster ids](../cluster-id.md) replaced this fix: such a node cannot link to a restored cluster, and keeps its data. `RestoreTest` and `GainingAnIdTest` replaced `RestoreDivideTest`.

@@ -15,7 +15,7 @@ A read of one lot is served by a watch, whose refusal had no code for this, so i
 
 **Cost.** Screens are stale for as long as any recovery is held. With a house's own receiver that is until the second export. The path of a bid reads one more flag.
 
-**Still open.** The nodes do not tell each other apart. A held one still shows a sale's terms as of the backup, and lacks later sales. On two machines, a node was also seen to stop on a broken Raft invariant.
+**Open in 0.4.0.** The nodes do not tell each other apart. A held one still shows a sale's terms as of the backup, and lacks later sales. On two machines, a node was also seen to stop on a broken Raft invariant.
 With `--incomplete-bookings` no restore is held, so each can sell. The restore's id could travel in the nodes' pulses, which has not been tried. It would not help a node that starts while the
 others are down: that looks the same as the only restore, and the receiver is the one party that could tell.
 
@@ -23,3 +23,5 @@ others are down: that looks the same as the only restore, and the receiver is th
 
 **A regression,** found by a separately run test of the hold. `GET /v1/sales` left held sales out, since it took their refusal for another house's sale. They are now listed as
 `unavailable`, which `RecoveryIT` checks.
+
+**In 0.5.0.** Each restore has [its own id](../cluster-id.md). Those that meet hold each other and answer no gateway. What is left is restores that each start alone, with `--incomplete-bookings`, behind a gateway that is restarted with no pin.

@@ -1,6 +1,7 @@
 """A restore that is run on every ledger machine must not make clusters that answer differently.
 
-With --incomplete-bookings, none of them waits for the receiver to choose one.
+With --incomplete-bookings, none of them waits for the receiver to choose one. Each is started while
+the others are down, and the gateway is restarted with no pinned cluster id.
 """
 
 import json
@@ -25,9 +26,9 @@ def check(site: Site) -> str | None:
     site.hammer(1, "ann", 500)
     site.rostrum(1, "confirm")
     need(site.settles(1), "the sale to ann did not settle")
-    site.kill("l1")
-    site.start("l2", "l3")
-    time.sleep(5)
+    site.kill("l1", "g1")
+    site.start("l2", "g1")
+    time.sleep(10)
 
     def shown_unsold() -> bool:
         answer = site.call("GET", "/v1/sales/s/lots/1")
