@@ -47,17 +47,13 @@ final class Deliveries {
     if (!charge.id().equals(request.id)) {
       throw invalid("the body's id is not the " + Signatures.ID);
     }
-<<<<<<< HEAD
     List<Position> after =
         received.headers().getAll(Runs.HEADER).stream()
             .map(Runs::parse)
             .filter(Objects::nonNull)
             .toList();
-    requirePassed(after, BOOKS_LOST);
-    if (await(bookkeeper.book(new Delivery(charge, request.body, request.fence)))
-=======
+    requirePassed(request, after, BOOKS_LOST);
     if (await(bookkeeper.book(request.cluster, new Delivery(charge, request.body, request.fence)))
->>>>>>> 845e59a (Keep the bundled receiver's books to one cluster)
         == Verdict.BODY_DIFFERS) {
       LOG.atError()
           .addKeyValue("id", request.id)
@@ -82,18 +78,12 @@ final class Deliveries {
   }
 
   private void check(Signed request) {
-<<<<<<< HEAD
-    requirePassed(List.of(Json.MAPPER.readValue(request.body, Position[].class)), BODY_DIFFERS);
+    requirePassed(request, List.of(Json.MAPPER.readValue(request.body, Position[].class)), BODY_DIFFERS);
   }
 
-  private void requirePassed(List<Position> positions, int otherwise) {
-    if (!positions.isEmpty() && await(bookkeeper.check(positions)) == Verdict.LOST) {
+  private void requirePassed(Signed request, List<Position> positions, int otherwise) {
+    if (!positions.isEmpty() && await(bookkeeper.check(request.cluster, positions)) == Verdict.LOST) {
       throw new Refused(otherwise, "books_lost", "the books lack what they once confirmed");
-=======
-    List<Position> positions = List.of(Json.MAPPER.readValue(request.body, Position[].class));
-    if (await(bookkeeper.check(request.cluster, positions)) == Verdict.LOST) {
-      throw new Refused(BODY_DIFFERS, "books_lost", "the books lack what they once confirmed");
->>>>>>> 845e59a (Keep the bundled receiver's books to one cluster)
     }
   }
 

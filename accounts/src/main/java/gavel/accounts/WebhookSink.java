@@ -182,14 +182,11 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
     return switch (status) {
       case Deliveries.FENCED -> Outcome.FENCED;
       case Deliveries.BODY_DIFFERS -> Outcome.CONFLICT;
-<<<<<<< HEAD
       case Deliveries.BOOKS_LOST -> failed("HTTP 424; its books lack what a charge must follow");
-=======
       case Deliveries.OTHER_CLUSTER ->
           failed(
               "HTTP 409; if a bundled receiver goes on saying so, it serves another cluster, and takes this one only with cluster_id=%s in its secrets file"
                   .formatted(clusterId.get()));
->>>>>>> 845e59a (Keep the bundled receiver's books to one cluster)
       case 401 -> failed("HTTP 401; compare the webhook secrets and the clocks");
       case 404 -> failed("HTTP 404; check the URL, and that a bundled receiver is of this version");
       default -> failed("HTTP " + status);
