@@ -78,11 +78,13 @@ final class Deliveries {
   }
 
   private void check(Signed request) {
-    requirePassed(request, List.of(Json.MAPPER.readValue(request.body, Position[].class)), BODY_DIFFERS);
+    requirePassed(
+        request, List.of(Json.MAPPER.readValue(request.body, Position[].class)), BODY_DIFFERS);
   }
 
   private void requirePassed(Signed request, List<Position> positions, int otherwise) {
-    if (!positions.isEmpty() && await(bookkeeper.check(request.cluster, positions)) == Verdict.LOST) {
+    if (!positions.isEmpty()
+        && await(bookkeeper.check(request.cluster, positions)) == Verdict.LOST) {
       throw new Refused(otherwise, "books_lost", "the books lack what they once confirmed");
     }
   }

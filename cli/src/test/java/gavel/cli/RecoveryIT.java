@@ -286,7 +286,11 @@ class RecoveryIT {
     words.addAll(List.of(options));
     gavel(words.toArray()).succeeded();
     startAll();
-    await(survey -> survey.serving() && survey.cluster().getShardsList().stream().allMatch(shard -> shard.getRecord().getVotersCount() > 1));
+    await(
+        survey ->
+            survey.serving()
+                && survey.cluster().getShardsList().stream()
+                    .allMatch(shard -> shard.getRecord().getVotersCount() > 1));
   }
 
   private void loseAllButTheFirstOf(List<Path> disks) throws Exception {
