@@ -1,0 +1,175 @@
+/*
+ * One shard's lease for one gateway lane, one lot and one bid. Some other lane is always sound, so
+ * only this one can hold the lot's end back.
+ *
+ * The owner may grant, revoke or expire at any moment, so no threshold of health matters to safety.
+ * A message is lost, arrives at once, or is kept and arrives at any later times, out of order.
+ *
+ * The promise: if the lane reads the bid before the end, while the log has its lease and it has not
+ * heard otherwise, then the bid is decided before the close, or the lot is open for GAP after its loss.
+ */
+
+#define GAP 2
+#define NEVER 255
+
+byte now = 1;
+
+/* The shard's log. */
+bit logged = 1;
+byte end = END, final;
+
+/* The owner's memory. */
+mtype = { NONE, HELD, REVOKED, UNREAD, OPEN, DONE };
+mtype lease = HELD;
+byte revokedAt, ackedAt, givenAt, owners = 1;
+bit committing, withGap;
+
+typedef Beat { byte clock; bit lost }
+typedef Watermark { byte beat, answered, turnedAwayAt; bit refusing }
+Beat slowBeat;
+Watermark slowMark, mark;
+
+/* The lane. */
+byte lastBeat, readAt, turnedAwayAt;
+bit refusing;
+mtype bid = UNREAD;
+
+/* Whether the bid's lease still stands, and until when the lot must stay open for its bidder. */
+bit covered;
+byte owedUntil;
+
+#define LOST (!logged || lease == REVOKED || (committing && revokedAt > 0))
+
+inline hearBeat(sentAt, isLost) {
+#ifdef ANY_BEAT
+  refusing = isLost;
+#endif
+  if
+  :: sentAt >= lastBeat -> lastBeat = sentAt; refusing = isLost
+  :: else
+  fi
+}
+
+inline report(into) {
+  into.beat = lastBeat;
+  into.answered = (bid == OPEN && readAt < lastBeat -> readAt : lastBeat);
+  into.turnedAwayAt = turnedAwayAt;
+  into.refusing = refusing
+}
+
+#ifdef IGNORE_REFUSAL
+#define GAP_OWED false
+#else
+#define GAP_OWED (mark.turnedAwayAt > givenAt)
+#endif
+
+/* An answer to an earlier revoke says nothing of this one. */
+#ifdef OLD_ANSWER
+#define ACKED mark.refusing
+#else
+#define ACKED (mark.refusing && mark.beat > revokedAt)
+#endif
+
+#if defined(RELEASE_AT_ONCE)
+#define RELEASED (ackedAt > 0)
+#elif defined(OLD_ANSWER)
+#define RELEASED (ackedAt > 0 && mark.answered == mark.beat)
+#else
+#define RELEASED (ackedAt > 0 && mark.answered > ackedAt)
+#endif
+
+#ifdef FINAL_BEFORE_COMMIT
+#define SETTLED true
+#else
+#define SETTLED (!committing)
+#endif
+
+active proctype shard() {
+  do
+  :: d_step { now < TIME -> now++ }
+
+  /* Beats and watermarks. */
+  :: d_step { hearBeat(now, LOST) }
+  :: d_step { slowBeat.clock == 0 -> slowBeat.clock = now; slowBeat.lost = LOST }
+  :: d_step { slowBeat.clock > 0 -> hearBeat(slowBeat.clock, slowBeat.lost) }
+  :: d_step { report(mark) }
+  :: d_step { slowMark.beat == 0 && lastBeat > 0 -> report(slowMark) }
+  :: d_step {
+       slowMark.beat > 0 ->
+       mark.beat = slowMark.beat; mark.answered = slowMark.answered;
+       mark.turnedAwayAt = slowMark.turnedAwayAt; mark.refusing = slowMark.refusing
+     }
+
+  /* The bid is read, and then decided or turned away. */
+  :: d_step {
+       bid == UNREAD && now < end && logged && !refusing ->
+       bid = OPEN; readAt = now; covered = 1; owedUntil = NEVER
+     }
+  :: d_step { bid == OPEN -> bid = DONE; readAt = 0; covered = 0; owedUntil = 0 }
+  :: d_step {
+       bid == OPEN ->
+       bid = DONE; readAt = 0; turnedAwayAt = now;
+       owedUntil = (covered -> now + GAP : owedUntil); covered = 0
+     }
+
+  /* The owner grants, revokes, releases, expires, or gives time back. */
+  :: d_step { !committing && lease == NONE -> lease = HELD; committing = 1 }
+  :: d_step { !committing && lease == HELD -> lease = REVOKED; revokedAt = now }
+  :: d_step { !committing && lease == REVOKED && ackedAt == 0 && ACKED -> ackedAt = now }
+  :: d_step {
+       !committing && lease == REVOKED && RELEASED ->
+       lease = NONE; committing = 1;
+#ifndef RELEASE_WITHOUT_GAP
+       withGap = GAP_OWED
+#endif
+     }
+  :: d_step {
+       !committing && lease != NONE ->
+       lease = NONE; committing = 1;
+#ifndef EXPIRE_WITHOUT_GAP
+       withGap = 1
+#endif
+     }
+  :: d_step { !committing && lease != NONE && GAP_OWED -> committing = 1; withGap = 1 }
+  :: d_step {
+       committing ->
+       logged = (lease != NONE);
+       if
+       :: covered && !logged -> covered = 0; owedUntil = now + GAP
+       :: else
+       fi;
+       if
+       :: withGap -> end = (final == 0 && end < now + GAP -> now + GAP : end); givenAt = now
+       :: else
+       fi;
+       if
+       :: !logged -> revokedAt = 0; ackedAt = 0
+       :: else
+       fi;
+       committing = 0; withGap = 0
+     }
+
+  /* A planned hand-over logs no gap. The heir has only the log. */
+  :: d_step {
+       owners < OWNERS ->
+       owners++; committing = 0; withGap = 0; revokedAt = 0; ackedAt = 0; givenAt = 0;
+       mark.beat = 0; mark.answered = 0; mark.turnedAwayAt = 0; mark.refusing = 0;
+#ifdef LEASES_IN_MEMORY
+       lease = NONE
+#else
+       lease = (logged -> HELD : NONE)
+#endif
+     }
+
+  /* The end becomes final. */
+  :: d_step {
+       SETTLED && final == 0 && end <= now && (lease == NONE || (!GAP_OWED && end <= mark.answered)) ->
+       final = end;
+       assert(end >= owedUntil);
+#ifdef NEVER_RELEASED
+       /* Not a bug: it shows that the search reaches a close after a release that moved no end. */
+       assert(logged || bid != DONE || givenAt > 0 || owners > 1)
+#endif
+     }
+  od
+}
