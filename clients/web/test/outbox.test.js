@@ -226,6 +226,24 @@ test("copies of an unanswered bid go through the next gateways, and the first an
   assert.deepEqual(heard, ["r1", "r1"]);
 });
 
+test("for 10 s after an overload, a bid is not copied while it may only be queueing", async (t) => {
+  const slow = () => [silence(), receipt()];
+  const { sent, visit } = device(t, [problem(503, "overloaded"), receipt(), ...slow(), ...slow()]);
+  t.mock.method(performance, "now", () => Date.now());
+  const outbox = visit("a");
+  await Promise.all([outbox.place(BID), letRetriesRun(t)]);
+  for (const copyAfter of [1500, 700]) {
+    sent.length = 0;
+    const placed = outbox.place(BID);
+    t.mock.timers.tick(copyAfter - 1);
+    assert.equal(sent.length, 1);
+    t.mock.timers.tick(1);
+    assert.equal(sent.length, 2);
+    await placed;
+    t.mock.timers.tick(10_000);
+  }
+});
+
 test("a copy that fails does not cut short a slow first attempt", async (t) => {
   /** @type {(response: Response) => void} */
   let answer = () => {};

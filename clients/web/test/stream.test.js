@@ -131,6 +131,16 @@ test("two frozen gateways in a row are left behind in under 5 s", (t) => {
   );
 });
 
+test("while every gateway is slow to open, none is dialled again until an attempt fails", (t) => {
+  const { sockets, pass } = connected(t);
+  sockets[0].onclose();
+  pass(9000);
+  assert.equal(sockets.length, 3);
+  sockets[1].onclose();
+  pass(9000);
+  assert.equal(sockets.length, 4);
+});
+
 test("a slow gateway that answers before another opens is kept", (t) => {
   const { stream, sockets, pass } = connected(t);
   pass(3500);

@@ -1,6 +1,4 @@
 const TIMEOUT_MS = 8000;
-/** Longer than most failovers take. */
-const COPY_AFTER_MS = 700;
 
 /**
  * How an attempt ended: with a final answer, a passing one, or none.
@@ -34,9 +32,10 @@ export class Attempts {
    * final answer, or else the round's first passing one, or else its last failure or first timeout.
    * @param {number} first
    * @param {number} copies
+   * @param {number} copyAfterMs
    * @returns {Promise<Ending>}
    */
-  async race(first, copies) {
+  async race(first, copies, copyAfterMs) {
     if (this.#final) return this.#final;
     /** @type {ReturnType<typeof setTimeout> | undefined} */
     let copy;
@@ -44,7 +43,7 @@ export class Attempts {
     const ending = await new Promise((resolve) => {
       this.#onfinal = resolve;
       const send = async (/** @type {number} */ turn) => {
-        if (turn < first + copies) copy = setTimeout(() => send(turn + 1), COPY_AFTER_MS);
+        if (turn < first + copies) copy = setTimeout(() => send(turn + 1), copyAfterMs);
         waiting++;
         const { ending, cut } = await this.#make(turn);
         if (--waiting === 0 || cut || ending.kind !== "none") resolve(ending);

@@ -2,6 +2,12 @@ import { Attempts } from "./attempts.js";
 import { backoff } from "./backoff.js";
 
 const ATTEMPTS = 4;
+/** Longer than most failovers take. */
+const COPY_AFTER_MS = 700;
+/** Longer than a bid queues for a busy owner, so that copies do not add to an overload. */
+const BUSY_COPY_AFTER_MS = 1500;
+/** The cluster counts as busy for this long after an `overloaded`. */
+const BUSY_MS = 10_000;
 /** Keeps a bid's wait under the 2 s for which a 503 holds its lot open. */
 const URGENT_DOUBLINGS = 4;
 /** Any other 5xx, such as a proxy's 504, may follow a request that was carried out. */
@@ -114,6 +120,7 @@ export function newKey() {
 /** Calls the HTTP interface, moving on to the next gateway whenever one fails. */
 export class Http {
   #turn = 0;
+  #busyUntil = 0;
 
   /**
    * @param {string[]} gateways their URLs, the preferred one first
@@ -221,13 +228,15 @@ export class Http {
       const gateway = this.gateways[turn % this.gateways.length];
       const answer = await this.#attempt(method, gateway + target, request, signal);
       if (!isPassing(answer)) return { turn, answer, kind: "final" };
+      if (answer.code === "overloaded") this.#busyUntil = performance.now() + BUSY_MS;
       return { turn, answer, kind: answer.status === 0 ? "none" : "passing" };
     });
     outdated?.addEventListener("abort", () => made.cut());
     let inDoubt = false;
     try {
       for (let failures = 1; ; failures++) {
-        const { turn, answer, kind } = await made.race(this.#turn, copies);
+        const copyAfter = performance.now() < this.#busyUntil ? BUSY_COPY_AFTER_MS : COPY_AFTER_MS;
+        const { turn, answer, kind } = await made.race(this.#turn, copies, copyAfter);
         const passing = kind !== "final";
         // Requests that fail together move on one gateway, not one each.
         this.#turn = Math.max(this.#turn, passing ? turn + 1 : turn);

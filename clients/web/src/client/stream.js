@@ -15,6 +15,8 @@ const SILENCE_MS = 3000;
 /** How long a gateway has to open a stream before the next is tried as well. */
 const HEAD_START_MS = 600;
 const OPEN_MS = 10_000;
+/** A gateway that is slow to open a stream may be busy with a crowd, and each dial adds to that. */
+const MOST_DIALS = 3;
 /** After a gateway says that it lacks the identity provider's keys. */
 const SIGN_IN_AGAIN_MS = 1000;
 /** A lot whose watch has had no answer for this long is stale. */
@@ -147,7 +149,10 @@ export class Stream {
     this.#doubt();
   }
 
+  /** If enough attempts are under way, the next follows when one of them fails. */
   #connect() {
+    // A lone address may be a balancer's, with other gateways behind it.
+    if (this.#opening.size >= Math.min(Math.max(2, this.#gateways.length), MOST_DIALS)) return;
     const gateway = this.#gateways[this.#turn++ % this.#gateways.length];
     const socket = dial(gateway);
     this.#opening.add(socket);

@@ -4,6 +4,7 @@ import gavel.client.Exchange.Ending;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
+import java.time.Duration;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -45,14 +46,14 @@ final class Attempts implements AutoCloseable {
    * One round: an attempt, and copies through the next gateways while it is unanswered. Returns any
    * final answer, or else the round's first temporary one, or else its last failure.
    */
-  Ending race(int first, int copies) throws InterruptedException {
+  Ending race(int first, int copies, Duration copyAfter) throws InterruptedException {
     int start = sent;
     while (true) {
       if (endings.isEmpty() && sent - start <= copies) {
         send((first + sent - start) % gateways.size());
       }
       open.values().forEach(Exchange::endIfStalled);
-      Ended ended = stopwatch.poll(endings, GavelClient.COPY_AFTER);
+      Ended ended = stopwatch.poll(endings, copyAfter);
       if (ended == null) {
         continue;
       }

@@ -129,7 +129,11 @@ final class Dialler implements Connection.Events {
     }
   }
 
+  /** If enough attempts are under way, the next follows when one of them fails. */
   private void connect() {
+    if (opening.size() >= LotStream.mostDials(gateways.size())) {
+      return;
+    }
     gateway = (gateway + 1) % gateways.size();
     var fresh = new Connection(gateway, thread, this);
     opening.add(fresh);

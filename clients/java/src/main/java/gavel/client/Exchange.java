@@ -38,6 +38,10 @@ final class Exchange {
       return answer != null && (!Answer.isTemporary(answer.status()) || says("too_many_keys"));
     }
 
+    boolean isOverloaded() {
+      return says("overloaded");
+    }
+
     /** Whether the request may have been carried out, for all that this ending tells. */
     boolean leavesDoubt() {
       boolean unsent = failure != null && failure.getCause() instanceof ConnectException;

@@ -30,6 +30,12 @@ public final class GavelClient implements AutoCloseable {
   /** How long a bid goes unanswered before a copy is sent. Longer than most failovers take. */
   public static final Duration COPY_AFTER = Duration.ofMillis(700);
 
+  /** Longer than a bid queues for a busy owner, so that copies do not add to an overload. */
+  static final Duration BUSY_COPY_AFTER = Duration.ofMillis(1500);
+
+  /** The cluster counts as busy for this long after an {@code overloaded}. */
+  static final Duration BUSY = Duration.ofSeconds(10);
+
   /** The most copies that join an unanswered bid. */
   public static final int MOST_COPIES = 2;
 
@@ -42,6 +48,7 @@ public final class GavelClient implements AutoCloseable {
   private final AtomicInteger preferred;
   private final RetryTurns turns = new RetryTurns();
   private final Set<LotStream> streams = ConcurrentHashMap.newKeySet();
+  private volatile long busyUntil;
 
   /** {@code patience} is how long a request keeps being retried. */
   public GavelClient(List<URI> gateways, Duration patience) {
@@ -62,6 +69,7 @@ public final class GavelClient implements AutoCloseable {
     this.gateways = List.copyOf(gateways);
     this.patience = patience;
     this.stopwatch = stopwatch;
+    this.busyUntil = stopwatch.nanos();
     this.preferred = new AtomicInteger(ThreadLocalRandom.current().nextInt(gateways.size()));
   }
 
@@ -198,13 +206,17 @@ public final class GavelClient implements AutoCloseable {
     for (int round = 1; ; round++) {
       int first = preferred.get();
       int copies = ticket == null ? 0 : MOST_COPIES;
+      Duration copyAfter = stopwatch.nanos() - busyUntil < 0 ? BUSY_COPY_AFTER : COPY_AFTER;
       if (round > 1) {
-        copies = Math.clamp(left.getAsLong() / COPY_AFTER.toNanos(), 0, copies);
+        copies = Math.clamp(left.getAsLong() / copyAfter.toNanos(), 0, copies);
       }
-      Ending ending = attempts.race(first, copies);
+      Ending ending = attempts.race(first, copies, copyAfter);
       if (ending.isFinal()) {
         preferred.compareAndSet(first, ending.gateway());
         return ending;
+      }
+      if (ending.isOverloaded()) {
+        busyUntil = stopwatch.nanos() + BUSY.toNanos();
       }
       preferred.compareAndSet(first, (ending.gateway() + 1) % gateways.size());
       Duration wait = Backoff.DEFAULT.after(round, ThreadLocalRandom.current());

@@ -58,6 +58,9 @@ public final class LotStream implements AutoCloseable {
   /** How long a gateway has to open a stream before the next is tried as well. */
   public static final Duration HEAD_START = Duration.ofMillis(600);
 
+  /** How long a gateway has to open a stream at all. */
+  public static final Duration DIAL_TIMEOUT = Connection.TIMEOUT;
+
   /** After a gateway says that it lacks the identity provider's keys. */
   private static final Duration SIGN_IN_AGAIN = Duration.ofSeconds(1);
 
@@ -136,6 +139,15 @@ public final class LotStream implements AutoCloseable {
     LotStream stream = new LotStream(http, gateways, token, listener, thread);
     stream.dialler.start();
     return stream;
+  }
+
+  /**
+   * How many attempts to open a stream may be under way at once. A gateway that is slow to open one
+   * may be busy with a crowd, and each dial adds to that. A lone address gets two, since it may be
+   * a balancer's.
+   */
+  public static int mostDials(int gateways) {
+    return Math.clamp(gateways, 2, 3);
   }
 
   /** A thread for one stream. It drops events that arrive after the stream's close. */

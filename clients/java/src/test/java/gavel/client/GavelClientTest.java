@@ -40,6 +40,7 @@ class GavelClientTest {
   private static final int STALL_IN_BODY = 2;
   private static final int WITHHOLD = 3;
   private static final int NO_QUORUM = 4;
+  private static final int OVERLOADED = 5;
   private static final Bid BID = Bid.of("spring sale", "27/A", 12_000, Bid.Kind.MAX);
 
   private record Received(int port, String path, String key, Headers headers, String body) {}
@@ -92,6 +93,9 @@ class GavelClientTest {
           } else if (status == NO_QUORUM) {
             exchange.sendResponseHeaders(503, 0);
             exchange.getResponseBody().write("{\"code\":\"no_quorum\"}".getBytes(UTF_8));
+          } else if (status == OVERLOADED) {
+            exchange.sendResponseHeaders(503, 0);
+            exchange.getResponseBody().write("{\"code\":\"overloaded\"}".getBytes(UTF_8));
           } else if (status != HANG_UP) {
             exchange.sendResponseHeaders(status, -1);
           }
@@ -203,6 +207,26 @@ class GavelClientTest {
     assertThat(Duration.ofNanos(stopwatch.nanos())).isEqualTo(GavelClient.COPY_AFTER);
     assertThat(received).extracting(Received::key).containsExactly(BID.key(), BID.key());
     assertThat(received.get(0).port()).isNotEqualTo(received.get(1).port());
+  }
+
+  @Test
+  void forAWhileAfterAnOverloadABidIsNotCopiedWhileItMayOnlyBeQueueing() throws Exception {
+    GavelClient client = client(Duration.ZERO);
+    script.add(OVERLOADED);
+    assertThat(client.bid("token", BID).status()).isEqualTo(503);
+    assertThat(timeUntilCopy(client)).isEqualTo(GavelClient.BUSY_COPY_AFTER);
+    stopwatch.pass(GavelClient.BUSY);
+    assertThat(timeUntilCopy(client)).isEqualTo(GavelClient.COPY_AFTER);
+  }
+
+  private Duration timeUntilCopy(GavelClient client) throws Exception {
+    long began = stopwatch.nanos();
+    script.addAll(List.of(WITHHOLD, 201));
+    Future<Answer> answer = threads.submit(() -> client.bid("token", BID));
+    withheld.take();
+    stopwatch.passPoll();
+    assertThat(answer.get().status()).isEqualTo(201);
+    return Duration.ofNanos(stopwatch.nanos() - began);
   }
 
   @Test

@@ -108,6 +108,28 @@ class LotStreamTest implements LotStream.Listener {
   }
 
   @Test
+  void dialsNoMoreWhileTwoAttemptsWaitUntilOneFails() throws Exception {
+    try (Socket second = acceptAfter(Backoff.DEFAULT.first());
+        Socket _ = acceptAfter(Duration.ofSeconds(3))) {
+      gateway.setSoTimeout(100);
+      assertThatThrownBy(gateway::accept).isInstanceOf(SocketTimeoutException.class);
+      second.getOutputStream().write("HTTP/1.1 503 Busy\r\nContent-Length: 0\r\n\r\n".getBytes(UTF_8));
+      try (Socket fourth = upgrade(acceptInTime())) {
+        send(fourth, 2);
+        assertThat(heard.take()).isEqualTo("version 2");
+      }
+    }
+  }
+
+  private Socket acceptInTime() throws Exception {
+    try {
+      return acceptAfter(Backoff.DEFAULT.first());
+    } catch (SocketTimeoutException _) {
+      return acceptInTime();
+    }
+  }
+
+  @Test
   void keepsASlowConnectionThatSpeaksBeforeAnotherOpens() throws Exception {
     try (Socket _ = acceptAfter(Backoff.DEFAULT.first())) {
       send(first, 2);

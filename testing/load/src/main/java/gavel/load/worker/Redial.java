@@ -7,10 +7,11 @@ import java.util.List;
 
 /**
  * A device's search for a gateway after losing its own. As in the bundled clients, an attempt that
- * is slow to open is joined by another, and the first to open is kept.
+ * is slow to open is joined by one or two more, and the first to open is kept.
  */
 final class Redial {
   private static final long HEAD_START_MICROS = LotStream.HEAD_START.toNanos() / 1000;
+  private static final long TIMEOUT_MICROS = LotStream.DIAL_TIMEOUT.toNanos() / 1000;
 
   private final Device device;
   private final Device.Network network;
@@ -44,6 +45,9 @@ final class Redial {
   }
 
   private void dial() {
+    if (opening.size() >= LotStream.mostDials(network.gateways().size())) {
+      return;
+    }
     if (tried.size() + 1 >= network.gateways().size()) {
       tried.clear();
     }
@@ -61,6 +65,14 @@ final class Redial {
     Attempt(int gateway) {
       this.gateway = gateway;
       socket = device.dial(gateway, this);
+      network.reactor().at(network.reactor().now() + TIMEOUT_MICROS, this::timeOut);
+    }
+
+    private void timeOut() {
+      if (opening.remove(this)) {
+        socket.close();
+        dialAfter(0);
+      }
     }
 
     @Override
