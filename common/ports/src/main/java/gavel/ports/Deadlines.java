@@ -17,11 +17,8 @@ public final class Deadlines {
   /** How often a ledger node and a lane tell each other how they stand. */
   private static final long BEAT = 200;
 
-  /** A lane whose turns are long gives a command with no owner this, less three of its turns. */
-  public static final long LAGGING_CALL = ANSWER - STEP;
-
   /** A lane gives up on a request, counted from when it was read. */
-  public static final long CALL = LAGGING_CALL - BEAT;
+  public static final long CALL = ANSWER - STEP - BEAT;
 
   /** A lane gives up on a command whose shard has no owner. */
   public static final long FAILOVER = GAP;
@@ -39,7 +36,7 @@ public final class Deadlines {
   public static final long TURN = ANSWER - FAILOVER;
 
   static {
-    requireRising(TURN, QUEUE, SILENCE, UNDECIDED, FAILOVER, CALL, LAGGING_CALL, ANSWER);
+    requireRising(TURN, QUEUE, SILENCE, UNDECIDED, FAILOVER, CALL, ANSWER);
   }
 
   private Deadlines() {}

@@ -56,8 +56,9 @@ final class Calls implements Locator.Listener {
   private final int[] counts = new int[Call.Kind.values().length];
   private long bytes;
   private long serials;
+
+  /** The links have been read up to this time. Any silence since may be the lane's own. */
   private long tickedAt;
-  private long lastTurn;
 
   Calls(Loop loop, Ledgers ledgers, Shards shards, Watermarks watermarks) {
     this.watermarks = watermarks;
@@ -79,7 +80,7 @@ final class Calls implements Locator.Listener {
     call.cameAt = watermarks.intake.cameAt();
     call.delayed = watermarks.intake.queuedFor() >= DELAYED_MILLIS;
     if (!hasRoomFor(call, shard, now)) {
-      boolean ownerless = shard != null && !hasLiveOwner(shard, now);
+      boolean ownerless = shard != null && !hasLiveOwner(shard);
       Failure why = ownerless ? Failure.NO_QUORUM : Failure.OVERLOADED;
       turnedAway(call, shard);
       loop.execute(() -> call.end(new Outcome.Failed<>(why)));
@@ -170,14 +171,12 @@ final class Calls implements Locator.Listener {
     sendWaiting(shard);
   }
 
+  /** Call just after the links have been read. */
   void tick() {
     long now = loop.millis();
-    // One long gap between ticks is a pause, and says nothing of the next.
-    long turn = Math.min(lastTurn, now - tickedAt);
-    lastTurn = now - tickedAt;
     tickedAt = now;
     List<Call> overdue =
-        bySerial.values().stream().filter(call -> isOverdue(call, now, turn)).toList();
+        bySerial.values().stream().filter(call -> isOverdue(call, now)).toList();
     overdue.forEach(call -> fail(call, whyOverdue(call, now)));
     for (Call call : overdue) {
       if (call.shard != null) {
@@ -187,31 +186,31 @@ final class Calls implements Locator.Listener {
     locator.tick();
   }
 
-  private boolean isOverdue(Call call, long now, long turn) {
+  private boolean isOverdue(Call call, long now) {
     long age = now - call.cameAt;
     if (age < OUTAGE_PATIENCE_MILLIS) {
       return false;
     }
     Shard shard = call.shard;
-    return age >= patience(call, now, turn)
+    return age >= patience(call, now)
         || (call.place == Window.Place.WAITING
             && shard != null
-            && hasLiveOwner(shard, now)
+            && hasLiveOwner(shard)
             && Math.min(age, now - shard.routedAt) >= Deadlines.QUEUE);
   }
 
   /** The ledgers are blamed only if they had the time, or have fallen silent. */
   private Failure whyOverdue(Call call, long now) {
-    boolean sound = call.shard == null ? !ledgers.isCutOff() : hasLiveOwner(call.shard, now);
+    boolean sound = call.shard == null ? !ledgers.isCutOff() : hasLiveOwner(call.shard);
     boolean queued = call.delayed || call.place == Window.Place.WAITING;
     return sound && queued ? Failure.OVERLOADED : Failure.NO_QUORUM;
   }
 
-  private static boolean hasLiveOwner(Shard shard, long now) {
-    return shard.owner != null && now - shard.claimedAt <= MISSED_BEATS_MILLIS;
+  private boolean hasLiveOwner(Shard shard) {
+    return shard.owner != null && tickedAt - shard.claimedAt <= MISSED_BEATS_MILLIS;
   }
 
-  private long patience(Call call, long now, long turn) {
+  private long patience(Call call, long now) {
     Shard shard = call.shard;
     if (call.isBid && isCutOff(shard) && !watermarks.intake.isCatchingUp()) {
       return OUTAGE_PATIENCE_MILLIS;
@@ -219,10 +218,9 @@ final class Calls implements Locator.Listener {
     if (call.kind != Call.Kind.COMMAND || shard == null || shard.owner != null) {
       return Deadlines.CALL;
     }
-    // A command needs a turn to be read, one to be found overdue and one to be answered.
     return isInOutage(shard, now)
         ? OUTAGE_PATIENCE_MILLIS
-        : Math.min(Deadlines.FAILOVER, Deadlines.LAGGING_CALL - 3 * turn);
+        : Deadlines.FAILOVER;
   }
 
   private boolean isCutOff(@Nullable Shard shard) {

@@ -33,6 +33,7 @@ public final class Router {
   private final Questions questions;
   private final ServerClock clock;
   private Runnable onStandDown = () -> {};
+  private long tickedAt;
 
   /**
    * Starts linking to {@code seeds}, the host:port of one or more ledger nodes. Any thread may
@@ -268,6 +269,17 @@ public final class Router {
 
   private void tick() {
     watermarks.intake.tick();
+    boolean late = loop.millis() - tickedAt > 2 * TICK_MILLIS;
+    tickedAt = loop.millis();
+    if (late) {
+      // The answers and beats that came meanwhile are read first.
+      loop.schedule(0, this::actOnSilences);
+    } else {
+      actOnSilences();
+    }
+  }
+
+  private void actOnSilences() {
     ledgers.tick();
     shards.tick();
     calls.tick();

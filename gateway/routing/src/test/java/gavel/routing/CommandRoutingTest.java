@@ -3,6 +3,7 @@ package gavel.routing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import gavel.ports.Deadlines;
 import gavel.ports.StateMachine;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
@@ -133,18 +134,35 @@ class CommandRoutingTest extends RouterFixture {
   }
 
   @Test
-  void leavesTimeForItsOwnTurnsWhenTheyAreLong() {
+  void aLaneThatKeepsStallingStillGivesUpInTime() {
     loseTheOwner();
-    cluster.lag(600);
     bid();
-    cluster.lag(600);
+    cluster.lag(Deadlines.FAILOVER / 2);
     assertThat(heard).isEmpty();
-    cluster.lag(600);
+    cluster.lag(Deadlines.FAILOVER / 2);
     assertThat(heard).containsExactly("NO_QUORUM");
   }
 
   @Test
-  void doesNotTakeOnePauseForALongTurn() {
+  void aLaneThatHasStalledReadsItsAnswersBeforeItGivesUp() {
+    bid();
+    Request sent = theRequestAt(a);
+    cluster.schedule(Deadlines.ANSWER * 1_000_000, () -> a.answer(sent, "receipt"));
+    cluster.lag(Deadlines.ANSWER);
+    assertThat(heard).containsExactly("receipt");
+  }
+
+  @Test
+  void aFullLaneDoesNotTakeItsOwnStallForTheOwnersSilence() {
+    bids(StateMachine.FIRST_CREDIT + Window.WAITING);
+    cluster.pass(0);
+    cluster.execute(() -> router.bid("sale", BID, this::hear));
+    cluster.lag(Calls.MISSED_BEATS_MILLIS + 50);
+    assertThat(heard).containsExactly("OVERLOADED");
+  }
+
+  @Test
+  void aPauseDoesNotShortenTheWaitForAnOwner() {
     loseTheOwner();
     bid();
     cluster.pass(200);
