@@ -1,5 +1,7 @@
 package gavel.gateway;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import gavel.gateway.api.Api;
 import gavel.gateway.input.Inlet;
 import gavel.gateway.input.Turnstile.Rank;
@@ -7,6 +9,7 @@ import gavel.gateway.json.Problem;
 import gavel.gateway.stream.Faults;
 import gavel.transport.HttpHeads;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -55,6 +58,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
   /** Holds a whole request from a browser, or a step of a TLS handshake. */
   private static final int BYTES_A_VISIT = 4 << 10;
 
+  private static final ByteBuf POST = Unpooled.wrappedBuffer("POST ".getBytes(US_ASCII));
+
   private static final Set<String> CHECKS = Set.of("/healthz", "/readyz", "/metrics");
 
   final Inlet inlet;
@@ -75,8 +80,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
   private int heldBytes;
   private boolean answering;
 
-  /** Whether the last request was a short command, as the next then probably is. */
-  private boolean commanding;
+  private boolean hasPosted;
+
+  /** Whether the input that is next begins this connection's first POST, without TLS. */
+  private boolean firstPost;
 
   /** Whether the last request that came early is a bidder's command. */
   private boolean earlyCommand;
@@ -109,7 +116,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
     if (closing || body.readableBytes() > SMALL_BYTES) {
       return Rank.BACKGROUND;
     }
-    return commanding && place.isPersonal() ? Rank.BIDDERS : Rank.ARRIVALS;
+    // A balancer opens connections for a surge of bids, so each is trusted for one.
+    return place.isPersonal() || firstPost ? Rank.BIDDERS : Rank.ARRIVALS;
+  }
+
+  @Override
+  public void preview(ByteBuf input) {
+    firstPost = !hasPosted && ByteBufUtil.equals(input, input.readerIndex(), POST, 0, POST.capacity());
+    hasPosted |= firstPost;
   }
 
   @Override
@@ -221,6 +235,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
 
   private void begin(HttpRequest request) {
     current = request;
+    firstPost = false;
     requirePlace(request);
     lane.api().requireFit(request, HttpUtil.getContentLength(request, 0L));
     head = request;
@@ -271,8 +286,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
     ByteBuf whole = body;
     head = null;
     body = Unpooled.EMPTY_BUFFER;
-    commanding = !request.method().equals(HttpMethod.GET) && whole.readableBytes() <= SMALL_BYTES;
-    awaitAnswer(commanding);
+    awaitAnswer(!request.method().equals(HttpMethod.GET) && whole.readableBytes() <= SMALL_BYTES);
     overtakable =
         EarlyRequests.mayBeOvertaken(request)
             || (keepsAlive(request) && lane.api().isBiddersCommand(request));

@@ -66,13 +66,9 @@ class BusyLaneTest extends GatewayFixture {
     Socket socket = socket();
     expectNothing(other);
     time.shutTurnstile();
-    ping(newcomer);
-    String bid =
-        "POST /v1/sales/s/lots/1/bids HTTP/1.1\r\nIdempotency-Key: k\r\nAuthorization: Bearer "
-            + token()
-            + "\r\nContent-Length: 13\r\n\r\n{\"amount\":20}";
-    socket.getOutputStream().write(bid.getBytes(UTF_8));
     ping(other);
+    socket.getOutputStream().write(httpBid());
+    ping(newcomer);
     assertThat(owner.watermark().hasLocating()).isTrue();
     assertThat(owner.readTimes).isEmpty();
 
@@ -81,6 +77,42 @@ class BusyLaneTest extends GatewayFixture {
         .startsWith("HTTP/1.1 201");
     assertThat(owner.watermark().hasLocating()).isFalse();
     time.openTurnstileAfter(Duration.ZERO);
+  }
+
+  @Test
+  void aBidOnANewConnectionDoesNotWaitBehindArrivals() throws Exception {
+    BlockingStream newcomer = stream();
+    Socket socket = socket();
+    expectNothing(newcomer);
+    time.shutTurnstile();
+    ping(newcomer);
+    socket.getOutputStream().write(httpBid());
+    assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8)).isEqualTo("HTTP/1.1 201");
+    time.openTurnstileAfter(Duration.ZERO);
+  }
+
+  @Test
+  void aWatcherWhoSignsInAndBidsAtOnceHoldsTheEndWhileThatWaits() throws Exception {
+    BlockingStream other = watching(bidder("bob"), "2");
+    BlockingStream watcher = stream();
+    for (int i = 0; i < 50; i++) {
+      ping(watcher);
+    }
+    expectNothing(other);
+    time.shutTurnstile();
+    ping(watcher);
+    watcher.send(auth(token()), bid("2", 1));
+    ping(other);
+    assertThat(owner.watermark().hasLocating()).isTrue();
+    time.openTurnstileAfter(Duration.ZERO);
+    expect(watcher, "too_low 2 v1");
+  }
+
+  private static byte[] httpBid() {
+    return ("POST /v1/sales/s/lots/1/bids HTTP/1.1\r\nIdempotency-Key: k\r\nAuthorization: Bearer "
+            + token()
+            + "\r\nContent-Length: 13\r\n\r\n{\"amount\":20}")
+        .getBytes(UTF_8);
   }
 
   private static String token() {

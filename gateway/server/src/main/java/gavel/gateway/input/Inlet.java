@@ -43,6 +43,9 @@ public final class Inlet extends ChannelDuplexHandler {
   public interface Reader {
     Rank rank();
 
+    /** Sees the input that is next, before it is ranked. */
+    default void preview(ByteBuf input) {}
+
     /** How much it is given each time that its turn comes. */
     int bytesAVisit();
 
@@ -131,6 +134,10 @@ public final class Inlet extends ChannelDuplexHandler {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf bytes = (ByteBuf) message;
+    if (chunks.isEmpty()) {
+      reader.preview(bytes);
+    }
     Rank rank = rank();
     if (!isBehind() && turnstile.isOpen(rank)) {
       long start = turnstile.loop.nanos();
@@ -138,7 +145,6 @@ public final class Inlet extends ChannelDuplexHandler {
       turnstile.spend(rank, turnstile.loop.nanos() - start);
       return;
     }
-    ByteBuf bytes = (ByteBuf) message;
     if (heldBytes < MAX_BYTES) {
       hold(bytes, rank != Rank.BACKGROUND);
     } else {

@@ -15,11 +15,11 @@ import java.util.Queue;
 public final class Turnstile {
   /** Each rank has its own time in every turn, so none can starve another. */
   public enum Rank {
-    /** Signed-in streams within their rates, and people's HTTP connections that send commands. */
+    /** Signed-in streams within their rates, and HTTP connections that have shown a token. */
     BIDDERS(8),
-    /** Handshakes, new streams and other HTTP requests, any of which may yet bring a bid. */
+    /** Handshakes, quiet anonymous streams and other HTTP requests, any of which may yet bring a bid. */
     ARRIVALS(4),
-    /** Uploads, and streams that are anonymous or ahead of their rate. No close waits for these. */
+    /** Uploads, and streams that are ahead of their rate. No close waits for these. */
     BACKGROUND(2);
 
     private final long nanosATurn;

@@ -41,8 +41,13 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   /** Time for a bidder to open another stream before this one is closed. */
   private static final long NOTICE_NANOS = 5_000_000_000L;
 
-  /** A stream counts as arriving for its first few frames, which may hold a token and a bid. */
-  private static final int FIRST_FRAMES = 8;
+  /**
+   * An anonymous stream may sign in and bid at any time. So it counts as arriving while it sends no
+   * more than a page does: a burst of watches, and then this many frames a second.
+   */
+  private static final int QUIET_FRAMES = 2;
+
+  private static final int QUIET_BURST_SECONDS = 32;
 
   private enum State {
     OPEN,
@@ -60,10 +65,11 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   private final Outbox outbox;
   private final Screen screen;
   private final Session session;
+  private final Allowance quiet;
 
   private State state = State.OPEN;
   private @Nullable ByteArrayOutputStream fragments;
-  private long frames;
+  private boolean chatty;
   private boolean throttled;
   private long throttledUntil;
   private int bytesThisTurn;
@@ -79,6 +85,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     outbox = new Outbox(channel, this::unblocked);
     screen = new Screen(lane, outbox);
     session = new Session(lane, this, screen);
+    quiet = new Allowance(QUIET_FRAMES, QUIET_BURST_SECONDS, lane.loop.nanos());
     outbox.await(handshake);
     lane.sweeper.welcome(screen);
     inlet.handTo(this);
@@ -98,7 +105,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
       return;
     }
     silentChecks = 0;
-    frames++;
+    chatty = !session.isSignedIn() && quiet.spend(1, lane.loop.nanos()) > 0;
     charge(1 + frame.content().readableBytes() / BYTES_A_UNIT);
     if (state == State.CLOSING) {
       return;
@@ -160,7 +167,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   @Override
   public Rank rank() {
     if (!session.isSignedIn()) {
-      return frames < FIRST_FRAMES ? Rank.ARRIVALS : Rank.BACKGROUND;
+      return chatty ? Rank.BACKGROUND : Rank.ARRIVALS;
     }
     boolean overdrawn = session.allowance().isOverdrawnBy(0, lane.loop.nanos());
     return overdrawn ? Rank.BACKGROUND : Rank.BIDDERS;
