@@ -33,6 +33,7 @@ static Bid *bids;
 static Bidder bidders[MAX_BIDDERS];
 static Connection *connections, *idle[POOL];
 static int bidder_count, idle_count, made, poller, errors[MAX_SECONDS][KINDS], decided[MAX_SECONDS];
+static int timely[MAX_SECONDS];  // Of those decided in each second, the ones made within 3 s.
 static float slowest_error[MAX_SECONDS];
 static bool http;
 static const char *sale;
@@ -105,6 +106,7 @@ static void answered(int bid, int error, double time) {
   if (error < 0) {
     bids[bid].took = time - bids[bid].made + 1e-4;
     decided[second]++;
+    timely[second] += bids[bid].took <= 3;
   } else {
     errors[second][error]++;
     if (time - bids[bid].sent > slowest_error[second]) slowest_error[second] = time - bids[bid].sent;
@@ -215,6 +217,7 @@ static void report(int seconds) {
       prompt += bids[bid].took && bids[bid].took <= 0.5;
     }
     printf("{\"offered\":%d,\"in_time\":%d,\"prompt\":%d,\"decided\":%d", offered, in_time, prompt, decided[second]);
+    printf(",\"timely\":%d", timely[second]);
     for (int kind = 0; kind < KINDS; kind++) printf(",\"%s\":%d", CODES[kind], errors[second][kind]);
     printf(",\"slowest_error\":%.2f}\n", slowest_error[second]);
   }

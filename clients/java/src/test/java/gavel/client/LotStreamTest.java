@@ -113,7 +113,9 @@ class LotStreamTest implements LotStream.Listener {
         Socket _ = acceptAfter(Duration.ofSeconds(3))) {
       gateway.setSoTimeout(100);
       assertThatThrownBy(gateway::accept).isInstanceOf(SocketTimeoutException.class);
-      second.getOutputStream().write("HTTP/1.1 503 Busy\r\nContent-Length: 0\r\n\r\n".getBytes(UTF_8));
+      second
+          .getOutputStream()
+          .write("HTTP/1.1 503 Busy\r\nContent-Length: 0\r\n\r\n".getBytes(UTF_8));
       try (Socket fourth = upgrade(acceptInTime())) {
         send(fourth, 2);
         assertThat(heard.take()).isEqualTo("version 2");

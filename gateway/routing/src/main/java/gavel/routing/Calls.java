@@ -175,8 +175,7 @@ final class Calls implements Locator.Listener {
   void tick() {
     long now = loop.millis();
     tickedAt = now;
-    List<Call> overdue =
-        bySerial.values().stream().filter(call -> isOverdue(call, now)).toList();
+    List<Call> overdue = bySerial.values().stream().filter(call -> isOverdue(call, now)).toList();
     overdue.forEach(call -> fail(call, whyOverdue(call, now)));
     for (Call call : overdue) {
       if (call.shard != null) {
@@ -218,9 +217,7 @@ final class Calls implements Locator.Listener {
     if (call.kind != Call.Kind.COMMAND || shard == null || shard.owner != null) {
       return Deadlines.CALL;
     }
-    return isInOutage(shard, now)
-        ? OUTAGE_PATIENCE_MILLIS
-        : Deadlines.FAILOVER;
+    return isInOutage(shard, now) ? OUTAGE_PATIENCE_MILLIS : Deadlines.FAILOVER;
   }
 
   private boolean isCutOff(@Nullable Shard shard) {

@@ -122,7 +122,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
 
   @Override
   public void preview(ByteBuf input) {
-    firstPost = !hasPosted && ByteBufUtil.equals(input, input.readerIndex(), POST, 0, POST.capacity());
+    firstPost =
+        !hasPosted && ByteBufUtil.equals(input, input.readerIndex(), POST, 0, POST.capacity());
     hasPosted |= firstPost;
   }
 

@@ -17,7 +17,10 @@ public final class Turnstile {
   public enum Rank {
     /** Signed-in streams within their rates, and HTTP connections that have shown a token. */
     BIDDERS(8),
-    /** Handshakes, quiet anonymous streams and other HTTP requests, any of which may yet bring a bid. */
+    /**
+     * Handshakes, quiet anonymous streams and other HTTP requests, any of which may yet bring a
+     * bid.
+     */
     ARRIVALS(4),
     /** Uploads, and streams that are ahead of their rate. No close waits for these. */
     BACKGROUND(2);
