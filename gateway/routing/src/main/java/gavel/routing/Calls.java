@@ -176,7 +176,7 @@ final class Calls implements Locator.Listener {
     long now = loop.millis();
     tickedAt = now;
     List<Call> overdue = bySerial.values().stream().filter(call -> isOverdue(call, now)).toList();
-    overdue.forEach(call -> fail(call, whyOverdue(call, now)));
+    overdue.forEach(call -> fail(call, whyOverdue(call)));
     for (Call call : overdue) {
       if (call.shard != null) {
         sendWaiting(call.shard);
@@ -199,7 +199,7 @@ final class Calls implements Locator.Listener {
   }
 
   /** The ledgers are blamed only if they had the time, or have fallen silent. */
-  private Failure whyOverdue(Call call, long now) {
+  private Failure whyOverdue(Call call) {
     boolean sound = call.shard == null ? !ledgers.isCutOff() : hasLiveOwner(call.shard);
     boolean queued = call.delayed || call.place == Window.Place.WAITING;
     return sound && queued ? Failure.OVERLOADED : Failure.NO_QUORUM;
