@@ -39,7 +39,8 @@ parsed with each separator, and the one that yields a row with the most known he
 header, the right sheet of a workbook, and Excel's `sep=;` line.
 
 Unknown columns are left out, since real files have dozens. But a lot whose "Seller's reserve" was left out would sell
-below its reserve, so a heading that resembles a missing reserve, status or limit is refused.
+below its reserve, so a heading that resembles a missing reserve, status or limit is refused. That was not enough, and
+[0.5.0 asks about every unknown column](unknown-columns.md).
 
 ## What a file can prove about itself
 

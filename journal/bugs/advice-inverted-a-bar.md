@@ -10,6 +10,7 @@
 
 **Failed attempt.** Treating such a column as any other bar let in one that held only no, which an existing test wants refused.
 
-**Test.** `BidderListTest.aBarIsNotOfferedTheNameStatus`.
+**Again.** A third test found that `Table` refused a heading such as `Blocked Status` first, with the old advice. Since 0.5.0 no message suggests a field, and a
+column of yes and no [must be mapped to Approved or to Barred](../unknown-columns.md).
 
-**Still open,** as a third test found: `Table` refuses a heading such as `Blocked Status` first, with the old advice. No fix was tried. `aBarWithStatusInItsHeadingIsStillOfferedThatName` pins it.
+**Test.** `ColumnsTest.aYesUnderAnUnknownHeadingIsNeverTakenForApproval`.

@@ -15,4 +15,6 @@ The next test had `Blocked: x` approved, since only a known yes counted. Now any
 
 **Cost.** Such a row must be corrected. A heading such as `Card Declined` may or may not bar a bidder, and must be renamed.
 
-**Tests.** In `BidderListTest`, `aBidderWhomAnotherColumnBarsIsNotApproved`, `anyMarkMayBeABar`, `aBarCountsHoweverItIsSpeltAndWithoutAStatus` and `aColumnAboutMessagesBarsNobody`.
+**Since 0.5.0** this list of words is gone: [any unknown column with data is asked about](../unknown-columns.md).
+
+**Test.** `ColumnsTest.noUnknownColumnOfBiddersIsDropped`.

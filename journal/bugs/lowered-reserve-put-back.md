@@ -32,5 +32,17 @@ That in turn put back one that had been edited and then lowered to nothing, whic
 A fourth found that after such a lowering, and a file with the cell empty, the old figure was still ignored, since a remembered 0 also means that nothing is remembered. An emptied cell now clears
 the superseded figure: `aRemovedReserveReturnsWithACellThatWasEmptyLastTime`.
 
-**Still open,** found by a fifth test: if no file ever gave a reserve, an empty cell is no change, and clears nothing. A figure that was typed, lowered to nothing and saved so is then ignored in a file, and the lot can
-sell under it. `aTypedReserveThatWasRemovedIsStillIgnoredInAFile` pins it. Each patch has left a narrower case, because two remembered figures stand in for a record of what the last file said.
+**A last case,** found by a fifth test: if no file ever gave a reserve, an empty cell is no change, and clears nothing. A figure that was typed, lowered to nothing and saved so is then ignored in a file, and the lot can
+sell under it. Each patch had left a narrower case, because two remembered figures stand in for a record of what the last file said.
+
+## The root fix, in format 4
+
+A lot now keeps one optional value, the last file's cell, in which an empty cell differs from no cell. A cell that differs applies, and one that does not changes
+nothing. `ReserveCells` has the whole rule. The two old figures are still written in format 3, whose logs must replay, and are read once to start the new value.
+
+Writing the rule down showed two more cases. A new cell that equalled the typed entry did nothing if `L/reserve` had lowered the lot meanwhile, because rows are compared
+with the entry; such a row now says that it restores the reserve. And the old rule protected only a lowered reserve, so the same file undid one that an edit had raised.
+
+An edit that removes a standing reserve by leaving it out still forgets the cell. Forgetting it at every `PUT` without a reserve was rejected, since that would undo a reserve that was lowered to nothing on purpose.
+
+**Tests.** `ReserveCellsApiTest`, and `CrossingEditsApiTest.aTypedReserveThatWasRemovedReturnsWithANewCell`.

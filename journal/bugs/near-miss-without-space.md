@@ -12,6 +12,8 @@ Greek sigmas that takes quadratic time, as a separately run stress test found.
 
 **Cost.** None for ordinary files: `Preserved` and `Approved By` still pass.
 
-**Test.** `TwoReadingsTest.aNearMissNeedsNoSpace`; `SizeTest.theCaseOfALongWordIsNeverChanged`.
+**Since 0.5.0** this list of words is gone: [any unknown column with data is asked about](../unknown-columns.md).
+
+**Test.** `ColumnsTest.noUnknownColumnOfBiddersIsDropped`; `SizeTest.theCaseOfALongWordIsNeverChanged`.
 
 **Not done.** Guarding every other name by the heading alone would refuse `Registration Date`.

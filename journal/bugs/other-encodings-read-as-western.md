@@ -1,4 +1,4 @@
-# Text in other encodings is read as Windows-1252 (open)
+# Text in other encodings is read as Windows-1252
 
 **Found by** reading the code, and by a separately run test of imports.
 
@@ -12,4 +12,7 @@ refuse both files or misread one. Requiring `--encoding` would refuse the file t
 [measured](../reading-spreadsheets.md#encodings) misread more ordinary files than this rule does. Decoding is kept to one library
 call, with no home-made detection around it.
 
-**Test.** `CatalogueTest.otherEncodingsAreStillMisread`, which expects the failure.
+**Since 0.5.0** the harm is confined. The summary says that the encoding was assumed, and the page shows a sample in seven likely ones. An id beyond ASCII is refused until
+the encoding is given: a decline of `čapek` had landed on `èapek`, and he could bid.
+
+**Tests.** `CatalogueTest.anEncodingThatWasAssumedIsNamed` and `anIdBeyondAsciiIsNotReadInAnAssumedEncoding`.

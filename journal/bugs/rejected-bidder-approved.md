@@ -10,4 +10,6 @@
 
 **Cost.** Such a row must be corrected. A column such as `Rejected Bids` must be renamed if it holds more than zeros. It is still a list of English words: any other heading is only named as unused.
 
-**Tests.** `BidderListTest.otherWordsForABarCountToo` and `aHeadingThatOnlyResemblesABarIsNone`.
+**Since 0.5.0** this list of words is gone: [any unknown column with data is asked about](../unknown-columns.md).
+
+**Test.** `ColumnsTest.noUnknownColumnOfBiddersIsDropped`.

@@ -16,4 +16,4 @@ numbers where the data has them. A header repeated in another case is skipped.
 
 **Not done.** Taking the first row with every required heading would take a title such as `Account` for the header of a list of
 bidders. Looking for headings in every cell would refuse `ann,Bidder,Approved`, so only the first required column is looked at. Bidders
-with ids that are not numbers, above the only header, still pass for a title.
+with ids that are not numbers, above the only header, passed for a title [until 0.5.0](../unknown-columns.md#rows-above-the-header).

@@ -11,7 +11,9 @@
 **Cost.** Importing such a file again gives its lots consignors, and is refused if one of them has closed. A code that is also another bidder's id names that bidder,
 as under any heading. Two columns of codes are refused until one is renamed.
 
-**Test.** `CatalogueTest.aSellersCodeIsTheConsignorUnlessAnotherColumnIs`.
+**Test.** `CatalogueTest.aSellersCodeIsTheConsignorAndBesideANameOneMustBeSkipped`.
 
 **Rejected.** Treating the headings as one field would refuse every catalogue that has both `Vendor` and `Vendor Code`. There `Vendor` still counts, and the code is named as unused,
 so the list of bidders must give the text under `Vendor`.
+
+That was the wrong choice, since the seller could still bid. Since 0.5.0 such a catalogue is refused until [one of the two is skipped](../unknown-columns.md).

@@ -84,6 +84,8 @@ export async function importWorkbook(world) {
   await sees(page, "tbody tr", "no such sheet; choose one of");
   await page.getByLabel("Sheet").first().fill("catalogue");
   await page.keyboard.press("Enter");
+  await sees(page, "tbody tr", '"Shelf" is not a known heading');
+  await press(page, "Leave out the rest");
   await sees(page, ".note", "Nothing is saved yet. The file has 3 lots: 3 new");
   await sees(page, "[role=status]", "Columns not used: Shelf");
   await fits(page, "staff-import-checked");
@@ -103,12 +105,60 @@ export async function importWorkbook(world) {
   );
 
   const other = await createSale(world, "by-command", "timed");
-  assert.match(cluster.gavel("import", WORKBOOK, "--sale", "by-command"), /3 new/);
+  assert.match(
+    cluster.gavel("import", WORKBOOK, "--sale", "by-command", "--skip", "Shelf"),
+    /3 new/,
+  );
   const same = await cluster.staff.all(`${other}/lots`, "lots");
   assert.deepEqual(
     same.map((lot) => ({ ...lot, sale: "workbook" })),
     lots,
   );
+}
+
+/** @param {World} world */
+export async function askWhatTheFileHolds(world) {
+  const { staff } = world.cluster;
+  const api = await createSale(world, "asked", "live");
+  const page = await importPage(world, await world.browser.device(), "asked");
+  /**
+   * @param {string} kind
+   * @param {string} bytes
+   */
+  const check = async (kind, bytes) => {
+    const file = { name: "a.csv", mimeType: "text/csv", buffer: Buffer.from(bytes, "latin1") };
+    await page.getByLabel(`${kind} file`).setInputFiles(file);
+    await press(page, `Check ${kind.toLowerCase()}`);
+  };
+  await check("Catalogue", "Lot,Title,Opening,Minimum,Shelf\n1,Clok,100,900,A\n");
+  await page.getByLabel(/^Minimum/).selectOption("Reserve");
+  await fits(page, "staff-import-columns");
+  await press(page, "Leave out the rest");
+  await sees(page, "tbody tr", "reserve 900.00 GBP");
+  await press(page, "Import 1 lot");
+  await sees(page, ".note", "Imported 1 lot");
+  assert.equal((await staff.get(`${api}/lots/1/entry`)).reserve, 90_000);
+
+  await check("Bidders", "Bidder,Status\n\xe8apek,declined\n");
+  await sees(page, "tbody tr", /Central European.*čapek/);
+  await fits(page, "staff-import-encodings");
+  await press(page, "Central European");
+  await press(page, "Import 1 bidder");
+  await sees(page, ".note", "Imported 1 bidder");
+  assert.equal((await staff.get(`${api}/bidders/${encodeURI("čapek")}`)).status, "declined");
+
+  for (const action of [{ action: "open" }, { action: "bid", amount: 10_000 }]) {
+    const { version } = await staff.get(`${api}/lots/1`);
+    await staff.write("POST", `${api}/lots/1/rostrum`, { ...action, version });
+  }
+  await page.reload();
+  await check("Catalogue", "Lot,Title,Opening,Minimum,Shelf\n1,Clock,100,900,A\n2,Jug,10,70,B\n");
+  await page.getByLabel("These are the same goods").first().check();
+  await press(page, "Check catalogue");
+  await press(page, "Import 2 lots");
+  await sees(page, ".note", "Imported 2 lots");
+  assert.equal((await staff.get(`${api}/lots/1/entry`)).title, "Clock");
+  assert.equal((await staff.get(`${api}/lots/2/entry`)).reserve, 7_000);
 }
 
 /** @param {World} world */
@@ -132,7 +182,7 @@ export async function editOnlyWhatWasAsked(world) {
   await page.reload();
   await page.getByLabel("First lot closes").fill("2099-07-01T19:00");
   await check("Lot,Title,Opening,Reserve\n1,Vase,100,100\n2,Persian rug,50,\n");
-  await sees(page, "[role=status]", "1 change to money, status or time");
+  await sees(page, "[role=status]", "2 changes to title, money, status or time");
   await sees(page, "tbody tr", /Reserve.*£9,000.*£100/);
   await fits(page, "staff-import-changes");
   await press(page, "Import 2 lots");

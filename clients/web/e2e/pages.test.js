@@ -19,6 +19,7 @@ import { runEvening } from "./evening.js";
 import { releaseHeldCharges } from "./holds.js";
 import { test } from "./part.js";
 import {
+  askWhatTheFileHolds,
   editOnlyWhatWasAsked,
   importInDoubt,
   importThroughFaults,
@@ -134,6 +135,9 @@ test("a house runs an evening, from catalogue to invoices", () => runEvening({ c
 
 test("a workbook gives the same lots in the browser and by command", () =>
   importWorkbook({ cluster, browser }));
+
+test("an import asks what a file holds, and remembers", () =>
+  askWhatTheFileHolds({ cluster, browser }));
 
 test("imports and edits change only what was asked", () =>
   editOnlyWhatWasAsked({ cluster, browser }));

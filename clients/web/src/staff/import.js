@@ -2,6 +2,8 @@ import { explain, field, fill, form, h, select, table } from "../common/dom.js";
 import { basedOn, newestRevision } from "../common/revisions.js";
 import { count } from "../common/words.js";
 import { changeList } from "./changes.js";
+import { columnChoices } from "./columns.js";
+import { encodingChoices } from "./encodings.js";
 import { progressMeter } from "./progress.js";
 import { upload } from "./upload.js";
 
@@ -46,11 +48,20 @@ function importer(desk, title, noun, route, fields, options) {
   const sheet = h("input", {});
   const hidden = select({ "": "Stop and list them", skip: "Skip them", import: "Import them" });
   const encoding = h("input", {});
+  const columns = columnChoices(`${desk.sale.house}/${route}`, () => recheck());
+  const sameGoods = h("input", { type: "checkbox" });
+  const retitling = h(
+    "div",
+    { hidden: true },
+    h("label", { class: "check" }, sameGoods, " These are the same goods, under new titles"),
+  );
   const check = h("button", {}, `Check ${title.toLowerCase()}`);
   const meter = progressMeter(http, api, noun);
   const report = h("div", { class: "stack", role: "status" });
 
   let edits = 0;
+  /** The encoding that staff last chose from those that were offered. */
+  let picked = "";
 
   /**
    * @param {string} target
@@ -63,6 +74,15 @@ function importer(desk, title, noun, route, fields, options) {
       .during((onSent) => upload(http, target, content, onSent))
       .finally(() => (check.ariaDisabled = null));
   };
+  const recheck = () => {
+    edits++;
+    element.requestSubmit();
+  };
+  /** @param {string} name */
+  const reread = (name) => {
+    encoding.value = picked = name;
+    recheck();
+  };
   /** @param {any} answer */
   const summary = (answer) => [
     h(
@@ -70,19 +90,26 @@ function importer(desk, title, noun, route, fields, options) {
       { class: "note", "data-tone": answer.dry_run ? "plain" : "good" },
       outcome(answer, noun),
     ),
+    answer.preview && preview(answer.preview),
     answer.updated > 0 && answer.dry_run && changeList(desk, answer.changes, noun),
     answer.ignored_columns?.length > 0 &&
       h("p", { class: "quiet" }, `Columns not used: ${answer.ignored_columns.join(", ")}.`),
+    answer.encoding &&
+      h("p", { class: "quiet" }, `The file is not Unicode, and was read as ${answer.encoding}.`),
   ];
   /**
    * @param {string} target
    * @param {Blob} content
+   * @param {() => void} onImported
    */
-  const commit = async (target, content) => {
+  const commit = async (target, content, onImported) => {
     const editsAtStart = edits;
     element.ariaBusy = "true";
     const { ok, answer } = await send(target, content);
-    if (ok) await recount();
+    if (ok) {
+      onImported();
+      await recount();
+    }
     fill(report, ...(ok ? summary(answer) : faults(answer)));
     if (ok && edits !== editsAtStart) {
       const late = "The form changed during the import. That change is not imported.";
@@ -95,20 +122,28 @@ function importer(desk, title, noun, route, fields, options) {
     const hints = Object.entries({ decimal, dates, sheet, hidden, encoding }).map(
       ([name, { value }]) => [name, value],
     );
-    const given = [...Object.entries(options()), ...hints].filter(([, value]) => value);
+    const given = [...Object.entries(options()), ...hints, ...columns.parameters()].filter(
+      ([, value]) => value,
+    );
+    if (sameGoods.checked) given.push(["same_goods", "true"]);
+    const keep = columns.keeper();
     /** @param {boolean} dryRun */
     const target = (dryRun) =>
       `${api}/${route}?${new URLSearchParams([...given, ["dry_run", `${dryRun}`]])}`;
     fill(report);
-    const content = await copyOf(file);
+    const bytes = await copyOf(file);
+    const content = new Blob([bytes]);
     const revision = await newestRevision(desk);
     const { ok, answer } = await send(target(true), content);
     if (edits !== editsAtStart) throw new Error("The form changed during the check. Check again");
-    if (!ok) return fill(report, faults(answer));
-    const onclick = () => commit(basedOn(target(false), revision), content);
+    const encodings = answer.encoding && encodingChoices(bytes, reread);
+    columns.ask(answer.questions ?? []);
+    if (answer.needs_same_goods) retitling.hidden = false;
+    if (!ok) return fill(report, faults(answer), encodings);
+    const onclick = () => commit(basedOn(target(false), revision), content, keep);
     const label = `Import ${count(answer.rows, noun)}`;
     const button = h("button", { type: "button", class: "primary", onclick }, label);
-    fill(report, ...summary(answer), h("div", {}, button));
+    fill(report, ...summary(answer), encodings, h("div", {}, button));
   };
   const element = form(
     checkFile,
@@ -125,13 +160,22 @@ function importer(desk, title, noun, route, fields, options) {
         fields.length > 0 && field("Dates", dates),
         field("Sheet", sheet, "If a workbook has several."),
         field("Hidden rows", hidden),
-        field("Encoding", encoding, "If not UTF-8, UTF-16 or Windows-1252."),
+        field("Encoding", encoding, "Of a file that is not Unicode, such as windows-1250."),
       ),
     ),
+    columns.element,
+    retitling,
     h("div", { class: "buttons" }, check),
     meter.element,
     report,
   );
+  // What was said of one file may be untrue of the next.
+  file.onchange = () => {
+    columns.reset();
+    sameGoods.checked = false;
+    retitling.hidden = true;
+    if (encoding.value === picked) encoding.value = "";
+  };
   element.oninput = () => edits++;
   element.onchange = () => {
     edits++;
@@ -147,7 +191,7 @@ function importer(desk, title, noun, route, fields, options) {
 async function copyOf(input) {
   const [file] = input.files ?? [];
   try {
-    return new Blob([await file.arrayBuffer()]);
+    return new Uint8Array(await file.arrayBuffer());
   } catch (error) {
     input.value = "";
     throw new Error("The file has changed since it was chosen. Choose it again", { cause: error });
@@ -168,6 +212,12 @@ function outcome({ rows, created, updated, unchanged, approved, still_declined, 
     ? ` The file does not lift the decline of ${count(still_declined, noun)}.`
     : "";
   return `${start}: ${made} new, ${changed} changed, ${same} unchanged.${able}${barred}`;
+}
+
+/** @param {{row: number, about: string, text: string}[]} lines */
+function preview(lines) {
+  const rows = lines.map(({ row, about, text }) => [row, about, text]);
+  return table("Preview", ["Row", "Why it is shown", "As it was read"], rows);
 }
 
 /** @param {{code: string, detail: string, errors?: {row: number, column: string, message: string}[]}} problem */

@@ -1,5 +1,6 @@
 package gavel.cli;
 
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import gavel.cli.Api.Answer;
@@ -44,6 +45,24 @@ final class ImportCommand implements Callable<Integer> {
   @Option(names = "--dry-run", description = "Check everything, and save nothing.")
   boolean dryRun;
 
+  @Option(
+      names = "--map",
+      paramLabel = "COLUMN:FIELD",
+      description = "What a column holds, as in Minimum:Reserve. May be repeated.")
+  List<String> map = new ArrayList<>();
+
+  @Option(
+      names = "--skip",
+      paramLabel = "COLUMN",
+      description = "A column to leave out. May be repeated.")
+  List<String> skip = new ArrayList<>();
+
+  @Option(names = "--skip-unknown", description = "Leave out every column that is not known.")
+  boolean skipUnknown;
+
+  @Option(names = "--same-goods", description = "Allow a new title on a lot that has bids.")
+  boolean sameGoods;
+
   @Option(names = "--first-close", paramLabel = "TIME", description = "When the first lot closes.")
   @Nullable String firstClose;
 
@@ -61,7 +80,7 @@ final class ImportCommand implements Callable<Integer> {
   @Option(names = "--decimal", paramLabel = "point|comma", description = "How to read 1.200.")
   @Nullable String decimal;
 
-  @Option(names = "--encoding", description = "If not UTF-8, UTF-16 or Windows-1252.")
+  @Option(names = "--encoding", description = "Of a file that is not Unicode. Default: windows-1252.")
   @Nullable String encoding;
 
   @Option(names = "--sheet", description = "The workbook's sheet, if several could be meant.")
@@ -103,8 +122,12 @@ final class ImportCommand implements Callable<Integer> {
     progress.join();
     if (!answer.ok()) {
       answer.body().path("errors").forEach(this::printFault);
+      if (answer.body().has("questions")) {
+        printChoices(answer.body().get("questions"));
+      }
       throw new Failure(answer.detail());
     }
+    answer.body().path("preview").forEach(ImportCommand::printPreview);
     printChanges(answer.body().path("changes"), api, salePath);
     printSummary(answer.body());
     return 0;
@@ -184,6 +207,10 @@ final class ImportCommand implements Callable<Integer> {
     add(query, "encoding", encoding);
     add(query, "sheet", sheet);
     add(query, "hidden", hidden);
+    map.forEach(pair -> add(query, "map", pair));
+    skip.forEach(column -> add(query, "skip", column));
+    add(query, "skip_unknown", skipUnknown ? "true" : null);
+    add(query, "same_goods", sameGoods ? "true" : null);
     return query.toString();
   }
 
@@ -230,6 +257,21 @@ final class ImportCommand implements Callable<Integer> {
       line.append(" (cell ").append(fault.get("cell").asString()).append(')');
     }
     System.err.println(line.append(": ").append(fault.get("message").asString()));
+  }
+
+  private static void printChoices(JsonNode questions) {
+    List<String> fields =
+        questions.valueStream().flatMap(question -> question.path("choices").valueStream()).map(JsonNode::asString).distinct().toList();
+    System.err.println(
+        fields.isEmpty()
+            ? "To leave a row out, give --skip 'row N'."
+            : "Give --map COLUMN:FIELD or --skip COLUMN. The fields are " + String.join(", ", fields) + ".");
+  }
+
+  private static void printPreview(JsonNode line) {
+    System.out.printf(
+        "Row %d (%s): %s%n",
+        line.path("row").asInt(), line.path("about").asString(), line.path("text").asString());
   }
 
   private void printChanges(JsonNode changes, Api api, String salePath) {
@@ -282,6 +324,11 @@ final class ImportCommand implements Callable<Integer> {
         result.path("ignored_columns").valueStream().map(JsonNode::asString).toList();
     if (!ignored.isEmpty()) {
       System.out.println("Columns not recognised, and left out: " + String.join(", ", ignored));
+    }
+    if (result.has("encoding")) {
+      System.out.printf(
+          "The file is not Unicode, and was read as %s. If that is wrong, give --encoding.%n",
+          result.get("encoding").asString());
     }
   }
 }

@@ -79,7 +79,7 @@ class WorkbookFuzzTest {
 
   private static Optional<List<LotSpec>> read(byte[] file) {
     try {
-      return Optional.of(Catalogue.read(file, SALE, Hints.parse(_ -> "")).items());
+      return Optional.of(Catalogue.read(file, SALE, Hints.parse(_ -> List.of())).items());
     } catch (BadFile refused) {
       return Optional.empty();
     }

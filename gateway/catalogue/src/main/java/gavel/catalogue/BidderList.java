@@ -1,6 +1,6 @@
 package gavel.catalogue;
 
-import static gavel.catalogue.Field.Use.GUARDED;
+import static gavel.catalogue.Field.Use.MAPPED;
 import static gavel.catalogue.Field.Use.OPTIONAL;
 import static gavel.catalogue.Field.Use.REQUIRED;
 
@@ -9,13 +9,11 @@ import gavel.protocol.auction.Command;
 import gavel.protocol.auction.PutBidders;
 import gavel.protocol.auction.RegistrationStatus;
 import gavel.protocol.auction.SaleView;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /** Reads a sale's bidders from a house's spreadsheet. An empty cell keeps what the sale has. */
 public final class BidderList {
@@ -35,15 +33,17 @@ public final class BidderList {
   private static final Field PADDLE =
       Field.of("paddle", OPTIONAL, "Paddle, Paddle No, Paddle Number, PaddleNum");
   private static final Field STATUS =
-      Field.of("status", GUARDED, "Status, Approved, Approval, Approval Status, Registration");
+      Field.of("status", OPTIONAL, "Status, Approved, Approval, Approval Status, Registration");
+  private static final Field APPROVED = Field.of("approved", MAPPED, "Approved");
+  private static final Field BARRED = Field.of("barred", MAPPED, "Barred");
   private static final Field LIMIT =
-      Field.of("limit", GUARDED, "Limit, Spending Limit, Credit Limit, Bid Limit, Bidding Limit");
+      Field.of("limit", OPTIONAL, "Limit, Spending Limit, Credit Limit, Bid Limit, Bidding Limit");
   private static final Field CONSIGNOR =
       Field.of(
           "consignor", OPTIONAL, "Consignor, Consigner, Seller Code, " + Catalogue.CODE_HEADINGS);
 
-  private static final Headings HEADINGS =
-      new Headings(
+  private static final List<Field> FIELDS =
+      List.of(
           BIDDER,
           NAME,
           FIRST_NAME,
@@ -51,10 +51,14 @@ public final class BidderList {
           EMAIL,
           PADDLE,
           STATUS,
+          APPROVED,
+          BARRED,
           LIMIT,
           CONSIGNOR,
           Amounts.CURRENCY);
   private static final Set<String> NO_LIMIT = Set.of("none", "no limit", "unlimited");
+  private static final Set<String> YES = Set.of("yes", "y", "true", "1");
+  private static final Set<String> NO = Set.of("no", "n", "false", "0");
 
   private static final Pattern NO_CONSIGNOR =
       Pattern.compile("(?i)n/a|n\\.a\\.?|not applicable|none|null|nil|[-–—?]+");
@@ -63,25 +67,7 @@ public final class BidderList {
   private static final Pattern YES_OR_NO =
       Pattern.compile("(?i)y(es)?|no?|na|true|false|x|0([.,]0+)?");
 
-  /** Headings that may be a status, but may as well be a date or a name. */
-  private static final Pattern LIKE_STATUS =
-      Pattern.compile("(?i)approv|registration|declin|block|banned|suspend");
-
-  /** Headings under which any mark but a no may keep a bidder out. */
-  private static final Pattern LIKE_BAR =
-      Pattern.compile(
-          "(?i)(?<!un|not|not[ _])(declined|rejected|denied|refused|blocked|banned|barred|suspended"
-              + "|bl[ao]ck.?list|(not|non|un|dis).?approved|do.?not.?bid|(?<![a-z])ban(?![a-z]))");
-
-  private static final Pattern NO_BAR =
-      Pattern.compile("(?i)|no?|f|false|0([.,]0+)?|none|n/?a|null|not blocked|[-–—]");
-
-  /** Headings about what a bidder may be sent, such as Declined Marketing. */
-  private static final Pattern ABOUT_MESSAGES =
-      Pattern.compile("(?i)marketing|e.?mail|mailing|newsletter|sms");
-
   private final Table table;
-  private final List<Integer> bars = new ArrayList<>();
   private final Amounts amounts;
   private final Ids ids;
   private final Map<Integer, Integer> paddleRows = new HashMap<>();
@@ -89,44 +75,29 @@ public final class BidderList {
   /** A sale has no revision until its shard can read the mark. */
   private final boolean marksHalfNames;
 
+  /** A yes under any other heading may as well bar a bidder as approve them. */
+  private final boolean headedAsStatus;
+
   private BidderList(Table table, SaleView sale, Hints hints) {
     this.table = table;
     marksHalfNames = sale.getRevision() != 0;
     amounts = new Amounts(table, List.of(LIMIT), sale, hints);
     ids = new Ids(table, BIDDER, /* lots= */ false);
-    for (int column : table.ignored()) {
-      boolean bar = LIKE_BAR.matcher(table.name(column)).find();
-      if (bar && ABOUT_MESSAGES.matcher(table.name(column)).find()) {
-        continue;
-      }
-      if (!table.has(STATUS) && mayBeStatus(column)) {
-        table.refuseHeading(
-            column,
-            "may be the Status, or its reverse; write approved or declined under Status, or rename"
-                + " this");
-      } else if (bar) {
-        bars.add(column);
-      }
-    }
+    headedAsStatus = table.columns().isHeadedAs(STATUS);
     if (table.has(NAME)) {
-      table.ignore(FIRST_NAME, LAST_NAME);
+      table.columns().ignore(FIRST_NAME, LAST_NAME);
     }
-  }
-
-  private boolean mayBeStatus(int column) {
-    return LIKE_STATUS.matcher(table.name(column)).find()
-        && table.rows().stream()
-            .map(row -> row.cell(column).word())
-            .anyMatch(word -> !word.equals("1") && status(word) != null);
   }
 
   /** The file's bidders, in its order. */
   public static Listing<BidderSpec> read(byte[] file, SaleView sale, Hints hints) throws BadFile {
-    Table table = Table.read(file, hints, HEADINGS);
+    Table table =
+        Table.read(file, hints, new Headings(FIELDS, Platform.OF_BIDDER_LISTS, hints.columns()));
+    table.refuseDataAbove(BIDDER, _ -> true);
     var list = new BidderList(table, sale, hints);
     List<BidderSpec> bidders = table.rows().stream().map(list::bidder).toList();
     var put = PutBidders.newBuilder().addAllBidders(bidders).setFromFile(true);
-    return new Listing<>(table, table.rows(), bidders, Command.newBuilder().setPutBidders(put));
+    return new Listing<>(table, table.rows(), bidders, Command.newBuilder().setPutBidders(put), read -> Preview.ofBidders(read, sale));
   }
 
   private BidderSpec bidder(Row row) {
@@ -154,30 +125,40 @@ public final class BidderList {
                 ? bidder.setClearLimit(true)
                 : bidder.setLimit(amounts.read(cell)));
     amounts.requireOurCurrency(row);
-    for (int column : bars) {
-      if (!NO_BAR.matcher(row.cell(column).text()).matches()
-          && (bidder.getStatus() == RegistrationStatus.UNREGISTERED
-              || bidder.getStatus() == RegistrationStatus.APPROVED)) {
-        table.refuse(
-            row,
-            column,
-            "may bar this bidder; give the status declined, clear this, or rename the column");
+    for (int column : table.columns().of(APPROVED.name())) {
+      if (row.cell(column).isEmpty()) {
+        // A new bidder would be approved, though a blank among ticks is usually a no.
+        table.refuse(row, column, "must say yes or no");
       }
+      table.value(row, column, APPROVED, cell -> isYes(cell) ? approve(bidder) : decline(bidder));
+    }
+    for (int column : table.columns().of(BARRED.name())) {
+      table.value(row, column, BARRED, cell -> isYes(cell) ? decline(bidder) : bidder);
     }
     return bidder.build();
   }
 
+  /** Where a row's columns disagree, the one that keeps the bidder out counts. */
+  private static BidderSpec.Builder approve(BidderSpec.Builder bidder) {
+    return bidder.getStatus() == RegistrationStatus.UNREGISTERED
+        ? bidder.setStatus(RegistrationStatus.APPROVED)
+        : bidder;
+  }
+
+  private static BidderSpec.Builder decline(BidderSpec.Builder bidder) {
+    return bidder.setStatus(RegistrationStatus.DECLINED);
+  }
+
   /** A placeholder would match the catalogue's, and make the bidder the seller of those lots. */
-  private static BidderSpec.Builder withConsignor(BidderSpec.Builder bidder, Cell cell)
-      throws Unreadable {
+  private BidderSpec.Builder withConsignor(BidderSpec.Builder bidder, Cell cell) throws Unreadable {
     if (YES_OR_NO.matcher(cell.text()).matches()) {
       throw new Unreadable(
-          "may be a yes or no; give the catalogue's code for this seller, clear this, or rename"
+          "may be a yes or no; give the catalogue's code for this seller, clear this, or skip"
               + " the column");
     }
     return NO_CONSIGNOR.matcher(cell.text()).matches()
         ? bidder
-        : bidder.setConsignor(Ids.code(cell));
+        : bidder.setConsignor(ids.code(cell));
   }
 
   private boolean isHalfName(Row row) {
@@ -198,21 +179,25 @@ public final class BidderList {
     return paddle;
   }
 
-  private static RegistrationStatus status(Cell cell) throws Unreadable {
-    RegistrationStatus status = status(cell.word());
-    if (status == null) {
-      throw new Unreadable("is not approved, pending or declined");
+  private RegistrationStatus status(Cell cell) throws Unreadable {
+    if (YES.contains(cell.word()) || NO.contains(cell.word())) {
+      if (!headedAsStatus) {
+        throw new Unreadable("may approve or bar the bidder; map the column to Approved or Barred");
+      }
+      return isYes(cell) ? RegistrationStatus.APPROVED : RegistrationStatus.DECLINED;
     }
-    return status;
+    return switch (cell.word()) {
+      case "approved", "accepted" -> RegistrationStatus.APPROVED;
+      case "pending", "waiting" -> RegistrationStatus.PENDING;
+      case "declined", "rejected", "blocked" -> RegistrationStatus.DECLINED;
+      default -> throw new Unreadable("is not approved, pending or declined");
+    };
   }
 
-  private static @Nullable RegistrationStatus status(String word) {
-    return switch (word) {
-      case "approved", "accepted", "yes", "y", "true", "1" -> RegistrationStatus.APPROVED;
-      case "pending", "waiting" -> RegistrationStatus.PENDING;
-      case "declined", "rejected", "blocked", "no", "n", "false", "0" ->
-          RegistrationStatus.DECLINED;
-      default -> null;
-    };
+  private static boolean isYes(Cell cell) throws Unreadable {
+    if (!YES.contains(cell.word()) && !NO.contains(cell.word())) {
+      throw new Unreadable("is not yes or no");
+    }
+    return YES.contains(cell.word());
   }
 }

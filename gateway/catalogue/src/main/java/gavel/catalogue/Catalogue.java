@@ -1,7 +1,6 @@
 package gavel.catalogue;
 
 import static gavel.catalogue.Field.Use.CHECKED;
-import static gavel.catalogue.Field.Use.GUARDED;
 import static gavel.catalogue.Field.Use.OPTIONAL;
 import static gavel.catalogue.Field.Use.REPEATED;
 import static gavel.catalogue.Field.Use.REQUIRED;
@@ -40,7 +39,7 @@ public final class Catalogue {
           "opening",
           REQUIRED,
           "Opening, StartPrice, Starting Price, Starting Bid, Start Bid, Opening Bid, Opening Price");
-  private static final Field RESERVE = Field.of("reserve", GUARDED, "Reserve, Reserve Price");
+  private static final Field RESERVE = Field.of("reserve", OPTIONAL, "Reserve, Reserve Price");
   private static final Field LOW =
       Field.of(
           "low_estimate",
@@ -73,8 +72,8 @@ public final class Catalogue {
   private static final Field IMAGES =
       Field.of("images", REPEATED, "Image, Images, ImageFile, Image URL, Photo, Picture");
 
-  private static final Headings HEADINGS =
-      new Headings(
+  private static final List<Field> FIELDS =
+      List.of(
           LOT,
           TITLE,
           OPENING,
@@ -108,22 +107,25 @@ public final class Catalogue {
     ids = new Ids(table, LOT, /* lots= */ true);
     seller = table.has(CONSIGNOR) ? CONSIGNOR : CONSIGNOR_CODE;
     if (table.has(CONSIGNOR)) {
-      table.ignore(CONSIGNOR_CODE);
+      table.columns().refuseBeside(CONSIGNOR_CODE, CONSIGNOR);
+      table.columns().ignore(CONSIGNOR_CODE);
     }
     if (table.has(LOW) && table.has(HIGH)) {
-      table.ignore(ESTIMATE);
+      table.columns().ignore(ESTIMATE);
     } else if (table.has(ESTIMATE) && (table.has(LOW) || table.has(HIGH))) {
       table.refuse(
           table.header(), ESTIMATE, "may be the other end of the range; call it low or high");
     }
     if (sale.getTerms().getKind() != SaleTerms.Kind.TIMED) {
-      table.ignore(ENDS, END_DATE);
+      table.columns().ignore(ENDS, END_DATE);
     }
   }
 
   /** The file's lots: in its order, or for a timed sale in theirs. */
   public static Listing<LotSpec> read(byte[] file, SaleView sale, Hints hints) throws BadFile {
-    Table table = Table.read(file, hints, HEADINGS);
+    Table table =
+        Table.read(file, hints, new Headings(FIELDS, Platform.OF_CATALOGUES, hints.columns()));
+    table.refuseDataAbove(LOT, row -> mayBeLot(table, row));
     var catalogue = new Catalogue(table, sale, hints);
     var entries = new ArrayList<Entry>();
     for (Row row : table.rows()) {
@@ -138,7 +140,19 @@ public final class Catalogue {
     List<LotSpec> lots = entries.stream().map(entry -> entry.lot().build()).toList();
     var put = PutLots.newBuilder().addAllLots(lots).setFile(about);
     List<Row> rows = entries.stream().map(Entry::row).toList();
-    return new Listing<>(table, rows, lots, Command.newBuilder().setPutLots(put));
+    ZoneId zone = Objects.requireNonNullElse(zone(sale, hints), ZoneId.of("UTC"));
+    return new Listing<>(
+        table,
+        rows,
+        lots,
+        Command.newBuilder().setPutLots(put),
+        read -> Preview.ofLots(read, sale, zone));
+  }
+
+  /** A lot has an amount, and a number too if the file's lots are numbered. */
+  private static boolean mayBeLot(Table table, Row row) {
+    return table.cell(row, OPENING).hasDigit()
+        && (table.cell(row, LOT).hasDigit() || !table.cells(List.of(LOT)).allMatch(Cell::hasDigit));
   }
 
   /** A file that has both 1.1 and 1.10 means two lots. */
@@ -180,7 +194,7 @@ public final class Catalogue {
             .setReserve(amount(row, RESERVE, amounts::optional))
             .setDescription(table.text(row, DESCRIPTION))
             .setCondition(table.text(row, CONDITION))
-            .setConsignor(Objects.requireNonNullElse(table.value(row, seller, Ids::code), ""))
+            .setConsignor(Objects.requireNonNullElse(table.value(row, seller, ids::code), ""))
             .setTaxCode(table.text(row, TAX_CODE))
             .addAllImages(table.texts(row, IMAGES));
     if (table.has(LOW) || table.has(HIGH)) {

@@ -120,6 +120,10 @@ record Cell(Kind kind, String text, String unit, boolean dressed, @Nullable Bool
     return c <= ' ' || Character.isSpaceChar(c) || c == '\uFEFF' || c == '\u200B';
   }
 
+  boolean hasDigit() {
+    return text.chars().anyMatch(Character::isDigit);
+  }
+
   boolean isEmpty() {
     return text.isEmpty();
   }

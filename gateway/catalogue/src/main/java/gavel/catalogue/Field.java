@@ -12,8 +12,8 @@ record Field(String name, Use use, List<String> headings) {
   enum Use {
     REQUIRED,
     OPTIONAL,
-    /** Optional, but costly to overlook: a heading that merely resembles it is refused. */
-    GUARDED,
+    /** Any number of columns that the user maps to it. No heading is taken for it. */
+    MAPPED,
     /** Any number of columns, numbered or not. */
     REPEATED,
     /** Never saved, but it says what other columns mean, so it must agree with the sale. */

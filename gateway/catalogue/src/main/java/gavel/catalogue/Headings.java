@@ -2,11 +2,13 @@ package gavel.catalogue;
 
 import static java.util.stream.Collectors.joining;
 
+import gavel.catalogue.ColumnChoices.Mapping;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -16,38 +18,76 @@ final class Headings {
   /** How far down a header is looked for, in rows that are not empty. */
   static final int SEARCHED_ROWS = 50;
 
-  private static final int MAX_HEADING_CHARS = 60;
-
   /** Changing the case of a long word can take quadratic time. */
-  private static final int MAX_READ_CHARS = 200;
+  private static final int MAX_HEADING_CHARS = 60;
 
   private static final Pattern REMARK = Pattern.compile("\\(.*\\)|\\[.*]");
   private static final Pattern PUNCTUATION = Pattern.compile("[^\\p{L}\\d]");
-
-  /** Words that hold "reserve" or "limit" and mean neither. */
-  private static final Pattern UNRELATED =
-      Pattern.compile("\\b(preserv|unreserved|unlimited|delimit)");
+  private static final Pattern NUMBERED = Pattern.compile("\\d+$");
 
   private final List<Field> fields;
+  private final List<Platform> platforms;
+  private final ColumnChoices choices;
   private final Map<String, Field> byKey = new HashMap<>();
+  private final Map<Mapping, Field> mapped = new HashMap<>();
 
-  Headings(Field... fields) {
-    this.fields = List.of(fields);
+  Headings(List<Field> fields, List<Platform> platforms, ColumnChoices choices) throws BadFile {
+    this.fields = fields;
+    this.platforms = platforms;
+    this.choices = choices;
     for (Field field : fields) {
-      field.headings().forEach(heading -> byKey.put(key(heading), field));
+      if (field.use() != Field.Use.MAPPED) {
+        field.headings().forEach(heading -> byKey.put(key(heading), field));
+      }
+    }
+    for (Mapping mapping : choices.mappings()) {
+      mapped.put(mapping, target(mapping));
     }
   }
 
-  List<Field> fields() {
-    return fields;
+  private Field target(Mapping mapping) throws BadFile {
+    String key = key(mapping.field());
+    String message = "\"%s\" cannot be mapped to \"%s\"; the fields are %s";
+    return fields.stream()
+        .filter(field -> key(field.label()).equals(key))
+        .findFirst()
+        .or(() -> Optional.ofNullable(byKey.get(key)))
+        .orElseThrow(
+            () -> new BadFile(0, message.formatted(mapping.column(), mapping.field(), labels())));
   }
 
-  @Nullable Field match(String heading) {
+  List<String> labels() {
+    return fields.stream().map(Field::label).toList();
+  }
+
+  List<Field> required() {
+    return fields.stream().filter(field -> field.use() == Field.Use.REQUIRED).toList();
+  }
+
+  List<Platform> platforms() {
+    return platforms;
+  }
+
+  ColumnChoices choices() {
+    return choices;
+  }
+
+  /** The field that a column of this name holds. The user's word comes first. */
+  @Nullable Field match(String name) {
+    Mapping mapping = choices.mapping(name);
+    if (mapping != null) {
+      return mapped.get(mapping);
+    }
+    return choices.skips(name) ? null : known(name);
+  }
+
+  /** The field that a heading means by itself. */
+  @Nullable Field known(String heading) {
     if (heading.isEmpty() || heading.length() > MAX_HEADING_CHARS) {
       return null;
     }
     String key = key(Currencies.without(heading));
-    Field numbered = byKey.get(key.replaceFirst("\\d+$", ""));
+    Field numbered = byKey.get(unnumbered(key));
     return numbered != null && numbered.use() == Field.Use.REPEATED ? numbered : byKey.get(key);
   }
 
@@ -62,15 +102,8 @@ final class Headings {
     return digits.isEmpty() || digits.length() > 9 ? 0 : Integer.parseInt(digits);
   }
 
-  /** The guarded field that an unknown heading may be meant for. */
-  @Nullable Field resembled(String heading) {
-    String opening = heading.substring(0, Math.min(heading.length(), MAX_READ_CHARS));
-    String words = UNRELATED.matcher(opening.toLowerCase(Locale.ROOT)).replaceAll("");
-    return fields.stream()
-        .filter(field -> field.use() == Field.Use.GUARDED)
-        .filter(field -> words.contains(key(field.label())))
-        .findFirst()
-        .orElse(null);
+  static String unnumbered(String key) {
+    return NUMBERED.matcher(key).replaceFirst("");
   }
 
   /** How much a row looks like the header: the fields that it names, or 0 if none is required. */
@@ -111,8 +144,7 @@ final class Headings {
   }
 
   List<Field> missing(Row header) {
-    return fields.stream()
-        .filter(field -> field.use() == Field.Use.REQUIRED)
+    return required().stream()
         .filter(field -> header.cells().stream().noneMatch(c -> field.equals(match(c.text()))))
         .toList();
   }
@@ -121,9 +153,8 @@ final class Headings {
     return new BadFile(
         0,
         "no header was found; the file must be CSV, TSV or xlsx, with a row that names "
-            + missing(new Row(0, List.of(), 0, false)).stream()
-                .map(Field::label)
-                .collect(joining(", ")));
+            + required().stream().map(Field::label).collect(joining(", "))
+            + ", or whose headings are mapped to those");
   }
 
   /** What a heading has in brackets. */
@@ -135,7 +166,10 @@ final class Headings {
     return REMARK.matcher(heading).replaceAll("").strip();
   }
 
-  private static String key(String heading) {
-    return PUNCTUATION.matcher(withoutRemark(heading)).replaceAll("").toLowerCase(Locale.ROOT);
+  /** A heading as it is compared, or empty if the text is too long for one. */
+  static String key(String heading) {
+    return heading.length() > MAX_HEADING_CHARS
+        ? ""
+        : PUNCTUATION.matcher(withoutRemark(heading)).replaceAll("").toLowerCase(Locale.ROOT);
   }
 }

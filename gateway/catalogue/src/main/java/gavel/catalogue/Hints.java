@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param dayFirst whether 01/07/2030 is in July
  * @param withHidden whether a workbook's hidden rows count
  * @param firstClose as written, for it is read like a cell
+ * @param judged whether a fault refuses the file
  */
 public record Hints(
     @Nullable Charset encoding,
@@ -27,11 +29,27 @@ public record Hints(
     @Nullable Boolean withHidden,
     @Nullable ZoneId zone,
     @Nullable String firstClose,
-    @Nullable Duration gap) {
+    @Nullable Duration gap,
+    ColumnChoices columns,
+    boolean judged) {
 
   /** The names that {@link #parse} asks for. */
   public static final List<String> NAMES =
-      List.of("encoding", "sheet", "decimal", "dates", "hidden", "zone", "first_close", "gap");
+      List.of(
+          "encoding",
+          "sheet",
+          "decimal",
+          "dates",
+          "hidden",
+          "zone",
+          "first_close",
+          "gap",
+          "map",
+          "skip",
+          "skip_unknown");
+
+  /** Those that may be given more than once. */
+  public static final List<String> REPEATABLE = List.of("map", "skip");
 
   private static final Pattern GAP = Pattern.compile("(\\d{1,6}) ?(ms|s|m|h)");
 
@@ -40,7 +58,9 @@ public record Hints(
    *
    * @throws IllegalArgumentException saying which value is wrong
    */
-  public static Hints parse(UnaryOperator<String> values) {
+  public static Hints parse(Function<String, List<String>> given) {
+    UnaryOperator<String> values = name -> given.apply(name).stream().findFirst().orElse("");
+    Boolean skipUnknown = choice("skip_unknown", values.apply("skip_unknown"), "true", "false");
     String sheet = values.apply("sheet");
     String firstClose = values.apply("first_close");
     String gap = values.apply("gap");
@@ -52,7 +72,19 @@ public record Hints(
         choice("hidden", values.apply("hidden"), "import", "skip"),
         zone(values.apply("zone")),
         firstClose.isEmpty() ? null : firstClose,
-        gap.isEmpty() ? null : gap(gap));
+        gap.isEmpty() ? null : gap(gap),
+        new ColumnChoices(
+            given.apply("map"), given.apply("skip"), Boolean.TRUE.equals(skipUnknown)),
+        true);
+  }
+
+  /**
+   * For a file whose key has its answer already, and which is read only to word that answer. What
+   * is read so must never be imported.
+   */
+  public Hints unjudged() {
+    return new Hints(
+        encoding, sheet, decimalComma, dayFirst, withHidden, zone, firstClose, gap, columns, false);
   }
 
   private static @Nullable Boolean choice(String name, String value, String yes, String no) {

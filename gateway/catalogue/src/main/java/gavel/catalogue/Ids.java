@@ -56,12 +56,18 @@ final class Ids {
   }
 
   /** A consignor's code, which a spreadsheet changes as it does an id. Many rows may share one. */
-  static String code(Cell cell) throws Unreadable {
+  String code(Cell cell) throws Unreadable {
     // An apostrophe is how a spreadsheet is told to keep 007 as text.
     return unchanged(cell, cell.text().startsWith("'0") ? cell.text().substring(1) : cell.bare());
   }
 
-  private static String unchanged(Cell cell, String id) throws Unreadable {
+  private String unchanged(Cell cell, String id) throws Unreadable {
+    // Garbled text is there for all to see, but a garbled id is silently another's.
+    if (!table.assumedEncoding().isEmpty() && !TextFile.isAscii(id)) {
+      throw new Unreadable(
+          "may be misread, for the file is not Unicode; give its encoding, which is %s if this is right, or save it as UTF-8"
+              .formatted(table.assumedEncoding()));
+    }
     if (cell.dressed()) {
       throw new Unreadable(
           "is a number that its format shows with more; format the column as text and retype it");

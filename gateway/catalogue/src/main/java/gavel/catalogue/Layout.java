@@ -3,13 +3,10 @@ package gavel.catalogue;
 import gavel.auction.Limits;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** Tells a file's rows of data from its title and its repeated headers, or refuses the file. */
 final class Layout {
-  private static final Pattern NUMBER = Pattern.compile("\\p{Sc}?\\d[\\d.,]{0,30}\\p{L}?");
-
   private final Headings headings;
   private final Row header;
   private final List<Integer> required;
@@ -44,12 +41,6 @@ final class Layout {
       if (above + 1 < place && headings.missing(row).isEmpty()) {
         throw twoHeaders(header, row);
       }
-      if (isLike(row, data.getFirst())) {
-        throw new BadFile(
-            row.number(),
-            "the row is above the header in row %d; move it below, or delete it"
-                .formatted(header.number()));
-      }
     }
     return data;
   }
@@ -65,18 +56,6 @@ final class Layout {
 
   private boolean namesAField(Row row) {
     return headings.match(row.cell(required.getFirst()).text()) != null;
-  }
-
-  /** Whether a row has what is required, with numbers where a row of data has them. */
-  private boolean isLike(Row row, Row data) {
-    List<Integer> numbers = required.stream().filter(i -> isNumber(data.cell(i))).toList();
-    return !numbers.isEmpty()
-        && numbers.stream().allMatch(i -> isNumber(row.cell(i)))
-        && required.stream().noneMatch(i -> row.cell(i).isEmpty());
-  }
-
-  private static boolean isNumber(Cell cell) {
-    return NUMBER.matcher(cell.text()).matches();
   }
 
   private static BadFile twoHeaders(Row second, Row first) {

@@ -1,8 +1,10 @@
 package gavel.catalogue;
 
+import gavel.protocol.auction.Reading;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Refusal;
 import java.util.List;
+import java.util.function.Function;
 
 /** What a file lists, one item for each row, and the way back from an item to its cells. */
 public final class Listing<T> {
@@ -13,12 +15,20 @@ public final class Listing<T> {
   private final List<T> items;
   private final Command command;
   private final long heapBytes;
+  private final Function<Preview<T>, List<Preview.Line>> preview;
 
-  Listing(Table table, List<Row> rows, List<T> items, Command.Builder command) throws BadFile {
+  Listing(
+      Table table,
+      List<Row> rows,
+      List<T> items,
+      Command.Builder command,
+      Function<Preview<T>, List<Preview.Line>> preview)
+      throws BadFile {
     table.requireNoFaults();
     this.table = table;
     this.rows = rows;
     this.items = items;
+    this.preview = preview;
     this.command = command.build();
     heapBytes =
         rows.stream().mapToLong(Listing::heapBytes).sum() + 2L * this.command.getSerializedSize();
@@ -42,9 +52,15 @@ public final class Listing<T> {
     return rows.get(index).number();
   }
 
-  /** The columns that nothing is saved from, by their headings or else their letters. */
-  public List<String> ignoredColumns() {
-    return table.ignored().stream().map(table::name).toList();
+  public Reading reading() {
+    return Reading.newBuilder()
+        .addAllIgnoredColumns(table.columns().ignored())
+        .setAssumedEncoding(table.assumedEncoding())
+        .build();
+  }
+
+  public List<Preview.Line> preview() {
+    return preview.apply(new Preview<>(table, rows, items));
   }
 
   /** About how much heap this needs, with the two encodings of its command that sending makes. */

@@ -1,5 +1,7 @@
 package gavel.catalogue;
 
+import static java.util.stream.Collectors.joining;
+
 import java.util.List;
 
 /**
@@ -15,6 +17,11 @@ record Row(int number, List<Cell> cells, int width, boolean hidden) {
 
   long filled() {
     return cells.stream().filter(cell -> !cell.isEmpty()).count();
+  }
+
+  /** Its cells, for a message. */
+  String shown() {
+    return cells.stream().filter(cell -> !cell.isEmpty()).map(Cell::shown).collect(joining(", "));
   }
 
   long chars() {

@@ -1,27 +1,17 @@
 package gavel.catalogue;
 
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.SortedSet;
-import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.dhatim.fastexcel.reader.CellAddress;
 import org.jspecify.annotations.Nullable;
 
 /** A file's rows under its header, and the faults found in them so far. */
 final class Table {
-  private static final int MAX_FAULTS = 10_000;
-  private static final int QUOTED_CHARS = 40;
-
-  /** Only the export of a sale's results has this column. */
-  private static final String OF_EXPORT = "settlement_status";
-
-  /** The mark with which that export keeps a spreadsheet from running text as a formula. */
+  /**
+   * The mark with which the export of results keeps a spreadsheet from running text as a formula.
+   */
   private static final Pattern EXPORT_GUARD =
       Pattern.compile("(^|[;\\t\\n])'(?=[\\p{Z}\\s\"]*+[-=+@＝＋－＠])");
 
@@ -32,17 +22,28 @@ final class Table {
 
   private final Row header;
   private final List<Row> rows;
-  private final Map<String, List<Integer>> columns = new HashMap<>();
-  private final SortedSet<Integer> ignored = new TreeSet<>();
-  private final List<Fault> faults = new ArrayList<>();
+  private final List<Row> above;
+  private final Hints hints;
+  private final String assumedEncoding;
+  private final Faults faults;
+  private final Columns columns;
   private final boolean export;
-  private int unlisted;
   private @Nullable TextShape shape;
 
-  private Table(Row header, List<Row> rows) {
+  private Table(List<Row> all, Row header, Headings headings, Hints hints, @Nullable TextFile text)
+      throws BadFile {
     this.header = header;
-    this.rows = rows;
-    export = header.cells().contains(Cell.of(OF_EXPORT));
+    this.hints = hints;
+    assumedEncoding = text == null ? "" : text.assumedEncoding();
+    above = List.copyOf(all.subList(0, all.indexOf(header)));
+    rows =
+        new Layout(headings, header)
+            .data(all).stream()
+                .filter(row -> !(row.hidden() && Boolean.FALSE.equals(hints.withHidden())))
+                .toList();
+    faults = new Faults(header);
+    columns = new Columns(header, rows, text != null, headings, faults);
+    export = Platform.GAVEL.wrote(header);
   }
 
   static Table read(byte[] file, Hints hints, Headings headings) throws BadFile {
@@ -52,14 +53,8 @@ final class Table {
     if (header == null) {
       throw headings.notFound();
     }
-    var table =
-        new Table(
-            header,
-            new Layout(headings, header)
-                .data(all).stream()
-                    .filter(row -> !(row.hidden() && Boolean.FALSE.equals(hints.withHidden())))
-                    .toList());
-    table.findColumns(headings);
+    var table = new Table(all, header, headings, hints, text);
+    table.requireNoFaults();
     if (table.rows.isEmpty()) {
       throw new BadFile(header.number(), "there is nothing under the header");
     }
@@ -73,78 +68,27 @@ final class Table {
     return table;
   }
 
-  private void findColumns(Headings headings) throws BadFile {
-    for (int column = 0; column < header.cells().size(); column++) {
-      String heading = header.cell(column).text();
-      Field field = headings.match(heading);
-      if (!heading.isEmpty() && (field == null || field.use() == Field.Use.CHECKED)) {
-        ignored.add(column);
-      }
-      if (field != null) {
-        List<Integer> found = columns.computeIfAbsent(field.name(), _ -> new ArrayList<>());
-        if (!found.isEmpty() && field.use() != Field.Use.REPEATED) {
-          String first = header.cell(found.getFirst()).text();
-          refuse(header, column, "means the same as the column \"" + first + "\"; rename one");
-        }
-        found.add(column);
-        if (field.use() == Field.Use.REPEATED && Headings.number(heading) > found.size()) {
-          refuse(
-              header,
-              column,
-              "would be saved as number " + found.size() + "; put the columns before it first");
-        }
+  /**
+   * Refuses the rows above the header that may be data: those with an id and something else, which
+   * pass the test. Any other is a title, or a label such as "Sale:" with its value.
+   */
+  void refuseDataAbove(Field id, Predicate<Row> test) {
+    for (Row row : above) {
+      String name = "row " + row.number();
+      String first = cell(row, id).text();
+      boolean title = row.filled() == 1 || first.isEmpty() || first.endsWith(":");
+      if (!title && test.test(row) && !hints.columns().skips(name)) {
+        String message = "the row is above the header in row %d; move it below, or skip \"%s\"";
+        add(Fault.ofRow(row.number(), message.formatted(header.number(), name)));
+        faults.ask(new Question(name, Faults.shorten(row.shown()), "", List.of()));
       }
     }
-    findUnheaded(headings);
-    for (int column = 0; column < header.cells().size(); column++) {
-      Field meant = headings.resembled(header.cell(column).text());
-      if (meant != null && !has(meant)) {
-        refuseNearMiss(column, meant);
-      }
-    }
-    for (Field field : headings.missing(header)) {
-      add(Fault.ofRow(header.number(), "a column must be headed one of " + field.headings()));
-    }
-    requireNoFaults();
-  }
-
-  /** A column with data and no heading is left out, unless it is under a field's merged heading. */
-  private void findUnheaded(Headings headings) {
-    var filled = new BitSet();
-    for (Row row : rows) {
-      for (int column = 0; column < row.cells().size(); column++) {
-        if (!row.cell(column).isEmpty()) {
-          filled.set(column);
-        }
-      }
-    }
-    int start = 0;
-    for (int column = 0; column < filled.length(); column++) {
-      start = header.cell(column).kind() == Cell.Kind.COVERED ? start : column;
-      if (filled.get(column) && header.cell(column).isEmpty()) {
-        ignored.add(column);
-        if (headings.match(header.cell(start).text()) != null) {
-          refuse(header, start, "is merged over several columns; give each its own heading");
-        }
-      }
-    }
-  }
-
-  private void refuseNearMiss(int column, Field meant) {
-    refuseHeading(
-        column, "may be the %s; call it just that, or something else".formatted(meant.label()));
-  }
-
-  void refuseHeading(int column, String why) {
-    refuse(header, column, why);
   }
 
   void refuseSplitAmounts(List<Field> amounts) {
     if (shape != null) {
       shape.refuseSplitAmounts(
-          amounts.stream()
-              .flatMap(field -> columns.getOrDefault(field.name(), List.of()).stream())
-              .toList());
+          amounts.stream().flatMap(field -> columns.of(field.name()).stream()).toList());
     }
   }
 
@@ -160,21 +104,17 @@ final class Table {
     return rows;
   }
 
-  /** The columns that nothing is saved from. */
-  SortedSet<Integer> ignored() {
-    return ignored;
+  List<Row> above() {
+    return above;
   }
 
-  void ignore(Field... unused) {
-    for (Field field : unused) {
-      ignored.addAll(columns.getOrDefault(field.name(), List.of()));
-    }
+  Columns columns() {
+    return columns;
   }
 
-  /** A column's heading, or its letter if it has none. */
-  String name(int column) {
-    String heading = header.cell(column).text();
-    return heading.isEmpty() ? "column " + CellAddress.convertNumToColString(column) : heading;
+  /** What the text was read as, if neither the file nor the user said; or empty. */
+  String assumedEncoding() {
+    return assumedEncoding;
   }
 
   boolean isExport() {
@@ -182,12 +122,12 @@ final class Table {
   }
 
   boolean has(Field field) {
-    return columns.containsKey(field.name());
+    return count(field) > 0;
   }
 
   /** How many columns a repeated field has. */
   int count(Field field) {
-    return columns.getOrDefault(field.name(), List.of()).size();
+    return columns.of(field.name()).size();
   }
 
   Row header() {
@@ -195,8 +135,8 @@ final class Table {
   }
 
   Cell cell(Row row, Field field) {
-    List<Integer> found = columns.get(field.name());
-    return found == null ? Cell.EMPTY : row.cell(found.getFirst());
+    List<Integer> found = columns.of(field.name());
+    return found.isEmpty() ? Cell.EMPTY : row.cell(found.getFirst());
   }
 
   /** Every cell of these fields. */
@@ -208,8 +148,8 @@ final class Table {
 
   /** The field's value, or null if the cell is empty or at fault. */
   <T> @Nullable T value(Row row, Field field, Reader<T> reader) {
-    List<Integer> found = columns.get(field.name());
-    return found == null ? null : value(row, found.getFirst(), field, reader);
+    List<Integer> found = columns.of(field.name());
+    return found.isEmpty() ? null : value(row, found.getFirst(), field, reader);
   }
 
   /** Text that is shown on one line, though its cell may have been wrapped by hand. */
@@ -225,7 +165,7 @@ final class Table {
   /** The texts of a repeated field. */
   List<String> texts(Row row, Field field) {
     var texts = new ArrayList<String>();
-    for (int column : columns.getOrDefault(field.name(), List.of())) {
+    for (int column : columns.of(field.name())) {
       String text = value(row, column, field, Cell::text);
       if (text != null) {
         texts.add(text);
@@ -234,7 +174,7 @@ final class Table {
     return texts;
   }
 
-  private <T> @Nullable T value(Row row, int column, Field field, Reader<T> reader) {
+  <T> @Nullable T value(Row row, int column, Field field, Reader<T> reader) {
     Cell cell = row.cell(column);
     try {
       if (cell.kind() == Cell.Kind.ERROR) {
@@ -262,43 +202,28 @@ final class Table {
 
   /** Records a fault. The message is a sentence whose subject is the cell's value. */
   void refuse(Row row, Field field, String message) {
-    refuse(row, columns.getOrDefault(field.name(), List.of()).getFirst(), message);
+    refuse(row, columns.of(field.name()).getFirst(), message);
   }
 
   void refuse(Row row, int column, String message) {
-    String text = row.cell(column).shown();
-    String shown = text.length() > QUOTED_CHARS ? text.substring(0, QUOTED_CHARS) + "..." : text;
-    add(fault(row, column, (text.isEmpty() ? "this cell " : "\"" + shown + "\" ") + message));
+    faults.refuse(row, column, message);
   }
 
   /** A fault in the column of the field with this name, or in the row if there is none. */
   Fault fault(Row row, String field, String message) {
-    List<Integer> found = columns.get(field);
-    return found == null
+    List<Integer> found = columns.of(field);
+    return found.isEmpty()
         ? Fault.ofRow(row.number(), message)
-        : fault(row, found.getFirst(), message);
-  }
-
-  private Fault fault(Row row, int column, String message) {
-    String address = new CellAddress(row.number() - 1, column).toString();
-    return new Fault(row.number(), header.cell(column).text(), address, message);
+        : faults.at(row, found.getFirst(), message);
   }
 
   void add(Fault fault) {
-    if (faults.size() < MAX_FAULTS) {
-      faults.add(fault);
-    } else {
-      unlisted++;
-    }
+    faults.add(fault);
   }
 
   void requireNoFaults() throws BadFile {
-    if (!faults.isEmpty()) {
-      faults.sort(Comparator.comparingInt(Fault::row));
-      if (unlisted > 0) {
-        faults.add(Fault.ofRow(0, unlisted + " more faults are not listed"));
-      }
-      throw new BadFile(faults);
+    if (hints.judged()) {
+      faults.requireNone(assumedEncoding);
     }
   }
 }

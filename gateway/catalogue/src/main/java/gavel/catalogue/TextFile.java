@@ -16,13 +16,16 @@ import org.jspecify.annotations.Nullable;
  * Reads CSV and its relatives. The separator is the one that reveals the header.
  *
  * @param unendedRow the last row, if no line end follows it, or else 0
+ * @param assumedEncoding what it was read as, if it is not Unicode and the user did not say
  */
-record TextFile(List<Row> rows, char separator, int unendedRow) {
+record TextFile(List<Row> rows, char separator, int unendedRow, String assumedEncoding) {
   private static final List<Character> SEPARATORS = List.of(',', '\t', ';', '|');
   private static final Charset WINDOWS = Charset.forName("windows-1252");
 
   static TextFile read(byte[] file, @Nullable Charset encoding, Headings headings) throws BadFile {
-    String text = new String(file, encoding == null ? encoding(file) : encoding);
+    Charset charset = encoding == null ? encoding(file) : encoding;
+    String text = new String(file, charset);
+    boolean assumed = encoding == null && charset.equals(WINDOWS) && !isAscii(text);
     String content = text.startsWith("\uFEFF") ? text.substring(1) : text;
     char best = ',';
     int bestScore = 0;
@@ -44,7 +47,11 @@ record TextFile(List<Row> rows, char separator, int unendedRow) {
     var rows = new Rows();
     int last = parse(content, format(best), rows, Integer.MAX_VALUE);
     boolean ended = content.endsWith("\n") || content.endsWith("\r");
-    return new TextFile(rows.list(), best, ended ? 0 : last);
+    return new TextFile(rows.list(), best, ended ? 0 : last, assumed ? WINDOWS.name() : "");
+  }
+
+  static boolean isAscii(String text) {
+    return text.chars().allMatch(c -> c < 0x80);
   }
 
   /** The library does not look at the last six bytes that it is given. */

@@ -52,7 +52,7 @@ class CatalogueTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"Vendor Code", "Vendor No", "Consignor No", "Consignor ID", "Seller ID"})
-  void aSellersCodeIsTheConsignorUnlessAnotherColumnIs(String heading) throws BadFile {
+  void aSellersCodeIsTheConsignorAndBesideANameOneMustBeSkipped(String heading) throws BadFile {
     byte[] alone = ("Lot,Title,Opening," + heading + "\n1,Vase,10,V7\n").getBytes(UTF_8);
     var listing = Catalogue.read(alone, LIVE, hints());
     assertThat(listing.items().getFirst().getConsignor()).isEqualTo("V7");
@@ -60,9 +60,11 @@ class CatalogueTest {
         .doesNotContain(LotSpec.CONSIGNOR_FIELD_NUMBER);
 
     byte[] both = ("Lot,Title,Opening," + heading + ",Vendor\n1,Vase,10,V7,sam\n").getBytes(UTF_8);
-    listing = Catalogue.read(both, LIVE, hints());
-    assertThat(listing.items().getFirst().getConsignor()).isEqualTo("sam");
-    assertThat(listing.ignoredColumns()).containsExactly(heading);
+    assertThat(faults(() -> Catalogue.read(both, LIVE, hints("skip_unknown=true"))))
+        .containsExactly("D1: \"" + heading + "\" means the same as the column \"Vendor\"; skip one");
+    listing = Catalogue.read(both, LIVE, hints("skip=Vendor"));
+    assertThat(listing.items().getFirst().getConsignor()).isEqualTo("V7");
+    assertThat(listing.reading().getIgnoredColumnsList()).containsExactly("Vendor");
   }
 
   @ParameterizedTest
@@ -204,12 +206,33 @@ class CatalogueTest {
         .startsWith("B2: \"S\uFFFDvres\" has a character that cannot be read");
   }
 
-  /** Expected to fail, for this bug is open: such a file should be refused. */
   @Test
-  void otherEncodingsAreStillMisread() {
-    byte[] file = "Lot,Title,Opening\n1,Ваза,5".getBytes(Charset.forName("windows-1251"));
-    List<String> faults = faults(() -> Catalogue.read(file, LIVE, hints()));
-    assertThatThrownBy(() -> assertThat(faults).isNotEmpty()).isInstanceOf(AssertionError.class);
+  void anEncodingThatWasAssumedIsNamed() throws BadFile {
+    String text = "Lot,Title,Opening\n1,Ваза,5";
+    byte[] file = text.getBytes(Charset.forName("windows-1251"));
+    assertThat(Catalogue.read(file, LIVE, hints()).reading().getAssumedEncoding())
+        .isEqualTo("windows-1252");
+    for (var sure :
+        List.of(
+            Catalogue.read(file, LIVE, hints("encoding=windows-1251")),
+            Catalogue.read(text.getBytes(UTF_8), LIVE, hints()))) {
+      assertThat(sure.items().getFirst().getTitle()).isEqualTo("Ваза");
+      assertThat(sure.reading().getAssumedEncoding()).isEmpty();
+    }
+  }
+
+  @Test
+  void anIdBeyondAsciiIsNotReadInAnAssumedEncoding() throws BadFile {
+    Charset czech = Charset.forName("windows-1250");
+    byte[] lots = "Lot,Title,Opening,Vendor\n1č,a,5,V1\n2,č,5,čapek".getBytes(czech);
+    assertThat(faults(() -> Catalogue.read(lots, LIVE, hints())))
+        .allMatch(fault -> fault.contains("give its encoding"))
+        .map(fault -> fault.substring(0, 2))
+        .containsExactly("A2", "D3");
+    byte[] bidders = "Bidder,Status\nčapek,declined".getBytes(czech);
+    assertThat(faults(() -> BidderList.read(bidders, LIVE, hints()))).hasSize(1);
+    assertThat(BidderList.read(bidders, LIVE, hints("encoding=cp1250")).items().getFirst().getBidder())
+        .isEqualTo("čapek");
   }
 
   @Test
@@ -242,7 +265,7 @@ class CatalogueTest {
     assertThat(faults(() -> lots("Lot,Title,Lead,Seller's reserve\n1,a,b,5", LIVE)))
         .satisfiesExactly(
             fault -> assertThat(fault).startsWith("C1: \"Lead\" means the same as"),
-            fault -> assertThat(fault).startsWith("D1: \"Seller's reserve\" may be the Reserve"),
+            fault -> assertThat(fault).startsWith("D1: \"Seller's reserve\" is not a known heading"),
             fault -> assertThat(fault).startsWith("1: a column must be headed one of [Opening"));
     assertThat(faults(() -> lots("Lot,Title,Opening (USD)\n1,a,5", LIVE)))
         .containsExactly("C1: \"Opening (USD)\" is not in the sale's currency, GBP");
@@ -269,14 +292,14 @@ class CatalogueTest {
   @Test
   void reportsUnknownColumnsAndLocatesALedgersObjection() throws BadFile {
     byte[] file = "Lot,Shelf,Title,StartPrice\n1,x,a,5\n\n2,y,b,5".getBytes(UTF_8);
-    Listing<LotSpec> listing = Catalogue.read(file, LIVE, hints());
+    Listing<LotSpec> listing = Catalogue.read(file, LIVE, hints("skip=Shelf"));
     var problem =
         Refusal.Problem.newBuilder()
             .setIndex(1)
             .setField("opening")
             .setDetail("it has bids")
             .build();
-    assertThat(listing.ignoredColumns()).containsExactly("Shelf");
+    assertThat(listing.reading().getIgnoredColumnsList()).containsExactly("Shelf");
     assertThat(listing.locate(problem)).isEqualTo(new Fault(4, "StartPrice", "D4", "it has bids"));
   }
 
@@ -292,6 +315,7 @@ class CatalogueTest {
             random.nextBoolean() ? noise[random.nextInt(noise.length)] : (byte) random.nextInt();
       }
       refused += faults(() -> Catalogue.read(file, LIVE, hints())).isEmpty() ? 0 : 1;
+      faults(() -> Catalogue.read(file, LIVE, hints().unjudged()));
     }
     assertThat(refused).isBetween(1, 2999);
   }

@@ -87,7 +87,7 @@ class LostThousandsTest {
         .contains("thousands");
   }
 
-  /** Expected to fail, for this bug is open: the bytes are also those of a lot that starts at 1. */
+  /** Pins a limit: the bytes are also those of a lot that starts at 1. */
   @Test
   void aThousandThatBecameOneIsStillImported() throws BadFile {
     long opening = first("xlsx", "", "Estimate", "1;£1,000 - £1,500").getOpening();
@@ -95,7 +95,7 @@ class LostThousandsTest {
         .isInstanceOf(AssertionError.class);
   }
 
-  /** Expected to fail, for this bug is open: the bytes are also those of a cheap lot. */
+  /** Pins a limit: the bytes are also those of a cheap lot. */
   @Test
   void aRowWhoseEveryAmountWasConvertedIsStillImported() throws BadFile {
     long opening = first("xlsx", "", "LowEst;HighEst", "25;30;40").getOpening();

@@ -30,8 +30,7 @@ final class Samples {
             List.of(given).stream()
                 .filter(hint -> hint.startsWith(name + "="))
                 .map(hint -> hint.substring(name.length() + 1))
-                .findFirst()
-                .orElse(""));
+                .toList());
   }
 
   static List<LotSpec> lots(String file, SaleView sale, String... hints) throws BadFile {

@@ -214,7 +214,7 @@ class WorkbookTest {
     assertThat(Catalogue.read(endingIn(format), LONDON, hints("dates=dmy")).items()).hasSize(1);
   }
 
-  /** Expected to fail, for this bug is open: the bytes are also those of a sound workbook. */
+  /** Pins a limit: the bytes are also those of a sound workbook. */
   @Test
   void aWorkbookWhoseEveryDateWasSwappedIsStillImported() throws Exception {
     // What Excel in America saves of a British 07/01/2030: 1 July, in its built-in format.

@@ -1,5 +1,6 @@
 package gavel.gateway;
 
+import java.util.List;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import gavel.auction.ImportSteps;
@@ -22,7 +23,7 @@ final class CatalogueRehearsal {
       file.append(lot).append(",A Sèvres vase,\"Blue, with gilt\",£900,\"£1,200\",500\r\n");
     }
     var sale = SaleView.newBuilder().setTerms(SaleTerms.newBuilder().setCurrency("GBP")).build();
-    Hints hints = Hints.parse(name -> name.equals("first_close") ? "2099-01-01T12:00Z" : "");
+    Hints hints = Hints.parse(name -> name.equals("first_close") ? List.of("2099-01-01T12:00Z") : List.of());
     try {
       var listing = Catalogue.read(file.toString().getBytes(ISO_8859_1), sale, hints);
       return ImportSteps.of(listing.command()).size();

@@ -150,6 +150,10 @@ paths:
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/based_on"
         - $ref: "#/components/parameters/dry_run"
+        - $ref: "#/components/parameters/same_goods"
+        - $ref: "#/components/parameters/map"
+        - $ref: "#/components/parameters/skip"
+        - $ref: "#/components/parameters/skip_unknown"
         - $ref: "#/components/parameters/encoding"
         - $ref: "#/components/parameters/sheet"
         - $ref: "#/components/parameters/decimal"
@@ -631,6 +635,9 @@ paths:
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/based_on"
         - $ref: "#/components/parameters/dry_run"
+        - $ref: "#/components/parameters/map"
+        - $ref: "#/components/parameters/skip"
+        - $ref: "#/components/parameters/skip_unknown"
         - $ref: "#/components/parameters/encoding"
         - $ref: "#/components/parameters/sheet"
         - $ref: "#/components/parameters/decimal"
@@ -915,10 +922,25 @@ components:
       in: query
       description: Start with the byte order mark that Excel needs.
       schema: {type: boolean}
+    map:
+      name: map
+      in: query
+      description: Says what a column holds, as in Minimum:Reserve. An unknown column with data refuses the file until it is mapped or skipped.
+      schema: {type: array, items: {type: string}}
+    skip:
+      name: skip
+      in: query
+      description: A column to leave out, by its heading or as "column D", or a row above the header, as "row 1".
+      schema: {type: array, items: {type: string}}
+    skip_unknown:
+      name: skip_unknown
+      in: query
+      description: Leaves out every column that is neither known nor mapped.
+      schema: {type: boolean}
     encoding:
       name: encoding
       in: query
-      description: Such as windows-1252.
+      description: Such as windows-1250. Without it a file that is not Unicode is read as windows-1252, and may have no id beyond ASCII.
       schema: {type: string}
     sheet:
       name: sheet
@@ -1014,6 +1036,9 @@ components:
         rung_above: {type: integer, format: int64}
         problems: {type: array, items: {$ref: "#/components/schemas/ItemProblem"}}
         errors: {type: array, items: {$ref: "#/components/schemas/FileError"}}
+        questions: {type: array, items: {$ref: "#/components/schemas/FileQuestion"}}
+        encoding: {type: string, description: "What a refused file was read as, if that was assumed."}
+        needs_same_goods: {type: boolean, description: A refused file gives a lot with bids a new title.}
     ItemProblem:
       type: object
       required: [index, id, field, detail]
@@ -1023,6 +1048,24 @@ components:
         id: {type: string}
         field: {type: string}
         detail: {type: string}
+    FileQuestion:
+      type: object
+      description: A column, or a row above the header, that must be mapped or skipped.
+      required: [name, example, field, choices]
+      additionalProperties: false
+      properties:
+        name: {type: string}
+        example: {type: string}
+        field: {type: [string, "null"], description: "What it is taken for, if another column is too."}
+        choices: {type: array, items: {type: string}, description: The fields that it may be mapped to.}
+    PreviewLine:
+      type: object
+      required: [row, about, text]
+      additionalProperties: false
+      properties:
+        row: {type: integer, format: int64}
+        about: {type: string, description: Why it is shown.}
+        text: {type: string, description: For people to read.}
     FileError:
       type: object
       required: [row, column, cell, message]
@@ -1108,6 +1151,11 @@ components:
         approved: {type: integer, format: int64}
         still_declined: {type: integer, format: int64}
         ignored_columns: {type: array, items: {type: string}}
+        encoding: {type: string, description: "What the file was read as, if that was assumed."}
+        preview:
+          type: array
+          description: In a file's dry run, its first, last and extreme rows as they were read, and its sellers.
+          items: {$ref: "#/components/schemas/PreviewLine"}
         changes:
           type: array
           description: In a dry run, each change to the money, status or time of a lot or bidder that the sale has.

@@ -124,7 +124,8 @@ final class Books {
       lot = fromRow(sale, row);
     } else if (row.getEffect() == ImportRow.Effect.UPDATE) {
       clocks.fold(sale, lot, committed);
-      lot.revise(sale, records.get(Keys.spec(sale.id, id), LotSpec.parser()), row.getLot());
+      LotSpec before = records.get(Keys.spec(sale.id, id), LotSpec.parser());
+      lot.revise(sale, ReserveCells.basis(before, row), row.getLot());
     }
     return lot;
   }

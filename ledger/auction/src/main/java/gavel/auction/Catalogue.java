@@ -1,5 +1,6 @@
 package gavel.auction;
 
+import gavel.protocol.auction.store.ImportRowOrBuilder;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.Imported;
@@ -23,6 +24,9 @@ final class Catalogue {
 
   /** How many characters of a title a refusal repeats. */
   private static final int EXCERPT = 60;
+
+  /** Stands for the row of a lot that did not come in steps. */
+  private static final ImportRow NO_ROW = ImportRow.getDefaultInstance();
 
   private final Books books;
   private final Timers timers;
@@ -59,7 +63,7 @@ final class Catalogue {
     for (int i = 0; i < specs.size(); i++) {
       LotSpec spec = specs.get(i);
       problems.at(i, spec.getLot());
-      Effect effect = check(sale, spec, ids.add(spec.getLot()), command.getSameGoods(), problems);
+      Effect effect = check(sale, spec, NO_ROW, ids.add(spec.getLot()), command.getSameGoods(), problems);
       count(effect, imported);
       if (effect != Effect.NONE) {
         (effect == Effect.CREATE ? created : updated).add(spec);
@@ -70,7 +74,7 @@ final class Catalogue {
     }
     if (!dryRun) {
       created.forEach(spec -> create(sale, spec, command, Lot.blank(sale)));
-      updated.forEach(spec -> update(sale, spec, command, false));
+      updated.forEach(spec -> update(sale, spec, command, NO_ROW));
     }
     return Result.newBuilder().setImported(imported).build();
   }
@@ -80,13 +84,14 @@ final class Catalogue {
    *
    * @param sameGoods staff's word that a new title names what was bid on
    */
-  Effect check(Sale sale, LotSpec spec, boolean first, boolean sameGoods, Problems problems) {
+  Effect check(Sale sale, LotSpec spec, ImportRowOrBuilder row, boolean first, boolean sameGoods, Problems problems) {
     problems.require(first, "lot", "is listed twice");
-    LotSpec before = lastGiven(books, sale, spec.getLot());
-    if (before == null) {
+    LotSpec given = lastGiven(books, sale, spec.getLot());
+    if (given == null) {
       checkNew(sale, spec, books.shard.now(), problems);
       return Effect.CREATE;
     }
+    LotSpec before = ReserveCells.basis(given, row);
     if (before.equals(spec)) {
       return Effect.NONE;
     }
@@ -133,7 +138,7 @@ final class Catalogue {
       lot.state.setSlippedIn(row.getSlippedIn());
       file(sale, lot, row.getLot(), command);
     } else {
-      update(sale, row.getLot(), command, !row.getMergedWith().isEmpty());
+      update(sale, row.getLot(), command, row);
     }
   }
 
@@ -144,6 +149,7 @@ final class Catalogue {
     }
     sale.state.setLots(sale.state.getLots() + 1);
     sale.closedThrough = "";
+    new ReserveCells(books).created(lot);
     if (sale.isTimed()) {
       timers.file(sale, lot);
       noteEndGiven(sale, lot);
@@ -155,16 +161,11 @@ final class Catalogue {
     reconciliation.created(sale, lot);
   }
 
-  private void update(Sale sale, LotSpec spec, Command command, boolean fromFile) {
-    LotSpec before = books.records.get(Keys.spec(sale.id, spec.getLot()), LotSpec.parser());
+  private void update(Sale sale, LotSpec spec, Command command, ImportRow row) {
+    LotSpec given = books.records.get(Keys.spec(sale.id, spec.getLot()), LotSpec.parser());
+    LotSpec before = ReserveCells.basis(given, row);
     Lot lot = books.lot(sale, spec.getLot());
-    if (books.shard.rules().guardsEditsFromFiles() && spec.getReserve() != before.getReserve()) {
-      if (fromFile || spec.getReserve() != lot.state.getReserve()) {
-        lot.state.clearSupersededReserve();
-      } else if (lot.state.getSupersededReserve() == 0) {
-        lot.state.setSupersededReserve(before.getReserve());
-      }
-    }
+    new ReserveCells(books).edited(lot, before, spec, !row.getMergedWith().isEmpty());
     new Charges(books).replaceTaxCode(sale, lot, spec.getTaxCode());
     if (retitles(before, spec)) {
       lot.state

@@ -30,24 +30,13 @@ final class CatalogueFiles {
       Problems problems) {
     LotSpec.Builder spec = given.toBuilder().setLot(id).clearDistinct();
     LotSpec before = Catalogue.lastGiven(books, sale, id);
-    long listed = before == null ? 0 : books.lot(sale, id).state.getListedReserve();
-    if (books.shard.rules().listsReserves()
-        && !file.getAbsentList().contains(LotSpec.RESERVE_FIELD_NUMBER)
-        && given.getReserve() != listed) {
-      row.setListedReserve(given.getReserve());
-      sale.state.getImportBuilder().setRelists(true);
+    if (!file.getAbsentList().contains(LotSpec.RESERVE_FIELD_NUMBER)) {
+      spec.setReserve(new ReserveCells(books).merge(sale, before, given.getReserve(), row));
     }
     if (before != null) {
       keepUnsaid(file, before, spec);
       if (books.shard.rules().catchesRespellings()) {
         Respellings.consignor(spec.getConsignor(), before.getConsignor(), problems);
-      }
-      // An edit that left the reserve out may not have meant to remove it, so a file restores that.
-      long superseded = books.lot(sale, id).state.getSupersededReserve();
-      boolean leftOut = before.getReserve() == 0 && superseded == 0;
-      long lastCell = listed != 0 && !leftOut ? listed : superseded;
-      if (spec.getReserve() > before.getReserve() && spec.getReserve() == lastCell) {
-        spec.setReserve(before.getReserve());
       }
       row.setMergedWith(digest(before));
     }

@@ -33,7 +33,7 @@ final class Changes {
     if (wanted && row.getEffect() == ImportRow.Effect.UPDATE) {
       subject.setIndex(row.getIndex());
       if (row.hasLot()) {
-        note(row.getLot());
+        note(row.getLot(), row);
       } else {
         note(row.getBidder());
       }
@@ -45,12 +45,12 @@ final class Changes {
   }
 
   /** Revises a copy of the lot, since its live state may differ from what staff last gave. */
-  private void note(LotSpec spec) {
+  private void note(LotSpec spec, ImportRowOrBuilder row) {
     subject.setId(spec.getLot());
     LotSpec before = books.records.get(Keys.spec(sale.id, spec.getLot()), LotSpec.parser());
     var from = books.lot(sale, spec.getLot()).state.build();
     var to = new Lot(from.toBuilder());
-    to.revise(sale, before, spec);
+    to.revise(sale, ReserveCells.basis(before, row), spec);
     if (books.shard.rules().bindsBids()) {
       add("title", text(before.getTitle()), text(spec.getTitle()));
     }

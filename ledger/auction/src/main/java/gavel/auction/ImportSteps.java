@@ -1,5 +1,7 @@
 package gavel.auction;
 
+import gavel.protocol.auction.SaleView;
+import gavel.protocol.auction.Reading;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import gavel.protocol.auction.Command;
@@ -47,6 +49,25 @@ public final class ImportSteps {
         whole,
         cut(whole.getPutBidders().getBiddersList(), partRows),
         (step, bidders) -> step.setBidders(blank.toBuilder().addAllBidders(bidders)));
+  }
+
+  /** A file's steps, with how it was read. The sale keeps that in its answer. */
+  public static List<ByteString> withReading(List<ByteString> steps, Reading reading) {
+    Command.Builder last = Records.parse(steps.getLast().toByteArray(), Command.parser()).toBuilder();
+    last.getImportStepBuilder().setReading(reading);
+    var all = new ArrayList<>(steps);
+    all.set(all.size() - 1, last.build().toByteString());
+    return all;
+  }
+
+  /**
+   * A step that only fetches the answer which the list's key has. If there is none it gets progress,
+   * which names step 0 unless the list is being checked. No list has a step of its number, so a
+   * ledger of any release begins nothing for it and leaves the key unused.
+   */
+  public static ByteString recall(Command whole) {
+    var step = ImportStep.newBuilder().setDigest(Answers.digest(whole)).setNumber(Integer.MAX_VALUE);
+    return whole.toBuilder().clearBasedOn().clearReadAt().setImportStep(step).build().toByteString();
   }
 
   private static boolean namesChanges(Command whole) {

@@ -102,14 +102,8 @@ final class Installer {
     if (sale.isInstalling() && row.hasListed()) {
       bidderFiles.remember(sale, row.getListed());
     }
-    if (sale.isInstalling() && row.hasListedReserve()) {
-      Lot lot = books.lot(sale, id);
-      lot.state.setListedReserve(row.getListedReserve());
-      if (row.getListedReserve() == 0) {
-        // Otherwise it would count in place of the empty cell.
-        lot.state.clearSupersededReserve();
-      }
-      sale.changed(lot);
+    if (sale.isInstalling()) {
+      new ReserveCells(books).remember(sale, id, row);
     }
     records.delete(Keys.importRow(sale.id, id));
     if (row.getBidder().getPaddle() != 0) {

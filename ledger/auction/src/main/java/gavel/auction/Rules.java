@@ -102,6 +102,16 @@ record Rules(int format, boolean overrulesFully, boolean followsLostLots, boolea
     return format >= 3;
   }
 
+  /** A lot keeps its reserve's cell in the last file as one value. */
+  boolean keepsReserveCells() {
+    return format >= 4;
+  }
+
+  /** The answer to a file keeps how the file was read. */
+  boolean keepsReadings() {
+    return format >= 4;
+  }
+
   /** An import's timetable allows for the pauses and gaps since each end was given. */
   boolean shiftsTimetables() {
     return format >= 3;

@@ -198,7 +198,7 @@ final class Staging {
   private void checkLot(
       Sale sale, LotSpec spec, boolean first, ImportRow.Builder row, Problems problems) {
     Import.Builder open = sale.state.getImportBuilder();
-    row.setEffect(catalogue.check(sale, spec, first, open.getSameGoods(), problems));
+    row.setEffect(catalogue.check(sale, spec, row, first, open.getSameGoods(), problems));
     Catalogue.count(row.getEffect(), open.getCountsBuilder());
     if (row.getEffect() == Effect.NONE) {
       return;
@@ -254,7 +254,7 @@ final class Staging {
     if (row != null && row.getEffect() != Effect.NONE) {
       problems.at(row.getIndex(), lot.id());
       boolean sameGoods = sale.state.getImportOrBuilder().getSameGoods();
-      if (catalogue.check(sale, row.getLot(), true, sameGoods, problems) != row.getEffect()
+      if (catalogue.check(sale, row.getLot(), row, true, sameGoods, problems) != row.getEffect()
           || catalogueFiles.isStale(sale, row)) {
         problems.conflict(Code.LOT_CONFLICT, "lot", Revisions.SAVED_MEANWHILE);
       }
@@ -312,7 +312,10 @@ final class Staging {
     if (problems.any()) {
       return problems.refusal();
     }
-    Imported counts = open.getCounts().toBuilder().setDryRun(isDryRun(step)).build();
+    Imported.Builder counts = open.getCounts().toBuilder().setDryRun(isDryRun(step));
+    if (books.shard.rules().keepsReadings() && step.hasReading()) {
+      counts.setReading(step.getReading());
+    }
     if (!counts.getDryRun() && (counts.getUnchanged() < open.getRows() || open.getRelists())) {
       open.setPhase(Import.Phase.INSTALLING)
           .setClockChanges(sale.state.getClockChanges())

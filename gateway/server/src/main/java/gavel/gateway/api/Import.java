@@ -1,5 +1,6 @@
 package gavel.gateway.api;
 
+import gavel.protocol.auction.Reading;
 import com.google.protobuf.ByteString;
 import gavel.auction.ImportSteps;
 import gavel.gateway.json.Bids;
@@ -52,10 +53,16 @@ final class Import {
 
   /** Encodes every step, so it belongs on a worker. */
   Import(Call call, Command list, Render render) {
+    this(call, list, null, render);
+  }
+
+  /** Likewise, with how a file was read, for the sale to keep with its answer. */
+  Import(Call call, Command list, @Nullable Reading reading, Render render) {
     this.call = call;
     this.render = render;
     namesChanges = call.request().flag("dry_run");
-    steps = ImportSteps.of(namesChanges ? asDryRun(list) : list);
+    List<ByteString> plain = ImportSteps.of(namesChanges ? asDryRun(list) : list);
+    steps = reading == null ? plain : ImportSteps.withReading(plain, reading);
   }
 
   private static Command asDryRun(Command list) {

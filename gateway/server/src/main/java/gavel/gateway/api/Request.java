@@ -1,5 +1,6 @@
 package gavel.gateway.api;
 
+import gavel.catalogue.Hints;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -58,7 +59,7 @@ final class Request {
     if (!route.query().contains(name)) {
       throw Problem.invalid("unknown parameter " + name + "; the parameters are " + route.query());
     }
-    if (values.size() > 1) {
+    if (values.size() > 1 && !Hints.REPEATABLE.contains(name)) {
       throw Problem.invalid("the parameter " + name + " is given twice");
     }
   }
@@ -106,6 +107,11 @@ final class Request {
   String parameter(String name) {
     List<String> values = target.query().get(name);
     return values == null ? "" : values.getFirst();
+  }
+
+  /** Every value of a query parameter. */
+  List<String> parameters(String name) {
+    return target.query().getOrDefault(name, List.of());
   }
 
   boolean flag(String name) {

@@ -37,7 +37,7 @@ final class Routes {
           Route.of(POST, SALE + "/catalogue", ADMIN, ImportRoutes::catalogue)
               .conditional()
               .withLargeBody()
-              .withQuery(ImportRoutes.QUERY),
+              .withQuery(ImportRoutes.QUERY).withQuery("same_goods"),
           Route.of(GET, LOT + "/history", VIEWER, LotRoutes::history).paged(),
           Route.of(POST, LOT + "/rostrum", CLERK, ClerkRoutes::rostrum),
           Route.of(POST, LOT + "/withdraw", CLERK, ClerkRoutes::withdraw).conditional(),

@@ -165,15 +165,14 @@ class CrossingEditsApiTest extends ApiFixture {
     get(LOT + "/entry", admin).is(200, "reserve=90000");
   }
 
-  /** Expected to fail: the last file's cell is new, so 900 should return. This pins the loss. */
   @Test
-  void aTypedReserveThatWasRemovedIsStillIgnoredInAFile() {
+  void aTypedReserveThatWasRemovedReturnsWithANewCell() {
     post(SALE + "/catalogue", admin, LOTS.replace("900", "")).is(200);
     put(LOT, admin, "{'title':'Vase','opening':10000,'reserve':90000}").is(200);
     post(LOT + "/reserve", admin, "{'reserve':0}").is(200);
     put(LOT, admin, "{'title':'Vase','opening':10000}").is(200);
     post(SALE + "/catalogue", admin, LOTS).is(200);
-    get(LOT + "/entry", admin).is(200, "reserve=");
+    get(LOT + "/entry", admin).is(200, "reserve=90000");
   }
 
   @Test

@@ -1,0 +1,68 @@
+package gavel.catalogue;
+
+import static gavel.catalogue.Samples.LIVE;
+import static gavel.catalogue.Samples.LONDON;
+import static gavel.catalogue.Samples.hints;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.protocol.auction.SaleView;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Mistakes that make a sound file, which is imported. The preview lets a person see them. */
+class PreviewTest {
+  private static List<String> lots(String file, SaleView sale) throws BadFile {
+    return lines(Catalogue.read(file.getBytes(UTF_8), sale, hints("dates=dmy")));
+  }
+
+  private static List<String> lines(Listing<?> listing) {
+    return listing.preview().stream()
+        .map(line -> line.row() + " " + line.about() + ": " + line.text())
+        .toList();
+  }
+
+  @Test
+  void showsATitleALostThousandAndAFooter() throws BadFile {
+    String file = "Spring\nLot,Title,Opening\n1,Urn,50\n2,Vase,1\n3,Jug,49\nSumme,3,100\n";
+    assertThat(lots(file, LIVE))
+        .containsExactly(
+            "1 above the header, left out: \"Spring\"",
+            "3 first: lot 1, \"Urn\", opening 50.00 GBP",
+            "4 lowest opening: lot 2, \"Vase\", opening 1.00 GBP",
+            "6 last, highest opening: lot Summe, \"3\", opening 100.00 GBP");
+  }
+
+  /** Pins a limit: 1200 was cut to 12, and a whole file need not end its last line. */
+  @Test
+  void showsTheLastCellOfAFileThatWasCutInsideIt() throws BadFile {
+    assertThat(lots("Lot,Title,Opening\n1,Urn,5\n2,Jug,50\n3,Vase,12", LIVE))
+        .contains("4 last: lot 3, \"Vase\", opening 12.00 GBP");
+  }
+
+  @Test
+  void namesTheMonthsOfTheFirstAndLastEnds() throws BadFile {
+    String file = "Lot,Title,Opening,Ends\n2,a,5,01/07/2030 19:00\n1,b,5,07/01/2030 19:00\n";
+    assertThat(lots(file, LONDON))
+        .satisfiesExactly(
+            line -> assertThat(line).contains("3 last", "earliest end", "7 January 2030 19:00:00 GMT"),
+            line -> assertThat(line).contains("2 first", "latest end", "1 July 2030 19:00:00 BST"));
+  }
+
+  @Test
+  void showsWhoBecomesASeller() throws BadFile {
+    String rows =
+        IntStream.rangeClosed(1, 35)
+            .mapToObj(lot -> lot + ",a,5," + (lot > 30 ? "TBC" : "V" + lot))
+            .collect(joining("\n"));
+    assertThat(lots("Lot,Title,Opening,Consignor\n" + rows, LIVE))
+        .contains("32 seller: \"TBC\" sells lots 31, 32, 33 and 2 more", "21 other sellers: 11 not shown");
+    byte[] bidders = "Bidder,Limit,Consignor\nann,0,TBC\n".getBytes(UTF_8);
+    assertThat(lines(BidderList.read(bidders, LIVE, hints())))
+        .containsExactly(
+            "2 first, last, lowest limit, highest limit: bidder ann, approved if new, limit 0.00 GBP",
+            "2 seller: \"TBC\" is bidder ann");
+  }
+}

@@ -1,0 +1,126 @@
+package gavel.gateway.api;
+
+import gavel.catalogue.BadFile;
+import gavel.catalogue.Fault;
+import gavel.catalogue.Listing;
+import gavel.catalogue.Preview;
+import gavel.catalogue.Question;
+import gavel.gateway.json.Answer;
+import gavel.gateway.json.Json;
+import gavel.gateway.json.SaleJson;
+import gavel.protocol.auction.Change;
+import gavel.protocol.auction.Imported;
+import gavel.protocol.auction.Refusal;
+import gavel.protocol.auction.Result;
+import io.netty.handler.codec.http.FullHttpResponse;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
+
+/** Words the answers to an uploaded file. */
+final class ImportAnswers {
+  private ImportAnswers() {}
+
+  static FullHttpResponse of(Listing<?> listing, Result result, List<Change> changes) {
+    Refusal refusal = result.getRefusal();
+    if (refusal.getProblemsCount() > 0 && !refusal.getCode().equals("edited_meanwhile")) {
+      return refusedBySale(listing, refusal);
+    }
+    Imported.Builder imported = Call.unrefused(result).getImported().toBuilder();
+    if (imported.getDryRun()) {
+      return Responses.ok(
+          out ->
+              summary(out, imported.setReading(listing.reading()).build(), changes, listing::row)
+                  .objects("preview", listing.preview(), ImportAnswers::line));
+    }
+    if (!imported.hasReading()) {
+      // Before format 4 the sale kept no reading, and the answer named no encoding.
+      imported.setReading(listing.reading().toBuilder().clearAssumedEncoding());
+    }
+    return of(imported.build());
+  }
+
+  static FullHttpResponse of(Imported saved) {
+    return Responses.ok(out -> summary(out, saved, List.of(), _ -> 0));
+  }
+
+  static FullHttpResponse of(BadFile bad) {
+    return refusal(
+        bad.faults(),
+        0,
+        out -> {
+          encoding(out, bad.assumedEncoding());
+          if (!bad.questions().isEmpty()) {
+            out.objects("questions", bad.questions(), ImportAnswers::question);
+          }
+        });
+  }
+
+  private static Json summary(
+      Json out, Imported imported, List<Change> changes, IntUnaryOperator rows) {
+    out.number("rows", imported.getCreated() + imported.getUpdated() + imported.getUnchanged());
+    SaleJson.imported(out, imported, changes, rows)
+        .numberIfAny("approved", imported.getApproved())
+        .numberIfAny("still_declined", imported.getStillDeclined())
+        .texts("ignored_columns", imported.getReading().getIgnoredColumnsList());
+    encoding(out, imported.getReading().getAssumedEncoding());
+    return out;
+  }
+
+  private static void encoding(Json out, String assumed) {
+    if (!assumed.isEmpty()) {
+      out.text("encoding", assumed);
+    }
+  }
+
+  private static FullHttpResponse refusedBySale(Listing<?> listing, Refusal refusal) {
+    List<Refusal.Problem> problems = refusal.getProblemsList();
+    boolean retitles =
+        refusal.getCode().equals("lot_conflict")
+            && problems.stream().anyMatch(problem -> problem.getField().equals("title"));
+    return refusal(
+        problems.stream().map(listing::locate).sorted(Comparator.comparingInt(Fault::row)).toList(),
+        refusal.getUnlistedProblems(),
+        out -> {
+          if (retitles) {
+            out.flag("needs_same_goods", true);
+          }
+        });
+  }
+
+  private static FullHttpResponse refusal(List<Fault> faults, int unlisted, Consumer<Json> more) {
+    int count = faults.size() + unlisted;
+    String detail =
+        "nothing was imported, because of %d %s in the file%s"
+            .formatted(
+                count,
+                count == 1 ? "fault" : "faults",
+                unlisted == 0 ? "" : "; the first " + faults.size() + " are listed");
+    return Responses.json(
+        422,
+        Json.object(
+            out ->
+                more.accept(
+                    Answer.heading(out, 422, "invalid_file", detail)
+                        .objects("errors", faults, ImportAnswers::fault))));
+  }
+
+  private static void fault(Json out, Fault fault) {
+    out.numberOrNull("row", fault.row())
+        .textOrNull("column", fault.column())
+        .textOrNull("cell", fault.cell())
+        .text("message", fault.message());
+  }
+
+  private static void question(Json out, Question question) {
+    out.text("name", question.name())
+        .text("example", question.example())
+        .textOrNull("field", question.field())
+        .texts("choices", question.choices());
+  }
+
+  private static void line(Json out, Preview.Line line) {
+    out.number("row", line.row()).text("about", line.about()).text("text", line.text());
+  }
+}
