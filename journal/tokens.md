@@ -55,5 +55,5 @@ a name would let anyone bid as anyone. It makes no clerks, because any web page 
 - "Which HTTP clients already retry", above, overlooked the stream. Neither stream client sent `auth` again after the
   503, so the first bidder after a rotation watched with no outbid notices until their next reconnect. Both now do.
 
-**Left out.** One token cannot be revoked, since that needs shared state on the path of every bid. A declined
-registration stops a bidder, because the sale's own log checks it.
+**Left out at first.** A token could not be revoked, since that seemed to need shared state on the path of every bid.
+[It does not](revoking-tokens.md).

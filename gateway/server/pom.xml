@@ -18,6 +18,11 @@
     </dependency>
     <dependency>
       <groupId>gavel</groupId>
+      <artifactId>directory</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>gavel</groupId>
       <artifactId>routing</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -8,10 +8,10 @@ signed in, shut out for good every subject of the first provider that begins wit
 
 **Cause.** A gateway asked the directory once, and the directory took a prefix to be in use as soon as a gateway listed it.
 
-**Fix.** Gateways ask every 0.5 s, and drop their cached verdicts when they learn of a prefix. A gateway that hears no current copy of the directory keeps clear of it only
-once it does. A lease would close that gap, but would refuse every provider's bidder whenever the directory had no quorum.
+**The first fix.** Gateways asked every 0.5 s, and dropped their cached verdicts when they learnt of a prefix. One that heard no current copy of the directory
+still gave the new prefix's ids away. A lease would have closed that gap, but would have refused every provider's bidder whenever the directory had no quorum.
 
-**Still open:** a mistaken prefix stays taken. Two fixes were built, and separately run tests broke each.
+A mistaken prefix stayed taken. Two fixes for that were built, and separately run tests broke each.
 
 | Attempt | What it broke |
 |---|---|
@@ -20,7 +20,23 @@ once it does. A lease would close that gap, but would refuse every provider's bi
 
 Shutting a subject out is the lesser harm than making two people one, so both were undone.
 
-**Cost.** Each gateway asks a ledger twice a second for each house with a provider. A cached verdict costs one more volatile read.
+**The real cause** was that a new prefix could cover ids which another provider was already free to give. No speed of spreading mends
+that: the first provider's `club-1001` may have been bidding for a year.
 
-**Tests.** `TokensTest.aRunningGatewayKeepsClearOfANewPrefix`. `aMistakenPrefixStillShutsSubjectsOut` and
-`aGatewayThatHearsNoDirectoryDoesNotGuardANewPrefix` are expected to fail.
+**The second fix** reserves a form that no subject may complete, and the directory refuses a later prefix that covers other ids. Nothing
+has to spread, so the polling and the dropping of verdicts are gone. `gavel release-prefix` frees a mistaken prefix, on the word of
+the operator, who alone can know that no id has it.
+
+| Reserved form | Verdict |
+|---|---|
+| Anything before a bar | Some providers' subjects are like `auth0\|1001` |
+| A new mark, such as `[club]` | Short, but every later provider's default ids, `ISSUER\|SUBJECT`, would have had to change |
+| **A URL and a bar** | Chosen. OpenID issuers are URLs, so the default already has this form |
+
+A house's first list may still have any prefixes, since no gateway has taken a provider's token before it is recorded. Logged claims
+carry `guarded`, so that those in old logs and backups apply as they did.
+
+**Cost.** Adding `ids=club-` to a house that has plain ids is now refused, with advice. A gateway of 0.4.0 does not know the form, and still polls.
+
+**Tests.** `TokensTest.aGatewayThatHearsNoDirectoryKeepsClearOfEveryPrefixThatCanBeAdded`, and in `IdClaimTest`,
+`aLaterPrefixCoversNobodysIds` and `aMistakenPrefixCanBeReleased`.

@@ -38,7 +38,12 @@ import {
   until,
 } from "./timing.js";
 import { TRUTHS } from "./truths.js";
-import { placeNothingAfterAReload, placeNothingAtSignIn, signOutForGood } from "./visits.js";
+import {
+  placeNothingAfterAReload,
+  placeNothingAtSignIn,
+  revokeASignIn,
+  signOutForGood,
+} from "./visits.js";
 
 /** @import { Page } from "playwright-core" */
 /** @typedef {{cluster: typeof cluster, browser: typeof browser}} World */
@@ -397,6 +402,9 @@ test("a London sale typed as ending at 19:00 in July ends at 18:00 UTC", async (
   await sees(page, ".note", "Imported 1 lot");
   assert.equal((await staff.get("/v1/sales/london/lots/2")).ends_at, "2099-07-01T18:00:00.000Z");
 });
+
+test("a bidder whom staff revoke is signed out, and can be signed in again", () =>
+  revokeASignIn({ cluster, browser }));
 
 test("amounts typed for a new sale follow the ledger's decimal places", async () => {
   const page = await browser.device();

@@ -100,3 +100,27 @@ export async function signOutForGood(world) {
   await sees(page, ".obstacle", "This sign-in link has already been used");
   assert.equal(await page.evaluate(() => localStorage.length + sessionStorage.length), 0);
 }
+
+/** @param {World} world */
+export async function revokeASignIn(world) {
+  const { cluster, browser } = world;
+  const sale = await liveSale(world, "revoked");
+  await cluster.staff.write("PUT", `${sale.api}/bidders/mislaid`, { name: "Mia Slade" });
+  const page = await sale.open("mislaid");
+  await sees(page, ".account", "Mia Slade");
+
+  const staff = await browser.device();
+  await staff.goto(`${cluster.gateways[0]}/staff#token=${cluster.staff.token}`);
+  await press(staff, "Revoke");
+  await fits(staff, "staff-revoke");
+  await press(staff, "Cancel");
+  await staff.getByRole("link", { name: "revoked" }).click();
+  await staff.getByRole("link", { name: "Bidders", exact: true }).click();
+  await staff.getByRole("table").getByRole("button", { name: "Revoke" }).click();
+  await staff.getByRole("dialog").getByRole("button", { name: "Revoke" }).click();
+
+  await sees(page, ".obstacle", "Your sign-in has expired");
+  await sale.open("mislaid", page);
+  await bidUpTo(page, "200");
+  await sees(page, ".answer", "is saved");
+}

@@ -122,7 +122,8 @@ export async function useToken(http, storage, name) {
     await patiently(() => holder.get("/v1/me"));
   } catch (error) {
     if (!(error instanceof Problem)) throw error;
-    return `This sign-in link ${error.code === "token_expired" ? "has expired" : "is not valid"}.`;
+    const ended = ["token_expired", "token_revoked"].includes(error.code);
+    return `This sign-in link ${ended ? "has expired" : "is not valid"}.`;
   }
   storage.setItem(name, linked);
   return "";

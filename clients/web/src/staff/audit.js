@@ -89,7 +89,7 @@ function trail({ sale, money }, events) {
         ),
       ],
       event.bidder,
-      event.amount && `${event.kind === "max" ? "max " : ""}${money.short(event.amount)}`,
+      [event.kind === "max" && "max ", event.amount && money.short(event.amount)],
       event.price && money.short(event.price),
       [event.by, event.reason].filter(Boolean).join(": "),
     ];

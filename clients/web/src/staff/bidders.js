@@ -2,6 +2,7 @@ import { path } from "../client/http.js";
 import { ask, badge, explain, field, h, select, table } from "../common/dom.js";
 import { basedOn, Clash, mayBeSaved, newestRevision, saveFields } from "../common/revisions.js";
 import { searchable, smallButton, tiles } from "./parts.js";
+import { revoke } from "./revoke.js";
 
 /** @import { Registration } from "../client/types.js" */
 /** @import { Desk } from "./main.js" */
@@ -21,17 +22,18 @@ export async function biddersView(desk) {
     [bidder.name ?? bidder.bidder, h("div", { class: "quiet" }, bidder.email)],
     badge(STATUSES[bidder.status], bidder.status),
     bidder.limit === undefined ? "–" : money.short(bidder.limit),
-    money.short(bidder.committed),
+    bidder.committed === undefined ? "–" : money.short(bidder.committed),
     [
       bidder.status === "pending" &&
         smallButton("Approve", () => save(desk, bidder, { status: "approved" }).catch(tell)),
-      bidder.committed > 0 &&
+      Boolean(bidder.committed) &&
         smallButton(
           "Invoice",
           () => (location.hash = desk.home + path`/invoices/${bidder.bidder}`),
         ),
       smallButton("Edit", () => edit(desk, bidder)),
       smallButton("Sign-in link", () => showLink(desk, bidder).catch(tell)),
+      smallButton("Revoke", () => revoke(http, bidder.bidder)),
     ],
   ];
   const headings = ["Paddle", "Bidder", "Status", ">Limit", ">Committed", ">Actions"];

@@ -11,6 +11,8 @@ import { holdView } from "./hold.js";
 import { importView } from "./import.js";
 import { invoicesView, invoiceView } from "./invoices.js";
 import { lotsView, resultsView } from "./lots.js";
+import { smallButton } from "./parts.js";
+import { revoke } from "./revoke.js";
 import { salesView, termsView } from "./sales.js";
 
 /** @import { Http } from "../client/http.js" */
@@ -128,6 +130,7 @@ boot(async (http) => {
   const tools = [
     h("a", { href: "#/" }, "Sales"),
     h("a", { href: "#/cluster" }, "Cluster"),
+    me.role === "admin" && smallButton("Revoke", () => revoke(http)),
     staffSignOut(me),
   ];
   fill(document.body, masthead(me.house, ...tools), main);

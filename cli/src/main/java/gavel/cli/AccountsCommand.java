@@ -2,6 +2,7 @@ package gavel.cli;
 
 import gavel.accounts.Receiver;
 import gavel.accounts.Refused;
+import gavel.cli.operator.RevocationLink;
 import gavel.gateway.auth.Caller;
 import gavel.gateway.auth.IdentityProvider;
 import gavel.gateway.auth.Role;
@@ -17,6 +18,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -42,6 +44,13 @@ final class AccountsCommand implements Callable<Integer> {
       description = "Also accept staff's tokens from this provider. Give those that gateways have.")
   List<String> providers = new ArrayList<>();
 
+  @Option(
+      names = "--ledger",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description = "Some ledger nodes, from which to learn of revoked tokens.")
+  List<String> ledgers = new ArrayList<>();
+
   @Mixin NodeOptions node;
   @Mixin HttpOptions http;
 
@@ -56,6 +65,12 @@ final class AccountsCommand implements Callable<Integer> {
         new Tokens(
             secrets.token(), providers.stream().map(IdentityProvider::parse).toList(), clock);
     Ports.requireFree(listen);
+    if (ledgers.isEmpty()) {
+      LoggerFactory.getLogger(AccountsCommand.class)
+          .warn("without --ledger, revoked tokens are taken here until they expire");
+    }
+    var link =
+        ledgers.isEmpty() ? null : new RevocationLink(ledgers, secrets, tokens.revocations());
     Receiver receiver =
         Receiver.start(
             listen,
@@ -63,13 +78,21 @@ final class AccountsCommand implements Callable<Integer> {
             data,
             secrets.webhook(),
             secrets.pinnedCluster(),
-            (token, sale) -> house(tokens, token, sale));
+            (token, sale) -> {
+              if (link != null) {
+                link.awaitFirstRead();
+              }
+              return house(tokens, token, sale);
+            });
     Future<?> review =
         ForkJoinPool.commonPool()
             .scheduleWithFixedDelay(tokens::refreshKeys, 1, 1, TimeUnit.SECONDS);
     return () -> {
       review.cancel(false);
       receiver.close();
+      if (link != null) {
+        link.close();
+      }
     };
   }
 

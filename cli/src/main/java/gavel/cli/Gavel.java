@@ -3,6 +3,7 @@ package gavel.cli;
 import gavel.cli.operator.BackupCommand;
 import gavel.cli.operator.DrainCommand;
 import gavel.cli.operator.InitCommand;
+import gavel.cli.operator.ReleasePrefixCommand;
 import gavel.cli.operator.ResendCommand;
 import gavel.cli.operator.RestartCommand;
 import gavel.cli.operator.RestoreCommand;
@@ -50,6 +51,7 @@ public final class Gavel {
           ResendCommand.class,
           ImportCommand.class,
           TokenCommand.class,
+          ReleasePrefixCommand.class,
           LoadCommand.class,
           LedgerCommand.class,
           GatewayCommand.class,

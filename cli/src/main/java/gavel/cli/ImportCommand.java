@@ -1,6 +1,5 @@
 package gavel.cli;
 
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import gavel.cli.Api.Answer;
@@ -10,6 +9,7 @@ import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.concurrent.Callable;
@@ -80,7 +80,9 @@ final class ImportCommand implements Callable<Integer> {
   @Option(names = "--decimal", paramLabel = "point|comma", description = "How to read 1.200.")
   @Nullable String decimal;
 
-  @Option(names = "--encoding", description = "Of a file that is not Unicode. Default: windows-1252.")
+  @Option(
+      names = "--encoding",
+      description = "Of a file that is not Unicode. Default: windows-1252.")
   @Nullable String encoding;
 
   @Option(names = "--sheet", description = "The workbook's sheet, if several could be meant.")
@@ -261,11 +263,18 @@ final class ImportCommand implements Callable<Integer> {
 
   private static void printChoices(JsonNode questions) {
     List<String> fields =
-        questions.valueStream().flatMap(question -> question.path("choices").valueStream()).map(JsonNode::asString).distinct().toList();
+        questions
+            .valueStream()
+            .flatMap(question -> question.path("choices").valueStream())
+            .map(JsonNode::asString)
+            .distinct()
+            .toList();
     System.err.println(
         fields.isEmpty()
             ? "To leave a row out, give --skip 'row N'."
-            : "Give --map COLUMN:FIELD or --skip COLUMN. The fields are " + String.join(", ", fields) + ".");
+            : "Give --map COLUMN:FIELD or --skip COLUMN. The fields are "
+                + String.join(", ", fields)
+                + ".");
   }
 
   private static void printPreview(JsonNode line) {

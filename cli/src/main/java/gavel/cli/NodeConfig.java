@@ -26,7 +26,7 @@ final class NodeConfig {
     switch (node.role()) {
       case LEDGER -> config.ledger(cluster, node);
       case GATEWAY -> config.gateway(cluster, node);
-      case ACCOUNTS -> config.add("--data", node.dataDir());
+      case ACCOUNTS -> config.accounts(cluster, node);
     }
     Path file = folder.configFile(node.name());
     Files.createDirectories(file.resolveSibling("."));
@@ -54,13 +54,22 @@ final class NodeConfig {
   private void gateway(ClusterFile cluster, Node node) {
     int cores = Runtime.getRuntime().availableProcessors();
     add("--name", node.name());
-    add("--ledger", seeds(cluster).stream().map(Node::address).collect(joining(",")));
+    addLedgers(cluster);
     add("--lanes", Math.clamp(cores / cluster.gateways().size(), 1, MAX_LANES));
     text.append("--no-balancer\n");
     if (cluster.demo()) {
       text.append("--demo\n");
     }
     add("--peer", String.join(",", cluster.gateways()));
+  }
+
+  private void accounts(ClusterFile cluster, Node node) {
+    add("--data", node.dataDir());
+    addLedgers(cluster);
+  }
+
+  private void addLedgers(ClusterFile cluster) {
+    add("--ledger", seeds(cluster).stream().map(Node::address).collect(joining(",")));
   }
 
   private static List<Node> seeds(ClusterFile cluster) {

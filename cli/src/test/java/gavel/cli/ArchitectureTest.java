@@ -57,7 +57,7 @@ class ArchitectureTest {
     "catalogue, protocol auction",
     "ledger,    protocol ports consensus auction directory",
     "storage,   protocol ports directory routing ledger transport files",
-    "gateway,   protocol ports auction routing transport catalogue",
+    "gateway,   protocol ports auction directory routing transport catalogue",
     "client,    client",
     "load,      client",
   })

@@ -17,6 +17,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -113,6 +114,22 @@ class LocalClusterIT {
     assertThat(
             send("GET", first.accounts() + "/v1/settlements?sale=evening", bidder, "").statusCode())
         .isEqualTo(403);
+  }
+
+  @Test
+  @Order(2)
+  void aRevokedTokenIsRefusedByEveryGatewayAndByTheBooks() throws Exception {
+    String viewer = "{\"staff\": \"temp\", \"role\": \"viewer\"}";
+    String token = json(staff("POST", "/v1/tokens", viewer)).get("token").asString();
+    staff("POST", "/v1/revocations", "{\"staff\": \"temp\"}");
+    String later = json(staff("POST", "/v1/tokens", viewer)).get("token").asString();
+    List<String> urls = new ArrayList<>(List.of(first.accounts() + "/v1/balances?sale=demo"));
+    first.gateways().forEach(gateway -> urls.add(gateway + "/v1/me"));
+    for (String url : urls) {
+      assertThat(Poll.until(PATIENCE, () -> send("GET", url, token, "").statusCode() == 401))
+          .isTrue();
+      assertThat(send("GET", url, later, "").statusCode()).isEqualTo(200);
+    }
   }
 
   @Test

@@ -97,7 +97,12 @@ public final class BidderList {
     var list = new BidderList(table, sale, hints);
     List<BidderSpec> bidders = table.rows().stream().map(list::bidder).toList();
     var put = PutBidders.newBuilder().addAllBidders(bidders).setFromFile(true);
-    return new Listing<>(table, table.rows(), bidders, Command.newBuilder().setPutBidders(put), read -> Preview.ofBidders(read, sale));
+    return new Listing<>(
+        table,
+        table.rows(),
+        bidders,
+        Command.newBuilder().setPutBidders(put),
+        read -> Preview.ofBidders(read, sale));
   }
 
   private BidderSpec bidder(Row row) {

@@ -65,9 +65,11 @@ final class Columns {
     }
     for (Field field : headings.required()) {
       if (of(field.name()).isEmpty()) {
-        String message = "a column must be headed one of %s, or be mapped to %s";
         faults.add(
-            Fault.ofRow(header.number(), message.formatted(field.headings(), field.label())));
+            Fault.ofRow(
+                header.number(),
+                "a column must be headed one of %s, or be mapped to %s"
+                    .formatted(field.headings(), field.label())));
       }
     }
   }
@@ -172,10 +174,12 @@ final class Columns {
     }
     for (Mapping mapping : choices.mappings()) {
       if (!used.contains(mapping)) {
-        String message =
-            "there is no column \"%s\" to map, and it may be one of the unknown ones that would be"
-                + " skipped; correct the name, or skip those by theirs";
-        faults.add(Fault.ofRow(header.number(), message.formatted(mapping.column())));
+        faults.add(
+            Fault.ofRow(
+                header.number(),
+                ("there is no column \"%s\" to map, and it may be one of the unknown ones that would be"
+                        + " skipped; correct the name, or skip those by theirs")
+                    .formatted(mapping.column())));
       }
     }
   }

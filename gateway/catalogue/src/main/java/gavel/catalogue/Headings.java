@@ -47,13 +47,16 @@ final class Headings {
 
   private Field target(Mapping mapping) throws BadFile {
     String key = key(mapping.field());
-    String message = "\"%s\" cannot be mapped to \"%s\"; the fields are %s";
     return fields.stream()
         .filter(field -> key(field.label()).equals(key))
         .findFirst()
         .or(() -> Optional.ofNullable(byKey.get(key)))
         .orElseThrow(
-            () -> new BadFile(0, message.formatted(mapping.column(), mapping.field(), labels())));
+            () ->
+                new BadFile(
+                    0,
+                    "\"%s\" cannot be mapped to \"%s\"; the fields are %s"
+                        .formatted(mapping.column(), mapping.field(), labels())));
   }
 
   List<String> labels() {

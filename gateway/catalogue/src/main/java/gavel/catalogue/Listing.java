@@ -1,7 +1,7 @@
 package gavel.catalogue;
 
-import gavel.protocol.auction.Reading;
 import gavel.protocol.auction.Command;
+import gavel.protocol.auction.Reading;
 import gavel.protocol.auction.Refusal;
 import java.util.List;
 import java.util.function.Function;

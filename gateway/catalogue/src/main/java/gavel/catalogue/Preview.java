@@ -39,6 +39,8 @@ public final class Preview<T> {
       DateTimeFormatter.ofPattern("d MMMM uuuu HH:mm:ss z", Locale.UK);
 
   /**
+   * One row, as it was read.
+   *
    * @param row as a spreadsheet numbers it
    * @param about why it is shown
    * @param text for people to read

@@ -78,8 +78,11 @@ final class Table {
       String first = cell(row, id).text();
       boolean title = row.filled() == 1 || first.isEmpty() || first.endsWith(":");
       if (!title && test.test(row) && !hints.columns().skips(name)) {
-        String message = "the row is above the header in row %d; move it below, or skip \"%s\"";
-        add(Fault.ofRow(row.number(), message.formatted(header.number(), name)));
+        add(
+            Fault.ofRow(
+                row.number(),
+                "the row is above the header in row %d; move it below, or skip \"%s\""
+                    .formatted(header.number(), name)));
         faults.ask(new Question(name, Faults.shorten(row.shown()), "", List.of()));
       }
     }

@@ -7,7 +7,6 @@ import static gavel.catalogue.Samples.lots;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.argumentSet;
 
 import gavel.protocol.auction.LotSpec;
@@ -61,7 +60,8 @@ class CatalogueTest {
 
     byte[] both = ("Lot,Title,Opening," + heading + ",Vendor\n1,Vase,10,V7,sam\n").getBytes(UTF_8);
     assertThat(faults(() -> Catalogue.read(both, LIVE, hints("skip_unknown=true"))))
-        .containsExactly("D1: \"" + heading + "\" means the same as the column \"Vendor\"; skip one");
+        .containsExactly(
+            "D1: \"" + heading + "\" means the same as the column \"Vendor\"; skip one");
     listing = Catalogue.read(both, LIVE, hints("skip=Vendor"));
     assertThat(listing.items().getFirst().getConsignor()).isEqualTo("V7");
     assertThat(listing.reading().getIgnoredColumnsList()).containsExactly("Vendor");
@@ -231,7 +231,8 @@ class CatalogueTest {
         .containsExactly("A2", "D3");
     byte[] bidders = "Bidder,Status\nčapek,declined".getBytes(czech);
     assertThat(faults(() -> BidderList.read(bidders, LIVE, hints()))).hasSize(1);
-    assertThat(BidderList.read(bidders, LIVE, hints("encoding=cp1250")).items().getFirst().getBidder())
+    assertThat(
+            BidderList.read(bidders, LIVE, hints("encoding=cp1250")).items().getFirst().getBidder())
         .isEqualTo("čapek");
   }
 
@@ -265,7 +266,8 @@ class CatalogueTest {
     assertThat(faults(() -> lots("Lot,Title,Lead,Seller's reserve\n1,a,b,5", LIVE)))
         .satisfiesExactly(
             fault -> assertThat(fault).startsWith("C1: \"Lead\" means the same as"),
-            fault -> assertThat(fault).startsWith("D1: \"Seller's reserve\" is not a known heading"),
+            fault ->
+                assertThat(fault).startsWith("D1: \"Seller's reserve\" is not a known heading"),
             fault -> assertThat(fault).startsWith("1: a column must be headed one of [Opening"));
     assertThat(faults(() -> lots("Lot,Title,Opening (USD)\n1,a,5", LIVE)))
         .containsExactly("C1: \"Opening (USD)\" is not in the sale's currency, GBP");

@@ -45,8 +45,19 @@ class ColumnsTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "On Stop", "Gesperrt", "Blocked", "is_blocked", "Not Approved", "Do Not Bid", "BidderStatus",
-        "SPENDLIMIT", "Approved Y/N", "Declined Marketing", "Owner Ref", "Notes", ""
+        "On Stop",
+        "Gesperrt",
+        "Blocked",
+        "is_blocked",
+        "Not Approved",
+        "Do Not Bid",
+        "BidderStatus",
+        "SPENDLIMIT",
+        "Approved Y/N",
+        "Declined Marketing",
+        "Owner Ref",
+        "Notes",
+        ""
       })
   void noUnknownColumnOfBiddersIsDropped(String heading) throws BadFile {
     String header = "Bidder," + heading + ",Status\nann,,approved\n";
@@ -60,12 +71,16 @@ class ColumnsTest {
   @Test
   void aYesUnderAnUnknownHeadingIsNeverTakenForApproval() throws BadFile {
     String file = "Bidder,Blocked Status\nsam,Yes\nann,No\n";
-    assertThat(faults(() -> statuses(file))).singleElement().asString().endsWith("to a field, or skip it");
+    assertThat(faults(() -> statuses(file)))
+        .singleElement()
+        .asString()
+        .endsWith("to a field, or skip it");
     assertThat(faults(() -> statuses(file, "map=Blocked Status:Status")))
         .hasSize(2)
         .allMatch(fault -> fault.endsWith("map the column to Approved or Barred"));
     assertThat(statuses(file, "map=Blocked Status:Barred")).containsExactly(DECLINED, UNREGISTERED);
-    assertThat(statuses("Bidder,OK\na,y\nb,n", "map=OK:Approved")).containsExactly(APPROVED, DECLINED);
+    assertThat(statuses("Bidder,OK\na,y\nb,n", "map=OK:Approved"))
+        .containsExactly(APPROVED, DECLINED);
     assertThat(statuses("Bidder,State\na,pending", "map=State:Status")).containsExactly(PENDING);
   }
 
@@ -81,7 +96,9 @@ class ColumnsTest {
   @Test
   void aHeaderIsFoundByItsMappedHeadings() throws BadFile {
     String file = "Auktion\nLos;Titel;Preis (Start);Preis: min\n1;Clock;100;900\n";
-    String[] map = {"map=Los:Lot", "map=column B:Title", "map=Preis (Start):Opening", "map=Preis: min:Reserve"};
+    String[] map = {
+      "map=Los:Lot", "map=column B:Title", "map=Preis (Start):Opening", "map=Preis: min:Reserve"
+    };
     assertThat(lots(file, LIVE, map)).isEqualTo(lots(CLEAN, LIVE));
   }
 
@@ -129,14 +146,16 @@ class ColumnsTest {
 
   @Test
   void aPlatformsOwnHeadingsAreUnknownInOtherFiles() {
-    assertThat(faults(() -> lots("Lot,Title,Opening,Status,Price\n1,a,5,withdrawn,9", LIVE))).hasSize(2);
+    assertThat(faults(() -> lots("Lot,Title,Opening,Status,Price\n1,a,5,withdrawn,9", LIVE)))
+        .hasSize(2);
   }
 
   @Test
   void aBidderAboveTheHeaderIsNotDropped() throws BadFile {
     String file = "uma,declined\nBidder,Status\n123,approved\n";
     assertThat(faults(() -> statuses(file, "skip_unknown=true")))
-        .containsExactly("1: the row is above the header in row 2; move it below, or skip \"row 1\"");
+        .containsExactly(
+            "1: the row is above the header in row 2; move it below, or skip \"row 1\"");
     assertThat(statuses(file, "skip=row 1")).containsExactly(APPROVED);
   }
 

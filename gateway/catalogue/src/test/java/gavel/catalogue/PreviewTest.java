@@ -47,7 +47,8 @@ class PreviewTest {
     String file = "Lot,Title,Opening,Ends\n2,a,5,01/07/2030 19:00\n1,b,5,07/01/2030 19:00\n";
     assertThat(lots(file, LONDON))
         .satisfiesExactly(
-            line -> assertThat(line).contains("3 last", "earliest end", "7 January 2030 19:00:00 GMT"),
+            line ->
+                assertThat(line).contains("3 last", "earliest end", "7 January 2030 19:00:00 GMT"),
             line -> assertThat(line).contains("2 first", "latest end", "1 July 2030 19:00:00 BST"));
   }
 
@@ -58,7 +59,9 @@ class PreviewTest {
             .mapToObj(lot -> lot + ",a,5," + (lot > 30 ? "TBC" : "V" + lot))
             .collect(joining("\n"));
     assertThat(lots("Lot,Title,Opening,Consignor\n" + rows, LIVE))
-        .contains("32 seller: \"TBC\" sells lots 31, 32, 33 and 2 more", "21 other sellers: 11 not shown");
+        .contains(
+            "32 seller: \"TBC\" sells lots 31, 32, 33 and 2 more",
+            "21 other sellers: 11 not shown");
     byte[] bidders = "Bidder,Limit,Consignor\nann,0,TBC\n".getBytes(UTF_8);
     assertThat(lines(BidderList.read(bidders, LIVE, hints())))
         .containsExactly(

@@ -211,7 +211,10 @@ class TwoReadingsTest {
   @Test
   void everyColumnThatIsLeftOutIsNamed() throws BadFile {
     byte[] list = "Bidder,,Name,Surname,Approved By\nann,x,Ann,Lee,Jo\n".getBytes(UTF_8);
-    assertThat(BidderList.read(list, LIVE, hints("skip_unknown=true")).reading().getIgnoredColumnsList())
+    assertThat(
+            BidderList.read(list, LIVE, hints("skip_unknown=true"))
+                .reading()
+                .getIgnoredColumnsList())
         .containsExactly("column B", "Surname", "Approved By");
     byte[] file = "Lot,Title,Opening,Preserved,Estimate,LowEst,HighEst,Ends\n1,a,5".getBytes(UTF_8);
     assertThat(Catalogue.read(file, LIVE, hints()).reading().getIgnoredColumnsList())

@@ -53,7 +53,9 @@ final class Questions {
 
   void answered(Control control) {
     Answer.Status status = control.getAnswer().getStatus();
-    if (status == Answer.Status.OK || status == Answer.Status.REFUSED) {
+    if (status == Answer.Status.OK
+        || status == Answer.Status.REFUSED
+        || control.getAnswer().getUpgrading()) {
       end(control.getId(), new Outcome.Done<>(control.getAnswer()));
     }
   }

@@ -187,7 +187,7 @@ public final class Router {
     subscriptions.confirm(topic, false, done);
   }
 
-  /** Asks the directory something that changes nothing. The answer's status is OK or REFUSED. */
+  /** Asks the directory something that may be repeated, until it is answered or refused. */
   public void ask(Ask ask, Consumer<Outcome<Answer>> done) {
     questions.ask(ask, cameAt(), done);
   }

@@ -1,6 +1,5 @@
 package gavel.gateway;
 
-import java.util.List;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import gavel.auction.ImportSteps;
@@ -9,6 +8,7 @@ import gavel.catalogue.Catalogue;
 import gavel.catalogue.Hints;
 import gavel.protocol.auction.SaleTerms;
 import gavel.protocol.auction.SaleView;
+import java.util.List;
 
 /** Reads a made-up catalogue and sends it nowhere, so that a real one finds its code loaded. */
 final class CatalogueRehearsal {
@@ -23,7 +23,8 @@ final class CatalogueRehearsal {
       file.append(lot).append(",A Sèvres vase,\"Blue, with gilt\",£900,\"£1,200\",500\r\n");
     }
     var sale = SaleView.newBuilder().setTerms(SaleTerms.newBuilder().setCurrency("GBP")).build();
-    Hints hints = Hints.parse(name -> name.equals("first_close") ? List.of("2099-01-01T12:00Z") : List.of());
+    Hints hints =
+        Hints.parse(name -> name.equals("first_close") ? List.of("2099-01-01T12:00Z") : List.of());
     try {
       var listing = Catalogue.read(file.toString().getBytes(ISO_8859_1), sale, hints);
       return ImportSteps.of(listing.command()).size();

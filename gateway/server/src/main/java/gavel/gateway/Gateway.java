@@ -51,7 +51,7 @@ public final class Gateway implements AutoCloseable {
 
   private static final int TURNS_A_ROUND = 4;
   private static final long KEY_REVIEW_MILLIS = 10_000;
-  private static final long IDS_PATIENCE_MILLIS = 5_000;
+  private static final long DIRECTORY_PATIENCE_MILLIS = 5_000;
   private static final Duration SHED_GAP = Duration.ofMillis(5);
   private static final Duration LONGEST_SHED = Duration.ofSeconds(15);
 
@@ -124,7 +124,7 @@ public final class Gateway implements AutoCloseable {
       lanes.put(executor, lane.getNow());
     }
     awaitLinks(timing.longestLinking());
-    watchProviders(tokens);
+    readAccess(tokens);
     var admissions = new Admissions(tls != null, System::nanoTime);
     ChannelFuture bound = bootstrap(admissions).bind(config.listen()).awaitUninterruptibly();
     if (!bound.isSuccess()) {
@@ -167,13 +167,15 @@ public final class Gateway implements AutoCloseable {
             others.forEach(it -> it.loop().execute(() -> it.router().intake().stalledSince(from))));
   }
 
-  /** A gateway starts even if no ledger answers. It then takes providers' tokens once one has. */
-  private void watchProviders(Tokens tokens) throws IOException {
+  /** A gateway starts even if no ledger answers. It then takes tokens once one has. */
+  private void readAccess(Tokens tokens) throws IOException {
     Api.Lane any = lanes.values().iterator().next().api();
     any.loop().execute(() -> any.loop().every(KEY_REVIEW_MILLIS, tokens::refreshKeys));
+    var revocationsRead = tokens.revocations().follow(any.router()::ask, any.loop());
     String conflict =
         IdsCheck.start(tokens, any.router()::ask, any.loop())
-            .completeOnTimeout("", IDS_PATIENCE_MILLIS, TimeUnit.MILLISECONDS)
+            .thenCombine(revocationsRead, (found, _) -> found)
+            .completeOnTimeout("", DIRECTORY_PATIENCE_MILLIS, TimeUnit.MILLISECONDS)
             .join();
     if (!conflict.isEmpty()) {
       release();

@@ -8,6 +8,9 @@ import gavel.protocol.auction.LotView;
 import gavel.protocol.auction.Receipt;
 import gavel.protocol.auction.Refusal;
 import gavel.protocol.auction.Result;
+import gavel.protocol.directory.Answer;
+import gavel.protocol.directory.Ask;
+import gavel.protocol.directory.Control;
 import gavel.protocol.wire.Beat;
 import gavel.protocol.wire.Located;
 import gavel.protocol.wire.Message;
@@ -79,6 +82,11 @@ class StandInOwner implements Link.Listener, AutoCloseable {
         link.send(Message.newBuilder().setLocated(found.addReplicas(node)).build());
       }
       case REQUEST -> answer(link, message.getRequest());
+      case CONTROL -> {
+        var control = Control.newBuilder().setId(message.getControl().getId());
+        control.setAnswer(answer(message.getControl().getAsk()));
+        link.send(Message.newBuilder().setControl(control).build());
+      }
       case UNWATCH -> topics(link).remove(message.getUnwatch().getTopic());
       default -> {}
     }
@@ -103,6 +111,11 @@ class StandInOwner implements Link.Listener, AutoCloseable {
     var owned = Beat.Owned.newBuilder().setShard(1).setToken(1).setTime(now).addReplicas(node);
     var beat = Beat.newBuilder().setNode(NAME).setTime(now).setClock(loop.millis()).addOwned(owned);
     link.send(Message.newBuilder().setBeat(beat).build());
+  }
+
+  /** As a directory that has nothing to tell. */
+  Answer answer(Ask ask) {
+    return Answer.getDefaultInstance();
   }
 
   void answer(Link link, Request request) {

@@ -717,6 +717,23 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/revocations:
+    post:
+      operationId: revokeTokens
+      tags: [Tokens]
+      summary: End a person's tokens and links so far, and those that they issued
+      description: Within 5 s they get 401 token_revoked at every gateway, on open streams too.
+      security: [bearer: [admin]]
+      parameters:
+        - $ref: "#/components/parameters/key"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/RevocationRequest"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Revocation"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/sales/{sale}/links:
     parameters:
       - $ref: "#/components/parameters/sale"
@@ -1443,7 +1460,7 @@ components:
         email: {type: string}
     Registration:
       type: object
-      required: [sale, bidder, name, email, status, paddle, committed, registered_at]
+      required: [sale, bidder, name, email, status, paddle, registered_at]
       additionalProperties: false
       properties:
         sale: {$ref: "#/components/schemas/Id"}
@@ -1454,7 +1471,7 @@ components:
         paddle: {type: [integer, "null"], format: int64}
         limit: {type: integer, format: int64}
         consignor: {type: string}
-        committed: {type: integer, format: int64}
+        committed: {type: integer, format: int64, description: "Left out for a viewer until all of the sale's lots have closed."}
         registered_at: {type: [string, "null"], format: date-time}
     BidderFields:
       type: object
@@ -1486,7 +1503,8 @@ components:
     BidderSpecs: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/BidderSpec"}}
     MyBid:
       type: object
-      required: [standing, amount, kind, lot]
+      description: For a viewer, amount and cut_to are left out of a maximum on an open lot.
+      required: [standing, kind, lot]
       additionalProperties: false
       properties:
         standing: {enum: [leading, outbid, won, lost]}
@@ -1547,6 +1565,22 @@ components:
         role: {enum: [viewer, clerk, admin]}
         sale: {$ref: "#/components/schemas/Id"}
         expires_in_s: {type: integer, format: int64}
+    RevocationRequest:
+      type: object
+      description: Either bidder or staff, in the caller's house.
+      additionalProperties: false
+      properties:
+        bidder: {$ref: "#/components/schemas/Id"}
+        staff: {$ref: "#/components/schemas/Id"}
+    Revocation:
+      type: object
+      required: [by, at]
+      additionalProperties: false
+      properties:
+        bidder: {$ref: "#/components/schemas/Id"}
+        staff: {$ref: "#/components/schemas/Id"}
+        by: {type: string}
+        at: {$ref: "#/components/schemas/Time"}
     GuestRequest:
       type: object
       required: [sale]

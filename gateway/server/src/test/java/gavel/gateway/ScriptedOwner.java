@@ -6,7 +6,7 @@ import gavel.protocol.auction.LotView;
 import gavel.protocol.auction.Refusal;
 import gavel.protocol.auction.Result;
 import gavel.protocol.directory.Answer;
-import gavel.protocol.directory.Control;
+import gavel.protocol.directory.Ask;
 import gavel.protocol.wire.Beat;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Reply;
@@ -42,6 +42,8 @@ final class ScriptedOwner extends StandInOwner {
   final Semaphore farewells = new Semaphore(0);
 
   volatile Answer idsAnswer = Answer.getDefaultInstance();
+
+  volatile Answer revocations = Answer.getDefaultInstance();
 
   /** If set, the answer to every command and query. */
   volatile @Nullable Result result;
@@ -80,10 +82,6 @@ final class ScriptedOwner extends StandInOwner {
       lastCommand = message.getRequest().getCommand();
     }
     lastHeard = link;
-    if (message.getControl().getAsk().hasClaimIds()) {
-      var confirmed = Control.newBuilder().setId(message.getControl().getId());
-      link.send(Message.newBuilder().setControl(confirmed.setAnswer(idsAnswer)).build());
-    }
     super.received(link, message);
   }
 
@@ -198,6 +196,11 @@ final class ScriptedOwner extends StandInOwner {
     } else if (!quiet) {
       super.beat(link);
     }
+  }
+
+  @Override
+  Answer answer(Ask ask) {
+    return ask.hasClaimIds() ? idsAnswer : revocations;
   }
 
   @Override

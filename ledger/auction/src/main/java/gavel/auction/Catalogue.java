@@ -1,6 +1,5 @@
 package gavel.auction;
 
-import gavel.protocol.auction.store.ImportRowOrBuilder;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.Imported;
@@ -8,6 +7,7 @@ import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.store.ImportRow;
 import gavel.protocol.auction.store.ImportRow.Effect;
+import gavel.protocol.auction.store.ImportRowOrBuilder;
 import gavel.protocol.auction.store.LotRecord;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -63,7 +63,8 @@ final class Catalogue {
     for (int i = 0; i < specs.size(); i++) {
       LotSpec spec = specs.get(i);
       problems.at(i, spec.getLot());
-      Effect effect = check(sale, spec, NO_ROW, ids.add(spec.getLot()), command.getSameGoods(), problems);
+      Effect effect =
+          check(sale, spec, NO_ROW, ids.add(spec.getLot()), command.getSameGoods(), problems);
       count(effect, imported);
       if (effect != Effect.NONE) {
         (effect == Effect.CREATE ? created : updated).add(spec);
@@ -84,7 +85,13 @@ final class Catalogue {
    *
    * @param sameGoods staff's word that a new title names what was bid on
    */
-  Effect check(Sale sale, LotSpec spec, ImportRowOrBuilder row, boolean first, boolean sameGoods, Problems problems) {
+  Effect check(
+      Sale sale,
+      LotSpec spec,
+      ImportRowOrBuilder row,
+      boolean first,
+      boolean sameGoods,
+      Problems problems) {
     problems.require(first, "lot", "is listed twice");
     LotSpec given = lastGiven(books, sale, spec.getLot());
     if (given == null) {

@@ -1,11 +1,10 @@
 package gavel.auction;
 
-import gavel.protocol.auction.SaleView;
-import gavel.protocol.auction.Reading;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.ImportStep;
+import gavel.protocol.auction.Reading;
 import gavel.protocol.auction.Result;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,7 +52,8 @@ public final class ImportSteps {
 
   /** A file's steps, with how it was read. The sale keeps that in its answer. */
   public static List<ByteString> withReading(List<ByteString> steps, Reading reading) {
-    Command.Builder last = Records.parse(steps.getLast().toByteArray(), Command.parser()).toBuilder();
+    Command.Builder last =
+        Records.parse(steps.getLast().toByteArray(), Command.parser()).toBuilder();
     last.getImportStepBuilder().setReading(reading);
     var all = new ArrayList<>(steps);
     all.set(all.size() - 1, last.build().toByteString());
@@ -61,13 +61,19 @@ public final class ImportSteps {
   }
 
   /**
-   * A step that only fetches the answer which the list's key has. If there is none it gets progress,
-   * which names step 0 unless the list is being checked. No list has a step of its number, so a
-   * ledger of any release begins nothing for it and leaves the key unused.
+   * A step that only fetches the answer which the list's key has. If there is none it gets
+   * progress, which names step 0 unless the list is being checked. No list has a step of its
+   * number, so a ledger of any release begins nothing for it and leaves the key unused.
    */
   public static ByteString recall(Command whole) {
-    var step = ImportStep.newBuilder().setDigest(Answers.digest(whole)).setNumber(Integer.MAX_VALUE);
-    return whole.toBuilder().clearBasedOn().clearReadAt().setImportStep(step).build().toByteString();
+    var step =
+        ImportStep.newBuilder().setDigest(Answers.digest(whole)).setNumber(Integer.MAX_VALUE);
+    return whole.toBuilder()
+        .clearBasedOn()
+        .clearReadAt()
+        .setImportStep(step)
+        .build()
+        .toByteString();
   }
 
   private static boolean namesChanges(Command whole) {

@@ -34,6 +34,7 @@ final class Queries {
   private final Settlements settlements;
   private final Views views;
   private final Invoices invoices;
+  private final Maximums maximums;
   private final Eligibility eligibility;
   private final Revisions revisions;
   private final Disputes disputes;
@@ -44,6 +45,7 @@ final class Queries {
     this.settlements = settlements;
     this.views = views;
     invoices = new Invoices(books, settlements);
+    maximums = new Maximums(books);
     eligibility = new Eligibility(books);
     revisions = new Revisions(books);
     disputes = new Disputes(books);
@@ -62,6 +64,10 @@ final class Queries {
     if (!query.getAfter().isEmpty() && !Limits.isId(query.getAfter())) {
       return badCursor();
     }
+    return maximums.withhold(sale, query, answer(sale, query));
+  }
+
+  private Result answer(Sale sale, Query query) {
     Actor actor = query.getActor();
     boolean staff = Access.hasRole(actor, Role.VIEWER) && Access.isOfHouse(actor, sale);
     return switch (query.getKind()) {

@@ -45,7 +45,8 @@ final class ReserveCells {
       return cell;
     }
     ReserveCell last = last(lot, before);
-    // Nothing says whether a file gave an older lot the reserve in its entry, so it is taken to have.
+    // Nothing says whether a file gave an older lot the reserve in its entry, so it is taken to
+    // have.
     boolean unrecorded = !lot.hasReserveCell() && !last.hasAmount();
     if (cell(cell).equals(unrecorded ? cell(before.getReserve()) : last)) {
       return before.getReserve();
@@ -87,12 +88,14 @@ final class ReserveCells {
       keep(lot.state, changesLot && spec.getReserve() == 0 ? NONE : last(lot.state, before));
     } else if (fromFile || changesLot) {
       lot.state.clearSupersededReserve();
-    } else if (books.shard.rules().guardsEditsFromFiles() && lot.state.getSupersededReserve() == 0) {
+    } else if (books.shard.rules().guardsEditsFromFiles()
+        && lot.state.getSupersededReserve() == 0) {
       lot.state.setSupersededReserve(before.getReserve());
     }
   }
 
-  private long mergeByFigures(Sale sale, @Nullable LotSpec before, long cell, ImportRow.Builder row) {
+  private long mergeByFigures(
+      Sale sale, @Nullable LotSpec before, long cell, ImportRow.Builder row) {
     var lot = state(sale, before);
     if (books.shard.rules().listsReserves() && cell != lot.getListedReserve()) {
       row.setListedReserve(cell);

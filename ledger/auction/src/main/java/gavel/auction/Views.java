@@ -162,8 +162,8 @@ final class Views {
     var state = sale.state;
     var summary =
         SaleSummary.newBuilder()
-.setSale(sale(shard, sale).toBuilder().setKeepsReadings(shard.rules().keepsReadings()))
-.setSold(state.getSold())
+            .setSale(sale(shard, sale).toBuilder().setKeepsReadings(shard.rules().keepsReadings()))
+            .setSold(state.getSold())
             .setPassed(state.getPassed())
             .setWithdrawn(state.getWithdrawn())
             .setVoided(state.getVoided())

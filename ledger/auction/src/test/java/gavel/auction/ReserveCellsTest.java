@@ -18,14 +18,27 @@ class ReserveCellsTest {
   private final Saleroom room = Saleroom.inFormat(3).open(terms(), lot("1").setReserve(900));
 
   private Imported file(long reserve) {
-    var list = PutLots.newBuilder().addLots(lot("1").setReserve(reserve)).setFile(CatalogueFile.getDefaultInstance());
-    var answers = ImportSteps.of(room.staff().setPutLots(list).build()).stream().map(step -> parse(room.entry(step).getFirst())).toList();
+    var list =
+        PutLots.newBuilder()
+            .addLots(lot("1").setReserve(reserve))
+            .setFile(CatalogueFile.getDefaultInstance());
+    var answers =
+        ImportSteps.of(room.staff().setPutLots(list).build()).stream()
+            .map(step -> parse(room.entry(step).getFirst()))
+            .toList();
     room.runUntil(room.now + 1_000);
     return accepted(answers.getLast()).getImported();
   }
 
   @ParameterizedTest
-  @CsvSource({"500, false, 0", "500, true, 0", "0, false, 1", "0, true, 1", "1200, false, 1", "1200, true, 0"})
+  @CsvSource({
+    "500, false, 0",
+    "500, true, 0",
+    "0, false, 1",
+    "0, true, 1",
+    "1200, false, 1",
+    "1200, true, 0"
+  })
   void theSameFileMeetsAnEditOfFormat3(long edited, boolean upgraded, int updated) {
     room.entry(AuctionMachine.upgrade(3)); // As 0.4.0 logged it, with the listing of reserves.
     file(900);

@@ -180,6 +180,8 @@ public final class Agent {
     if (link.peerRole() == Link.Role.GATEWAY
         && !ask.hasListSales()
         && !ask.hasClaimIds()
+        && !ask.hasRevoke()
+        && !ask.hasListRevocations()
         && !ask.hasClusterStatus()) {
       reply.accept(Answers.refused("a gateway may not ask that"));
     } else if (link.peerFormat() >= Release.FORMAT) {
@@ -230,6 +232,10 @@ public final class Agent {
       reply.accept(Answers.of(copy.route(ask.getFindSale().getSale())));
     } else if (ask.hasClaimIds() && new IdClaim(copy, ask.getClaimIds()).isRecorded()) {
       reply.accept(new IdClaim(copy, ask.getClaimIds()).answer());
+    } else if (ask.hasListRevocations()
+        && !ask.getListRevocations().getConfirmed()
+        && copy.policy() != null) {
+      reply.accept(Answers.of(copy.revocationsSince(ask.getListRevocations().getSince())));
     } else if (!ask.getDirect()) {
       client.ask(ask, reply);
     } else if (director == null) {

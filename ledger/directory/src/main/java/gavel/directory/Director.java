@@ -11,11 +11,13 @@ import gavel.protocol.directory.Drain;
 import gavel.protocol.directory.Facts;
 import gavel.protocol.directory.FindSale;
 import gavel.protocol.directory.HouseIds;
+import gavel.protocol.directory.HousePrefix;
 import gavel.protocol.directory.NodeRecord;
 import gavel.protocol.directory.NodeStatus;
 import gavel.protocol.directory.Orders;
 import gavel.protocol.directory.Policy;
 import gavel.protocol.directory.ReplicaStatus;
+import gavel.protocol.directory.Revocation;
 import gavel.protocol.directory.SaleRecord;
 import gavel.protocol.directory.ShardRecord;
 import java.util.ArrayList;
@@ -147,6 +149,9 @@ final class Director {
       case REPORT -> report(ask.getReport(), reply);
       case FIND_SALE -> find(ask.getFindSale(), reply);
       case CLAIM_IDS -> claim(ask.getClaimIds(), reply);
+      case RELEASE_PREFIX -> release(ask.getReleasePrefix(), reply);
+      case REVOKE -> revoke(ask.getRevoke(), reply);
+      case LIST_REVOCATIONS -> listRevocations(ask.getListRevocations().getSince(), reply);
       case DRAIN -> drain(ask.getDrain(), reply);
       case LIST_SALES ->
           confirm(
@@ -303,10 +308,41 @@ final class Director {
   }
 
   private void claim(HouseIds ids, Consumer<Answer> reply) {
+    HouseIds guarded = ids.toBuilder().setGuarded(true).build();
+    Supplier<Answer> verdict = () -> new IdClaim(records, guarded).answer();
+    if (verdict.get().hasIdsConflict()) {
+      reply.accept(verdict.get());
+      return;
+    }
+    // A gateway may have to start in mid-upgrade, when the log cannot hold the mark.
+    HouseIds logged = records.agreedFormat() < Release.FORMAT ? ids : guarded;
+    change(Change.newBuilder().setClaimIds(logged).build(), reply, verdict);
+  }
+
+  private void release(HousePrefix prefix, Consumer<Answer> reply) {
+    if (IdClaim.without(records, prefix).equals(records.ids(prefix.getHouse()))) {
+      reply.accept(
+          Answers.refused(
+              "the house %s has no prefix '%s'".formatted(prefix.getHouse(), prefix.getPrefix())));
+    } else {
+      change(Change.newBuilder().setReleasePrefix(prefix).build(), reply, () -> Answers.OK);
+    }
+  }
+
+  private void revoke(Revocation asked, Consumer<Answer> reply) {
     change(
-        Change.newBuilder().setClaimIds(ids).build(),
+        Change.newBuilder().setRevoke(asked).build(),
         reply,
-        () -> new IdClaim(records, ids).answer());
+        () -> {
+          Revocation first = records.underKeyOf(asked);
+          return first == null
+              ? Answers.unavailable("the revocation is not in this copy yet")
+              : Answer.newBuilder().setRevocation(first).build();
+        });
+  }
+
+  private void listRevocations(long since, Consumer<Answer> reply) {
+    confirm(answer(reply, () -> Answers.of(records.revocationsSince(since))));
   }
 
   private void drain(Drain drain, Consumer<Answer> reply) {

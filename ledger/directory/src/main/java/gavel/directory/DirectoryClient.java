@@ -87,6 +87,8 @@ final class DirectoryClient {
   }
 
   private static boolean decisive(Answer answer) {
-    return answer.getStatus() == Answer.Status.OK || answer.getStatus() == Answer.Status.REFUSED;
+    return answer.getStatus() == Answer.Status.OK
+        || answer.getStatus() == Answer.Status.REFUSED
+        || answer.getUpgrading();
   }
 }

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * A gateway's word on how a house's providers' ids begin, beside what is recorded. A prefix that
  * follows from the order of a list must never change, or one provider's users would become
  * another's. One that an operator chose is taken at their word.
+ *
+ * <p>A gateway learns a house's prefixes once, before it takes any provider's token. So one that is
+ * added later must cover no id that a recorded prefix can give.
  */
 final class IdClaim {
   private final HouseIds recorded;
@@ -50,8 +53,20 @@ final class IdClaim {
                   known.getPrefix());
         }
       }
+      if (claimed.getGuarded() && coversOthersIds(next.getPrefix())) {
+        return ("in the house %s, ids that begin with '%s' may already be other people's. Give %s"
+                + " a prefix that is a URL and a bar, such as ',ids=https://club|'")
+            .formatted(claimed.getHouse(), next.getPrefix(), next.getIssuer());
+      }
     }
     return null;
+  }
+
+  private boolean coversOthersIds(String prefix) {
+    List<String> known = recorded.getProvidersList().stream().map(Provider::getPrefix).toList();
+    int reserved = ReservedPrefix.lengthIn(prefix);
+    return !known.contains(prefix)
+        && known.stream().anyMatch(other -> prefix.startsWith(other) && other.length() >= reserved);
   }
 
   HouseIds merged() {

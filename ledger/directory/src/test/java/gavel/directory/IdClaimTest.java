@@ -8,6 +8,7 @@ import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.HouseIds;
 import gavel.protocol.directory.HouseIds.Provider;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -33,7 +34,7 @@ class IdClaimTest {
   void anOperatorMayKeepAPrefixOrHandOneOn() {
     assertThat(claim("north", listed("shop", "shop|").setChosen(true))).isEmpty();
     assertThat(claim("north", listed("new", "").setChosen(true))).isEmpty();
-    assertThat(claim("north", listed("new", ""), listed("club", "club|"))).isEmpty();
+    assertThat(claim("north", listed("new", ""), listed("club", "https://club|"))).isEmpty();
   }
 
   @Test
@@ -41,8 +42,34 @@ class IdClaimTest {
     var dropped = listed("shop", "shop|").build();
     assertThat(answer("north", listed("old", "")).getIds().getProvidersList()).contains(dropped);
     assertThat(
-            answer("north", listed("old", ""), listed("club", "club|")).getIds().getProvidersList())
+            answer("north", listed("old", ""), listed("club", "https://club|"))
+                .getIds()
+                .getProvidersList())
         .contains(dropped);
+  }
+
+  @Test
+  void aLaterPrefixCoversNobodysIds() {
+    for (String covering : List.of("club-", "auth0|", "shop|x", "https://club")) {
+      assertThat(claim("north", listed("club", covering).setChosen(true))).contains("a URL");
+    }
+    assertThat(claim("north", listed("club", "https://club|"))).isEmpty();
+    assertThat(claim("north", listed("annex", "https://club|a").setChosen(true))).isNotEmpty();
+
+    assertThat(claim("south", listed("shop", "shop-").setChosen(true))).isEmpty();
+    assertThat(claim("south", listed("club", "club-").setChosen(true))).isEmpty();
+  }
+
+  @Test
+  void aMistakenPrefixCanBeReleased() {
+    var release = Ask.newBuilder();
+    release.getReleasePrefixBuilder().setHouse("north").setPrefix("shop|");
+    assertThat(cluster.ask(0, Link.Role.GATEWAY, release).getDetail()).contains("may not");
+    assertThat(cluster.ask(0, Link.Role.TOOL, release).getStatus()).isEqualTo(Answer.Status.OK);
+    cluster.run(1000);
+    assertThat(answer("north", listed("old", "")).getIds().getProvidersList())
+        .containsExactly(listed("old", "").build());
+    assertThat(cluster.ask(0, Link.Role.TOOL, release).getDetail()).contains("has no prefix");
   }
 
   private static Provider.Builder listed(String issuer, String prefix) {

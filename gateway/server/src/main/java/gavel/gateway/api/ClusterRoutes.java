@@ -75,6 +75,7 @@ final class ClusterRoutes {
       throw new Problem(
           503, "no_quorum", "this gateway hears from no ledger node, or only from a minority");
     }
+    call.lane().tokens().revocations().requireRead();
     health(call);
   }
 }

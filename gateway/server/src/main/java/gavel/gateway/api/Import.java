@@ -1,6 +1,5 @@
 package gavel.gateway.api;
 
-import gavel.protocol.auction.Reading;
 import com.google.protobuf.ByteString;
 import gavel.auction.ImportSteps;
 import gavel.gateway.json.Bids;
@@ -8,6 +7,7 @@ import gavel.gateway.json.Problem;
 import gavel.protocol.auction.Change;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Query;
+import gavel.protocol.auction.Reading;
 import gavel.protocol.auction.Result;
 import gavel.routing.Failure;
 import gavel.routing.Outcome;

@@ -1,7 +1,5 @@
 package gavel.gateway.api;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Consumer;
 import com.google.protobuf.ByteString;
 import gavel.auction.ImportSteps;
 import gavel.catalogue.BadFile;
@@ -16,7 +14,9 @@ import gavel.protocol.auction.SaleView;
 import gavel.routing.Failure;
 import io.netty.handler.codec.http.FullHttpResponse;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads an uploaded file and imports it. No file is refused until its key is known to have no
@@ -70,7 +70,9 @@ final class ImportFile {
     return () -> call.send(recall, call.then(answer));
   }
 
-  /** Before format 4 a sale kept no reading, and before format 3 it knew a file only by its rows. */
+  /**
+   * Before format 4 a sale kept no reading, and before format 3 it knew a file only by its rows.
+   */
   private @Nullable Listing<?> readUnjudged(SaleView sale) {
     try {
       return read(sale, hints.unjudged());
@@ -79,7 +81,8 @@ final class ImportFile {
     }
   }
 
-  private static FullHttpResponse recalled(Result first, @Nullable Listing<?> unjudged, BadFile bad) {
+  private static FullHttpResponse recalled(
+      Result first, @Nullable Listing<?> unjudged, BadFile bad) {
     if (first.getProgress().getNext() > 0) {
       throw new Problem(
           503, "outcome_unknown", "an earlier copy is still being imported; ask again in a minute");

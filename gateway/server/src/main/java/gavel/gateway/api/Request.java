@@ -1,10 +1,10 @@
 package gavel.gateway.api;
 
-import gavel.catalogue.Hints;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import gavel.catalogue.Hints;
 import gavel.gateway.auth.Caller;
 import gavel.gateway.auth.Role;
 import gavel.gateway.auth.Tokens;

@@ -37,7 +37,8 @@ final class Routes {
           Route.of(POST, SALE + "/catalogue", ADMIN, ImportRoutes::catalogue)
               .conditional()
               .withLargeBody()
-              .withQuery(ImportRoutes.QUERY).withQuery("same_goods"),
+              .withQuery(ImportRoutes.QUERY)
+              .withQuery("same_goods"),
           Route.of(GET, LOT + "/history", VIEWER, LotRoutes::history).paged(),
           Route.of(POST, LOT + "/rostrum", CLERK, ClerkRoutes::rostrum),
           Route.of(POST, LOT + "/withdraw", CLERK, ClerkRoutes::withdraw).conditional(),
@@ -75,6 +76,7 @@ final class Routes {
           Route.of(GET, BIDDERS + "/{bidder}", VIEWER, BidderRoutes::registration),
           Route.of(GET, BIDDERS + "/{bidder}/bids", VIEWER, BidderRoutes::bids).paged(),
           Route.of(POST, "/v1/tokens", ADMIN, TokenRoutes::issue),
+          Route.of(POST, "/v1/revocations", ADMIN, TokenRoutes::revoke),
           Route.of(POST, SALE + "/links", ADMIN, TokenRoutes::link),
           Route.of(POST, SALE + "/sign-ins", ANYONE, TokenRoutes::useLink),
           Route.of(POST, "/v1/demo/tokens", ANYONE, TokenRoutes::demo),

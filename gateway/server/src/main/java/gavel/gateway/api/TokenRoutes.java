@@ -2,6 +2,8 @@ package gavel.gateway.api;
 
 import gavel.auction.Editions;
 import gavel.gateway.auth.Caller;
+import gavel.gateway.auth.Lineage;
+import gavel.gateway.auth.Revocations;
 import gavel.gateway.auth.Role;
 import gavel.gateway.auth.SignInLink;
 import gavel.gateway.json.Bids;
@@ -11,17 +13,23 @@ import gavel.protocol.auction.Actor;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.SaleView;
+import gavel.protocol.directory.Answer;
+import gavel.protocol.directory.Ask;
+import gavel.protocol.directory.Revocation;
+import gavel.routing.Failure;
+import gavel.routing.Outcome;
 import io.netty.handler.codec.http.FullHttpResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 
-/** Issuing tokens and sign-in links. */
+/** Issuing and revoking tokens and sign-in links. */
 final class TokenRoutes {
   private static final String DEMO_HOUSE = "demo";
   private static final List<String> DEMO_SALES = List.of("demo", "demo-live");
+  private static final List<Role> STAFF_ROLES = List.of(Role.VIEWER, Role.CLERK, Role.ADMIN);
   private static final Duration DEFAULT_LIFE = Duration.ofDays(1);
   private static final Duration LONGEST_LIFE = Duration.ofDays(366);
 
@@ -34,27 +42,77 @@ final class TokenRoutes {
       throw Problem.invalid("give either bidder, or staff and role");
     }
     String sale = fields.has("sale") ? fields.id("sale") : null;
-    Duration life = life(fields);
-    if (fields.has("bidder")) {
-      reply(call, issuer.house(), fields.id("bidder"), Role.BIDDER, sale, life);
-      return;
-    }
+    boolean staff = fields.has("staff");
+    String name = fields.id(staff ? "staff" : "bidder");
+    Role role = staff ? fields.choice("role", STAFF_ROLES) : Role.BIDDER;
     // Otherwise a staff token could renew itself for ever.
-    Duration left = Duration.ofMillis(issuer.expiresAt() - call.lane().loop().wallMillis());
-    Role role = fields.choice("role", List.of(Role.VIEWER, Role.CLERK, Role.ADMIN));
-    reply(
+    long expiresAt = Math.min(expiry(call, fields), staff ? issuer.expiresAt() : Long.MAX_VALUE);
+    withLineage(
         call,
-        issuer.house(),
-        fields.id("staff"),
+        name,
         role,
-        sale,
-        life.compareTo(left) < 0 ? life : left);
+        lineage -> reply(call, new Caller(issuer.house(), name, role, sale, expiresAt, lineage)));
   }
 
-  private static Duration life(Fields fields) {
-    return Duration.ofSeconds(
+  /** Catches up first, or a revocation just made elsewhere would end the new token too. */
+  private static void withLineage(Call call, String name, Role role, Consumer<Lineage> next) {
+    Revocations revocations = call.lane().tokens().revocations();
+    Caller issuer = call.request().caller();
+    Runnable issue =
+        () -> {
+          revocations.check(issuer);
+          next.accept(revocations.lineageFor(issuer, name, role));
+        };
+    revocations.catchUp(call.lane().loop(), () -> call.step(issue));
+  }
+
+  private static long expiry(Call call, Fields fields) {
+    long seconds =
         fields.optionalNumber(
-            "expires_in_s", 1, LONGEST_LIFE.toSeconds(), DEFAULT_LIFE.toSeconds()));
+            "expires_in_s", 1, LONGEST_LIFE.toSeconds(), DEFAULT_LIFE.toSeconds());
+    return call.lane().loop().wallMillis() + seconds * 1000;
+  }
+
+  static void revoke(Call call) {
+    Request request = call.request();
+    Fields fields = request.fields().only("bidder", "staff");
+    boolean staff = fields.has("staff");
+    if (fields.has("bidder") == staff) {
+      throw Problem.invalid("give either bidder or staff");
+    }
+    Revocation asked =
+        Revocation.newBuilder()
+            .setHouse(request.caller().house())
+            .setName(fields.id(staff ? "staff" : "bidder"))
+            .setStaff(staff)
+            .setBy(request.caller().name())
+            .setKey(Objects.requireNonNullElse(request.key(), UUID.randomUUID().toString()))
+            .build();
+    call.lane()
+        .router()
+        .ask(
+            Ask.newBuilder().setRevoke(asked).build(),
+            outcome -> call.step(() -> revoked(call, asked, outcome)));
+  }
+
+  private static void revoked(Call call, Revocation asked, Outcome<Answer> outcome) {
+    if (!(outcome instanceof Outcome.Done<Answer>(Answer answer))) {
+      throw Problem.of(Failure.OUTCOME_UNKNOWN);
+    }
+    if (!answer.hasRevocation()) {
+      throw new Problem(503, "upgrading", "tokens can be revoked once the upgrade is complete");
+    }
+    Revocation first = answer.getRevocation();
+    if (!first.toBuilder().clearAt().build().equals(asked)) {
+      throw new Problem(422, "key_reused", "this key was used to revoke another person's tokens");
+    }
+    call.lane().tokens().revocations().add(first);
+    call.reply(
+        Responses.ok(
+            out ->
+                out.text(first.getStaff() ? "staff" : "bidder", first.getName())
+                    .text("by", first.getBy())
+                    .time("at", first.getAt())));
   }
 
   static void link(Call call) {
@@ -63,14 +121,23 @@ final class TokenRoutes {
 
   private static void link(Call call, SaleView sale) {
     Fields fields = call.request().fields().only("bidder", "expires_in_s");
-    var link =
-        new SignInLink(
-            UUID.randomUUID().toString(),
-            sale.getHouse(),
-            sale.getSale(),
-            fields.id("bidder"),
-            call.lane().loop().wallMillis() + life(fields).toMillis(),
-            Editions.epoch(sale));
+    String id = UUID.randomUUID().toString();
+    String bidder = fields.id("bidder");
+    long expiresAt = expiry(call, fields);
+    long epoch = Editions.epoch(sale);
+    withLineage(
+        call,
+        bidder,
+        Role.BIDDER,
+        lineage -> {
+          var link =
+              new SignInLink(
+                  id, sale.getHouse(), sale.getSale(), bidder, expiresAt, epoch, lineage);
+          keep(call, sale, link);
+        });
+  }
+
+  private static void keep(Call call, SaleView sale, SignInLink link) {
     Request request = call.request();
     // A sale has no revision until its shard can keep a link.
     if (request.key() == null || sale.getRevision() == 0) {
@@ -108,8 +175,8 @@ final class TokenRoutes {
             .setKey("link " + link.id())
             .setLinkEpoch(Objects.requireNonNullElse(link.epoch(), 0L))
             .setUseLink(fields.id("device"));
-    var bidder =
-        new Caller(link.house(), link.bidder(), Role.BIDDER, link.sale(), link.expiresAt());
+    Caller bidder = link.holder();
+    call.lane().tokens().revocations().check(bidder);
     call.lane().bidRates().admit(bidder);
     call.send(
         command.build().toByteString(),
@@ -120,8 +187,7 @@ final class TokenRoutes {
                 throw new Problem(409, "link_used", "this sign-in link has already been used");
               }
               Call.unrefused(result);
-              Duration left = Duration.ofMillis(link.expiresAt() - now);
-              reply(call, link.house(), link.bidder(), Role.BIDDER, link.sale(), left);
+              reply(call, bidder);
             }));
   }
 
@@ -135,12 +201,12 @@ final class TokenRoutes {
       throw Problem.forbidden("guests may sign in only to " + DEMO_SALES);
     }
     String guest = "guest-" + UUID.randomUUID().toString().substring(24);
-    reply(call, DEMO_HOUSE, guest, Role.BIDDER, sale, DEFAULT_LIFE);
+    long expiresAt = call.lane().loop().wallMillis() + DEFAULT_LIFE.toMillis();
+    reply(call, new Caller(DEMO_HOUSE, guest, Role.BIDDER, sale, expiresAt, Lineage.UNDATED));
   }
 
-  private static void reply(
-      Call call, String house, String name, Role role, @Nullable String sale, Duration life) {
-    String token = call.lane().tokens().issue(house, name, role, sale, life);
+  private static void reply(Call call, Caller holder) {
+    String token = call.lane().tokens().issue(holder);
     call.reply(Responses.ok(out -> out.text("token", token)));
   }
 

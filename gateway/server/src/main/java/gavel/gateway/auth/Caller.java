@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param sale the only sale that the token is good for, or null for all of the house's
  * @param expiresAt Unix milliseconds
  */
-public record Caller(String house, String name, Role role, @Nullable String sale, long expiresAt) {
+public record Caller(
+    String house, String name, Role role, @Nullable String sale, long expiresAt, Lineage lineage) {
   /** Refuses with 403 unless this caller holds the role for that sale. */
   public void require(Role needed, @Nullable String inSale) {
     if (!role.includes(needed)) {

@@ -12,29 +12,26 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Asks the directory whether each provider gives the ids that it always has. Until it says so, that
- * house's providers' tokens are not taken. It goes on asking, to learn of the prefixes that other
- * gateways add.
+ * house's providers' tokens are not taken. One answer is enough, because no prefix that is added
+ * later can cover an id that these providers give.
  */
 public final class IdsCheck {
   private static final Logger log = LoggerFactory.getLogger(IdsCheck.class);
   private static final long RETRY_NANOS = 250_000_000;
-  private static final long REVIEW_NANOS = 500_000_000;
 
   private final Tokens tokens;
-  private final BiConsumer<Ask, Consumer<Outcome<Answer>>> directory;
+  private final Directory directory;
   private final Loop loop;
   private final CompletableFuture<String> conflict = new CompletableFuture<>();
   private final Map<String, List<ProviderIds>> byHouse;
   private final Set<String> unanswered;
 
-  private IdsCheck(Tokens tokens, BiConsumer<Ask, Consumer<Outcome<Answer>>> directory, Loop loop) {
+  private IdsCheck(Tokens tokens, Directory directory, Loop loop) {
     this.tokens = tokens;
     this.directory = directory;
     this.loop = loop;
@@ -43,8 +40,7 @@ public final class IdsCheck {
   }
 
   /** Yields what is wrong with the list, or an empty text once all of it is confirmed. */
-  public static CompletableFuture<String> start(
-      Tokens tokens, BiConsumer<Ask, Consumer<Outcome<Answer>>> directory, Loop loop) {
+  public static CompletableFuture<String> start(Tokens tokens, Directory directory, Loop loop) {
     var check = new IdsCheck(tokens, directory, loop);
     check.byHouse.forEach(
         (house, providers) -> {
@@ -57,7 +53,7 @@ public final class IdsCheck {
   private void ask(String house, List<ProviderIds> providers) {
     var claim = HouseIds.newBuilder().setHouse(house);
     providers.forEach(provider -> claim.addProviders(provider.claim()));
-    directory.accept(
+    directory.ask(
         Ask.newBuilder().setClaimIds(claim).build(),
         outcome -> {
           if (!(outcome instanceof Outcome.Done<Answer>(Answer answer))
@@ -67,7 +63,6 @@ public final class IdsCheck {
             refuse(house, answer.getIdsConflict());
           } else {
             confirm(house, answer.getIds());
-            loop.schedule(REVIEW_NANOS, () -> ask(house, providers));
           }
         });
   }

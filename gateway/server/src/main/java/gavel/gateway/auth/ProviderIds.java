@@ -1,5 +1,6 @@
 package gavel.gateway.auth;
 
+import gavel.directory.ReservedPrefix;
 import gavel.gateway.json.Fields;
 import gavel.gateway.json.Problem;
 import gavel.protocol.directory.HouseIds;
@@ -43,11 +44,6 @@ final class ProviderIds {
     }
   }
 
-  /** How many prefixes it keeps clear of. This only grows. */
-  int avoided() {
-    return taken.size();
-  }
-
   /** What the directory is asked to remember. */
   HouseIds.Provider claim() {
     return HouseIds.Provider.newBuilder()
@@ -71,7 +67,7 @@ final class ProviderIds {
    */
   String of(String subject) {
     String id = prefix + subject;
-    if (taken.stream().anyMatch(id::startsWith)) {
+    if (ReservedPrefix.lengthIn(id) > prefix.length() || taken.stream().anyMatch(id::startsWith)) {
       throw Problem.unauthorized("the token's subject is among another identity provider's ids");
     }
     try {

@@ -164,9 +164,9 @@ final class ProviderVerifier {
     return true;
   }
 
-  /** How often good tokens may have become bad: by withdrawn keys, or by ids given to others. */
+  /** How often good tokens may have become bad, because a key was withdrawn. */
   long withdrawals() {
-    return keys.withdrawals() + ids.avoided();
+    return keys.withdrawals();
   }
 
   /** Fetches the keys if those held are old, and again soon if that fails. */

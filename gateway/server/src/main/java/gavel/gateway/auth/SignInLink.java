@@ -19,9 +19,22 @@ import tools.jackson.databind.json.JsonMapper;
  *
  * @param expiresAt Unix milliseconds, for the link and the token alike
  * @param epoch that of the sale's shard; a link from before version 0.4.0 has none
+ * @param lineage that of the token too; a link from before version 0.5.0 has none
  */
 public record SignInLink(
-    String id, String house, String sale, String bidder, long expiresAt, @Nullable Long epoch) {
+    String id,
+    String house,
+    String sale,
+    String bidder,
+    long expiresAt,
+    @Nullable Long epoch,
+    @Nullable Lineage lineage) {
+  /** Whom its token will name. */
+  public Caller holder() {
+    return new Caller(
+        house, bidder, Role.BIDDER, sale, expiresAt, lineage == null ? Lineage.UNDATED : lineage);
+  }
+
   /** The link before it is signed, when it gives no access. */
   public String unsigned() {
     return JsonMapper.shared().writeValueAsString(this);

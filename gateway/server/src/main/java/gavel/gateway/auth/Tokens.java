@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Date;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -41,12 +42,13 @@ public final class Tokens {
   private final List<MACVerifier> verifiers = new ArrayList<>();
   private final List<ProviderVerifier> providers = new ArrayList<>();
   private final List<ProviderIds> ids = new ArrayList<>();
+  private final Revocations revocations = new Revocations();
   private final InstantSource clock;
 
   /** By house, why none of its providers' tokens is taken just now. */
   private final Map<String, String> doubts = new ConcurrentHashMap<>();
 
-  /** A token's verdict, which lapses once its provider, if it has one, withdraws any key or ids. */
+  /** A token's verdict, which lapses once its provider, if it has one, withdraws any key. */
   private record Verified(Caller caller, @Nullable ProviderVerifier provider, long withdrawals) {
     boolean holds() {
       return provider == null || provider.withdrawals() == withdrawals;
@@ -110,21 +112,39 @@ public final class Tokens {
         : null;
   }
 
+  public Revocations revocations() {
+    return revocations;
+  }
+
   /** A token for all of a house's sales. */
   public String issue(String house, String name, Role role, Duration life) {
     return issue(house, name, role, null, life);
   }
 
-  @SuppressWarnings("JavaUtilDate") // Nimbus takes nothing else.
+  /** A token that nobody issued, dated by this machine's clock. */
   public String issue(String house, String name, Role role, @Nullable String sale, Duration life) {
+    long now = clock.millis();
+    return issue(new Caller(house, name, role, sale, now + life.toMillis(), Lineage.dated(now)));
+  }
+
+  /**
+   * A token that names this caller.
+   *
+   * @throws Problem 403 if it has more issuers than a token can hold
+   */
+  @SuppressWarnings("JavaUtilDate") // Nimbus takes nothing else.
+  public String issue(Caller holder) {
+    Map<String, Long> issuers = holder.lineage().issuers();
     var claims =
         new JWTClaimsSet.Builder()
             .issuer(ISSUER)
-            .subject(name)
-            .claim("house", house)
-            .claim("role", role.label())
-            .claim("sale", sale)
-            .expirationTime(Date.from(clock.instant().plus(life)))
+            .subject(holder.name())
+            .claim("house", holder.house())
+            .claim("role", holder.role().label())
+            .claim("sale", holder.sale())
+            .claim("as_of", holder.lineage().asOf())
+            .claim("issuers", issuers.isEmpty() ? null : issuers)
+            .expirationTime(new Date(holder.expiresAt()))
             .build();
     var jwt = new SignedJWT(new JWSHeader(JWSAlgorithm.HS256), claims);
     try {
@@ -132,13 +152,17 @@ public final class Tokens {
     } catch (JOSEException e) {
       throw new IllegalStateException("HMAC is unavailable", e);
     }
-    return jwt.serialize();
+    String token = jwt.serialize();
+    if (token.length() > MAX_TOKEN_CHARS) {
+      throw Problem.forbidden("this token came through too many issuers to issue another");
+    }
+    return token;
   }
 
   /**
    * Whoever the token names.
    *
-   * @throws Problem 401 if the token is malformed, forged or expired
+   * @throws Problem 401 if the token is malformed, forged, expired or revoked
    */
   public Caller verify(String token) {
     Verified known = verified.getIfPresent(token);
@@ -148,6 +172,7 @@ public final class Tokens {
     }
     refreshKeys();
     known.caller().requireCurrent(clock.millis());
+    revocations.check(known.caller());
     return known.caller();
   }
 
@@ -206,7 +231,9 @@ public final class Tokens {
         String role = Objects.requireNonNullElse(claims.getStringClaim("gavel_role"), "bidder");
         String sale = claims.getStringClaim("gavel_sale");
         return new Verified(
-            caller(claims, id, provider.house(), role, sale), provider, withdrawals);
+            caller(claims, id, provider.house(), role, sale, byClock(claims)),
+            provider,
+            withdrawals);
       }
       if (!isSignedHere(jwt)) {
         throw Problem.unauthorized("neither this cluster nor a known provider signed the token");
@@ -217,7 +244,8 @@ public final class Tokens {
               claims.getSubject(),
               claims.getStringClaim("house"),
               claims.getStringClaim("role"),
-              claims.getStringClaim("sale"));
+              claims.getStringClaim("sale"),
+              lineage(claims));
       return new Verified(caller, null, 0);
     } catch (ParseException | JOSEException e) {
       throw Problem.unauthorized("the token is not a signed JWT that this cluster can read");
@@ -275,17 +303,37 @@ public final class Tokens {
     return false;
   }
 
+  private static Lineage lineage(JWTClaimsSet claims) throws ParseException {
+    Long asOf = claims.getLongClaim("as_of");
+    if (asOf == null) {
+      return byClock(claims);
+    }
+    Map<String, Object> named = claims.getJSONObjectClaim("issuers");
+    Map<String, Long> issuers = new HashMap<>();
+    if (named != null) {
+      named.forEach((name, date) -> issuers.put(name, date instanceof Long millis ? millis : 0L));
+    }
+    return new Lineage(asOf, Map.copyOf(issuers));
+  }
+
+  private static Lineage byClock(JWTClaimsSet claims) {
+    return claims.getIssueTime() == null
+        ? Lineage.UNDATED
+        : Lineage.dated(Math.max(0, claims.getIssueTime().toInstant().toEpochMilli()));
+  }
+
   private static Caller caller(
       JWTClaimsSet claims,
       @Nullable String name,
       @Nullable String house,
       @Nullable String role,
-      @Nullable String sale) {
+      @Nullable String sale,
+      Lineage lineage) {
     Role known = role == null ? null : Role.labelled(role);
     if (house == null || known == null || name == null || claims.getExpirationTime() == null) {
       throw Problem.unauthorized("the token needs a subject, a house, a known role and an expiry");
     }
     long expiresAt = claims.getExpirationTime().toInstant().toEpochMilli();
-    return new Caller(house, name, known, sale, expiresAt);
+    return new Caller(house, name, known, sale, expiresAt, lineage);
   }
 }

@@ -20,9 +20,11 @@ public final class BidderJson {
         .textOrNull("email", registration.getEmail())
         .textIfAny("consignor", registration.getConsignor())
         .word("status", registration.getStatus())
-        .numberOrNull("paddle", registration.getPaddle())
-        .number("committed", registration.getCommitted())
-        .time("registered_at", registration.getRegisteredAt());
+        .numberOrNull("paddle", registration.getPaddle());
+    if (!registration.getCommittedWithheld()) {
+      out.number("committed", registration.getCommitted());
+    }
+    out.time("registered_at", registration.getRegisteredAt());
     if (registration.hasLimit()) {
       out.number("limit", registration.getLimit());
     }
@@ -67,11 +69,11 @@ public final class BidderJson {
 
   public static void bid(Json out, MyBid bid) {
     out.word("standing", bid.getStanding())
-        .number("amount", bid.getAmount())
+        .numberIfAny("amount", bid.getAmount())
         .word("kind", bid.getKind())
         .nested("lot", lot -> LotJson.state(lot, bid.getView()));
     if (bid.hasCut()) {
-      out.number("cut_to", bid.getCut().getMaximum()).text("cut_code", bid.getCut().getCode());
+      out.numberIfAny("cut_to", bid.getCut().getMaximum()).text("cut_code", bid.getCut().getCode());
     }
   }
 }

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The token under which a stream is signed in. It is verified again while it is in use, since its
- * key may be withdrawn long before the expiry that the key's holder chose.
+ * key may be withdrawn, or it may be revoked, long before it expires.
  */
 final class Pass {
   private static final long TRUSTED_MILLIS = 1_000;
@@ -25,13 +25,17 @@ final class Pass {
     verifiedAt = lane.loop.wallMillis();
   }
 
+  boolean isRevoked() {
+    return lane.tokens.revocations().cover(caller);
+  }
+
   /** Why the token cannot be used now, if it cannot. */
   @Nullable Problem lapse() {
     long now = lane.loop.wallMillis();
     if (now >= caller.expiresAt()) {
       return Caller.expired();
     }
-    if (Math.abs(now - verifiedAt) >= TRUSTED_MILLIS) {
+    if (Math.abs(now - verifiedAt) >= TRUSTED_MILLIS || isRevoked()) {
       try {
         lane.tokens.verify(token);
       } catch (Problem refused) {

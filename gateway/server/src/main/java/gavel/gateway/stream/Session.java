@@ -116,6 +116,12 @@ final class Session {
     turnedAway = 0;
   }
 
+  void tellIfRevoked() {
+    if (pass != null && pass.isRevoked()) {
+      screen.checkPass();
+    }
+  }
+
   void end() {
     unchecked = null;
     screen.clear();

@@ -241,6 +241,10 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     writesAtCheck = outbox.writes();
   }
 
+  void tellIfRevoked() {
+    session.tellIfRevoked();
+  }
+
   void refuse(Problem problem, WebSocketCloseStatus status) {
     send(Messages.error(problem));
     close(status);

@@ -59,6 +59,7 @@ public final class Streams {
   private final SequencedSet<Socket> sockets = new LinkedHashSet<>();
 
   private double checksOwed;
+  private long revocationsTold;
   private Topic lastLot = Topic.getDefaultInstance();
 
   public Streams(
@@ -145,6 +146,11 @@ public final class Streams {
   private void tick() {
     suspends.look();
     feeds.dropUnused();
+    long revocations = tokens.revocations().version();
+    if (revocations != revocationsTold) {
+      revocationsTold = revocations;
+      List.copyOf(sockets).forEach(Socket::tellIfRevoked);
+    }
     checksOwed +=
         (double) sockets.size() * CHECKS_A_TIMEOUT * TICK_MILLIS / limits.idleTimeout().toMillis();
     for (; checksOwed >= 1 && !sockets.isEmpty(); checksOwed--) {

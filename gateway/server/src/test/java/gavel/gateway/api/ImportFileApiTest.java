@@ -54,7 +54,12 @@ class ImportFileApiTest extends ApiFixture {
   void unknownColumnsAreAskedAboutAndThenReadAsTold() {
     String file = "Lot,Title,Opening,Minimum,Owner,Shelf,Notes\n1,Clock,50,900,V7,A,x\n";
     post(SALE + "/catalogue", admin, file)
-        .is(422, "errors/3/cell=G1", "questions/0/name=Minimum", "questions/0/example=900", "questions/0/choices/3=Reserve");
+        .is(
+            422,
+            "errors/3/cell=G1",
+            "questions/0/name=Minimum",
+            "questions/0/example=900",
+            "questions/0/choices/3=Reserve");
     get(SALE, admin).is(200, "lots=0");
     String told = SALE + "/catalogue?map=Minimum:Reserve&map=Owner:Consignor&skip=Shelf&skip=Notes";
     post(told + "&dry_run=true", admin, file).is(200, "preview/1/text=\"V7\" sells lot 1");

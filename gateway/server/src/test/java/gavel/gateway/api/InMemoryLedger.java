@@ -1,14 +1,21 @@
 package gavel.gateway.api;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.auction.AuctionMachine;
+import gavel.directory.DirectoryMachine;
 import gavel.ports.Link;
 import gavel.ports.Loop;
 import gavel.ports.MemoryStore;
 import gavel.ports.Network;
 import gavel.protocol.directory.Answer;
+import gavel.protocol.directory.Change;
 import gavel.protocol.directory.Control;
+import gavel.protocol.directory.Fact;
+import gavel.protocol.directory.Facts;
 import gavel.protocol.directory.ListSales;
+import gavel.protocol.directory.Pull;
+import gavel.protocol.directory.Revocation;
 import gavel.protocol.directory.SaleRecord;
 import gavel.protocol.wire.Beat;
 import gavel.protocol.wire.Locate;
@@ -55,6 +62,7 @@ final class InMemoryLedger implements Loop, Network {
 
   private final AuctionMachine machine =
       new AuctionMachine(new MemoryStore(), AuctionMachine.Listener.NONE);
+  private final DirectoryMachine directory = new DirectoryMachine(new MemoryStore());
   private final PriorityQueue<Task> tasks =
       new PriorityQueue<>(Comparator.comparingLong(Task::due).thenComparingLong(Task::order));
   private long now;
@@ -166,6 +174,10 @@ final class InMemoryLedger implements Loop, Network {
     Answer.Builder answer = Answer.newBuilder();
     if (control.getAsk().hasListSales()) {
       answer.setSales(sales(control.getAsk().getListSales()));
+    } else if (control.getAsk().hasListRevocations()) {
+      answer.setFacts(revocationsSince(control.getAsk().getListRevocations().getSince()));
+    } else if (control.getAsk().hasRevoke()) {
+      answer.setRevocation(revoke(control.getAsk().getRevoke()));
     } else {
       answer.getClusterBuilder().addNodesBuilder().getNodeBuilder().setName(NODE.getName());
       answer
@@ -177,6 +189,25 @@ final class InMemoryLedger implements Loop, Network {
           .setSoleHouse("h");
     }
     return Control.newBuilder().setId(control.getId()).setAnswer(answer);
+  }
+
+  private Revocation revoke(Revocation asked) {
+    var change = Change.newBuilder().setRevoke(asked).build();
+    directory.apply(1, wallMillis(), List.of(change.toByteString()));
+    return revocationsSince(0).getFactsList().stream()
+        .map(Fact::getRevocation)
+        .filter(recorded -> recorded.getKey().equals(asked.getKey()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private Facts revocationsSince(long revision) {
+    try {
+      var pull = Pull.newBuilder().setSince(revision).build();
+      return Facts.parseFrom(directory.query(pull.toByteString()));
+    } catch (InvalidProtocolBufferException e) {
+      throw new AssertionError(e);
+    }
   }
 
   /** As in the directory, a cursor counts the sales of all houses. */

@@ -11,7 +11,8 @@ class ReserveCellsApiTest extends ApiFixture {
   }
 
   private Reply file(String query, String reserve) {
-    return post(SALE + "/catalogue" + query, admin, "Lot;Title;Opening;Reserve\n1;Vase;100;" + reserve);
+    return post(
+        SALE + "/catalogue" + query, admin, "Lot;Title;Opening;Reserve\n1;Vase;100;" + reserve);
   }
 
   private void type(long reserve) {

@@ -1,16 +1,21 @@
 package gavel.gateway.auth;
 
+import gavel.directory.Epochs;
 import gavel.ports.Loop;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
+import gavel.protocol.directory.Facts;
 import gavel.protocol.directory.HouseIds;
+import gavel.protocol.directory.Revocation;
 import gavel.routing.Failure;
 import gavel.routing.Outcome;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.Consumer;
 
-/** Answers claims with what a test has recorded for the house h, on a clock that it advances. */
+/** Answers with what a test has recorded for the house h, on a clock that it advances. */
 final class ScriptedDirectory implements Loop {
   private record Task(long at, Runnable body) {}
 
@@ -18,17 +23,55 @@ final class ScriptedDirectory implements Loop {
 
   private final PriorityQueue<Task> tasks = new PriorityQueue<>(Comparator.comparingLong(Task::at));
   private long now;
+  private final List<Revocation> revocations = new ArrayList<>();
+  private long epoch;
+
+  final List<Ask> asks = new ArrayList<>();
+  int factsSent;
   boolean reachable = true;
+  boolean hasOwner = true;
 
   void add(String issuer, String prefix) {
     recorded.addProvidersBuilder().setIssuer(issuer).setPrefix(prefix);
   }
 
+  void revoke(String bidder, long at) {
+    revocations.add(Revocation.newBuilder().setHouse("h").setName(bidder).setAt(at).build());
+  }
+
+  void recoverOnlyTheFirst(int kept) {
+    revocations.subList(kept, revocations.size()).clear();
+    epoch++;
+  }
+
+  /** Answers after a millisecond. */
   void ask(Ask ask, Consumer<Outcome<Answer>> done) {
-    done.accept(
-        reachable
-            ? new Outcome.Done<>(Answer.newBuilder().setIds(recorded).build())
-            : new Outcome.Failed<>(Failure.NO_QUORUM));
+    asks.add(ask);
+    boolean forCopy = ask.hasListRevocations() && !ask.getListRevocations().getConfirmed();
+    Outcome<Answer> outcome =
+        reachable && (hasOwner || forCopy)
+            ? new Outcome.Done<>(answer(ask).build())
+            : new Outcome.Failed<>(Failure.NO_QUORUM);
+    schedule(1_000_000, () -> done.accept(outcome));
+  }
+
+  private Answer.Builder answer(Ask ask) {
+    if (ask.hasClaimIds()) {
+      return Answer.newBuilder().setIds(recorded);
+    }
+    if (ask.hasRevoke()) {
+      revocations.add(ask.getRevoke());
+      return Answer.newBuilder().setRevocation(ask.getRevoke());
+    }
+    long start = Epochs.start(epoch);
+    int next = (int) Math.max(0, ask.getListRevocations().getSince() - start);
+    var page = Facts.newBuilder();
+    while (next < revocations.size() && page.getFactsCount() < 1_000) {
+      page.addFactsBuilder().setRevocation(revocations.get(next++)).setRevision(start + next);
+      factsSent++;
+    }
+    return Answer.newBuilder()
+        .setFacts(page.setThrough(start + next).setMore(next < revocations.size()));
   }
 
   void pass(long millis) {

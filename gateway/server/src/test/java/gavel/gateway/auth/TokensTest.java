@@ -22,6 +22,7 @@ import com.nimbusds.jwt.SignedJWT;
 import com.sun.net.httpserver.HttpServer;
 import gavel.gateway.json.Problem;
 import gavel.protocol.directory.HouseIds;
+import gavel.protocol.directory.Revocation;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -211,57 +212,37 @@ class TokensTest {
   }
 
   @Test
-  void aRunningGatewayKeepsClearOfANewPrefix() throws Exception {
-    trust("h,a,gavel,URL");
-    var directory = new ScriptedDirectory();
-    mayAnswer.release(10);
-    directory.add("a", "");
-    var _ = IdsCheck.start(tokens, directory::ask, directory);
-    directory.pass(1_000);
-    String token = signed(key, claims().issuer("a").subject("club-1001"));
-    assertThat(statusAfterFetch(token)).isEqualTo(200);
-
-    directory.add("club", "club-");
-    directory.pass(500);
-    assertThat(status(token)).isEqualTo(401);
-  }
-
-  /** Expected to fail: only a lease could tell it, and that would shut out all in an outage. */
-  @Test
-  void aGatewayThatHearsNoDirectoryDoesNotGuardANewPrefix() throws Exception {
-    trust("h,a,gavel,URL");
+  void aGatewayThatHearsNoDirectoryKeepsClearOfEveryPrefixThatCanBeAdded() throws Exception {
+    trust("h,a,gavel,URL", "h,b,gavel,URL,ids=http:");
     var directory = new ScriptedDirectory();
     mayAnswer.release(10);
     directory.add("a", "");
     var _ = IdsCheck.start(tokens, directory::ask, directory);
     directory.pass(1_000);
     directory.reachable = false;
-    directory.add("club", "club-");
+    directory.add("club", "https://club|");
     directory.pass(60_000);
 
-    String token = signed(key, claims().issuer("a").subject("club-1001"));
-    int status = statusAfterFetch(token);
-    assertThatThrownBy(() -> assertThat(status).isIn(401, 503)).isInstanceOf(AssertionError.class);
-    assertThat(tokens.verify(token).name()).isEqualTo("club-1001");
-
-    directory.reachable = true;
-    directory.pass(500);
-    assertThat(status(token)).isEqualTo(401);
+    assertThat(statusAfterFetch(signed(key, claims().issuer("a").subject("https://club|1001"))))
+        .isEqualTo(401);
+    assertThat(statusAfterFetch(signed(key, claims().issuer("b").subject("//club|1001"))))
+        .isEqualTo(401);
+    for (String plain : List.of("auth0|1001", "https://club/1001")) {
+      assertThat(name("a", "gavel", plain)).isEqualTo(plain);
+    }
   }
 
-  /** Expected to fail: staff may have given out ids with it, so no prefix is ever released. */
   @Test
-  void aMistakenPrefixStillShutsSubjectsOut() throws Exception {
-    trust("h,a,gavel,URL");
-    var directory = new ScriptedDirectory();
-    directory.add("shop", "s");
-    directory.add("shop", "shop|");
-    mayAnswer.release(10);
-    var _ = IdsCheck.start(tokens, directory::ask, directory);
-    directory.pass(500);
-    int status = statusAfterFetch(signed(key, claims().issuer("a").subject("sam")));
-    assertThat(status).isEqualTo(401);
-    assertThatThrownBy(() -> assertThat(status).isEqualTo(200)).isInstanceOf(AssertionError.class);
+  void aProvidersTokenIsRevokedUnlessItWasIssuedLater() throws Exception {
+    String before = signed(key, claims().claim("iat", now.getEpochSecond()));
+    assertThat(statusAfterFetch(before)).isEqualTo(200);
+    var alice = Revocation.newBuilder().setHouse("h").setName("alice");
+    tokens.revocations().add(alice.setAt(now.getEpochSecond() * 1000 + 500).build());
+
+    assertThat(status(before)).isEqualTo(401);
+    assertThat(status(signed(key, claims()))).as("with no date").isEqualTo(401);
+    assertThat(status(signed(key, claims().claim("as_of", Long.MAX_VALUE)))).isEqualTo(401);
+    assertThat(status(signed(key, claims().claim("iat", now.getEpochSecond() + 1)))).isEqualTo(200);
   }
 
   private String name(String issuer, String audience, String subject) throws Exception {

@@ -5,13 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.gateway.Limits;
 import gavel.gateway.auth.Caller;
+import gavel.gateway.auth.Lineage;
 import gavel.gateway.auth.Role;
 import gavel.gateway.json.Problem;
 import org.junit.jupiter.api.Test;
 
 class BidRatesTest {
   private static final long SECOND = 1_000_000_000;
-  private static final Caller DEALER = new Caller("north", "a", Role.BIDDER, null, 0);
+  private static final Caller DEALER =
+      new Caller("north", "a", Role.BIDDER, null, 0, Lineage.UNDATED);
 
   private long now;
   private final BidRates rates = new BidRates(Limits.DEFAULT.bidsPerSecond(), () -> now);
@@ -21,8 +23,8 @@ class BidRatesTest {
     assertThat(admitted(() -> rates.admit(DEALER))).isEqualTo(1001);
     now = SECOND;
     assertThat(admitted(() -> rates.admit(DEALER))).isEqualTo(200);
-    rates.admit(new Caller("north", "b", Role.BIDDER, null, 0));
-    rates.admit(new Caller("south", "a", Role.BIDDER, null, 0));
+    rates.admit(new Caller("north", "b", Role.BIDDER, null, 0, Lineage.UNDATED));
+    rates.admit(new Caller("south", "a", Role.BIDDER, null, 0, Lineage.UNDATED));
   }
 
   @Test

@@ -1,0 +1,27 @@
+import { ask, field, h, select } from "../common/dom.js";
+
+/** @import { Http } from "../client/http.js" */
+
+const EFFECT =
+  "This signs them out on every device, and ends their sign-in links. Their bids stand, and you can give them a new link or token.";
+const ISSUED = "Revoking a member of staff also ends every token and link that came through them.";
+
+/**
+ * Ends a person's sign-ins, once that is confirmed.
+ * @param {Http} http
+ * @param {string} [bidder] none, to ask whose
+ */
+export function revoke(http, bidder) {
+  const kind = select({ bidder: "A bidder", staff: "A member of staff" }, "bidder");
+  const name = h("input", { required: true, value: bidder });
+  const whose = [
+    field("Whose", kind, ISSUED),
+    field("Id or name", name, "A bidder's id, or a name as it is in the history."),
+  ];
+  ask(
+    bidder ? `Revoke the sign-ins of ${bidder}` : "Revoke sign-ins",
+    [h("p", {}, EFFECT), ...(bidder ? [] : whose)],
+    "Revoke",
+    () => http.write("POST", "/v1/revocations", { [kind.value]: bidder ?? name.value.trim() }),
+  );
+}

@@ -1,0 +1,27 @@
+package gavel.gateway.auth;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Where a token or a sign-in link stands among revocations. It ends once its holder or any of its
+ * issuers is revoked at a later date than is given here.
+ *
+ * @param asOf the holder's date in Unix milliseconds, or 0 to count as older than any revocation
+ * @param issuers the staff through whom it came, at any remove, with their own tokens' dates
+ */
+public record Lineage(long asOf, Map<String, Long> issuers) {
+  public static final Lineage UNDATED = dated(0);
+
+  /** For a token that no member of staff issued. */
+  static Lineage dated(long asOf) {
+    return new Lineage(asOf, Map.of());
+  }
+
+  /** That of a token which this one's holder issues. A name that recurs keeps its oldest date. */
+  Lineage through(String holder, long asOf) {
+    var all = new HashMap<>(issuers);
+    all.merge(holder, this.asOf, Math::min);
+    return new Lineage(asOf, all);
+  }
+}

@@ -1,0 +1,162 @@
+package gavel.gateway.auth;
+
+import gavel.directory.Epochs;
+import gavel.gateway.auth.Revocations.Person;
+import gavel.ports.Loop;
+import gavel.protocol.directory.Answer;
+import gavel.protocol.directory.Ask;
+import gavel.protocol.directory.Fact;
+import gavel.protocol.directory.Facts;
+import gavel.protocol.directory.ListRevocations;
+import gavel.protocol.directory.Revocation;
+import gavel.routing.Outcome;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a list of revocations current. It asks the ledgers' copies of the directory in turn for
+ * those after the revision that it has, so a poll needs no quorum and costs the same however long
+ * the list is. Its state belongs to one loop.
+ */
+final class RevocationFeed {
+  private static final long POLL_NANOS = 250_000_000;
+
+  /** How long the directory's owner is awaited. By then polls have brought what the copies know. */
+  private static final long PATIENCE_NANOS = 1_000_000_000;
+
+  final CompletableFuture<Void> firstRead = new CompletableFuture<>();
+
+  private final Revocations list;
+  private final Directory directory;
+  private final Loop loop;
+
+  /** Those whose revocations the directory has not shown since a recovery began its epoch. */
+  private final SequencedSet<Person> missing = new LinkedHashSet<>();
+
+  private long revision;
+  private boolean confirming;
+  private boolean returning;
+
+  /** Shared by all who ask to catch up while an earlier question is with the owner. */
+  private @Nullable CompletableFuture<Void> nextConfirmed;
+
+  RevocationFeed(Revocations list, Directory directory, Loop loop) {
+    this.list = list;
+    this.directory = directory;
+    this.loop = loop;
+  }
+
+  /** Asks the directory's owner. Any thread may call it. */
+  void catchUp(Runnable then) {
+    loop.execute(
+        () -> {
+          if (nextConfirmed == null) {
+            var confirmed = new CompletableFuture<Void>();
+            loop.schedule(PATIENCE_NANOS, () -> confirmed.complete(null));
+            nextConfirmed = confirmed;
+          }
+          var _ = nextConfirmed.thenRun(then);
+          confirm();
+        });
+  }
+
+  private void confirm() {
+    CompletableFuture<Void> confirmed = nextConfirmed;
+    if (confirming || confirmed == null) {
+      return;
+    }
+    confirming = true;
+    nextConfirmed = null;
+    read(
+        true,
+        whole -> {
+          confirming = false;
+          if (whole) {
+            confirmed.complete(null);
+          }
+          confirm();
+        });
+  }
+
+  void poll() {
+    read(
+        false,
+        whole -> {
+          if (whole && !firstRead.isDone()) {
+            // That copy may be an old one.
+            catchUp(() -> firstRead.complete(null));
+          }
+          if (whole && !returning && !missing.isEmpty()) {
+            returning = true;
+            read(true, this::returnMissing);
+          }
+          loop.schedule(POLL_NANOS, this::poll);
+        });
+  }
+
+  /** Reads every new page, and tells whether it reached the last. */
+  private void read(boolean confirmed, Consumer<Boolean> done) {
+    var news = ListRevocations.newBuilder().setSince(revision).setConfirmed(confirmed);
+    directory.ask(
+        Ask.newBuilder().setListRevocations(news).build(),
+        outcome -> {
+          if (!(outcome instanceof Outcome.Done<Answer>(Answer answer))) {
+            done.accept(false);
+            return;
+          }
+          // A ledger of 0.4.0 refuses, which reads as an empty page: its cluster has none.
+          take(answer.getFacts());
+          if (answer.getFacts().getMore()) {
+            read(confirmed, done);
+          } else {
+            done.accept(true);
+          }
+        });
+  }
+
+  private void take(Facts page) {
+    if (Epochs.of(page.getThrough()) > Epochs.of(revision)) {
+      missing.addAll(list.people());
+    }
+    revision = Math.max(revision, page.getThrough());
+    for (Fact fact : page.getFactsList()) {
+      Person person = Person.of(fact.getRevocation());
+      list.add(fact.getRevocation());
+      if (Epochs.of(fact.getRevision()) < Epochs.of(revision)) {
+        missing.add(person);
+      } else if (fact.getRevocation().getAt() == list.dateOf(person)) {
+        missing.remove(person);
+      }
+    }
+  }
+
+  /** Gives back what a recovery lost, or gateways that start later would take those tokens. */
+  private void returnMissing(boolean goOn) {
+    returning = goOn && !missing.isEmpty();
+    if (!returning) {
+      return;
+    }
+    Person person = missing.getFirst();
+    long at = list.dateOf(person);
+    var lost =
+        Revocation.newBuilder()
+            .setHouse(person.house())
+            .setName(person.name())
+            .setStaff(person.staff())
+            .setAt(at)
+            .setKey(at + (person.staff() ? " staff " : " bidder ") + person.name());
+    directory.ask(
+        Ask.newBuilder().setRevoke(lost).build(),
+        outcome -> {
+          boolean recorded =
+              outcome instanceof Outcome.Done<Answer>(Answer answer) && answer.hasRevocation();
+          if (recorded) {
+            missing.remove(person);
+          }
+          returnMissing(recorded);
+        });
+  }
+}

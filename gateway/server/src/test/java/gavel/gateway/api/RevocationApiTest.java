@@ -1,0 +1,208 @@
+package gavel.gateway.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.crypto.MACSigner;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
+import gavel.gateway.auth.Role;
+import gavel.gateway.auth.SignInLink;
+import gavel.gateway.auth.Tokens;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Revoking through two gateways, whose clocks are ten minutes ahead and ten behind. */
+class RevocationApiTest extends ApiFixture {
+  private static final String ALICE = "{'bidder':'alice'}";
+
+  private final Api.Lane ahead = following(Duration.ofMinutes(10));
+  private final Api.Lane behind = following(Duration.ofMinutes(-10));
+
+  @BeforeEach
+  void openSale() {
+    gateway = ahead;
+    timedSale("");
+  }
+
+  @Test
+  void aBiddersTokensAndLinksEndAtEveryGateway() {
+    String issued = issue(admin, ALICE);
+    String signedIn = signIn(link(admin, "alice")).is(200).json().get("token").asString();
+    String unused = link(admin, "alice");
+    String offline = bidder("alice");
+    ledger.pass(1);
+    revoke(ALICE).is(200, "bidder=alice", "by=ann");
+    get("/v1/me", issued).is(401, "code=token_revoked");
+
+    areRevoked(issued, signedIn, offline);
+    signIn(unused).is(401, "code=token_revoked");
+    send("POST", LOT + "/bids", issued, "{\"amount\":10000}", "Idempotency-Key", "k").is(401);
+  }
+
+  @Test
+  void aTokenOrLinkIssuedStraightAfterwardsElsewhereIsGoodUntilTheNextRevocation() {
+    revoke(ALICE).is(200);
+    gateway = behind;
+    String token = issue(admin, ALICE);
+    gateway = ahead;
+    get("/v1/me", token).is(200);
+
+    revoke(ALICE).is(200);
+    gateway = behind;
+    String link = link(admin, "alice");
+    areRevoked(token);
+    get("/v1/me", signIn(link).is(200).json().get("token").asString()).is(200);
+  }
+
+  @Test
+  void whatAMemberOfStaffIssuedEndsWithThemAtAnyRemove() {
+    String bob = issue(admin, "{'staff':'bob','role':'admin'}");
+    String cleo = issue(bob, "{'staff':'cleo','role':'admin'}");
+    String alice = issue(cleo, ALICE);
+    String signedIn = signIn(link(cleo, "dan")).json().get("token").asString();
+    String unused = link(cleo, "dan");
+    String cleosOther = issue(admin, "{'staff':'cleo','role':'admin'}");
+    revoke("{'staff':'bob'}").is(200, "staff=bob");
+    gateway = behind;
+    post("/v1/tokens", bob, ALICE).is(401, "code=token_revoked");
+
+    areRevoked(bob, cleo, alice, signedIn);
+    signIn(unused).is(401, "code=token_revoked");
+    get("/v1/me", cleosOther).is(200);
+    get("/v1/me", issue(issue(admin, "{'staff':'bob','role':'admin'}"), ALICE)).is(200);
+  }
+
+  @Test
+  void aGatewayThatHasNotHeardCannotRenewARevokedToken() {
+    String bob = issue(admin, "{'staff':'bob','role':'admin'}");
+    revoke("{'staff':'bob'}").is(200);
+    ledger.pass(10_000);
+    gateway = gateway(false);
+    areRevoked(issue(bob, "{'staff':'bob','role':'admin'}"), issue(bob, ALICE));
+  }
+
+  @Test
+  void aRevocationTouchesNoNamesakeInAnotherHouseOrAmongTheStaff() {
+    List<String> namesakes =
+        List.of(token("rival", "alice", Role.BIDDER), token("h", "alice", Role.CLERK));
+    ledger.pass(1);
+    revoke(ALICE).is(200);
+    post("/v1/revocations", token("rival", "rex", Role.ADMIN), "{'staff':'ann'}").is(200);
+    namesakes.forEach(token -> get("/v1/me", token).is(200));
+    get("/v1/me", admin).is(200);
+  }
+
+  @Test
+  void aRetryGetsTheFirstAnswerAndEndsNoLaterToken() {
+    Reply first = keyed("alice").is(200);
+    String later = issue(admin, ALICE);
+    ledger.pass(5_000);
+    gateway = behind;
+    assertThat(keyed("alice").text()).isEqualTo(first.text());
+    keyed("bob").is(422, "code=key_reused");
+    get("/v1/me", later).is(200);
+  }
+
+  @Test
+  void aRevocationNamesOnePerson() {
+    for (String body : List.of("{}", "{'bidder':'a','staff':'b'}", "{'bidder':''}", "{'x':1}")) {
+      revoke(body).is(400, "code=invalid");
+    }
+  }
+
+  @Test
+  void tokensAndLinksWithNoDateAreOlderThanAnyRevocation() throws JOSEException {
+    long expiry = ledger.wallMillis() + 3_600_000;
+    var claims = new JWTClaimsSet.Builder().issuer("gavel").subject("alice").claim("house", "h");
+    claims.claim("role", "bidder").claim("exp", expiry / 1000);
+    var token = new SignedJWT(new JWSHeader(JWSAlgorithm.HS256), claims.build());
+    token.sign(new MACSigner(SECRETS.getFirst()));
+    String unsigned = "{'id':'1','house':'h','sale':'s','bidder':'alice','expiresAt':%d,'epoch':0}";
+    String link = SignInLink.sign(unsigned.replace('\'', '"').formatted(expiry), SECRETS);
+    get("/v1/me", token.serialize()).is(200);
+    signIn(link).is(200);
+
+    revoke(ALICE).is(200);
+    areRevoked(token.serialize());
+    signIn(link).is(401, "code=token_revoked");
+  }
+
+  @Test
+  void aGatewayIsNotReadyUntilItHasReadTheList() {
+    ledger.mute = true;
+    gateway = gateway(false);
+    var read = tokens.revocations().follow(gateway.router()::ask, ledger);
+    ledger.pass(10_000);
+    get("/readyz", NOBODY).is(503, "code=keys_unavailable");
+    ledger.mute = false;
+    ledger.runUntil(read::isDone);
+    get("/readyz", NOBODY).is(200);
+  }
+
+  @Test
+  void tokensAreStillIssuedWhileTheLedgersAreDown() {
+    ledger.gone = true;
+    get("/v1/me", issue(admin, ALICE)).is(200);
+  }
+
+  @Test
+  void aChainOfIssuersEndsBeforeItsTokenWouldBeTooLong() {
+    String token = admin;
+    for (int hop = 0; hop < 100; hop++) {
+      Reply next = post("/v1/tokens", token, "{'staff':'%0128d','role':'admin'}".formatted(hop));
+      if (next.status() != 200) {
+        next.refuses(403, "forbidden", "too many issuers");
+        return;
+      }
+      token = next.json().get("token").asString();
+    }
+    throw new AssertionError("a token held a hundred long names");
+  }
+
+  private Api.Lane following(Duration skew) {
+    var own =
+        new Tokens(SECRETS, List.of(), () -> Instant.ofEpochMilli(ledger.wallMillis()).plus(skew));
+    Api.Lane lane = gateway(false, own);
+    ledger.runUntil(own.revocations().follow(lane.router()::ask, ledger)::isDone);
+    return lane;
+  }
+
+  /** At both gateways, and at one that starts now. */
+  private void areRevoked(String... revoked) {
+    ledger.pass(1_000);
+    for (Api.Lane each : List.of(ahead, behind, following(Duration.ZERO))) {
+      gateway = each;
+      for (String token : revoked) {
+        get("/v1/me", token).is(401, "code=token_revoked");
+      }
+    }
+  }
+
+  private Reply revoke(String body) {
+    return post("/v1/revocations", admin, body);
+  }
+
+  private Reply keyed(String bidder) {
+    String body = "{\"bidder\":\"" + bidder + "\"}";
+    return send("POST", "/v1/revocations", admin, body, "Idempotency-Key", "k");
+  }
+
+  private String issue(String issuer, String body) {
+    return post("/v1/tokens", issuer, body).is(200).json().get("token").asString();
+  }
+
+  private String link(String issuer, String bidder) {
+    Reply issued = post(SALE + "/links", issuer, "{'bidder':'" + bidder + "'}");
+    return issued.is(200).json().get("link").asString();
+  }
+
+  private Reply signIn(String link) {
+    return post(SALE + "/sign-ins", NOBODY, "{'link':'" + link + "','device':'phone'}");
+  }
+}

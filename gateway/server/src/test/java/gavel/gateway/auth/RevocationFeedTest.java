@@ -1,0 +1,97 @@
+package gavel.gateway.auth;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.gateway.json.Problem;
+import gavel.protocol.directory.Ask;
+import gavel.protocol.directory.Revocation;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+class RevocationFeedTest {
+  private final ScriptedDirectory directory = new ScriptedDirectory();
+
+  @Test
+  void noTokenIsTakenUntilACopyHasAnsweredAndThatNeedsNoOwner() {
+    directory.revoke("alice", 5);
+    directory.reachable = false;
+    directory.hasOwner = false;
+    Revocations list = started();
+    assertThat(code(list, "bob")).isEqualTo("keys_unavailable");
+
+    directory.reachable = true;
+    directory.pass(2_000);
+    assertThat(code(list, "alice")).isEqualTo("token_revoked");
+    assertThat(code(list, "bob")).isEmpty();
+
+    directory.reachable = false;
+    directory.pass(60_000);
+    assertThat(code(list, "alice")).isEqualTo("token_revoked");
+    assertThat(code(list, "bob")).isEmpty();
+  }
+
+  @Test
+  void aLongListIsReadOnceAndPollsLeaveTheOwnerAlone() {
+    for (int i = 0; i < 2_500; i++) {
+      directory.revoke("b" + i, 5);
+    }
+    Revocations list = started();
+    assertThat(code(list, "b2499")).isEqualTo("token_revoked");
+
+    directory.asks.clear();
+    directory.revoke("alice", 5);
+    directory.pass(500);
+    assertThat(code(list, "alice")).isEqualTo("token_revoked");
+    directory.pass(60_000);
+    assertThat(directory.factsSent).isEqualTo(2_501);
+    assertThat(directory.asks).noneMatch(ask -> ask.getListRevocations().getConfirmed());
+  }
+
+  @Test
+  void manyWhoCatchUpAtOnceShareTheirQuestions() {
+    Revocations list = started();
+    directory.asks.clear();
+    var done = new AtomicInteger();
+    for (int i = 0; i < 1_000; i++) {
+      list.catchUp(directory, done::incrementAndGet);
+    }
+    directory.pass(10);
+    assertThat(done).hasValue(1_000);
+    assertThat(directory.asks)
+        .filteredOn(ask -> ask.getListRevocations().getConfirmed())
+        .hasSize(2);
+  }
+
+  @Test
+  void aRunningGatewayGivesBackOnlyWhatARecoveryLost() {
+    directory.revoke("alice", 5);
+    directory.revoke("bob", 6);
+    directory.revoke("bob", 7);
+    directory.revoke("cleo", 8);
+    Revocations running = started();
+    directory.recoverOnlyTheFirst(2);
+    directory.pass(5_000);
+
+    assertThat(directory.asks.stream().filter(Ask::hasRevoke).map(Ask::getRevoke))
+        .extracting(Revocation::getAt)
+        .containsExactlyInAnyOrder(7L, 8L);
+    assertThat(code(running, "cleo")).isEqualTo("token_revoked");
+    assertThat(code(started(), "cleo")).isEqualTo("token_revoked");
+  }
+
+  private Revocations started() {
+    var list = new Revocations();
+    var _ = list.follow(directory::ask, directory);
+    directory.pass(2_000);
+    return list;
+  }
+
+  private static String code(Revocations list, String bidder) {
+    try {
+      list.check(new Caller("h", bidder, Role.BIDDER, null, 0, Lineage.UNDATED));
+      return "";
+    } catch (Problem problem) {
+      return problem.code();
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package gavel.directory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.ports.Link;
+import gavel.ports.MemoryStore;
+import gavel.ports.Release;
+import gavel.protocol.directory.Answer;
+import gavel.protocol.directory.Ask;
+import gavel.protocol.directory.Change;
+import gavel.protocol.directory.Fact;
+import gavel.protocol.directory.Facts;
+import gavel.protocol.directory.ListRevocations;
+import gavel.protocol.directory.Revocation;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RevokingTest {
+  @Test
+  void anyCopyListsRevocationsWithNoQuorumAndOnlyTheNewOnes() {
+    ToyCluster cluster = cluster(Release.FORMAT);
+    Revocation first = revoke(cluster, "one").getRevocation();
+    long seen = list(cluster, 0, true).getFacts().getThrough();
+    Revocation second = revoke(cluster, "two").getRevocation();
+    assertThat(second.getAt()).as("on a clock that stands still").isGreaterThan(first.getAt());
+    assertThat(revoke(cluster, "one").getRevocation()).isEqualTo(first);
+
+    cluster.run(2_000);
+    cluster.node(1).up = false;
+    cluster.node(2).up = false;
+    cluster.run(2_000);
+    assertThat(list(cluster, 0, true).getStatus()).isEqualTo(Answer.Status.UNAVAILABLE);
+    assertThat(revocations(list(cluster, 0, false).getFacts())).containsExactly(first, second);
+    assertThat(revocations(list(cluster, seen, false).getFacts())).containsExactly(second);
+  }
+
+  @Test
+  void aNodeWithNoCopyDoesNotSayThatThereAreNone() {
+    var cluster = new ToyCluster(3, 3, 1);
+    cluster.node(1).up = false;
+    cluster.node(2).up = false;
+    assertThat(list(cluster, 0, false).getStatus()).isEqualTo(Answer.Status.UNAVAILABLE);
+  }
+
+  @Test
+  void nothingIsRevokedUntilTheUpgradeIsComplete() {
+    ToyCluster cluster = cluster(Release.FORMAT - 1);
+    assertThat(revoke(cluster, "one").getUpgrading()).isTrue();
+    assertThat(revocations(list(cluster, 0, true).getFacts())).isEmpty();
+  }
+
+  @Test
+  void datesAndKeysOutlastAVouchAndARestore() {
+    var store = new MemoryStore();
+    apply(store, 77, List.of(Change.newBuilder().setRevoke(alice("one")).build()));
+    Revocation kept = alice("one").setAt(77).build();
+    long seen = new Records(store).revision();
+
+    apply(store, 88, List.of(Change.newBuilder().setRenew(1).build()));
+    assertThat(revocations(new Records(store).revocationsSince(0))).containsExactly(kept);
+
+    var restored = new MemoryStore();
+    List<Fact> backup = new Records(store).since(0).getFactsList();
+    apply(restored, 99, Epochs.rebuild(2, Instant.EPOCH, backup, "n", "c"));
+    apply(restored, 99, List.of(Change.newBuilder().setRevoke(alice("one")).build()));
+    assertThat(revocations(new Records(restored).revocationsSince(seen))).containsExactly(kept);
+  }
+
+  private static void apply(MemoryStore store, long stamp, List<Change> changes) {
+    new DirectoryMachine(store)
+        .apply(1, stamp, changes.stream().map(Change::toByteString).toList());
+  }
+
+  private static ToyCluster cluster(int format) {
+    var cluster = new ToyCluster(3, 3, 1);
+    cluster.nodes.values().forEach(node -> node.agent.setFormat(format));
+    cluster.run(30_000);
+    return cluster;
+  }
+
+  private static Revocation.Builder alice(String key) {
+    return Revocation.newBuilder().setHouse("h").setName("alice").setBy("ann").setKey(key);
+  }
+
+  private static Answer revoke(ToyCluster cluster, String key) {
+    return cluster.ask(0, Link.Role.GATEWAY, Ask.newBuilder().setRevoke(alice(key)));
+  }
+
+  private static Answer list(ToyCluster cluster, long since, boolean confirmed) {
+    var news = ListRevocations.newBuilder().setSince(since).setConfirmed(confirmed);
+    return cluster.ask(0, Link.Role.GATEWAY, Ask.newBuilder().setListRevocations(news));
+  }
+
+  private static List<Revocation> revocations(Facts page) {
+    return page.getFactsList().stream().map(Fact::getRevocation).toList();
+  }
+}
