@@ -11,6 +11,7 @@ import gavel.protocol.wire.Watermark;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** What a lane tells an owner about its bids. The owner's clock is 5 s ahead of the lane's. */
@@ -119,6 +120,16 @@ class WatermarksTest extends RouterFixture {
     Request request = theRequestAt(a);
     assertThat(request.getPerhapsFrom()).isEqualTo(6000);
     assertThat(request.getReadAt()).isEqualTo(6400);
+  }
+
+  /** A shorter threshold would extend lots for a busy lane's ordinary turns. */
+  @Test
+  @Tag("known-limit")
+  void aBidThatLayUnreadThroughAShortStallIsDatedAtItsEnd() {
+    cluster.lag(400);
+    Request request = bid();
+    assertThat(request.getReadAt()).isEqualTo(6400);
+    assertThat(request.getPerhapsFrom()).isZero();
   }
 
   @Test

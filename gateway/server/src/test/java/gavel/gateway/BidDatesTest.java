@@ -10,6 +10,7 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -75,6 +76,7 @@ class BidDatesTest extends GatewayFixture {
   /** This pins an open bug: a bid that may depend on another's write is dated only at its turn. */
   @ParameterizedTest
   @ValueSource(strings = {"/v1/tokens", "/v1/sales/s/lots/1/bids"})
+  @Tag("known-limit")
   void aBidStaysBehindAWriteThatCannotBePlacedAndIsStillDatedLate(String path) throws Exception {
     watching(stream(), "1");
     owner.hold();

@@ -14,6 +14,7 @@ import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.LotStatus;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Time is lost while thousands of lots that were due at 20:00 wait to close. */
@@ -95,6 +96,7 @@ class BacklogCostTest {
 
   /** Expected to fail: only that lot can tell that it was due. */
   @Test
+  @Tag("known-limit")
   void aDueLotThatIsHiddenInTheBacklogStillMovesAlone() {
     runOnBehindTheBacklog();
     room.tickUntil(at("20:01:00"));

@@ -21,6 +21,7 @@ import gavel.protocol.auction.Register;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.SaleTerms;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class EditsDuringImportTest {
@@ -84,6 +85,7 @@ class EditsDuringImportTest {
 
   /** Expected to fail, for this bug is open: both should be answered as the rows move. */
   @Test
+  @Tag("known-limit")
   void listsAndStaffsOtherCommandsStillWaitForTheRowsToMove() {
     accepted(importAround(room.staff().setPutLots(list(lot("3"), lot("4"))), () -> {}));
     accepted(room.pause());

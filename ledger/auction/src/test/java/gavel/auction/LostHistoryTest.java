@@ -29,6 +29,7 @@ import gavel.protocol.auction.Settlement;
 import gavel.protocol.auction.Withdraw;
 import gavel.protocol.disk.Batch;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -131,6 +132,7 @@ class LostHistoryTest {
 
   /** Expected to fail: only the bidder has it. */
   @Test
+  @Tag("known-limit")
   void aRecoveryBringsBackAReceiptOfTheLostHistory() {
     var lost = Saleroom.of(terms(), lot("9").setEndsAt(at("23:00:00")));
     var bid = lost.bid("bob", "9", pounds(100), BidKind.MAX).setKey("lost");

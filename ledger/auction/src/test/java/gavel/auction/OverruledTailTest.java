@@ -13,6 +13,7 @@ import gavel.ports.MemoryStore;
 import gavel.protocol.auction.Adjust;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.Command;
+import gavel.protocol.auction.Event;
 import gavel.protocol.auction.Invoice;
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.LotStatus;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -109,6 +111,24 @@ class OverruledTailTest {
     assertThat(settle(survivor).stream().filter(it -> it.getLot().equals("1")))
         .map(it -> it.toBuilder().clearSequence().build())
         .isEqualTo(books.stream().map(it -> it.toBuilder().clearSequence().build()).toList());
+  }
+
+  /** One disk cannot tell a bid that was never committed from one that has a receipt. */
+  @Test
+  @Tag("known-limit")
+  void aBidThatOnlyTheTailHeldStaysInTheHistory() {
+    sell(real, "bob");
+    accepted(survivor.max("ann", "1", 200));
+
+    vouch();
+    settle(real).forEach(booking -> accepted(book(booking)));
+    survivor.entry(AuctionMachine.booksRead(EPOCH));
+
+    assertThat(lines(survivor)).isEqualTo(lines(real));
+    assertThat(survivor.history("1"))
+        .filteredOn(event -> event.getType() == Event.Type.BID_ACCEPTED)
+        .map(Event::getBidder)
+        .containsExactly("ann");
   }
 
   @Test

@@ -20,6 +20,7 @@ import gavel.protocol.wire.Topic;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -60,6 +61,7 @@ class WatchesTest {
 
   /** Expected to fail: a lane asks once for all who watch a lot, so a watch names nobody. */
   @Test
+  @Tag("known-limit")
   void strangersCanStillTakeAllOfOneSalesRoom() {
     Publisher.Gateway strangers = gateway();
     var topic = Topic.newBuilder().setSale("s");

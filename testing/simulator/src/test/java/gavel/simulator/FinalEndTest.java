@@ -13,6 +13,7 @@ import gavel.routing.Router;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -221,6 +222,7 @@ class FinalEndTest extends ClosingLot {
    * Expected to fail: to an owner, such a gateway is a dead one. This pins what happens instead.
    */
   @Test
+  @Tag("known-limit")
   void aGatewayThatReachesNoLedgerForLongIsKnownToLoseItsBidders() {
     open(0);
     cut(cluster.gateways.subList(1, 2), ledgers(), -6000, 3000);
@@ -234,6 +236,7 @@ class FinalEndTest extends ClosingLot {
 
   /** Expected to fail likewise: a zone is cut off, with its gateway and a follower in it. */
   @Test
+  @Tag("known-limit")
   void aGatewayThatReachesOnlyACutOffLedgerIsKnownToLoseItsBidders() {
     open(0);
     String owner = owner().name;
@@ -253,6 +256,7 @@ class FinalEndTest extends ClosingLot {
 
   /** Expected to fail likewise: it was given up while it stalled, and is not yet heard again. */
   @Test
+  @Tag("known-limit")
   void aGatewayThatWakesAndIsSlowToLinkIsKnownToLoseItsBidders() {
     open(0);
     SimProcess stalled = cluster.gateways.get(1).process;

@@ -7,6 +7,7 @@ import gavel.protocol.auction.Result;
 import gavel.routing.Outcome;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Promise 7 while a gateway runs, but is no way in to the owner. */
@@ -54,6 +55,7 @@ class WayInTest extends ClosingLot {
 
   /** Expected to fail: the owner sees what it would if a machine with both processes had died. */
   @Test
+  @Tag("known-limit")
   void aGatewayThatIsLongOnTheMinoritySideIsKnownToLoseItsBidders() {
     open(0);
     splitAt(-8000);

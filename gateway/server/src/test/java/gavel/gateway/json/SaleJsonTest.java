@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.protocol.auction.SaleView;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -11,6 +12,7 @@ import tools.jackson.databind.json.JsonMapper;
 class SaleJsonTest {
   /** Expected to fail: 0.2.0 gave no edition for such a record, and 0.3.0 gave one. */
   @Test
+  @Tag("known-limit")
   void anAnswerThatWasStoredBeforeEditionsStillGainsOneOnARetry() {
     var stored = SaleView.newBuilder();
     stored.getTermsBuilder().setTitle("Spring").setCurrency("GBP");
