@@ -15,6 +15,9 @@ import java.util.Map;
 
 /** After a run, holds each lot's record against what bidders were told and what was booked. */
 final class Audit {
+  /** The most that a bidder may win in one sale. */
+  long limit = Staff.LIMIT;
+
   private final World world;
   private final Clients clients;
   private final Evidence evidence;
@@ -159,6 +162,6 @@ final class Audit {
         () -> settlement + " does not match " + view);
     long total = spent.merge(lot.sale() + "/" + leader, settlement.getHammer(), Long::sum);
     Check.SPENDING_LIMIT.require(
-        total <= Staff.LIMIT, () -> settlement.getBuyer() + " won " + total + " in " + lot.sale());
+        total <= limit, () -> settlement.getBuyer() + " won " + total + " in " + lot.sale());
   }
 }

@@ -53,5 +53,10 @@ enum Check {
       super(detail);
       this.check = check;
     }
+
+    /** On one line. */
+    String detail() {
+      return String.valueOf(getMessage()).replaceAll("\\s+", " ");
+    }
   }
 }

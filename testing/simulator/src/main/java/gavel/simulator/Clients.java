@@ -6,6 +6,7 @@ import gavel.auction.ImportSteps;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Result;
+import gavel.routing.Failure;
 import gavel.routing.Outcome;
 import gavel.routing.Router;
 import java.util.ArrayList;
@@ -39,7 +40,8 @@ final class Clients {
   /** Sends a command once, and returns the gateway that it went to. */
   Gateway attempt(Command command, Consumer<Outcome<ByteString>> done) {
     Gateway gateway = world.pick(gateways);
-    gateway.request(send(command), done);
+    gateway.request(
+        gateway.refusesBids && command.hasBid() ? turnAway(command) : send(command), done);
     return gateway;
   }
 
@@ -133,6 +135,13 @@ final class Clients {
                     });
               }
             });
+  }
+
+  private static BiConsumer<Router, Consumer<Outcome<ByteString>>> turnAway(Command bid) {
+    return (router, done) -> {
+      router.turnedAway(bid.getSale());
+      done.accept(new Outcome.Failed<>(Failure.OVERLOADED));
+    };
   }
 
   private static BiConsumer<Router, Consumer<Outcome<ByteString>>> send(Command command) {

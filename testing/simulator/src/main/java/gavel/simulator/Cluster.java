@@ -12,17 +12,21 @@ import org.jspecify.annotations.Nullable;
 
 /** Every machine and gateway of one run. */
 final class Cluster {
-  private static final int GATEWAYS = 2;
-
   final SimNetwork network;
   final Receiver receiver;
   final List<Machine> machines = new ArrayList<>();
   final List<Gateway> gateways = new ArrayList<>();
 
   private final Scenario scenario;
+  private final GatewayTier tier;
   private final Evidence evidence;
 
   Cluster(World world, Scenario scenario, Evidence evidence) {
+    this(world, scenario, GatewayTier.PAIR, evidence);
+  }
+
+  Cluster(World world, Scenario scenario, GatewayTier tier, Evidence evidence) {
+    this.tier = tier;
     this.scenario = scenario;
     this.evidence = evidence;
     network = new SimNetwork(world, scenario.calm());
@@ -32,7 +36,7 @@ final class Cluster {
       machines.add(machine);
       world.after(world.between(0, 300), machine::start);
     }
-    for (int i = 0; i < GATEWAYS; i++) {
+    for (int i = 0; i < tier.gateways(); i++) {
       gateways.add(newGateway("gateway-" + (i + 1)));
     }
   }
@@ -40,7 +44,21 @@ final class Cluster {
   /** A gateway that is told of only some ledger nodes. */
   Gateway newGateway(String name) {
     int seeds = network.world.between(scenario.oneBadMachine() ? 2 : 1, scenario.replicas());
-    return new Gateway(network, evidence, name, scenario.ledgers().subList(0, seeds));
+    return new Gateway(
+        network, evidence, name, scenario.ledgers().subList(0, seeds), "", tier.lanes());
+  }
+
+  /** Kills a gateway, or with it its machine, and returns the one that starts in its place. */
+  Gateway restartGateway(int index, boolean machineLives) {
+    SimProcess process = gateways.get(index).process;
+    process.kill(machineLives);
+    gateways.set(index, newGateway(process.name));
+    return gateways.get(index);
+  }
+
+  /** A view of the gateways that clients are sent to. */
+  List<Gateway> gatewaysInUse() {
+    return gateways.subList(0, gateways.size() - tier.unused());
   }
 
   /** An operator takes {@code --found} away only once the founding is over. */

@@ -75,6 +75,11 @@ final class Evidence {
     return newest == null ? null : newest.getValue();
   }
 
+  /** When anyone first saw the lot closed, or the end of time. */
+  long firstSeenClosed(Lot lot) {
+    return of(lot).firstSeenClosed;
+  }
+
   void shown(LotView shown) {
     LotView view = shown.toBuilder().clearTurn().build();
     Lot lot = new Lot(view.getSale(), view.getLot());

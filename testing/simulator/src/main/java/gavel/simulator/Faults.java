@@ -40,7 +40,8 @@ final class Faults {
     GATEWAY_PAUSE,
     SILENT_DROP,
     HICCUP,
-    UNREACHABLE
+    UNREACHABLE,
+    SICK_GATEWAY
   }
 
   /** The kinds that affect one ledger node only. */
@@ -157,7 +158,8 @@ final class Faults {
       case SILENT_DROP -> dropGatewayLinks(target());
       case HICCUP -> hiccup();
       case UNREACHABLE -> cut(List.of(target().name), gatewayNames());
-      case GATEWAY_DEATH -> killGateway();
+      case GATEWAY_DEATH -> cluster.restartGateway(anyGateway(), world.chance(0.5));
+      case SICK_GATEWAY -> sicken(anyGateway());
       case GATEWAY_PAUSE -> pause(List.of(world.pick(cluster.gateways).process));
     }
   }
@@ -308,11 +310,18 @@ final class Faults {
     }
   }
 
-  private void killGateway() {
-    int index = world.between(0, cluster.gateways.size() - 1);
-    SimProcess process = cluster.gateways.get(index).process;
-    process.kill(world.chance(0.5));
-    cluster.gateways.set(index, cluster.newGateway(process.name));
+  /** Half of all sicknesses last until the storm is over. */
+  private void sicken(int gateway) {
+    var sick = new SickGateway(cluster, gateway, world.pick(List.of(Sickness.values())));
+    if (world.chance(0.5)) {
+      repairAfter(scenario.stormMillis(), sick::cure);
+    } else {
+      repairLater(sick::cure);
+    }
+  }
+
+  private int anyGateway() {
+    return world.between(0, cluster.gateways.size() - 1);
   }
 
   private void repairLater(Runnable repair) {

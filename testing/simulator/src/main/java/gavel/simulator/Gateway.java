@@ -16,26 +16,27 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One run of a gateway: the production router, and a screen for each lot that it watches. */
+/**
+ * One run of a gateway. Each lane is a production router, with a screen for each lot that it
+ * watches. Chance picks a request's lane. The lanes freeze and die together.
+ */
 final class Gateway {
   private static final long PROMISED_MILLIS = 3000;
 
   final SimProcess process;
 
+  /** Whether it turns bids away, as one does that has no time for them. */
+  boolean refusesBids;
+
   private final World world;
   private final SimNetwork network;
   private final Evidence evidence;
 
-  private final Map<Lot, Screen> screens = new LinkedHashMap<>();
-  private final List<Consumer<Router>> untilListening = new ArrayList<>();
-
-  /**
-   * Null until the seeds have been asked for their cluster. A real gateway is not listening yet.
-   */
-  private @Nullable Router router;
-
+  private final List<Lane> lanes;
+  private boolean listens = true;
   private long stalledAt;
 
   Gateway(SimNetwork network, Evidence evidence, String name, List<String> seeds) {
@@ -43,6 +44,17 @@ final class Gateway {
   }
 
   Gateway(SimNetwork network, Evidence evidence, String name, List<String> seeds, String pin) {
+    this(network, evidence, name, seeds, pin, 1);
+  }
+
+  Gateway(
+      SimNetwork network,
+      Evidence evidence,
+      String name,
+      List<String> seeds,
+      String pin,
+      int laneCount) {
+    lanes = Stream.generate(Lane::new).limit(laneCount).toList();
     this.world = network.world;
     this.evidence = evidence;
     long clockError = world.between(-7_200_000, 7_200_000);
@@ -50,28 +62,39 @@ final class Gateway {
     process.cluster = new OwnCluster(pin);
     this.network = network;
     process.onRunning = _ -> stalledAt = world.time();
-    Canvass.learn(process, process, seeds, process.cluster, _ -> listen(seeds));
+    Canvass.learn(process, process, seeds, process.cluster, _ -> start(0, seeds));
   }
 
-  private void listen(List<String> seeds) {
-    if (router == null) {
-      router = new Router(process, process, seeds);
+  /** Lanes start in turn, as real ones do, since each takes its id from the clock. */
+  private void start(int index, List<String> seeds) {
+    Lane lane = lanes.get(index);
+    if (lane.router == null) {
+      lane.router = new Router(process, process, seeds);
       stalledAt = world.time();
-      untilListening.forEach(this::call);
+      lane.untilStarted.forEach(lane::call);
+      if (index + 1 < lanes.size()) {
+        process.schedule(0, () -> start(index + 1, seeds));
+      }
     }
   }
 
-  private void call(Consumer<Router> call) {
-    if (router == null) {
-      untilListening.add(call);
-    } else {
-      call.accept(router);
-    }
+  /** Makes this run one that links to the ledgers, but fails to open its port. */
+  void neverListen() {
+    listens = false;
+    tell(router -> router.setWayIn(false));
+  }
+
+  private boolean isListening() {
+    return listens && lanes.getLast().router != null;
+  }
+
+  private Lane anyLane() {
+    return lanes.size() == 1 ? lanes.getFirst() : world.pick(lanes);
   }
 
   /** Makes one request. A client whose gateway has died or frozen cannot know what became of it. */
   <T> void request(BiConsumer<Router, Consumer<Outcome<T>>> request, Consumer<Outcome<T>> done) {
-    if (router == null) {
+    if (!isListening()) {
       world.after(1, () -> done.accept(new Outcome.Failed<>(Failure.NO_QUORUM)));
       return;
     }
@@ -81,17 +104,18 @@ final class Gateway {
           boolean answered;
           boolean abandoned;
         };
-    tell(
-        router ->
-            request.accept(
-                router,
-                outcome -> {
-                  Check.HONEST_REFUSAL.require(!exchange.answered, () -> "answered twice");
-                  exchange.answered = true;
-                  if (!exchange.abandoned) {
-                    done.accept(asClientsSeeIt(outcome));
-                  }
-                }));
+    anyLane()
+        .tell(
+            router ->
+                request.accept(
+                    router,
+                    outcome -> {
+                      Check.HONEST_REFUSAL.require(!exchange.answered, () -> "answered twice");
+                      exchange.answered = true;
+                      if (!exchange.abandoned) {
+                        done.accept(asClientsSeeIt(outcome));
+                      }
+                    }));
     world.after(
         PROMISED_MILLIS,
         () -> {
@@ -105,9 +129,9 @@ final class Gateway {
         });
   }
 
-  /** Calls the router, for something that has no answer. */
+  /** Calls each lane's router, for something that has no answer. */
   void tell(Consumer<Router> notice) {
-    process.execute(() -> call(notice));
+    lanes.forEach(lane -> lane.tell(notice));
   }
 
   /** An owner's "try again" for an undecided bid is a 503 like any other. */
@@ -119,19 +143,22 @@ final class Gateway {
 
   /** Whether it has run, and could reach some ledger node if any gateway could, since that time. */
   boolean hasWorkedSince(long time) {
-    return process.isRunning() && Math.max(stalledAt, network.strandedAt(process.name)) < time;
+    return listens
+        && process.isRunning()
+        && Math.max(stalledAt, network.strandedAt(process.name)) < time;
   }
 
   void watch(Lot lot) {
-    if (!screens.containsKey(lot)) {
+    Lane lane = anyLane();
+    if (!lane.screens.containsKey(lot)) {
       Screen screen = new Screen();
-      screens.put(lot, screen);
-      tell(router -> router.watch(lot.topic(), screen));
+      lane.screens.put(lot, screen);
+      lane.tell(router -> router.watch(lot.topic(), screen));
     }
   }
 
   void unwatch(Lot lot) {
-    screens.remove(lot);
+    lanes.forEach(lane -> lane.screens.remove(lot));
     tell(router -> router.unwatch(lot.topic()));
   }
 
@@ -159,14 +186,37 @@ final class Gateway {
 
   /** Whether server time is right, though this machine's clock is hours out. */
   boolean knowsTheTime() {
-    return router != null && Math.abs(router.serverTime() - world.time()) < 100;
+    return lanes.stream()
+        .allMatch(
+            lane -> lane.router != null && Math.abs(lane.router.serverTime() - world.time()) < 100);
   }
 
   /** Whether every screen shows its lot's newest version, with no warning. */
   boolean isCurrent() {
-    return screens.entrySet().stream()
+    return lanes.stream()
+        .flatMap(lane -> lane.screens.entrySet().stream())
         .allMatch(
             e -> !e.getValue().stale && e.getValue().version == evidence.newestVersion(e.getKey()));
+  }
+
+  private final class Lane {
+    final Map<Lot, Screen> screens = new LinkedHashMap<>();
+    final List<Consumer<Router>> untilStarted = new ArrayList<>();
+
+    /** Null until the seeds have been asked for their cluster. */
+    @Nullable Router router;
+
+    void tell(Consumer<Router> notice) {
+      process.execute(() -> call(notice));
+    }
+
+    void call(Consumer<Router> call) {
+      if (router == null) {
+        untilStarted.add(call);
+      } else {
+        call.accept(router);
+      }
+    }
   }
 
   private final class Screen implements Watcher {

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * What a seed decides before its run begins. Each run has only some kinds of fault, so that rare
@@ -75,7 +76,9 @@ record Scenario(
         Math.ceilDiv(1000, nodes),
         Math.ceilDiv(300_000, nodes + 300),
         // Rolling back needs a copy of every disk at every fault.
-        Faults.LOCAL.stream().filter(kind -> kind != Faults.Kind.DISK_ROLLBACK).toList());
+        Stream.concat(Faults.LOCAL.stream(), Stream.of(Faults.Kind.SICK_GATEWAY))
+            .filter(kind -> kind != Faults.Kind.DISK_ROLLBACK)
+            .toList());
   }
 
   /** One node for each replica and no faults, for a test that scripts its own. */

@@ -39,6 +39,12 @@ final class SimLink implements Link {
   private boolean arrivalDue;
   private int silentTicks;
 
+  /** What is written in one instant is one packet. */
+  private long packetAt = -1;
+
+  /** A packet that is held up holds up all that follow it. */
+  private long heldUntil = -1;
+
   SimLink(SimNetwork network, SimProcess process, Listener listener) {
     this.network = network;
     this.world = network.world;
@@ -191,6 +197,18 @@ final class SimLink implements Link {
   }
 
   private void transmit(Runnable arrival) {
+    long now = world.nanos();
+    long held = packetAt == now ? 0 : network.heldNanos(process.name, farEnd());
+    packetAt = now;
+    heldUntil = held > 0 ? Math.max(heldUntil, now + held) : heldUntil;
+    if (heldUntil >= now) {
+      world.afterNanos(heldUntil - now, () -> depart(arrival));
+    } else {
+      depart(arrival);
+    }
+  }
+
+  private void depart(Runnable arrival) {
     inFlight.add(arrival);
     retransmit();
   }
@@ -229,6 +247,7 @@ final class SimLink implements Link {
                       farEnd(),
                       process.name,
                       TextFormat.printer().emittingSingleLine(true).printToString(message)));
+      network.tap.delivered(farEnd(), process.name, message);
       listener.received(this, message);
     }
   }

@@ -1,11 +1,13 @@
 package gavel.simulator;
 
 import gavel.ports.Link;
+import gavel.protocol.wire.Message;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 
 /** Connects processes, and holds the conditions that every link obeys. */
 final class SimNetwork {
@@ -23,8 +25,17 @@ final class SimNetwork {
   /** Nothing passes from any of one list to any of the other. */
   record Cut(List<String> from, List<String> to) {}
 
+  /** How many milliseconds each packet from a node, and each packet to it, is held up. */
+  record Impairment(LongSupplier outbound, LongSupplier inbound) {}
+
+  /** Sees each message as it is delivered. */
+  interface Tap {
+    void delivered(String from, String to, Message message);
+  }
+
   final World world;
   Weather weather;
+  Tap tap = (_, _, _) -> {};
 
   /** The node, if any, whose pulses are all lost. */
   String pulsesLostFrom = "";
@@ -32,6 +43,7 @@ final class SimNetwork {
   private final Map<String, SimProcess> processes = new LinkedHashMap<>();
   private final List<Cut> cuts = new ArrayList<>();
   private final Map<List<String>, Long> slowed = new HashMap<>();
+  private final Map<String, Impairment> impaired = new HashMap<>();
   private final Map<String, Long> strandedUntil = new HashMap<>();
 
   SimNetwork(World world, Weather weather) {
@@ -74,9 +86,9 @@ final class SimNetwork {
 
   private boolean reachesALedger(SimProcess gateway) {
     return gateway.isRunning()
-        && processes.values().stream()
-            .filter(p -> p.role == Link.Role.LEDGER && p.isRunning())
-            .filter(ledger -> gateway.dialled.contains(ledger.name))
+        && gateway.dialled.stream()
+            .map(processes::get)
+            .filter(p -> p != null && p.role == Link.Role.LEDGER && p.isRunning())
             .anyMatch(l -> passes(gateway.name, l.name) && passes(l.name, gateway.name));
   }
 
@@ -103,6 +115,21 @@ final class SimNetwork {
 
   long slowedNanos(String from, String to) {
     return slowed.isEmpty() ? 0 : slowed.getOrDefault(List.of(from, to), 0L);
+  }
+
+  /** Impairs all of a node's links, and returns what undoes that. */
+  Runnable impair(String node, Impairment impairment) {
+    impaired.put(node, impairment);
+    return () -> impaired.remove(node, impairment);
+  }
+
+  /** Draws how long impairments hold up one packet. */
+  long heldNanos(String from, String to) {
+    Impairment sender = impaired.get(from);
+    Impairment receiver = impaired.get(to);
+    long outbound = sender == null ? 0 : sender.outbound().getAsLong();
+    long inbound = receiver == null ? 0 : receiver.inbound().getAsLong();
+    return (outbound + inbound) * World.MILLI;
   }
 
   long delayNanos() {

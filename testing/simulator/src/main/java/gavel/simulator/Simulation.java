@@ -41,12 +41,13 @@ final class Simulation {
   private final Faults faults;
   private boolean storming;
 
-  private Simulation(World world, Scenario scenario) {
+  private Simulation(World world, Scenario scenario, GatewayTier tier) {
+    world.note(tier::toString);
     this.world = world;
     this.scenario = scenario;
     evidence = new Evidence(world, !scenario.faults().contains(Faults.Kind.CLOCK_STEP));
-    cluster = new Cluster(world, scenario, evidence);
-    clients = new Clients(world, cluster.gateways);
+    cluster = new Cluster(world, scenario, tier, evidence);
+    clients = new Clients(world, cluster.gatewaysInUse());
     staff = new Staff(world, clients, evidence);
     bidders = new Bidders(world, clients, evidence, !scenario.oneBadMachine());
     restrictions = new Restrictions(world, clients);
@@ -58,14 +59,15 @@ final class Simulation {
   /** Runs a seed, and tells {@code trace} of every message and fault. */
   static Report run(long seed, @Nullable Consumer<String> trace) {
     World world = new World(seed, trace);
-    return run(seed, new Simulation(world, Scenario.draw(world)), _ -> {});
+    return run(seed, new Simulation(world, Scenario.draw(world), GatewayTier.draw(world)), _ -> {});
   }
 
   /** Forms a cluster of this many ledger nodes, and runs a sale for every two of them. */
   static Report runLarge(long seed, int nodes) {
+    GatewayTier tier = GatewayTier.beside(nodes);
     World world = new World(seed, null);
-    world.allow(nodes / 3);
-    return run(seed, new Simulation(world, Scenario.large(nodes)), Simulation::fill);
+    world.allow(nodes / 3 + nodes * tier.gateways() * tier.lanes() / 1000);
+    return run(seed, new Simulation(world, Scenario.large(nodes), tier), Simulation::fill);
   }
 
   private static Report run(long seed, Simulation simulation, Consumer<Simulation> setUp) {
@@ -75,7 +77,7 @@ final class Simulation {
       simulation.calm();
       return simulation.report(seed, null, "");
     } catch (Check.Violation violation) {
-      return simulation.report(seed, violation.check, String.valueOf(violation.getMessage()));
+      return simulation.report(seed, violation.check, violation.detail());
     } catch (RuntimeException crash) {
       var top = List.of(crash.getStackTrace()).stream().limit(8).toList();
       return simulation.report(seed, Check.NO_CRASH, crash + " at " + top);
@@ -124,7 +126,7 @@ final class Simulation {
     }
     Lot lot = world.pick(staff.lots());
     Lot anyLot = world.chance(0.7) ? lot : staff.firstLots().getLast();
-    Gateway gateway = world.pick(cluster.gateways);
+    Gateway gateway = world.pick(cluster.gatewaysInUse());
     int roll = world.between(0, 207);
     if (roll < 20) {
       bidders.snipe(lot, () -> storming);
@@ -192,7 +194,7 @@ final class Simulation {
     return new Report(
         seed,
         broken,
-        detail.replaceAll("\\s+", " "),
+        detail,
         world.fingerprint(),
         faults.injected(),
         bidders.bids().size(),

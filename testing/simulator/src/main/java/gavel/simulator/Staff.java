@@ -59,15 +59,10 @@ final class Staff {
   void openSale(boolean live, int lengthMillis) {
     String sale = "sale" + clients.newKey();
     SaleTerms.Builder terms =
-        SaleTerms.newBuilder()
-            .setTitle(sale)
-            .setCurrency("GBP")
-            .setKind(live ? SaleTerms.Kind.LIVE : SaleTerms.Kind.TIMED)
-            .setRegistration(SaleTerms.Admission.OPEN)
+        PlainSale.terms(sale, live)
             .setSoftCloseMs(world.pick(List.of(0L, 300L, 1000L)))
             .setDefaultLimit(LIMIT)
             .setTaxBps(2000);
-    terms.addIncrementsBuilder().setStep(INCREMENT);
     terms.addPremiumBuilder().setBps(2500);
     firstLots.add(new Lot(sale, "1"));
     working++;
@@ -189,7 +184,7 @@ final class Staff {
         });
   }
 
-  private static void requireAccepted(Result result) {
+  static void requireAccepted(Result result) {
     Check.RECEIPT_KEPT.require(!result.hasRefusal(), () -> "staff were refused: " + result);
   }
 }

@@ -1,0 +1,84 @@
+package gavel.simulator;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Prints the simulator's tables, in Markdown. */
+public final class Measurements {
+  private static final String USAGE =
+      """
+      usage: simulate traffic LEDGERS GATEWAYS [LANES]   count each node's links and messages
+             simulate sick [SICKNESS..]                  time closes and hammers beside a sick gateway
+      sicknesses:\s""";
+
+  private static final int DEFAULT_LANES = 2;
+  private static final long SICK_MILLIS = 300_000;
+
+  private Measurements() {}
+
+  public static void main(String[] args) {
+    Runnable table;
+    try {
+      table = parse(List.of(args));
+    } catch (IllegalArgumentException e) {
+      System.err.println(e.getMessage() + "\n" + USAGE + List.of(Sickness.values()));
+      System.exit(2);
+      return;
+    }
+    table.run();
+  }
+
+  private static Runnable parse(List<String> args) {
+    List<String> rest = args.subList(1, args.size());
+    if (args.getFirst().equals("sick")) {
+      List<Sickness> named = rest.stream().map(Sickness::valueOf).toList();
+      return () -> sick(named.isEmpty() ? List.of(Sickness.values()) : named);
+    }
+    List<Integer> sizes = rest.stream().map(Integer::valueOf).toList();
+    if (sizes.size() < 2 || sizes.size() > 3 || sizes.getFirst() < 3) {
+      throw new IllegalArgumentException("name at least 3 ledgers, and then the gateways");
+    }
+    var tier = new GatewayTier(sizes.get(1), sizes.size() == 3 ? sizes.get(2) : DEFAULT_LANES, 0);
+    return () -> traffic(new SteadyCluster(sizes.getFirst(), tier));
+  }
+
+  private static void traffic(SteadyCluster cluster) {
+    printHeadings("Cluster | Role | " + Traffic.HEADINGS);
+    printTraffic("Idle", cluster.idle());
+    printTraffic("Loaded", cluster.loaded());
+  }
+
+  private static void printTraffic(String state, Traffic traffic) {
+    for (Traffic.Role role : Traffic.Role.values()) {
+      printRow(state + " | " + role + " | " + traffic.describe(role));
+    }
+  }
+
+  private static void sick(List<Sickness> sicknesses) {
+    printHeadings("Sickness | Clients | " + Punctuality.HEADINGS);
+    printRow(evening(null, true));
+    sicknesses.parallelStream()
+        .flatMap(sickness -> Stream.of(evening(sickness, false), evening(sickness, true)))
+        .forEachOrdered(Measurements::printRow);
+  }
+
+  private static String evening(@Nullable Sickness sickness, boolean withClients) {
+    String subject =
+        (sickness == null ? "None" : sickness) + (withClients ? " | yes | " : " | no | ");
+    try {
+      return subject + SickEvening.run(new World(0, null), sickness, withClients, SICK_MILLIS);
+    } catch (Check.Violation violation) {
+      return subject + "broke " + violation.check + ": " + violation.detail();
+    }
+  }
+
+  private static void printHeadings(String cells) {
+    printRow(cells);
+    System.out.println("|" + cells.replaceAll("[^|]+", "---") + "|");
+  }
+
+  private static void printRow(String cells) {
+    System.out.println("| " + cells + " |");
+  }
+}
