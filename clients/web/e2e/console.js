@@ -85,7 +85,7 @@ export async function offerNewLotsInTurn(world) {
   await world.cluster.staff.write("POST", `${sale.api}/lots/3/reoffer`);
   await sees(clerk, ".queue", /^2Jug 23-RJug 34Jug 4$/);
   for (const lot of ["2", "3-R", "4"]) {
-    await clerk.keyboard.type("p");
+    await clerk.keyboard.type("p\n");
     await sees(clerk, ".block .badge", "Passed");
     await openNext(clerk, lot);
   }

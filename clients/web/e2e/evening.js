@@ -200,7 +200,7 @@ async function passSecondLot({ alice, clerk, room }) {
   await clerk.keyboard.type("h");
   await sees(clerk, "[role=alert]", /Refused.*reserve/);
   await advance(clerk, 500);
-  await clerk.keyboard.type("p");
+  await clerk.keyboard.type("p\n");
   await sees(alice, ".standing", "This lot was passed: its reserve was not met");
   await sees(clerk, ".block .badge", "Passed");
 

@@ -126,7 +126,7 @@ export const KEYS = {
     assert.deepEqual([status, price, leader], ["sold", 15_000, "alice"]);
     await answered();
     const second = await holdUp(clerk, "rostrum", "request");
-    await type("pn500b");
+    await type("p\nn500b");
     await second.release();
     await sees(clerk, "[role=alert]", "Lot 3 was not yet on the screen");
     assert.equal((await entry(3)).price, null);
@@ -221,7 +221,7 @@ export const KEYS = {
     await look();
     await bidUpTo("bob", 1, 100);
     await sees(clerk, ".leader", "Paddle 12");
-    await type("p");
+    await type("p\n");
     await sees(clerk, ".log li:first-child", /Pass/);
     assert.equal((await entry(1)).status, "open");
     await look();
@@ -231,6 +231,39 @@ export const KEYS = {
     await type("\t11h");
     await sees(clerk, ".log li:first-child", /Hammer, paddle 11/);
     assert.equal((await entry(1)).status, "open");
+  },
+
+  async "P asks before it passes a lot, and passes none that was bid on meanwhile"(world) {
+    const { clerk, type, entry, look, answered, bidUpTo } = await atTheRostrum(world, "pass", 300);
+    await type("p");
+    await sees(clerk, "dialog", "To pause the sale");
+    await fits(clerk, "clerk-pass");
+    await type("p");
+    await clerk.keyboard.press("Escape");
+    await dialogGone(clerk);
+    await answered();
+    assert.equal((await entry(1)).status, "open");
+    await type("p");
+    await bidUpTo("bob", 1, 100);
+    await sees(clerk, ".leader", "Paddle 12");
+    await type("\n");
+    await sees(clerk, ".log li:first-child", "Passed. Refused");
+    await look();
+    await type("p\nn");
+    await sees(clerk, ".block header", /^Lot 2 .*On the block/);
+    assert.equal((await entry(1)).status, "passed");
+  },
+
+  async "N confirms the hammer on a sale's last lot"(world) {
+    const { clerk, type, entry, api } = await atTheRostrum(world, "last-lot");
+    for (const lot of [2, 3])
+      await world.cluster.staff.write("POST", `${api}/lots/${lot}/withdraw`);
+    await clerk.reload();
+    await sees(clerk, ".queue", "No more lots");
+    await sees(clerk, ".block .badge", "On the block");
+    await type("\t11bhn");
+    await sees(clerk, ".log li:first-child", /Last lot sold$/);
+    assert.equal((await entry(1)).settlement.buyer, "alice");
   },
 
   async "a waiting key is shown, and B again does not bid at an ask that was not"(world) {

@@ -15,6 +15,7 @@ export class Account {
   summary = h("span", { class: "account" });
   obstacle = h("div", { class: "obstacle" });
   refresh = coalesced(() => this.#fetch());
+  onexpired = () => {};
 
   /** Undefined until it is known. @type {Registration | null | undefined} */
   #registration;
@@ -58,6 +59,7 @@ export class Account {
 
   /** The token no longer works, so the page carries on as a watcher's. */
   expire() {
+    if (!this.#expired) this.onexpired();
     this.#expired = true;
     this.#room.http.token = null;
     this.#draw();
@@ -66,7 +68,7 @@ export class Account {
   #askToSignOut() {
     const waiting = this.#room.outbox.pending.length > 0;
     const notes = [
-      "This signs you out of every sale, and gives up any bid that is still waiting in another. Your saved bids and maximums stand. To bid again, you will need a new sign-in link.",
+      "This signs you out of every sale on this website, and gives up any bid that is still waiting in another. Your saved bids and maximums stand. To bid again, you will need a new sign-in link.",
       waiting && "A bid that is still waiting will not be sent again, but may have arrived.",
     ].map((note) => note && h("p", {}, note));
     ask("Sign out of this device", notes, "Sign out", this.#visitor.signOut);

@@ -2,7 +2,7 @@ import { isClosed } from "../client/board.js";
 import { isPassing, path, Problem } from "../client/http.js";
 import { LOT_ORDER, picture } from "../common/catalogue.js";
 import { badge, explain, fill, h, setText } from "../common/dom.js";
-import { invoiceSheet } from "../common/invoice.js";
+import { invoiceSheet, readCaveat } from "../common/invoice.js";
 import { coalesced } from "../common/page.js";
 import { estimate, headline, progress } from "../common/words.js";
 
@@ -12,10 +12,12 @@ import { estimate, headline, progress } from "../common/words.js";
 const SCREENFUL = 48;
 /** A catalogue of up to this many lots is read once, and searched without the network. */
 const SEARCHED_HERE = 2000;
+/** How long Open must have held a closed lot, untouched, before it drops its closed lots. */
+const LINGER_MS = 5000;
 const TABS = { open: "Open", closed: "Closed", mine: "My bids" };
 const NO_INVOICE = "Your sign-in has expired, so your invoice cannot be shown.";
 
-/** The sale's lots. One that closes stays in its place, so that none moves under a finger. */
+/** The sale's lots. One that closes leaves Open only when no finger is there for it to move under. */
 export class LotList {
   element = h("section", { class: "lots", "aria-label": "Lots" });
   /** @type {string[]} */
@@ -24,10 +26,14 @@ export class LotList {
   #tab = "open";
   #most = SCREENFUL;
   #loads = 0;
+  /** The last of them to be put on the page. */
+  #loaded = 0;
   /** The tab whose lots are on the page, which lags while another is read. */
   #listed = "";
   /** The bidder's lots, and which they have won, as of the last drawing. */
   #holdings = "";
+  /** Since when Open has held a closed lot and been left alone. @type {number | undefined} */
+  #lingeringSince;
   #retry = coalesced(() => this.#read(this.#tab, this.#most));
   #search = h("input", {
     type: "search",
@@ -42,7 +48,7 @@ export class LotList {
   #empty = h("p", { class: "quiet", role: "status" });
   #invoice = h("div", {});
   #more = h("button", { onclick: () => this.#ask(this.#tab, this.#most + SCREENFUL) }, "Show more");
-  /** @type {Map<string, (shown: string | undefined) => void>} */
+  /** @type {Map<string, {element: HTMLElement, update: (shown: string | undefined) => void}>} */
   #cards = new Map();
   #room;
 
@@ -51,6 +57,10 @@ export class LotList {
     this.#room = room;
     const bar = h("div", { class: "bar" }, h("div", { class: "tabs" }, this.#tabs), this.#search);
     fill(this.element, bar, this.#items, this.#empty, this.#more, this.#invoice);
+    const touch = () => (this.#lingeringSince = undefined);
+    for (const type of ["pointerdown", "pointermove", "keydown"])
+      this.element.addEventListener(type, touch);
+    addEventListener("scroll", touch);
   }
 
   load() {
@@ -66,7 +76,19 @@ export class LotList {
     if (holdings !== this.#holdings && this.#tab === "mine") this.#show("mine", this.#most);
     this.#holdings = holdings;
     if (this.#tab === "mine" && !document.hidden) this.#room.mine.followList();
-    for (const update of this.#cards.values()) update(shown);
+    for (const { update } of this.#cards.values()) update(shown);
+    if (this.#tab === "open" && this.#loaded === this.#loads) this.#dropClosed();
+  }
+
+  /** Lots that closed unwatched look open until they are listed, so a screenful of them goes at once. */
+  #dropClosed() {
+    const { board } = this.#room.stream;
+    const closed = this.lots.filter((lot) => isClosed(board.state(lot)?.status ?? "open"));
+    if (!closed.length) return;
+    this.#lingeringSince ??= performance.now();
+    const hidesTheRest = closed.length === this.lots.length && !this.#more.hidden;
+    if (hidesTheRest || performance.now() - this.#lingeringSince >= LINGER_MS)
+      this.#show("open", this.#most);
   }
 
   /**
@@ -85,8 +107,8 @@ export class LotList {
    * @param {number} most
    */
   #ask(tab, most = SCREENFUL) {
-    if (tab === "closed") this.#room.catalogue.forgetOrder();
     if (tab === "mine") this.#room.mine.refresh();
+    else this.#room.catalogue.forgetOrder();
     return this.#show(tab, most);
   }
 
@@ -114,6 +136,7 @@ export class LotList {
         tab === "mine" && this.#fetchInvoice(),
       ]);
       if (load !== this.#loads) return;
+      this.#loaded = load;
       this.#list(tab, lots.slice(0, most), invoice);
       this.#more.hidden = lots.length <= most;
       setText(this.#empty, lots.length ? "" : this.#whyEmpty());
@@ -133,14 +156,26 @@ export class LotList {
   #list(tab, lots, invoice) {
     this.#listed = tab;
     this.lots = lots;
-    this.#cards.clear();
-    fill(
-      this.#items,
-      lots.map((lot) => this.#card(lot)),
-    );
+    this.#lingeringSince = undefined;
+    this.#placeCards(lots);
     fill(this.#invoice, invoice);
     this.#more.hidden = true;
     this.#room.stream.board.onchange();
+  }
+
+  /**
+   * Cards that remain are left in the page, which keeps the focus and the place in the list.
+   * @param {string[]} lots
+   */
+  #placeCards(lots) {
+    const before = this.#cards;
+    this.#cards = new Map(lots.map((lot) => [lot, before.get(lot) ?? this.#card(lot)]));
+    for (const [lot, { element }] of before) if (!this.#cards.has(lot)) element.remove();
+    let next = this.#items.firstElementChild;
+    for (const { element } of this.#cards.values()) {
+      if (element === next) next = element.nextElementSibling;
+      else this.#items.insertBefore(element, next);
+    }
   }
 
   #whyEmpty() {
@@ -180,7 +215,9 @@ export class LotList {
     const { http, me, sale, money } = this.#room;
     if (!http.token) return me && h("p", { class: "note" }, NO_INVOICE);
     try {
-      return invoiceSheet(await http.get(path`/v1/sales/${sale.sale}/my/invoice`), sale, money);
+      const caveat = await readCaveat(http, sale.sale);
+      const invoice = await http.get(path`/v1/sales/${sale.sale}/my/invoice`);
+      return invoiceSheet(invoice, sale, money, caveat);
     } catch (error) {
       if (error instanceof Problem && error.status === 404) return null;
       throw error;
@@ -218,8 +255,7 @@ export class LotList {
       standing.dataset.tone = mine;
       link.ariaCurrent = `${lot === shown}`;
     };
-    this.#cards.set(lot, update);
     update();
-    return h("li", {}, link);
+    return { element: h("li", {}, link), update };
   }
 }

@@ -8,6 +8,7 @@ import { Money } from "../common/money.js";
 import { boot, keepDrawn, masthead, saleId, saleOfPage } from "../common/page.js";
 import { Account } from "./account.js";
 import { LotList } from "./list.js";
+import { Memory } from "./memory.js";
 import { MyBids } from "./my-bids.js";
 import { News } from "./news.js";
 import { Panel } from "./panel.js";
@@ -36,6 +37,7 @@ function connect({ http, sale, me, stream, catalogue, outbox, mine }, { account,
   const { board } = stream;
   mine.onread = account.refresh;
   mine.onexpired = stream.onsignedout = () => account.expire();
+  account.onexpired = () => news.signInExpired();
   stream.onconnect = () => {
     http.prefer(stream.gateway);
     catalogue.retry();
@@ -96,7 +98,7 @@ boot(async (http, demo) => {
   const room = { http, sale, me, money: new Money(sale), stream, catalogue, outbox, mine };
 
   const account = new Account(room, visitor);
-  const news = new News(room);
+  const news = new News(room, new Memory(visitor.storage, sale.sale, me?.name ?? ""));
   const panel = new Panel(room, account, news);
   const list = new LotList(room);
   const top = masthead(sale.title, account.summary);
@@ -113,7 +115,9 @@ boot(async (http, demo) => {
     const lot = shown();
     const wanted = [...(lot ? [lot] : []), ...board.bidOn, ...list.lots];
     const open = wanted.filter((id) => !isClosed(board.state(id)?.status ?? "void"));
-    stream.watch(sale.kind === "live" ? [CURRENT, ...open] : open);
+    // From a lot that has closed, the panel points to the one that closes next.
+    const follows = sale.kind === "live" || isClosed(board.state(lot ?? "")?.status ?? "open");
+    stream.watch(follows ? [CURRENT, ...open] : open);
     if (news.watchStandings()) mine.refresh();
     mine.fillGaps();
     if (lot && !document.hidden) mine.followLead(lot);

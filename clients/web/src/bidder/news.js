@@ -1,26 +1,35 @@
 import { explain } from "../common/dom.js";
 import { headline, instant } from "../common/words.js";
+import { Standings } from "./standings.js";
 import { Toasts } from "./toasts.js";
 
 /** @import { Problem } from "../client/http.js" */
-/** @import { Bid, KeyedBid, LotState, Receipt, Standing } from "../client/types.js" */
+/** @import { Bid, KeyedBid, LotState, Receipt } from "../client/types.js" */
 /** @import { Room } from "./main.js" */
+/** @import { Memory } from "./memory.js" */
 
-/** Puts what happens to the bidder's bids into words. */
+/** Puts what happens to the bidder's bids into words. What they have not read outlasts the visit. */
 export class News {
-  toasts = new Toasts();
+  toasts = new Toasts((topic, lot) =>
+    topic === "standing" ? this.#standings.markRead(lot) : this.#memory.forget(topic, lot),
+  );
   /** The last answer to a bid on each lot. @type {Map<string, {text: string, tone: string}>} */
   answers = new Map();
 
-  /** @type {Map<string, Standing | null>} */
-  #standings = new Map();
-  /** Whether the bids from before this visit have been seen. They are not news. */
-  #caughtUp = false;
+  #standings;
+  #memory;
   #room;
 
-  /** @param {Room} room */
-  constructor(room) {
+  /**
+   * @param {Room} room
+   * @param {Memory} memory
+   */
+  constructor(room, memory) {
     this.#room = room;
+    this.#memory = memory;
+    this.#standings = new Standings(room.stream.board, memory);
+    for (const [lot, text] of memory.recall("answer")) this.answer(lot, text, "bad");
+    if (memory.recall("terms").size) this.chargesChanged();
   }
 
   /** @param {Pick<Bid, "kind" | "amount">} bid */
@@ -34,8 +43,6 @@ export class News {
    */
   saved(receipt) {
     const { lot } = receipt;
-    // Being outbid again is news again.
-    if (this.#standings.get(lot) !== "leading") this.#standings.set(lot, null);
     this.answer(lot, `Your ${this.label(receipt)} is saved. Receipt ${receipt.receipt}.`, "plain");
   }
 
@@ -47,36 +54,31 @@ export class News {
     const final = problem.code === "abandoned" ? "was not placed" : "was refused";
     const outcome = problem.status === 409 ? final : "could not be confirmed";
     this.answer(bid.lot, `Your ${this.label(bid)} ${outcome}. ${this.#why(problem)}`, "bad");
+    // The next sign-in finds out what became of this one.
+    if (problem.status === 401) this.#memory.forget("answer", bid.lot);
   }
 
   chargesChanged() {
     const words = "The buyer's premium or tax has changed. No bid already made will cost more.";
     this.toasts.add("terms", "", () => words, "pending");
+    this.#memory.keep("terms", "", "changed");
+  }
+
+  signInExpired() {
+    const words = "Your sign-in has expired, so you will not be told if you are outbid.";
+    this.toasts.add("sign-in", "", () => words, "bad");
   }
 
   /** Announces wins and losses since the last call, and returns whether a lead has ended. */
   watchStandings() {
     const { board } = this.#room.stream;
-    let ended = false;
-    for (const lot of board.bidOn) {
-      const [before, now] = [this.#standings.get(lot), board.standing(lot)];
-      if (!now || now === "unknown" || now === before) continue;
-      this.#standings.set(lot, now);
-      ended ||= before === "leading";
-      if (now === "leading") {
-        this.toasts.remove("standing", lot);
-      } else if (now === "lost" ? before === "leading" || before === "won" : this.#isNew(before)) {
-        const words = () => this.standing(/** @type {LotState} */ (board.state(lot)));
-        this.toasts.add("standing", lot, words, now);
-      }
+    const changes = this.#standings.changes();
+    for (const { lot, standing, isNews } of changes) {
+      const words = () => this.standing(/** @type {LotState} */ (board.state(lot)));
+      if (isNews) this.toasts.add("standing", lot, words, standing);
+      else if (standing === "leading") this.toasts.remove("standing", lot);
     }
-    this.#caughtUp = this.#room.mine.known;
-    return ended;
-  }
-
-  /** @param {Standing | null | undefined} before */
-  #isNew(before) {
-    return before !== undefined || this.#caughtUp;
+    return changes.some(({ endsLead }) => endsLead);
   }
 
   /**
@@ -162,6 +164,8 @@ export class News {
     }
     this.answers.set(lot, { text, tone });
     this.toasts.add("answer", lot, () => text, tone);
+    if (tone === "bad") this.#memory.keep("answer", lot, text);
+    else this.#memory.forget("answer", lot);
     this.#room.stream.board.onchange();
   }
 }

@@ -1,8 +1,9 @@
 import { isClosed } from "../client/board.js";
 import { picture } from "../common/catalogue.js";
-import { explain, field, fill, form, h, REACTION_MS, setText } from "../common/dom.js";
+import { explain, fill, h, REACTION_MS, setText } from "../common/dom.js";
 import { count, estimate, headline, progress } from "../common/words.js";
 import { confirmBid } from "./confirm.js";
+import { MaximumForm } from "./maximum.js";
 import { waitingWords } from "./waiting.js";
 
 /** @import { Bid, LotEntry, LotState } from "../client/types.js" */
@@ -35,7 +36,7 @@ export class Panel {
     onclick: () => this.#bidAsk(),
   });
   #total = h("p", { class: "quiet total" });
-  #maximum = h("input", { inputmode: "decimal", autocomplete: "off", required: true });
+  #maximum;
   #controls = h("div", { class: "controls" });
 
   /**
@@ -60,12 +61,8 @@ export class Panel {
     this.#room = room;
     this.#account = account;
     this.#news = news;
-    const maximum = form(
-      () => this.#confirm(room.money.parse(this.#maximum.value), "max"),
-      field(`Your maximum, in ${room.sale.currency}`, this.#maximum),
-      h("button", {}, "Set maximum"),
-    );
-    fill(this.#controls, this.#tap, this.#total, maximum);
+    this.#maximum = new MaximumForm(room, (amount) => this.#confirm(amount, "max"));
+    fill(this.#controls, this.#tap, this.#total, this.#maximum.element);
     const figures = h(
       "div",
       { class: "figures" },
@@ -123,7 +120,7 @@ export class Panel {
     this.element.classList.remove("absent");
     const before = this.#shown;
     const { total } = money.owed(state.ask, entry.tax_code);
-    if (before?.entry.lot !== lot) this.#maximum.value = "";
+    this.#maximum.show(entry.lot);
     if (before?.entry !== entry) this.#drawEntry(entry);
     const edition = catalogue.isCurrent(entry.lot) ? sale.edition : undefined;
     this.#shown = { entry, state, total, edition };
@@ -224,10 +221,15 @@ export class Panel {
 
   /** @param {LotState} state */
   #drawLink({ lot, reoffered_as }) {
-    const { current } = this.#room.stream.board;
-    const away = current && current !== lot;
+    const { sale, stream } = this.#room;
+    const { current } = stream.board;
+    const timed = sale.kind === "timed";
+    const over = timed && isClosed(stream.board.state(current ?? "")?.status ?? "open");
+    const away = current && current !== lot && !over;
+    // Only a live sale has a block for the page to follow.
+    const target = reoffered_as ?? (timed ? current : null);
     this.#link.hidden = !reoffered_as && !away;
-    this.#link.href = reoffered_as ? `#${new URLSearchParams({ lot: reoffered_as })}` : "#block";
+    this.#link.href = target ? `#${new URLSearchParams({ lot: target })}` : "#block";
     setText(
       this.#link,
       reoffered_as
@@ -274,7 +276,7 @@ export class Panel {
   #place(bid) {
     this.#room.outbox.place({ ...bid, label: this.#news.label(bid) });
     this.#news.toasts.remove("answer", bid.lot);
-    this.#maximum.value = "";
+    this.#maximum.clear();
     this.draw(this.#shown?.entry.lot);
   }
 }

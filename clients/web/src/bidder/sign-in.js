@@ -1,5 +1,5 @@
 import { newKey, path, Problem } from "../client/http.js";
-import { explain, h } from "../common/dom.js";
+import { explain, h, setText } from "../common/dom.js";
 import {
   alone,
   holdsSignIn,
@@ -9,6 +9,14 @@ import {
   takeFragment,
   useToken,
 } from "../common/page.js";
+import {
+  otherOrigins,
+  savedTokens,
+  signOutAt,
+  signOutHere,
+  signOutOthersHere,
+  TOKENS,
+} from "./device.js";
 
 /** @import { Http } from "../client/http.js" */
 
@@ -16,13 +24,10 @@ import {
  * @typedef {object} Visitor
  * @property {import("../client/types.js").Me | null} me
  * @property {Storage} storage where their unanswered bids are kept
- * @property {string} fault why the link that they came by did not work, or ""
+ * @property {string} fault why their link or saved sign-in did not work, or ""
  * @property {() => void} signOut
  * @property {() => boolean} hasLeft whether the page has given up its sign-in, and awaits a reload
  */
-
-/** Followed by a sale's id, the name under which its token is saved. */
-const TOKENS = "gavel.bidder.";
 
 /**
  * A mail scanner may load a link and run its scripts, but presses nothing.
@@ -83,6 +88,46 @@ async function signInGuest(http, sale, name) {
 }
 
 /**
+ * Ends the sign-ins of whoever had the device before. Other gateways are asked only if there is
+ * such a person here, or each arrival in a crowd would call on them all.
+ * @param {Http} http
+ * @param {import("./device.js").Person} person
+ * @param {[string, string][]} saved names and tokens, with any that theirs has replaced
+ */
+async function takeOver({ gateways, token }, { house, name }, saved) {
+  const earlier = new Map(saved.filter(([, each]) => each !== token));
+  if (await signOutOthersHere(gateways, { house, name }, earlier))
+    for (const origin of otherOrigins(gateways)) signOutAt(origin, { house, name });
+}
+
+/**
+ * Signs out at the other gateways' addresses, and names those that remain meanwhile.
+ * @param {Http} http
+ */
+async function signOutElsewhere(http) {
+  const remaining = otherOrigins(http.gateways);
+  const status = h("p", { role: "status" });
+  const draw = () => {
+    const hosts = [...remaining].map((origin) => new URL(origin).host).join(", ");
+    setText(status, `This device may still be signed in at ${hosts}. Signing out there too…`);
+  };
+  const finish = () => leave(http, "You are signed out");
+  draw();
+  alone(
+    h("h1", {}, "You are signed out here"),
+    status,
+    h("button", { onclick: finish }, "Stop waiting"),
+  );
+  const tries = [...remaining].map(async (origin) => {
+    await signOutAt(origin, null);
+    remaining.delete(origin);
+    draw();
+  });
+  await Promise.all(tries);
+  finish();
+}
+
+/**
  * Finds who is bidding. A sign-out or another sign-in then reaches every tab of the device.
  * @param {Http} http
  * @param {string} sale
@@ -91,10 +136,15 @@ async function signInGuest(http, sale, name) {
  */
 export async function signInBidder(http, sale, demo) {
   let [storage, name] = [localStorage, TOKENS + sale];
-  const fault = (await useLink(http, sale, name)) || (await useToken(http, storage, name));
+  const earlier = savedTokens();
+  let fault = (await useLink(http, sale, name)) || (await useToken(http, storage, name));
+  const saved = storage.getItem(name);
   let me = await signIn(http, storage, name);
   let { token } = http;
+  if (saved && !me) fault ||= "Your sign-in has expired.";
   if (me?.role !== "bidder") me = http.token = null;
+  // A sign-in link may have waited for its press while other tabs signed in.
+  if (me && token !== earlier.get(name)) await takeOver(http, me, [...earlier, ...savedTokens()]);
   if (!me && demo && ["demo", "demo-live"].includes(sale)) {
     [storage, name] = [sessionStorage, `gavel.guest.${sale}`];
     me = await signInGuest(http, sale, name);
@@ -111,9 +161,11 @@ export async function signInBidder(http, sale, demo) {
   addEventListener("pageshow", follow);
   addEventListener("hashchange", follow);
   const signOut = () => {
-    const ofOtherSales = Object.keys(storage).filter((each) => each.startsWith(TOKENS));
-    for (const each of [name, ...ofOtherSales]) storage.removeItem(each);
-    follow();
+    storage.removeItem(name);
+    signOutHere();
+    token = http.token = null;
+    left = true;
+    signOutElsewhere(http);
   };
   return { me, storage, fault, signOut, hasLeft: () => left };
 }

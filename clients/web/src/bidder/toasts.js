@@ -6,7 +6,7 @@ const BRIEF_MS = 6000;
 const MOST_SHOWN = 3;
 
 /**
- * @typedef {"standing" | "answer" | "terms"} Topic
+ * @typedef {"standing" | "answer" | "terms" | "sign-in"} Topic
  * @typedef {object} Toast
  * @property {string} lot
  * @property {Topic} topic
@@ -22,6 +22,12 @@ export class Toasts {
 
   /** Oldest first. @type {Map<string, Toast>} */
   #toasts = new Map();
+  #onseen;
+
+  /** @param {(topic: Topic, lot: string) => void} onseen called when news has been seen to */
+  constructor(onseen) {
+    this.#onseen = onseen;
+  }
 
   /**
    * Replaces the last news of its kind. Only plain news goes away unread.
@@ -32,7 +38,8 @@ export class Toasts {
    */
   add(topic, lot, words, tone) {
     const onclick = () => this.remove(topic, lot);
-    onclick();
+    this.#toasts.get(topic + lot)?.element.remove();
+    this.#toasts.delete(topic + lot);
     const element = h(
       "p",
       { class: "note", "data-tone": tone },
@@ -49,7 +56,7 @@ export class Toasts {
    */
   remove(topic, lot) {
     this.#toasts.get(topic + lot)?.element.remove();
-    this.#toasts.delete(topic + lot);
+    if (this.#toasts.delete(topic + lot)) this.#onseen(topic, lot);
   }
 
   /**

@@ -118,6 +118,37 @@ export class Commands {
     });
   }
 
+  /**
+   * With no lot left to open, there may still be a hammer to confirm.
+   * @param {Known | undefined} seen
+   */
+  finish(seen) {
+    this.#take("Last lot sold", seen, async (last) => {
+      if (last?.status !== "hammered") throw new Error("No lots are left to offer");
+      checkLeaderKnown(last);
+      this.turns.extend(last, await this.#write(last, { action: "confirm" }));
+    });
+  }
+
+  /**
+   * A pass is final, and its key is the one that Pause might have had.
+   * @param {Known} seen
+   */
+  askToPass(seen) {
+    const turn = this.turns.reserve(seen);
+    /** @param {HTMLDialogElement} dialog */
+    const pass = async (dialog) => {
+      await turn;
+      if (dialog.open) this.send(seen, "Passed", { action: "pass" });
+    };
+    const notes = [
+      h("p", {}, "Enter closes the lot unsold. This cannot be undone."),
+      h("p", {}, "To pause the sale instead, press Escape and then S."),
+    ];
+    const dialog = ask(`Pass: lot ${seen.lot}`, notes, "Pass", pass, { cancellable: true });
+    /** @type {HTMLElement} */ (dialog.querySelector(".primary")).focus();
+  }
+
   /** @param {Known | undefined} seen */
   chooseLot(seen) {
     const id = h("input", { required: true, autocomplete: "off" });

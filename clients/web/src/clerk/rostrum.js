@@ -141,7 +141,7 @@ export class Rostrum {
       },
       F: plain("Fair warning", "open", "fair_warning"),
       H: { ...plain("Hammer", "open", "hammer"), takes: ["paddle"] },
-      P: plain("Pass", "open", "pass", "Passed"),
+      P: { label: "Pass", statuses: ["open"], run: (lot) => commands.askToPass(lot) },
       R: plain("Reopen", "hammered", "reopen", "Reopened"),
       C: plain("Confirm sale", "hammered", "confirm", "Sold"),
       N: { label: "Next lot", run: (seen) => this.#open(seen, next()) },
@@ -204,8 +204,8 @@ export class Rostrum {
    */
   #open(seen, lot) {
     const state = this.#board.state(lot ?? "");
-    if (!state) throw new Error("No lots are left to offer");
-    this.#commands.open(seen, state);
+    if (state) this.#commands.open(seen, state);
+    else this.#commands.finish(seen);
   }
 
   get #dropping() {

@@ -1,5 +1,8 @@
+import { path } from "../client/http.js";
 import { h, table } from "./dom.js";
+import { count } from "./words.js";
 
+/** @import { Http } from "../client/http.js" */
 /** @import { Amounts, Invoice, LotEntry, Sale } from "../client/types.js" */
 /** @import { Money } from "./money.js" */
 
@@ -22,12 +25,36 @@ export function amountCells({ hammer, premium, tax, total }, money) {
 }
 
 /**
+ * Says what invoices may lack, or gives "" if every lot has closed. Read it before them, so that a
+ * lot which closes in between is not missing from both.
+ * @param {Http} http
+ * @param {string} sale
+ */
+export async function readCaveat(http, sale) {
+  const api = path`/v1/sales/${sale}`;
+  const { open_lots, kind, current_lot } = await http.get(api);
+  if (!open_lots) return "";
+  const caveat = `Not final: ${count(open_lots, "lot")} of the sale had not closed when this was drawn up.`;
+  const block =
+    kind === "live" && current_lot && (await http.get(api + path`/lots/${current_lot}`));
+  return block?.status === "hammered"
+    ? `${caveat} The hammer on lot ${current_lot} was not yet confirmed.`
+    : caveat;
+}
+
+/** @param {string} caveat */
+export function caveatNote(caveat) {
+  return caveat && h("p", { class: "note", "data-tone": "pending" }, caveat);
+}
+
+/**
  * One buyer's invoice. Each prints on a sheet of its own.
  * @param {Invoice} invoice
  * @param {Sale} sale
  * @param {Money} money
+ * @param {string} caveat
  */
-export function invoiceSheet({ buyer, lines, totals }, sale, money) {
+export function invoiceSheet({ buyer, lines, totals }, sale, money, caveat) {
   const rows = lines.map((line) => [
     line.lot,
     line.title + (line.adjusted ? " (adjusted)" : ""),
@@ -58,6 +85,7 @@ export function invoiceSheet({ buyer, lines, totals }, sale, money) {
         h("p", { class: "quiet" }, `Reference ${sale.sale}/${buyer.paddle ?? buyer.bidder}`),
       ),
     ),
+    caveatNote(caveat),
     table("Lots bought", ["Lot", "Title", ...AMOUNT_HEADINGS], rows, [
       "All",
       "",

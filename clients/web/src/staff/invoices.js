@@ -1,6 +1,6 @@
 import { path, Problem } from "../client/http.js";
 import { explain, fill, h } from "../common/dom.js";
-import { invoiceSheet } from "../common/invoice.js";
+import { caveatNote, invoiceSheet, readCaveat } from "../common/invoice.js";
 import { count } from "../common/words.js";
 
 /** @import { Desk } from "./main.js" */
@@ -64,11 +64,14 @@ export async function invoicesView({ http, sale, money, api, home }) {
   const [more, printAll] = [h("button", {}, "Show more"), h("button", { class: "print" })];
   /** @type {string | null} */
   let next = null;
+  let caveat = "";
   /** @param {number} limit */
   const read = async (limit, after = next) => {
+    // Later pages are as of the first one's moment.
+    if (!after) caveat = await readCaveat(http, sale.sale);
     const page = await http.page(`${api}/invoices`, after, limit);
     if (!after) sheets.replaceChildren();
-    for (const invoice of page.invoices) sheets.append(invoiceSheet(invoice, sale, money));
+    for (const invoice of page.invoices) sheets.append(invoiceSheet(invoice, sale, money, caveat));
     next = page.next;
     more.hidden = !next;
     printAll.textContent = `Print ${next ? "all invoices" : count(sheets.children.length, "invoice")}`;
@@ -90,7 +93,7 @@ export async function invoicesView({ http, sale, money, api, home }) {
   });
   await read(INVOICES_SHOWN);
   if (!sheets.children.length)
-    return [h("p", { class: "card quiet" }, "Nothing has been sold yet.")];
+    return [h("p", { class: "card quiet" }, "Nothing has been sold yet."), caveatNote(caveat)];
   return [
     h("div", { class: "screen-only" }, printAll, fault),
     h(
@@ -116,13 +119,14 @@ export async function invoiceView({ http, sale, money, api }, bidder) {
   const target = api + path`/invoices/${bidder}`;
   /** Gives the bidder's invoice, if they have one. */
   const read = async () => {
+    const caveat = await readCaveat(http, sale.sale);
     try {
       const invoice = await http.get(target);
-      fill(sheet, invoiceSheet(invoice, sale, money));
+      fill(sheet, invoiceSheet(invoice, sale, money, caveat));
       return invoice;
     } catch (error) {
       if (!(error instanceof Problem && error.code === "no_invoice")) throw error;
-      fill(sheet, h("p", { class: "card quiet" }, explain(error)));
+      fill(sheet, h("p", { class: "card quiet" }, explain(error)), caveatNote(caveat));
       button.remove();
       return null;
     }

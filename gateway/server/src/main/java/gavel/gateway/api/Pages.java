@@ -21,7 +21,11 @@ import tools.jackson.dataformat.yaml.YAMLMapper;
 /** The pages, their scripts and the OpenAPI document, from the class path. */
 final class Pages {
   private static final String OPEN_API = "gateway/openapi.yaml";
-  private static final Pattern ASSET = Pattern.compile("[a-z]+/[a-z-]+\\.(js|css|svg)");
+
+  /** The one page that may be framed, and only by a gateway's. */
+  private static final String SIGN_OUT = "web/bidder/sign-out.html";
+
+  private static final Pattern ASSET = Pattern.compile("web/[a-z]+/[a-z-]+\\.(js|css|svg)");
   private static final Map<String, String> TYPES =
       Map.of(
           "html", "text/html; charset=utf-8",
@@ -52,11 +56,11 @@ final class Pages {
   }
 
   static void asset(Call call) {
-    String name = call.request().id("folder") + "/" + call.request().id("file");
-    if (!ASSET.matcher(name).matches()) {
+    String name = "web/" + call.request().id("folder") + "/" + call.request().id("file");
+    if (!ASSET.matcher(name).matches() && !name.equals(SIGN_OUT)) {
       throw Problem.notFound("there is no such file");
     }
-    serve(call, "web/" + name);
+    serve(call, name);
   }
 
   static void openApi(Call call) {
@@ -104,7 +108,7 @@ final class Pages {
         .headers()
         .set(HttpHeaderNames.ETAG, file.tag)
         .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_CACHE)
-        .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, policy(call.lane().config().peers()))
+        .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, policy(name, call.lane().config().peers()))
         .set("x-content-type-options", "nosniff")
         .set("referrer-policy", "no-referrer");
     String held = call.request().header(HttpHeaderNames.IF_NONE_MATCH);
@@ -117,13 +121,17 @@ final class Pages {
   }
 
   /** Only our own scripts run, and they can reach only the gateways. Houses host their images. */
-  private static String policy(List<String> peers) {
+  private static String policy(String name, List<String> peers) {
+    String gateways = ("'self' " + String.join(" ", peers)).strip();
     String others =
         peers.stream()
             .map(peer -> " " + peer + " " + peer.replaceFirst("^http", "ws"))
             .collect(Collectors.joining());
     return "default-src 'self'; img-src 'self' https:; connect-src 'self'"
         + others
-        + "; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+        + "; frame-src "
+        + gateways
+        + "; base-uri 'none'; form-action 'none'; frame-ancestors "
+        + (name.equals(SIGN_OUT) ? gateways : "'none'");
   }
 }

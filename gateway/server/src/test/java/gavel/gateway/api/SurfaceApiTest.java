@@ -79,6 +79,17 @@ class SurfaceApiTest extends ApiFixture {
   }
 
   @Test
+  void onlyTheSignOutPageMayBeFramedAndOnlyByAGateway() {
+    assertThat(get("/sales/s", NOBODY).headers().get("content-security-policy"))
+        .contains("frame-src 'self' https://other.example;")
+        .endsWith("frame-ancestors 'none'");
+    Reply signOut = get("/web/bidder/sign-out.html", NOBODY).is(200);
+    assertThat(signOut.headers().get("content-security-policy"))
+        .endsWith("frame-ancestors 'self' https://other.example");
+    get("/web/bidder/index.html", NOBODY).is(404);
+  }
+
+  @Test
   void noMangledRequestIsAServerError() {
     timedSale("");
     String[][] requests = {

@@ -1,0 +1,86 @@
+// The sign-ins that a browser holds. It keeps a store for each gateway's address, and a page can
+// reach another's only through a frame from that gateway.
+
+import { backoff } from "../client/backoff.js";
+import { Http, Problem } from "../client/http.js";
+import { h } from "../common/dom.js";
+import { Memory } from "./memory.js";
+
+/** @typedef {{house: string, name: string}} Person */
+
+/** Followed by a sale's id, the name under which its token is saved. */
+export const TOKENS = "gavel.bidder.";
+/** A frame that has loaded and not answered for this long is loaded again. */
+const ANSWER_MS = 2000;
+
+/** The tokens that are saved for this address, by name. */
+export function savedTokens() {
+  return new Map(Object.entries(localStorage).filter(([name]) => name.startsWith(TOKENS)));
+}
+
+/** Signs everyone out of every sale at this address. */
+export function signOutHere() {
+  for (const name of savedTokens().keys()) localStorage.removeItem(name);
+  Memory.erase(localStorage);
+}
+
+/**
+ * Signs the house's other bidders out at this address, and returns whether there were any.
+ * @param {string[]} gateways
+ * @param {Person} person
+ */
+export async function signOutOthersHere(gateways, person, tokens = savedTokens()) {
+  const ended = [...tokens].map(async ([name, token]) => {
+    if (!(await mayBeAnothers(new Http(gateways, token), person))) return false;
+    if (localStorage.getItem(name) === token) localStorage.removeItem(name);
+    return true;
+  });
+  return (await Promise.all(ended)).includes(true);
+}
+
+/**
+ * Houses give one person different ids, so another house's token says nothing.
+ * @param {Http} holder
+ * @param {Person} person
+ */
+async function mayBeAnothers(holder, person) {
+  try {
+    const { house, name } = await holder.get("/v1/me");
+    return house === person.house && name !== person.name;
+  } catch (error) {
+    return !(error instanceof Problem && error.status === 401);
+  }
+}
+
+/** @param {string[]} gateways */
+export function otherOrigins(gateways) {
+  const origins = new Set(gateways.map((gateway) => new URL(gateway).origin));
+  origins.delete(location.origin);
+  return origins;
+}
+
+/**
+ * Signs out at another gateway's address, trying until it is done.
+ * @param {string} origin
+ * @param {Person | null} except who stays signed in
+ * @returns {Promise<void>}
+ */
+export function signOutAt(origin, except) {
+  const src = `${origin}/web/bidder/sign-out.html`;
+  const frame = h("iframe", { src, hidden: true });
+  let loads = 0;
+  return new Promise((done) => {
+    frame.onload = () => {
+      const { port1, port2 } = new MessageChannel();
+      const again = setTimeout(() => (frame.src = src), ANSWER_MS * ++loads + backoff(loads));
+      port1.onmessage = () => {
+        clearTimeout(again);
+        frame.remove();
+        done();
+      };
+      frame.contentWindow?.postMessage(except, origin, [port2]);
+    };
+    // The body's children are replaced as the page goes on.
+    document.head.append(frame);
+  });
+}

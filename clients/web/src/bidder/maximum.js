@@ -1,0 +1,57 @@
+import { field, form, h, setText } from "../common/dom.js";
+
+/** @import { Room } from "./main.js" */
+
+/** The form for a maximum. An amount belongs to the lot that was on show when it was begun. */
+export class MaximumForm {
+  #box = h("input", {
+    inputmode: "decimal",
+    autocomplete: "off",
+    required: true,
+    onbeforeinput: () => this.#noteBeginning(),
+  });
+  #shown = "";
+  #begunOn = "";
+
+  /**
+   * @param {Room} room
+   * @param {(amount: number) => void} offer
+   */
+  constructor({ money, sale }, offer) {
+    this.element = form(
+      () => offer(money.parse(this.#read())),
+      field(`Your maximum, in ${sale.currency}`, this.#box),
+      h("button", {}, "Set maximum"),
+    );
+  }
+
+  /**
+   * The box is not emptied under someone who is typing, or their last digits would be an amount.
+   * @param {string} lot
+   */
+  show(lot) {
+    if (lot !== this.#shown) setText(/** @type {Element} */ (this.element.lastChild), "");
+    this.#shown = lot;
+    if (lot === this.#begunOn) return;
+    if (!this.#box.value || !this.element.contains(document.activeElement)) this.clear();
+  }
+
+  clear() {
+    this.#box.value = "";
+    this.#begunOn = this.#shown;
+  }
+
+  #noteBeginning() {
+    const { selectionStart, selectionEnd, value } = this.#box;
+    if (selectionStart === 0 && selectionEnd === value.length) this.#begunOn = this.#shown;
+  }
+
+  #read() {
+    const begunOn = this.#begunOn;
+    if (begunOn === this.#shown) return this.#box.value;
+    this.clear();
+    throw new Error(
+      `No bid was sent. You began that amount on lot ${begunOn}, and this is lot ${this.#shown}`,
+    );
+  }
+}
