@@ -3,6 +3,7 @@ package gavel.cli.operator;
 import gavel.accounts.HttpPort;
 import gavel.gateway.Metrics;
 import gavel.gateway.auth.MetricsToken;
+import gavel.ledger.BooksWatch;
 import gavel.protocol.directory.NodeStatus;
 import gavel.protocol.directory.ReplicaStatus;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -106,6 +107,16 @@ public final class LedgerMonitor implements AutoCloseable {
         gauge("applied_index", "The last log entry applied", all, ReplicaStatus::getApplied),
         gauge("open_lots", "Lots not yet closed", owned, ReplicaStatus::getOpenLots),
         gauge("unsettled_lots", "Closes not yet booked", owned, ReplicaStatus::getUnsettledLots),
+        gauge(
+            "books_lost",
+            "Whether the receiver lacks what it confirmed",
+            owned,
+            r -> r.getSettlementTrouble().startsWith(BooksWatch.LOST) ? 1 : 0),
+        gauge(
+            "clocks_disagree",
+            "Whether closes wait for wall clocks to agree",
+            owned,
+            r -> r.getClockTrouble().isEmpty() ? 0 : 1),
         gauge(
             "lag_entries",
             "Committed entries that the slowest member lacks",

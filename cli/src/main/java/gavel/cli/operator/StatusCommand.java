@@ -73,6 +73,7 @@ public final class StatusCommand implements Callable<Integer> {
       long unsettledLots,
       boolean awaitsBookings,
       @Nullable String settlementTrouble,
+      @Nullable String clockTrouble,
       boolean booksLost,
       List<HeldCharges> heldCharges) {}
 
@@ -124,7 +125,7 @@ public final class StatusCommand implements Callable<Integer> {
       return new Status(
           survey.clusterId().orElse(null),
           survey.serving(),
-          survey.healthy() && shards.stream().noneMatch(Shard::booksLost),
+          survey.healthy() && shards.stream().noneMatch(s -> s.booksLost || s.clockTrouble != null),
           survey.replicasWanted(),
           survey.format(),
           survey.notUpgraded(),
@@ -195,6 +196,7 @@ public final class StatusCommand implements Callable<Integer> {
         view.getUnsettledLots(),
         view.getAwaitsBooks(),
         view.getSettlementTrouble().isEmpty() ? null : view.getSettlementTrouble(),
+        view.getClockTrouble().isEmpty() ? null : view.getClockTrouble(),
         view.getSettlementTrouble().startsWith(BooksWatch.LOST),
         view.getDisputesList().stream().map(HeldCharges::of).toList());
   }
@@ -229,6 +231,9 @@ public final class StatusCommand implements Callable<Integer> {
     for (Shard shard : status.shards) {
       if (shard.settlementTrouble != null) {
         out.printf("Shard %d is not settling: %s.%n", shard.shard, shard.settlementTrouble);
+      }
+      if (shard.clockTrouble != null) {
+        out.printf("Shard %d closes no timed lot: %s.%n", shard.shard, shard.clockTrouble);
       }
     }
     HeldCharges.print(status.shards.stream().flatMap(s -> s.heldCharges.stream()).toList(), out);
@@ -272,6 +277,9 @@ public final class StatusCommand implements Callable<Integer> {
     }
     if (status.shards.stream().anyMatch(Shard::booksLost)) {
       return "BOOKINGS ARE LOST: start the receiver on the newest copy of its books, and run 'gavel resend'.";
+    }
+    if (status.shards.stream().anyMatch(shard -> shard.clockTrouble != null)) {
+      return "CLOCKS DISAGREE: check the time on every ledger and gateway machine.";
     }
     return status.healthy
         ? "Healthy: every shard has all its replicas, and they are current."

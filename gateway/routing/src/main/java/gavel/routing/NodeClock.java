@@ -10,15 +10,11 @@ import gavel.protocol.wire.Echo;
 final class NodeClock {
   private static final double DRIFT = 100e-6;
 
-  /** The first few round trips may all have met one pause. */
-  private static final int ENOUGH_ECHOES = 5;
-
   // What to add to this lane's clock.
   private double least = Double.NEGATIVE_INFINITY;
   private double most = Double.POSITIVE_INFINITY;
 
   private long boundedAt;
-  private long echoes;
 
   NodeClock(long now) {
     boundedAt = now;
@@ -32,7 +28,6 @@ final class NodeClock {
 
   void echo(Echo echo, long now) {
     drift(now);
-    echoes++;
     most = Math.min(most, (double) (echo.getReceivedAt() - echo.getSentAt()));
     least = Math.min(least, most);
   }
@@ -42,9 +37,13 @@ final class NodeClock {
     return local + Math.round(least);
   }
 
-  /** The latest, once that has been measured. */
+  /** The latest. Before the first echo it lacks a round trip, which only the node has measured. */
   long latest(long local) {
-    return local + Math.round(echoes < ENOUGH_ECHOES ? least : most);
+    return local + Math.round(isEchoed() ? most : least);
+  }
+
+  boolean isEchoed() {
+    return Double.isFinite(most);
   }
 
   private void drift(long now) {

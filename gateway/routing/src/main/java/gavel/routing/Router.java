@@ -35,17 +35,23 @@ public final class Router {
   private Runnable onStandDown = () -> {};
   private long tickedAt;
 
+  /** The router of a gateway's only lane. */
+  public Router(Loop loop, Network network, List<String> seeds) {
+    this(loop, network, seeds, newId(loop));
+  }
+
   /**
    * Starts linking to {@code seeds}, the host:port of one or more ledger nodes. Any thread may
    * construct it.
+   *
+   * @param gateway an id that all of a gateway's lanes share, so that its wall clock counts once
    */
-  public Router(Loop loop, Network network, List<String> seeds) {
+  public Router(Loop loop, Network network, List<String> seeds, long gateway) {
     this.loop = loop;
-    // No two lanes start in the same nanosecond of both clocks.
-    long lane = loop.nanos() ^ Long.reverse(loop.wallMillis());
+    long lane = newId(loop);
     ledgers = new Ledgers(loop, network, lane, seeds, this::received, this::closed);
     shards = new Shards(loop, ledgers, new Ownership());
-    watermarks = new Watermarks(loop, lane, shards::get);
+    watermarks = new Watermarks(loop, lane, gateway, shards::get);
     calls = new Calls(loop, ledgers, shards, watermarks);
     subscriptions = new Subscriptions(loop, shards, calls);
     questions = new Questions(loop, ledgers);
@@ -56,6 +62,11 @@ public final class Router {
           loop.every(TICK_MILLIS, this::tick);
           loop.every(SWEEP_MILLIS, this::sweep);
         });
+  }
+
+  /** No two lanes start in the same nanosecond of both clocks. */
+  private static long newId(Loop loop) {
+    return loop.nanos() ^ Long.reverse(loop.wallMillis());
   }
 
   /**

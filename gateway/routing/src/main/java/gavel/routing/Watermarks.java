@@ -46,13 +46,15 @@ final class Watermarks {
   private final SequencedMap<String, Long> unlocated = new LinkedHashMap<>();
 
   private final long lane;
+  private final long gateway;
   private long leavingUntil = Long.MIN_VALUE;
   private boolean wayIn = true;
   private boolean stopping;
 
-  Watermarks(Loop loop, long lane, IntFunction<Shard> shards) {
+  Watermarks(Loop loop, long lane, long gateway, IntFunction<Shard> shards) {
     this.loop = loop;
     this.lane = lane;
+    this.gateway = gateway;
     this.shards = shards;
     intake = new Intake(loop);
   }
@@ -79,6 +81,7 @@ final class Watermarks {
     long now = loop.millis();
     NodeClock clock = node.clock;
     var mark = Watermark.newBuilder().setLane(lane).setBeat(node.beat.getClock()).setSentAt(now);
+    mark.getWallClockBuilder().setGateway(gateway).setTime(loop.wallMillis());
     Call unrouted = locating.oldest(call -> call.shard != null);
     long waiting =
         Math.min(intake.oldest(), unrouted == null ? Long.MAX_VALUE : unrouted.reading.from());
@@ -114,10 +117,10 @@ final class Watermarks {
     }
     long earliest = node.clock.earliest(bid.reading.from());
     long latest = node.clock.latest(bid.reading.at());
-    if (latest - earliest <= DOUBT_MILLIS) {
+    if (node.clock.isEchoed() && latest - earliest <= DOUBT_MILLIS) {
       request.setReadAt(earliest);
     } else {
-      request.setReadAt(latest).setPerhapsFrom(earliest);
+      request.setReadAt(latest).setPerhapsFrom(earliest).setBeforeEcho(!node.clock.isEchoed());
     }
   }
 

@@ -5,6 +5,7 @@ import gavel.ports.Link;
 import gavel.ports.Loop;
 import gavel.ports.Network;
 import gavel.protocol.wire.Beat;
+import gavel.protocol.wire.Echo;
 import gavel.protocol.wire.Located;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Node;
@@ -111,10 +112,13 @@ final class FakeCluster implements Loop, Network {
     @Nullable Wire wire;
     long token;
     long clockError;
+    long beatDelay;
     boolean silent;
 
     /** How far its monotonic clock is ahead of the router's, if it asks for watermarks. */
     @Nullable Long uptime;
+
+    private @Nullable Echo echo;
 
     /** Its answer to every Locate, or null to leave them in the inbox. */
     Located.@Nullable Status locates = Located.Status.FOUND;
@@ -132,7 +136,10 @@ final class FakeCluster implements Loop, Network {
     void beat() {
       Beat.Builder beat = Beat.newBuilder().setNode(name).setTime(EPOCH + millis() + clockError);
       if (uptime != null) {
-        beat.setClock(uptime + millis());
+        beat.setClock(uptime + millis() - beatDelay);
+      }
+      if (echo != null) {
+        say(Message.newBuilder().setEcho(echo));
       }
       if (token > 0) {
         beat.addOwnedBuilder()
@@ -198,6 +205,11 @@ final class FakeCluster implements Loop, Network {
     public void send(Message message) {
       if (severed || closed) {
         return;
+      }
+      if (message.hasWatermark() && ledger.uptime != null) {
+        long sentAt = message.getWatermark().getSentAt();
+        ledger.echo =
+            Echo.newBuilder().setSentAt(sentAt).setReceivedAt(ledger.uptime + millis()).build();
       }
       Located.Status status = ledger.locates;
       if (message.hasLocate() && status != null) {

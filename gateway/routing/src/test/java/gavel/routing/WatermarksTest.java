@@ -41,16 +41,28 @@ class WatermarksTest extends RouterFixture {
 
   @Test
   void aBidThatIsSentToTheNextOwnerKeepsItsTime() {
+    b.uptime = 70_000L;
     bid();
     cluster.pass(400);
-    b.uptime = 70_000L;
     b.own(2);
     assertThat(theRequestAt(b).getReadAt()).isEqualTo(71_000);
   }
 
   @Test
+  void beforeALinksFirstEchoTheOwnerIsAskedToWidenABidsSpan() {
+    bid();
+    cluster.pass(400);
+    b.uptime = 70_000L;
+    b.own(2);
+    Request request = theRequestAt(b);
+    assertThat(request.getPerhapsFrom()).isEqualTo(71_000);
+    assertThat(request.getReadAt()).isEqualTo(71_000);
+    assertThat(request.getBeforeEcho()).isTrue();
+  }
+
+  @Test
   void aLateBeatDoesNotMakeBidsLookEarlier() {
-    a.uptime = 4000L;
+    a.beatDelay = 1000;
     cluster.pass(1000);
     assertThat(bid().getReadAt()).isEqualTo(7000);
   }

@@ -31,6 +31,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
@@ -91,13 +92,15 @@ public final class Gateway implements AutoCloseable {
     api = new Api(config, tokens, bidRates);
     loops = timing.lanes(config.lanes());
     ClusterFinder.start(new NettyLoop(loops.next()), self, config.ledgers());
+    long id = new SecureRandom().nextLong();
     for (EventExecutor executor : loops) {
       var loop = new NettyLoop((EventLoop) executor);
       var lane =
           executor.submit(
               () -> {
                 Loop requests = timing.forRequests(loop);
-                var router = new Router(requests, new NettyNetwork(loop, self), config.ledgers());
+                var router =
+                    new Router(requests, new NettyNetwork(loop, self), config.ledgers(), id);
                 var streams =
                     new Streams(
                         timing.forStreams(loop),

@@ -114,6 +114,7 @@ public final class Overview {
         .setUnsettledLots(owner.getUnsettledLots())
         .setAwaitsBooks(owner.getAwaitsBooks())
         .setSettlementTrouble(owner.getSettlementTrouble())
+        .setClockTrouble(owner.getClockTrouble())
         .addAllDisputes(owner.getDisputesList())
         .build();
   }

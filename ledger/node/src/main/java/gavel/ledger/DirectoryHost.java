@@ -80,6 +80,7 @@ final class DirectoryHost implements Host {
       if (replica.owner() != null) {
         status.setOpenLots(auction.openLots()).setUnsettledLots(auction.unsettledLots());
         status.setSettlementTrouble(Objects.requireNonNull(replica.owner()).settlementTrouble());
+        status.setClockTrouble(replica.clock().trouble());
         status.addAllDisputes(auction.clearance().disputes());
         status.setStarting(auction.isNewVouch(raft.term()));
       }

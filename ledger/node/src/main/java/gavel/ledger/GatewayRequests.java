@@ -6,6 +6,7 @@ import gavel.auction.AuctionMachine;
 import gavel.directory.Epochs;
 import gavel.directory.Shards;
 import gavel.ports.Deadlines;
+import gavel.ports.Loop;
 import gavel.protocol.auction.Actor;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Refusal;
@@ -31,16 +32,20 @@ final class GatewayRequests {
               Refusal.newBuilder()
                   .setStatus(503)
                   .setCode("recovering")
-                  .setDetail("the sale is held until more ledger nodes have copied the restore; retry with the same key"))
+                  .setDetail(
+                      "the sale is held until more ledger nodes have copied the restore; retry with the same key"))
           .build()
           .toByteString();
 
+  private final Loop loop;
   private final Replicas replicas;
   private final Peers peers;
   private final Roll roll;
   private final Supplier<@Nullable Policy> policy;
 
-  GatewayRequests(Replicas replicas, Peers peers, Roll roll, Supplier<@Nullable Policy> policy) {
+  GatewayRequests(
+      Loop loop, Replicas replicas, Peers peers, Roll roll, Supplier<@Nullable Policy> policy) {
+    this.loop = loop;
     this.policy = policy;
     this.roll = roll;
     this.replicas = replicas;
@@ -95,9 +100,10 @@ final class GatewayRequests {
       answer = account.received(reply);
     }
     long patience = request.hasPatienceMs() ? request.getPatienceMs() : Deadlines.CALL;
+    long doubt = request.getBeforeEcho() ? gateway.roundTripMillis : 0;
     owner.submit(
         request.getCommand(),
-        request.hasReadAt() ? request.getReadAt() : Long.MAX_VALUE,
+        request.hasReadAt() ? request.getReadAt() + doubt : Long.MAX_VALUE,
         new Backlog.Sender(account, Deadlines.queueing(patience)),
         request.hasPerhapsFrom() ? new Undecided.Vague(answer, request.getPerhapsFrom()) : answer);
   }
@@ -158,6 +164,7 @@ final class GatewayRequests {
   }
 
   void handle(Publisher.Gateway gateway, Watermark watermark) {
+    gateway.roundTripMillis = loop.millis() - watermark.getBeat();
     roll.reported(gateway.lane, watermark);
     for (Replica replica : replicas.all()) {
       Owner owner = replica.owner();

@@ -153,8 +153,8 @@ final class Hearing {
     strainedAt = owner.isFull() ? now : strainedAt;
     var survey = new Survey(owner.shard(), now, urgent);
     roll.lanes().forEach(survey::add);
-    if (survey.serving == 0 || !roll.hasHeardWithin(WAIT_MILLIS)) {
-      // No bidder can count on a way in, so the whole gap is logged once, when it is over.
+    if (survey.serving == 0 || !roll.hasHeardWithin(WAIT_MILLIS) || clock.isDisputed()) {
+      // No bidder can count on a way in, or on the time. The whole gap is logged when it is over.
       unreachable = true;
       shortGapOwed = false;
     } else if (unreachable) {

@@ -128,7 +128,7 @@ public final class LedgerNode implements Link.Listener {
             () -> agent().restoredByMark(),
             accounts);
     replicas = new Replicas(services, recovered);
-    requests = new GatewayRequests(replicas, peers, publisher.roll(), () -> agent().policy());
+    requests = new GatewayRequests(loop, replicas, peers, publisher.roll(), () -> agent().policy());
     largeEntries = new LargeEntries(name, replicas, peers);
     exports = new Exports(replicas, settings.snapshotChunkBytes());
     gatewayReleases = new GatewayReleases(loop);
@@ -263,6 +263,7 @@ public final class LedgerNode implements Link.Listener {
     } else if (gateway != null && message.hasUnwatch()) {
       requests.handle(gateway, message.getUnwatch());
     } else if (gateway != null && message.hasWatermark()) {
+      wallClocks.heard(message.getWatermark());
       requests.handle(gateway, message.getWatermark());
     } else if (message.hasRelayed() && link.peerRole() != Link.Role.TOOL) {
       relays.carried(link, message);

@@ -49,6 +49,9 @@ final class Publisher {
     /** By shard, its account with the latest owner that it has sent a command. */
     final Map<Integer, Credits.Account> accounts = new HashMap<>();
 
+    /** From a beat to the last watermark, which answered it. */
+    long roundTripMillis;
+
     private final Link link;
     private final SequencedSet<Watch> watches = new LinkedHashSet<>();
     private final SequencedSet<Watch> owed = new LinkedHashSet<>();

@@ -197,7 +197,8 @@ final class Replica {
 
   void adjustClock() {
     List<String> voters = raft.membership().getVotersList();
-    clock.adjust(services.wallClocks().offsets(voters), voters.size());
+    clock.adjust(
+        services.wallClocks().offsets(voters), voters.size(), services.wallClocks().majority());
   }
 
   /** Whether the last owner handed straight over. A leader that never served may lie between. */

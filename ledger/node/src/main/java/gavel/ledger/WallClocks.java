@@ -1,20 +1,32 @@
 package gavel.ledger;
 
 import gavel.ports.Loop;
+import gavel.protocol.wire.Watermark;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.stream.LongStream;
 
-/** What this node's and its peers' wall clocks say, as offsets from the local monotonic clock. */
+/**
+ * What the wall clocks of this node, its peers and its gateways say, as offsets from the local
+ * monotonic clock.
+ */
 final class WallClocks {
+  /** Wall clocks that are this far apart are not all right. */
+  static final long WRONG_MILLIS = 2000;
+
   private static final long FRESH_MILLIS = 1000;
+
+  /** A gateway's reading outlasts its stalls, and most restarts. */
+  private static final long GATEWAY_FRESH_MILLIS = 10_000;
 
   private record Reading(long offset, long takenAt) {}
 
   private final Loop loop;
   private final String self;
   private final Map<String, Reading> peers = new HashMap<>();
+  private final Map<Long, Reading> gateways = new HashMap<>();
 
   WallClocks(Loop loop, String self) {
     this.loop = loop;
@@ -30,6 +42,35 @@ final class WallClocks {
     long now = loop.millis();
     Reading last = peers.put(peer, new Reading(wallMillis - now, now));
     return last == null ? 0 : now - last.takenAt();
+  }
+
+  /** Takes a gateway's reading, unless it was so slow to come that the clock would look wrong. */
+  public void heard(Watermark mark) {
+    long now = loop.millis();
+    if (mark.hasWallClock() && now - mark.getBeat() < FRESH_MILLIS) {
+      Watermark.WallClock clock = mark.getWallClock();
+      gateways.put(clock.getGateway(), new Reading(clock.getTime() - now, now));
+    }
+  }
+
+  /**
+   * The offset on which more than half of all the clocks that were heard lately agree. Clocks that
+   * are each wrong in their own way make no majority.
+   */
+  public OptionalLong majority() {
+    long now = loop.millis();
+    gateways.values().removeIf(reading -> now - reading.takenAt() >= GATEWAY_FRESH_MILLIS);
+    var all = LongStream.builder().add(loop.wallMillis() - now);
+    LongStream.of(offsets(peers.keySet())).forEach(all);
+    gateways.values().forEach(reading -> all.add(reading.offset()));
+    long[] offsets = all.build().sorted().toArray();
+    int half = offsets.length / 2;
+    for (int first = 0; first + half < offsets.length; first++) {
+      if (offsets[first + half] - offsets[first] < WRONG_MILLIS) {
+        return OptionalLong.of(offsets[half]);
+      }
+    }
+    return OptionalLong.empty();
   }
 
   void forget(String peer) {

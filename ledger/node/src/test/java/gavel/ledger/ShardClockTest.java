@@ -1,9 +1,9 @@
 package gavel.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Arrays;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
 /** Offsets are wall clock minus monotonic clock, so a right clock's is always {@link #RIGHT}. */
@@ -13,6 +13,7 @@ class ShardClockTest {
 
   private final StillLoop loop = new StillLoop();
   private final ShardClock clock = new ShardClock(loop);
+  private OptionalLong majority = OptionalLong.empty();
 
   @Test
   void oneWrongClockOfThreeChangesNothing() {
@@ -61,29 +62,60 @@ class ShardClockTest {
     assertThat(clock.now()).isEqualTo(RIGHT + 600);
   }
 
-  /** Expected to fail: two clocks and an older log do not show which clock is right. */
   @Test
-  void aSlowClockStillSetsTheTimeAfterALongerIdleWithOneReplicaDown() {
+  void aSlowClockThatTheLogCannotExposeIsDisputedUntilTheThirdReplicaReturns() {
+    majority = OptionalLong.of(RIGHT);
     run(100, RIGHT - HOUR, RIGHT);
     clock.continueFrom(RIGHT - 2 * HOUR);
-    assertThatThrownBy(() -> assertThat(clock.now()).isEqualTo(RIGHT + 100))
-        .isInstanceOf(AssertionError.class);
+    assertThat(clock.isDisputed()).isTrue();
+    assertThat(clock.trouble()).contains("3600 s earlier");
+
+    run(100, RIGHT - HOUR, RIGHT, RIGHT);
+    assertThat(clock.now()).isEqualTo(RIGHT + 200);
+    assertThat(clock.isDisputed()).isFalse();
   }
 
-  /** Expected to fail: nothing shows that the majority is wrong, so lots close an hour early. */
   @Test
-  void twoFastClocksOfThreeStillSetTheTime() {
+  void twoFastClocksOfThreeDoNotSetTheTimeAgainstTheMajority() {
+    majority = OptionalLong.of(RIGHT);
     run(1000, RIGHT, RIGHT + HOUR, RIGHT + HOUR);
-    assertThatThrownBy(() -> assertThat(clock.now()).isEqualTo(RIGHT + 1000))
-        .isInstanceOf(AssertionError.class);
+    assertThat(clock.now()).isEqualTo(RIGHT + 1000);
+    assertThat(clock.isDisputed()).isTrue();
+    assertThat(clock.trouble()).contains("3600 s later");
+  }
+
+  @Test
+  void theMajorityNeverAdvancesTheTime() {
+    majority = OptionalLong.of(RIGHT + HOUR);
+    run(1000, RIGHT, RIGHT + HOUR);
+    assertThat(clock.now()).isEqualTo(RIGHT + 1000);
+  }
+
+  @Test
+  void aClockThatIsSecondsAheadOfEveryoneStandsStillUntilItIsRight() {
+    majority = OptionalLong.of(RIGHT);
+    run(100, RIGHT, RIGHT, RIGHT);
+    clock.continueFrom(RIGHT + 60_000);
+    while (loop.millis < 60_000) {
+      pulse(RIGHT, RIGHT, RIGHT);
+      assertThat(clock.now()).isEqualTo(RIGHT + 60_000);
+      assertThat(clock.isDisputed()).isTrue();
+    }
+    run(100, RIGHT, RIGHT, RIGHT);
+    assertThat(clock.now()).isEqualTo(RIGHT + 60_100);
+    assertThat(clock.trouble()).isEmpty();
+  }
+
+  private void pulse(long... offsets) {
+    loop.millis += 100;
+    clock.adjust(offsets, 3, majority);
   }
 
   private void run(long millis, long... offsets) {
     Arrays.sort(offsets);
     for (long passed = 0; passed < millis; passed += 100) {
       long before = clock.now();
-      loop.millis += 100;
-      clock.adjust(offsets, 3);
+      pulse(offsets);
       assertThat(clock.now()).isGreaterThan(before);
     }
   }

@@ -31,6 +31,9 @@ final class Gateway {
   /** Whether it turns bids away, as one does that has no time for them. */
   boolean refusesBids;
 
+  /** How far its wall clock is ahead. */
+  long clockError;
+
   private final World world;
   private final SimNetwork network;
   private final Evidence evidence;
@@ -57,7 +60,7 @@ final class Gateway {
     lanes = Stream.generate(Lane::new).limit(laneCount).toList();
     this.world = network.world;
     this.evidence = evidence;
-    long clockError = world.between(-7_200_000, 7_200_000);
+    clockError = world.between(-7_200_000, 7_200_000);
     process = new SimProcess(world, network, name, Link.Role.GATEWAY, () -> clockError);
     process.cluster = new OwnCluster(pin);
     this.network = network;
@@ -69,7 +72,7 @@ final class Gateway {
   private void start(int index, List<String> seeds) {
     Lane lane = lanes.get(index);
     if (lane.router == null) {
-      lane.router = new Router(process, process, seeds);
+      lane.router = new Router(process, process, seeds, process.name.hashCode());
       stalledAt = world.time();
       lane.untilStarted.forEach(lane::call);
       if (index + 1 < lanes.size()) {
