@@ -42,15 +42,15 @@ final class ServedCluster {
     this.millis = millis;
   }
 
-  /** Takes note of a call. A cluster that has no id yet sends "", and only its tokens judge it. */
+  /** Takes note of a call. A ledger with no id sends "", and is served until one with an id calls. */
   boolean admits(String id) throws SQLException {
-    if (id.isEmpty()) {
-      return true;
-    }
     if (!pin.isEmpty() && !pin.equals(id)) {
       return false;
     }
     String served = database.first("SELECT id FROM clusters WHERE served", row -> row.getString(1));
+    if (id.isEmpty()) {
+      return served == null;
+    }
     if (!id.equals(served)) {
       if (served != null && pin.isEmpty() && (isBarred(id) || !hasWaited(id))) {
         return false;

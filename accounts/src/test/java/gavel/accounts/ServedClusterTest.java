@@ -93,6 +93,16 @@ class ServedClusterTest {
     assertThat(served.admits("restored")).isTrue();
   }
 
+  @Test
+  void aLedgerWithNoIdIsServedOnlyUntilAnIdIsKnown(@TempDir Path other) throws Exception {
+    assertThat(keepsAsking("")).isFalse();
+
+    try (var fresh = Database.open(other)) {
+      assertThat(new ServedCluster(fresh, "", () -> now).admits("")).isTrue();
+      assertThat(new ServedCluster(fresh, "live", () -> now).admits("")).isFalse();
+    }
+  }
+
   private void restart(String pin) {
     served = new ServedCluster(database, pin, () -> now);
   }

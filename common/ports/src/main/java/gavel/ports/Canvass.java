@@ -22,6 +22,9 @@ public record Canvass(List<Reply> replies, List<String> silent) {
   /** The rest between one canvass and the next. */
   public static final long REST_NANOS = 50_000_000;
 
+  /** The same, for a process that is at work in a cluster which has yet to gain an id. */
+  private static final long UPGRADE_REST_NANOS = 2_000_000_000;
+
   /** Once a member has answered, a frozen node delays a start by no more than this. */
   private static final long STRAGGLER_NANOS = 1_000_000_000;
 
@@ -45,7 +48,10 @@ public record Canvass(List<Reply> replies, List<String> silent) {
 
   /**
    * Gives a gateway or a command its cluster: the pinned one, or else the one that its seeds agree
-   * on. It asks until they do, and tells {@code heard} of each attempt.
+   * on. It asks until that cluster has an id, and tells {@code heard} of each attempt.
+   *
+   * <p>It takes the id without the origin, and so links to no ledger that lacks the id. Only
+   * ledgers can tell whether such a node is one of theirs, and they relay to it if it is.
    */
   public static void learn(
       Loop loop, Network network, List<String> seeds, OwnCluster own, Consumer<Canvass> heard) {
@@ -59,10 +65,14 @@ public record Canvass(List<Reply> replies, List<String> silent) {
         network,
         seeds,
         canvass -> {
-          canvass.agreed().map(it -> it.toBuilder().clearFounding().build()).ifPresent(own::set);
+          canvass
+              .agreed()
+              .filter(it -> !own.isMember() || Affiliations.areOneCluster(own.get(), it))
+              .ifPresent(it -> own.set(Affiliations.memberOf(it.getId())));
           heard.accept(canvass);
-          if (!own.isMember()) {
-            loop.schedule(REST_NANOS, () -> learn(loop, network, seeds, own, heard));
+          if (own.get().getId().isEmpty()) {
+            long rest = own.isMember() ? UPGRADE_REST_NANOS : REST_NANOS;
+            loop.schedule(rest, () -> learn(loop, network, seeds, own, heard));
           }
         });
   }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** Learns the one cluster that all of a gateway's lanes serve. Until then, none of them links. */
 final class ClusterFinder {
@@ -33,12 +34,20 @@ final class ClusterFinder {
 
   private void heard(Canvass canvass) {
     if (self.cluster().isMember()) {
+      logOnce(Level.INFO, self.name() + " " + Affiliations.describe(self.cluster().get()));
+    } else if (canvass.isDivided()) {
+      logOnce(Level.ERROR, "serving nothing, since " + canvass.division());
+    }
+    if (!self.cluster().get().getId().isEmpty()) {
       network.close();
-      LOG.info("{} {}", self.name(), Affiliations.describe(self.cluster().get()));
-    } else if (canvass.isDivided() && !logged.equals(canvass.division())) {
-      logged = canvass.division();
-      LOG.error("serving nothing, since {}", logged);
     }
     asked.complete(null);
+  }
+
+  private void logOnce(Level level, String line) {
+    if (!line.equals(logged)) {
+      logged = line;
+      LOG.atLevel(level).log(line);
+    }
   }
 }

@@ -58,11 +58,7 @@ class GainingAnIdTest {
   @Test
   void anOldDiskOfAnotherClusterDoesNot() {
     beginOld();
-    SimDisk.Image foreign = last.disk.backUp();
-    all.forEach(machine -> machine.stop(false));
-    all.forEach(machine -> machine.disk.wipe());
-    all.forEach(Machine::start);
-    world.run(A_WHILE_MILLIS);
+    SimDisk.Image foreign = foundAgain();
     all.forEach(this::upgrade);
 
     last.stop(false);
@@ -71,6 +67,39 @@ class GainingAnIdTest {
 
     assertThat(last.affiliation()).isEqualTo(Affiliations.WITHOUT_ID);
     assertThat(Cluster.replicasOn(last)).isNotEmpty().noneMatch(ReplicaStatus::getProven);
+  }
+
+  @Test
+  void gatewaysThatRanThroughTheUpgradeOrStartAfterItLinkToNoLedgerWithoutTheId() {
+    beginOld();
+    SimDisk.Image foreign = foundAgain();
+    all.forEach(this::upgrade);
+    Gateway earlier = cluster.gateways.getFirst();
+    List<String> seeds = all.stream().map(machine -> machine.name).toList();
+    var later = new Gateway(cluster.network, new Evidence(world, true), "later", seeds);
+    world.run(A_WHILE_MILLIS);
+
+    last.stop(false);
+    last.disk.restore(foreign);
+    upgrade(last);
+
+    for (Gateway gateway : List.of(earlier, later)) {
+      assertThat(gateway.process.cluster.get().getId()).isEqualTo(first.affiliation().getId());
+      assertThat(linksTo(gateway, first)).isTrue();
+      assertThat(linksTo(gateway, last)).isFalse();
+    }
+  }
+
+  @Test
+  void aGatewayWithNoIdDoesNotTakeThatOfANewCluster() {
+    beginOld();
+    all.forEach(machine -> machine.format = AuctionMachine.FORMAT);
+    foundAgain();
+
+    assertThat(first.affiliation().getId()).isNotEmpty();
+    assertThat(cluster.gateways)
+        .map(gateway -> gateway.process.cluster.get())
+        .containsOnly(Affiliations.WITHOUT_ID);
   }
 
   @Test
@@ -97,6 +126,23 @@ class GainingAnIdTest {
   private void beginOld() {
     all.forEach(machine -> machine.format = OLD);
     world.run(A_WHILE_MILLIS);
+  }
+
+  /** Returns a disk of the cluster that was there before. */
+  private SimDisk.Image foundAgain() {
+    SimDisk.Image earlier = last.disk.backUp();
+    all.forEach(machine -> machine.stop(false));
+    all.forEach(machine -> machine.disk.wipe());
+    all.forEach(Machine::start);
+    world.run(A_WHILE_MILLIS);
+    return earlier;
+  }
+
+  private boolean linksTo(Gateway gateway, Machine ledger) {
+    var caller = new Caller(List.of());
+    gateway.process.dial(ledger.name, caller);
+    world.run(1000);
+    return !caller.heard().isEmpty();
   }
 
   private void upgrade(Machine machine) {
