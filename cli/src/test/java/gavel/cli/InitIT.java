@@ -59,11 +59,19 @@ class InitIT {
         temp.resolve("secrets"), "cluster_id=0123456789abcdef\n", StandardOpenOption.APPEND);
     assertThat(operate("status").err()).contains("it is in cluster " + id);
     operate("init").failedWithOneLine("pins cluster");
+    stopAll();
+    Run mismatched = Run.of(ledger(1, "disk 1"));
+    assertThat(mismatched.err().lines().toList().getLast())
+        .startsWith("gavel: the data folder belongs to cluster " + id);
   }
 
   private void start(int node, String disk) throws IOException {
-    ProcessBuilder command =
-        Run.command(
+    Path log = temp.resolve(disk + ".log");
+    nodes.add(ledger(node, disk).redirectErrorStream(true).redirectOutput(log.toFile()).start());
+  }
+
+  private ProcessBuilder ledger(int node, String disk) {
+    return Run.command(
             Run.GAVEL,
             "ledger",
             "--name=l" + node,
@@ -74,8 +82,6 @@ class InitIT {
             "--witness=" + temp.resolve("witness"),
             "--secrets=" + temp.resolve("secrets"),
             "--accounts=http://" + address(3));
-    Path log = temp.resolve(disk + ".log");
-    nodes.add(command.redirectErrorStream(true).redirectOutput(log.toFile()).start());
   }
 
   private String address(int node) {

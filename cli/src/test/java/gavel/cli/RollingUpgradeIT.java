@@ -3,6 +3,7 @@ package gavel.cli;
 import static gavel.cli.Run.gavel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import gavel.cli.operator.Ledgers;
 import gavel.cli.operator.Survey;
@@ -41,6 +42,7 @@ class RollingUpgradeIT {
   private static final String RENAME = SALE + "/lots/2?same_goods=true";
 
   private static final long STEP = 100;
+  private static final int NOT_IN_THE_HISTORY = 77;
 
   private final AtomicLong highest = new AtomicLong(STEP);
   private final List<Bidder> bidders = new ArrayList<>();
@@ -88,8 +90,12 @@ class RollingUpgradeIT {
 
   @BeforeEach
   void startThePreviousRelease() throws Exception {
-    previous =
-        Path.of(Run.of(Run.command(Path.of("src/test/previous-release"))).succeeded().strip());
+    Run build = Run.of(Run.command(Path.of("src/test/previous-release")));
+    if (build.status() == NOT_IN_THE_HISTORY) {
+      System.err.println("Skipping the rolling upgrade. " + build.err());
+      abort(build.err());
+    }
+    previous = Path.of(build.succeeded().strip());
     folder = CommandLine.populateCommand(new ClusterFolder(), "--dir", dir.toString());
     runPrevious(
         "up", "--dir", dir, "--port", FreePorts.range(), "--gateways", 2, "--no-demo", "--detach");

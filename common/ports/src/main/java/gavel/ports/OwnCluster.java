@@ -41,7 +41,7 @@ public final class OwnCluster {
       throw new IllegalStateException("cluster " + affiliation.getId() + " cannot become " + id);
     }
     if (!pin.isEmpty() && !id.isEmpty() && !pin.equals(id)) {
-      throw new IllegalStateException(
+      throw new IllegalArgumentException(
           "the data folder belongs to cluster %s, but the secrets file has cluster_id=%s"
               .formatted(id, pin));
     }

@@ -122,12 +122,12 @@ public final class Recovered {
 
   private void read(Checkpoint checkpoint) {
     if (checkpoint.getFormat() > FORMAT) {
-      throw new IllegalStateException(
+      throw new IllegalArgumentException(
           "the data folder has format %d, and this Gavel reads up to %d"
               .formatted(checkpoint.getFormat(), FORMAT));
     }
     if (!checkpoint.getNode().equals(node)) {
-      throw new IllegalStateException(
+      throw new IllegalArgumentException(
           "the data folder belongs to %s, not to %s".formatted(checkpoint.getNode(), node));
     }
     checkpoint.getReplicasList().forEach(this::fold);
