@@ -60,7 +60,7 @@ public final class Agent {
   private final NodeRecord self;
   private @Nullable Director director;
   private @Nullable Vouch lastVouch;
-  private @Nullable GatewayReleases gateways;
+  private @Nullable PeerReleases releases;
   private boolean leaving;
   private boolean cold;
   private boolean suspectDisk;
@@ -122,8 +122,8 @@ public final class Agent {
     if (status.getReplicasList().stream().anyMatch(replica -> replica.getFormat() == format)) {
       agreedFormat = Math.max(agreedFormat, format);
     }
-    if (gateways != null) {
-      gateways.closeOlderThan(agreedFormat());
+    if (releases != null) {
+      releases.closeGatewaysOlderThan(agreedFormat());
     }
     ReplicaStatus directory =
         status.getReplicasList().stream()
@@ -345,8 +345,8 @@ public final class Agent {
 
   public NodeStatus status() {
     NodeStatus.Builder status = NodeStatus.newBuilder();
-    if (gateways != null) {
-      gateways.describe(status);
+    if (releases != null) {
+      releases.describe(status);
     }
     return status
         .setNode(self)
@@ -368,8 +368,8 @@ public final class Agent {
   }
 
   /** Makes the agreement on a format wait for the gateways too. */
-  public void setGateways(GatewayReleases gateways) {
-    this.gateways = gateways;
+  public void setReleases(PeerReleases releases) {
+    this.releases = releases;
   }
 
   /** The format to which shards may step, or 0. */

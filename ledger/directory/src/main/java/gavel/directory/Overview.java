@@ -31,6 +31,7 @@ public final class Overview {
             names.add(name);
           }
           names.addAll(status.getOldGatewaysList());
+          names.addAll(status.getOldLedgersList());
         });
     return names;
   }

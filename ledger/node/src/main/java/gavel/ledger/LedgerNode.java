@@ -3,7 +3,7 @@ package gavel.ledger;
 import gavel.auction.Cache;
 import gavel.consensus.Raft;
 import gavel.directory.Agent;
-import gavel.directory.GatewayReleases;
+import gavel.directory.PeerReleases;
 import gavel.ledger.disk.Database;
 import gavel.ledger.disk.Disk;
 import gavel.ledger.disk.FolderId;
@@ -59,7 +59,7 @@ public final class LedgerNode implements Link.Listener {
   private final LargeEntries largeEntries;
   private final Exports exports;
   private final Relays relays;
-  private final GatewayReleases gatewayReleases;
+  private final PeerReleases peerReleases;
   private final Agent agent;
   private final Vetting vetting;
   private final Namesakes namesakes;
@@ -131,12 +131,12 @@ public final class LedgerNode implements Link.Listener {
     requests = new GatewayRequests(loop, replicas, peers, publisher.roll(), () -> agent().policy());
     largeEntries = new LargeEntries(name, replicas, peers);
     exports = new Exports(replicas, settings.snapshotChunkBytes());
-    gatewayReleases = new GatewayReleases(loop);
+    peerReleases = new PeerReleases(loop);
     relays = new Relays(loop, peers, this);
     var host = new DirectoryHost(replicas, peers, control -> agent().envelope(control));
     agent = new Agent(loop, random, settings.place(), local, host, cluster);
     agent.setFormat(format);
-    agent.setGateways(gatewayReleases);
+    agent.setReleases(peerReleases);
     var lives = new Lives(name, loop, random, journal, recovered);
     vetting = new Vetting(name, lives, agent);
     namesakes = new Namesakes(loop, peers, agent::addressOf);
@@ -230,15 +230,13 @@ public final class LedgerNode implements Link.Listener {
 
   @Override
   public void opened(Link link) {
+    peerReleases.opened(link);
     switch (link.peerRole()) {
       case LEDGER -> {
         link.send(pulseMessage(link.peer()));
         peers.opened(link);
       }
-      case GATEWAY -> {
-        gatewayReleases.opened(link);
-        publisher.opened(link);
-      }
+      case GATEWAY -> publisher.opened(link);
       case TOOL -> {}
     }
   }
@@ -360,7 +358,7 @@ public final class LedgerNode implements Link.Listener {
 
   @Override
   public void closed(Link link) {
-    gatewayReleases.closed(link);
+    peerReleases.closed(link);
     publisher.closed(link);
     exports.closed(link);
     vetting.closed(link);

@@ -3,6 +3,7 @@ package gavel.ledger;
 import gavel.ports.Link;
 import gavel.ports.Loop;
 import gavel.ports.RelayedLink;
+import gavel.ports.Release;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Relayed;
 import java.util.HashMap;
@@ -53,7 +54,7 @@ final class Relays implements Link.Listener {
 
   private void accept(Link from, Relayed relayed) {
     RelayedLink link = accepted.get(relayed.getLink());
-    if (link == null && relayed.getSequence() == 0) {
+    if (link == null && relayed.getSequence() == 0 && isAdmitted(relayed)) {
       var heading =
           Relayed.newBuilder()
               .setLink(relayed.getLink())
@@ -66,6 +67,12 @@ final class Relays implements Link.Listener {
     if (link != null) {
       link.received(relayed);
     }
+  }
+
+  /** The node in between may be of an older release too, and so have let an old gateway in. */
+  private boolean isAdmitted(Relayed first) {
+    int format = Math.max(first.getFormat(), Release.PREVIOUS_FORMAT);
+    return node.admitsRelease(Link.Role.GATEWAY, format);
   }
 
   void closeSilent() {

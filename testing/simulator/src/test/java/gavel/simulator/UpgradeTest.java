@@ -2,6 +2,13 @@ package gavel.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.directory.Overview;
+import gavel.ports.Affiliations;
+import gavel.ports.Link;
+import gavel.protocol.directory.NodeStatus;
+import gavel.protocol.wire.Message;
+import java.util.Map;
+import java.util.Objects;
 import gavel.auction.AuctionMachine;
 import gavel.directory.Shards;
 import gavel.ports.Release;
@@ -49,6 +56,8 @@ class UpgradeTest {
     late.start();
     world.run(10_000);
     assertThat(sales(late)).isNotEmpty().allMatch(replica -> replica.getFormat() == OLD);
+    NodeStatus fellow = Objects.requireNonNull(cluster.machines.getFirst().running()).node().agent().status();
+    assertThat(Overview.outdated(Map.of("fellow", fellow))).containsExactly(late.name);
 
     upgrade(late);
     assertThat(formats()).containsOnly(AuctionMachine.FORMAT);
@@ -218,6 +227,28 @@ class UpgradeTest {
     world.run(15_000);
 
     assertThat(formats()).containsOnly(OLD);
+  }
+
+  @Test
+  void anOldGatewayCannotComeInThroughAnOldLedger() {
+    cluster = begin(0, 3);
+    cluster.machines.forEach(this::upgrade);
+    world.run(10_000);
+
+    assertThat(isRelayedFor(0)).isFalse();
+    assertThat(isRelayedFor(AuctionMachine.FORMAT)).isTrue();
+  }
+
+  private boolean isRelayedFor(int statedFormat) {
+    var opening = Message.newBuilder();
+    opening.getRelayedBuilder().setLink(statedFormat).setGateway("far").setFormat(statedFormat);
+    var caller = new Caller(List.of(opening.build()));
+    var between =
+        new SimProcess(world, cluster.network, "old" + statedFormat, Link.Role.LEDGER, () -> 0);
+    between.cluster.set(Affiliations.WITHOUT_ID);
+    between.dial(cluster.machines.getFirst().name, caller);
+    world.run(1000);
+    return caller.heard().stream().anyMatch(Message::hasRelayed);
   }
 
   private Gateway oldGateway(String name) {

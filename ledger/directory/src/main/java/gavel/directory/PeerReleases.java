@@ -10,41 +10,47 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * Which releases a ledger node's gateways run. A new format shuts the older ones out, so it must
- * not begin while one is in use, nor before an upgraded one can take the bids.
+ * Which releases run at the other ends of a ledger node's links. A new format shuts older gateways
+ * out, so it must not begin while one is in use, nor before an upgraded one can take the bids.
  */
-public final class GatewayReleases {
+public final class PeerReleases {
   /** A gateway that is running links again well within this long, after a restart or a break. */
   private static final long RELINK_MILLIS = 3000;
 
   private final Loop loop;
   private final long startedAt;
-  private final Set<Link> links = new LinkedHashSet<>();
+  private final Set<Link> gateways = new LinkedHashSet<>();
+  private final Set<Link> oldLedgers = new LinkedHashSet<>();
   private final Map<String, Long> oldSeenAt = new TreeMap<>();
 
-  public GatewayReleases(Loop loop) {
+  public PeerReleases(Loop loop) {
     this.loop = loop;
     startedAt = loop.millis();
   }
 
-  public void opened(Link gateway) {
-    links.add(gateway);
+  public void opened(Link link) {
+    if (link.peerRole() == Link.Role.GATEWAY) {
+      gateways.add(link);
+    } else if (link.peerRole() == Link.Role.LEDGER && link.peerFormat() < Release.FORMAT) {
+      oldLedgers.add(link);
+    }
   }
 
   public void closed(Link link) {
-    links.remove(link);
+    gateways.remove(link);
+    oldLedgers.remove(link);
   }
 
   /** Closes the links that opened before this node had heard of the agreement. */
-  void closeOlderThan(int format) {
-    links.stream().filter(link -> link.peerFormat() < format).forEach(Link::close);
+  void closeGatewaysOlderThan(int format) {
+    gateways.stream().filter(link -> link.peerFormat() < format).forEach(Link::close);
   }
 
   /** Call it several times a second. */
   void describe(NodeStatus.Builder status) {
     long now = loop.millis();
     boolean anyUpgraded = false;
-    for (Link link : links) {
+    for (Link link : gateways) {
       if (link.peerFormat() < Release.FORMAT) {
         oldSeenAt.put(link.peer(), now);
       } else {
@@ -52,6 +58,7 @@ public final class GatewayReleases {
       }
     }
     oldSeenAt.values().removeIf(at -> now - at >= RELINK_MILLIS);
+    oldLedgers.stream().map(Link::peer).distinct().forEach(status::addOldLedgers);
     status.addAllOldGateways(oldSeenAt.keySet());
     status.setAwaitsGateways(!anyUpgraded || now - startedAt < RELINK_MILLIS);
   }
