@@ -20,6 +20,11 @@ And a lane redials at once if a link has worked, so a refused link is muted, and
 
 With real builds of 0.3.0, all three pairings were refused with the reason in the log, and bids got 503. Once every process was upgraded, the same folders reached format 4.
 
+## Shutting 0.4.0 out afterwards
+
+Once format 4 has begun, ledgers refuse a gateway of 0.4.0 in the handshake. A separately run test started one late, beside a late ledger of 0.4.0, and it went on answering reads, about one a second:
+that ledger relayed for it. Owners closed each relayed link at their next tick, but served it until then. They now judge it by its first message. `UpgradeTest` has the case.
+
 ## No writes under the old rules
 
 The plan was to hold staff's writes with a 503 while a shard was in format 1 or 2. That was not needed. Every node that can link knows format 3, so an owner logs that step

@@ -42,7 +42,9 @@ final class ServedCluster {
     this.millis = millis;
   }
 
-  /** Takes note of a call. A ledger with no id sends "", and is served until one with an id calls. */
+  /**
+   * Takes note of a call. A ledger with no id sends "", and is served until one with an id calls.
+   */
   boolean admits(String id) throws SQLException {
     if (!pin.isEmpty() && !pin.equals(id)) {
       return false;

@@ -72,16 +72,16 @@ class InitIT {
 
   private ProcessBuilder ledger(int node, String disk) {
     return Run.command(
-            Run.GAVEL,
-            "ledger",
-            "--name=l" + node,
-            "--listen=" + address(node),
-            "--seed=" + address(0),
-            "--shards-per-node=1",
-            "--data=" + temp.resolve(disk),
-            "--witness=" + temp.resolve("witness"),
-            "--secrets=" + temp.resolve("secrets"),
-            "--accounts=http://" + address(3));
+        Run.GAVEL,
+        "ledger",
+        "--name=l" + node,
+        "--listen=" + address(node),
+        "--seed=" + address(0),
+        "--shards-per-node=1",
+        "--data=" + temp.resolve(disk),
+        "--witness=" + temp.resolve("witness"),
+        "--secrets=" + temp.resolve("secrets"),
+        "--accounts=http://" + address(3));
   }
 
   private String address(int node) {

@@ -2,18 +2,18 @@ package gavel.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.auction.AuctionMachine;
 import gavel.directory.Overview;
+import gavel.directory.Shards;
 import gavel.ports.Affiliations;
 import gavel.ports.Link;
+import gavel.ports.Release;
 import gavel.protocol.directory.NodeStatus;
+import gavel.protocol.directory.ReplicaStatus;
 import gavel.protocol.wire.Message;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import gavel.auction.AuctionMachine;
-import gavel.directory.Shards;
-import gavel.ports.Release;
-import gavel.protocol.directory.ReplicaStatus;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -56,7 +56,8 @@ class UpgradeTest {
     late.start();
     world.run(10_000);
     assertThat(sales(late)).isNotEmpty().allMatch(replica -> replica.getFormat() == OLD);
-    NodeStatus fellow = Objects.requireNonNull(cluster.machines.getFirst().running()).node().agent().status();
+    NodeStatus fellow =
+        Objects.requireNonNull(cluster.machines.getFirst().running()).node().agent().status();
     assertThat(Overview.outdated(Map.of("fellow", fellow))).containsExactly(late.name);
 
     upgrade(late);

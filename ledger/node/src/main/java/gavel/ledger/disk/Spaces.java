@@ -47,8 +47,8 @@ public final class Spaces {
   }
 
   /**
-   * Numbers new spaces from the time of this start. A database that comes from another folder then
-   * has none of the spaces that this log names, and so cannot give a shard another's data.
+   * Numbers new spaces from the time of this start. No number is then used twice, so an old copy of
+   * the database cannot give a shard another's data.
    */
   public void numberFrom(long wallMillis) {
     lastId = Math.max(lastId, wallMillis * IDS_A_MILLI);

@@ -1,0 +1,88 @@
+# A cluster has an id
+
+## The problem
+
+In 0.4.0, nodes worked out which cluster and which restore they belonged to from clock readings in their pulses, after a link had opened. The later side won, and the other set its data aside.
+Gateways and commands stated nothing. Each bug of that rule had added an exception to it:
+[an abandoned restore](bugs/abandoned-restore-replaced-the-cluster.md), [an earlier cluster](bugs/earlier-cluster-spoils-a-new-one.md), [a wiped founder](bugs/wiped-founder-founds-again.md),
+[an old directory](bugs/old-directory-answered-gateways.md) and [a restore on every machine](bugs/restored-on-every-machine.md).
+
+A separately run test showed the worst case, in three runs of three. One ledger of three lost its disk, and the operator restored the last backup on it. Within 5 to 8 s the sound ledgers began to stop.
+Once restarted, they set their data aside and copied the backup. A lot that had stood at 1000 was at 10, and the status said healthy.
+
+No further exception could mend that, since a wanted restore beside old disks looks the same. So no node should choose.
+
+## The design
+
+Each founding and each restore draws a random id. It is in every greeting and data folder, and the handshake links only members of one cluster. A node never takes another id, and never sets data aside for one.
+[The rules](../docs/consensus.md#which-cluster) replaced `RestoreDivide`, `RestoredSide`, `FoundersPeers` and the founding half of `Vetting`.
+
+These alternatives were argued, and not built:
+
+| Option | Why not |
+|---|---|
+| Let `gavel secrets` draw the id | A founding that is repeated on a wiped machine would have the same id, and so be a second history of one cluster |
+| Derive it from the founding time | Every cluster from before 0.4.0 has the time 0 |
+| Check it among ledgers only | A gateway follows the highest token that it hears, and a restore has the highest |
+| Raise the wire version | Version 0.4.0 demands an equal one, so no cluster could roll forward |
+| Draw a new id at a vouch | A vouch covers only some shards |
+| Replace lives and the witness with members' ids | A copied or rolled-back folder has the same id |
+| Keep a gateway's id on disk | Gateways have no data folder. A pin in the secrets file does the same |
+
+`gavel init` and `--found` only name the founders, and share `Joining` from there. The first voter by name draws the id, and the others take it like any node that joins.
+
+A restored node asks its seeds before it begins, because its first call to the receiver would fence the live cluster out. It gives silent seeds 8 s. It cannot wait for good: after a real loss they never answer.
+
+## The folder
+
+`log/` and `state/` share a random number, so neither opens beside another folder's. Spaces are still numbered from the clock. Deleting that was planned, but counting on from the highest space would use a
+discarded one's number again, and an old `state/` of the *same* folder could then give a shard another's data.
+
+Each setting aside makes a new `damaged/N/`. In 0.4.0 a second one deleted the first, which could hold the only copies of receipts.
+
+## The receiver
+
+Webhooks name their cluster. The plan was that the bundled receiver serves one id until an operator gives it another. That would have added a step to every restore, and stopped those that follow the guide of 0.4.0.
+So [a newcomer takes over](../docs/settlement.md#one-cluster-at-a-time) if the served cluster stays silent for 5 s, and a pin gives the strict rule.
+
+## The hole in the first version
+
+A cluster that began under 0.4.0 has to admit ledgers with no id, since they may be its own. At first every process of such a cluster did. Ledgers then compared the founding and restore times in pulses,
+but gateways, commands and the receiver had no such check. Gateways that ran through the upgrade did not even learn the id, and since the format waits for the last gateway, that was all of them.
+
+A separately run test upgraded a cluster, and then rebuilt one ledger as from an old machine image: 0.4.0 restored its last backup. The other ledgers kept their data. But the gateway showed the lot at 10 in 89 of 97 reads,
+`gavel status` described the restored node's cluster, and the live one's settlements were fenced out.
+
+| Option | Verdict |
+|---|---|
+| Check the times in gateways and commands too | Two more copies of the guesswork |
+| Only ledgers link to a ledger with no id | Chosen. A gateway still reaches a true member by relay, through a ledger that has checked it. A pinned process already behaved so |
+
+Gateways and commands now ask their seeds every 2 s until there is an id, and the receiver refuses a call with none once it knows one. The same test then read 1000 every time, and the next lot settled.
+The cost is that a command cannot ask a late ledger of 0.4.0 about itself, so its fellows now report it as not upgraded.
+
+## Attempts that failed to break it
+
+Each was run on real processes, once unless a number is given.
+
+| Attempt | Result |
+|---|---|
+| Ledgers killed, rebooted or wiped within 0.3 s of the id being drawn, with `init` killed too, or with `--found` | Healthy in 10 runs of 10. One needed `init` again: the only node with the id had been wiped |
+| Each ledger killed three times as it first opened its folder of 0.4.0, more kills until the format rose, and then a power cut | One id, and all 558 receipts came back byte for byte |
+| A backup of 0.4.0 restored beside live ledgers of 0.4.0, and that folder started again after their upgrade | The others went on, and all 573 receipts were kept |
+| The same backup restored twice in a row, with no pin | Each cluster took the receiver over and settled a lot |
+| Another node's `state/`, another's `log/`, no `log/`, and no `state/`, under bids | Set aside, refused, set aside, and rebuilt from the log. All 709 receipts were kept |
+| Two nodes of an earlier cluster calling three empty ones | They waited for `init`, and took nothing |
+
+## What is left
+
+- A process with no pin believes its seeds, even if the only ones that answer are of the wrong cluster. `wiped_founder_serves_nothing` and `restored_on_every_machine` show it. The first is wider than in 0.4.0,
+  whose founder kept a note of its peers beside the secrets, and stopped when one of them called.
+- A rehearsal with the real secrets and an unpinned receiver stops the live cluster's settlements, if that has settled nothing under its id. The receiver has then never heard of it. Ledgers cannot introduce themselves,
+  since a house's own receiver expects only settlements.
+- Until an upgrade is complete there is no id, so a restore by 0.4.0 can do what it always could. A gateway of 0.5.0 then also believes old disks from before such a restore, which one of 0.4.0 did not.
+- Copies of one cluster's folders have one id, so [former members on old disks](../testing/known-issues/old_disks_form_a_second_group.py) can still form a group.
+
+The check is in the handshake, and adds a read of one field to each message. Its cost in a storm was not measured.
+
+**Tests.** `RestoreTest`, `FoundingTest`, `EarlierClusterTest`, `GainingAnIdTest` and `OldStateTest` in the simulator, and `InitIT`, `ServedClusterTest` and `DataFolderTest`.
