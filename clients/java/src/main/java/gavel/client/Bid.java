@@ -1,5 +1,10 @@
 package gavel.client;
 
+import java.util.Optional;
+import java.util.Objects;
+import java.util.List;
+import java.time.Instant;
+import java.time.Duration;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -8,11 +13,12 @@ import org.jspecify.annotations.Nullable;
  * A bid and its key. Save it before sending, and after a crash send the same one again.
  *
  * @param edition the sale's, as the bidder saw it. The bid is refused if the premium or tax has
- *     since risen, or the lot's title has changed. With null it accepts what is in force when a
- *     gateway reads it.
+ *     since risen, or the lot's title has changed.
+ * @param madeAt by this device's clock, and null means now. The bid's age stands in for an edition
+ *     that it lacks, but misses a delay to the attempt itself. It is no part of equality.
  */
 public record Bid(
-    String sale, String lot, String key, long amount, Kind kind, @Nullable Long edition) {
+    String sale, String lot, String key, long amount, Kind kind, @Nullable Long edition, @Nullable Instant madeAt) {
   /** What reaches a gateway unchanged as a header of the JDK's client. */
   private static final Pattern KEY = Pattern.compile("(?![ \"])[ -~]{1,255}(?<! )");
 
@@ -24,11 +30,30 @@ public record Bid(
               + " quote at the start: "
               + key);
     }
+    madeAt = Objects.requireNonNullElseGet(madeAt, Instant::now);
   }
 
   /** A bid that names no edition. */
   public Bid(String sale, String lot, String key, long amount, Kind kind) {
-    this(sale, lot, key, amount, kind, null);
+    this(sale, lot, key, amount, kind, null, null);
+  }
+
+  long ageMillis() {
+    return Duration.between(Objects.requireNonNull(madeAt), Instant.now()).toMillis();
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Bid bid && undated().equals(bid.undated());
+  }
+
+  @Override
+  public int hashCode() {
+    return undated().hashCode();
+  }
+
+  private List<Object> undated() {
+    return List.of(sale, lot, key, amount, kind, Optional.ofNullable(edition));
   }
 
   /** Whether the amount is the price offered, or a secret maximum. */
@@ -44,7 +69,7 @@ public record Bid(
 
   /** A new bid under a random key, on the terms and the lot that the bidder was shown. */
   public static Bid of(Sale shown, String lot, long amount, Kind kind) {
-    return new Bid(shown.sale(), lot, UUID.randomUUID().toString(), amount, kind, shown.edition());
+    return new Bid(shown.sale(), lot, UUID.randomUUID().toString(), amount, kind, shown.edition(), null);
   }
 
   /** A new bid under a random key, which names no edition. */

@@ -1,5 +1,6 @@
 package gavel.client;
 
+import java.util.function.Supplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import gavel.client.Exchange.Ending;
@@ -97,16 +98,12 @@ public final class GavelClient implements AutoCloseable {
    *     unknown
    */
   public Answer bid(String token, Bid bid) throws IOException, InterruptedException {
-    var headers = new HashMap<>(headers(token, bid.key()));
-    if (bid.edition() != null) {
-      headers.put("Edition", bid.edition().toString());
-    }
     try (RetryTurns.Ticket ticket = turns.ticket(token, bid.sale())) {
       Answer answer =
           send(
               "POST",
               path(bid.sale(), bid.lot()) + "/bids",
-              headers,
+              () -> headers(token, bid),
               Map.of("amount", bid.amount(), "kind", bid.kind().label()),
               ticket);
       if (answer.status() == 201) {
@@ -128,7 +125,7 @@ public final class GavelClient implements AutoCloseable {
 
   private <T> T read(String path, String name, Class<T> type)
       throws IOException, InterruptedException {
-    Answer answer = send("GET", path, Map.of(), null, null);
+    Answer answer = send("GET", path, Map::of, null, null);
     if (answer.status() != 200) {
       throw new IOException("cannot read " + name + ": " + answer.body());
     }
@@ -143,7 +140,17 @@ public final class GavelClient implements AutoCloseable {
    */
   public Answer call(String token, String method, String path, @Nullable Object body)
       throws IOException, InterruptedException {
-    return send(method, path, headers(token, UUID.randomUUID().toString()), body, null);
+    String key = UUID.randomUUID().toString();
+    return send(method, path, () -> headers(token, key), body, null);
+  }
+
+  private static Map<String, String> headers(String token, Bid bid) {
+    var headers = new HashMap<>(headers(token, bid.key()));
+    headers.put("Made-Ago", Long.toString(Math.max(1, bid.ageMillis())));
+    if (bid.edition() != null) {
+      headers.put("Edition", bid.edition().toString());
+    }
+    return headers;
   }
 
   private static Map<String, String> headers(String token, String key) {
@@ -165,7 +172,7 @@ public final class GavelClient implements AutoCloseable {
   private Answer send(
       String method,
       String path,
-      Map<String, String> headers,
+      Supplier<Map<String, String>> headers,
       @Nullable Object body,
       RetryTurns.@Nullable Ticket ticket)
       throws IOException, InterruptedException {
@@ -176,8 +183,10 @@ public final class GavelClient implements AutoCloseable {
       request.header("Content-Type", "application/json");
       request.method(method, BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(body)));
     }
-    headers.forEach(request::header);
-    Function<URI, HttpRequest> attempt = to -> request.uri(to.resolve(path)).build();
+    Function<URI, HttpRequest> attempt = to -> {
+      headers.get().forEach(request::setHeader);
+      return request.uri(to.resolve(path)).build();
+    };
     try (var attempts = new Attempts(http, gateways, stopwatch, attempt)) {
       Ending ending = persist(attempts, ticket);
       Answer answer = ending.answer();

@@ -1,5 +1,6 @@
 package gavel.client;
 
+import java.time.Instant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.counting;
@@ -165,6 +166,17 @@ class GavelClientTest {
     stopwatch.passSleeps(1);
     assertThat(answer.get().status()).isEqualTo(201);
     assertThat(received).map(it -> it.headers().getFirst("Edition")).containsExactly("7", "7");
+  }
+
+  @Test
+  void aSavedBidWithNoEditionGivesItsAgeSoThatALaterRiseRefusesIt() throws Exception {
+    var bid = new Bid("s", "1", "k", 5, Bid.Kind.MAX, null, Instant.now().minusSeconds(60));
+    String saved = Json.MAPPER.writeValueAsString(bid);
+    script.add(201);
+    client(Duration.ofMinutes(1)).bid("token", Json.MAPPER.readValue(saved, Bid.class));
+    assertThat(received.getFirst().headers().getFirst("Made-Ago"))
+        .asLong()
+        .isBetween(60_000L, bid.ageMillis());
   }
 
   @Test
