@@ -52,7 +52,7 @@ final class Deliveries {
             .map(Runs::parse)
             .filter(Objects::nonNull)
             .toList();
-    requirePassed(request, after, BOOKS_LOST);
+    requirePassed(request, after);
     if (await(bookkeeper.book(request.cluster, new Delivery(charge, request.body, request.fence)))
         == Verdict.BODY_DIFFERS) {
       LOG.atError()
@@ -79,13 +79,13 @@ final class Deliveries {
 
   private void check(Signed request) {
     requirePassed(
-        request, List.of(Json.MAPPER.readValue(request.body, Position[].class)), BODY_DIFFERS);
+        request, List.of(Json.MAPPER.readValue(request.body, Position[].class)));
   }
 
-  private void requirePassed(Signed request, List<Position> positions, int otherwise) {
+  private void requirePassed(Signed request, List<Position> positions) {
     if (!positions.isEmpty()
         && await(bookkeeper.check(request.cluster, positions)) == Verdict.LOST) {
-      throw new Refused(otherwise, "books_lost", "the books lack what they once confirmed");
+      throw new Refused(BOOKS_LOST, "books_lost", "the books lack what they once confirmed");
     }
   }
 

@@ -1,5 +1,6 @@
 package gavel.accounts;
 
+import java.util.function.Function;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
@@ -41,6 +42,10 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
   private final EventLoop loop;
   private final Poster poster;
   private volatile String lastFailure = "too many calls are open";
+
+  /** The last call that succeeded gave no position, so the receiver is not one to check. */
+  private volatile boolean foreign;
+
   private @Nullable Position position;
   private boolean failing;
   private long nextWarningAt = System.nanoTime();
@@ -87,6 +92,7 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
       List<Position> after,
       Consumer<Outcome> done) {
     call(
+        this::outcome,
         done,
         () -> {
           var request = request(Charge.of(Settlement.parseFrom(settlement)), shard, token, time);
@@ -98,6 +104,7 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
   @Override
   public void fence(int shard, long token, long time, BooksRead read, Consumer<Outcome> done) {
     call(
+        this::outcome,
         done,
         () ->
             request(Deliveries.FENCE_ID, read, new Fence(shard, token), time)
@@ -107,7 +114,12 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
   @Override
   public void check(
       int shard, long token, long time, List<Position> positions, Consumer<Outcome> done) {
+    if (foreign) {
+      done.accept(Outcome.FAILED);
+      return;
+    }
     call(
+        this::outcomeOfCheck,
         done,
         () ->
             request(Deliveries.CHECK_ID, positions, new Fence(shard, token), time)
@@ -119,7 +131,7 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
     return position;
   }
 
-  private void call(Consumer<Outcome> done, Callable<FullHttpRequest> request) {
+  private void call(Function<HttpResponse, Outcome> judge, Consumer<Outcome> done, Callable<FullHttpRequest> request) {
     if (!room.tryAcquire()) {
       done.accept(Outcome.FAILED);
       return;
@@ -130,7 +142,7 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
           answer.addListener(
               _ -> {
                 room.release();
-                done.accept(answer.isSuccess() ? outcome(answer.getNow()) : failed(answer.cause()));
+                done.accept(answer.isSuccess() ? judge.apply(answer.getNow()) : failed(answer.cause()));
               });
         });
   }
@@ -169,10 +181,19 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
     return request;
   }
 
+  /** Another receiver may take a check for a webhook, so its 2xx and 422 say nothing. */
+  private Outcome outcomeOfCheck(HttpResponse answer) {
+    if (answer.status().code() == Deliveries.BOOKS_LOST) {
+      return Outcome.CONFLICT;
+    }
+    return (outcome(answer) == Outcome.BOOKED && !foreign) ? Outcome.BOOKED : Outcome.FAILED;
+  }
+
   private Outcome outcome(HttpResponse answer) {
     int status = answer.status().code();
     position = Runs.parse(answer.headers().get(Runs.HEADER, ""));
     if (status / 100 == 2) {
+      foreign = position == null;
       if (failing) {
         failing = false;
         LOG.info("the accounts system is taking settlements again");

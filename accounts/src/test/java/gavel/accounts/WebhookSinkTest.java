@@ -1,5 +1,8 @@
 package gavel.accounts;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.concurrent.CopyOnWriteArrayList;
+import gavel.ports.SettlementSink.Position;
 import static gavel.accounts.Samples.ANY_PORT;
 import static gavel.accounts.Samples.OTHER_SECRET;
 import static gavel.accounts.Samples.SECRET;
@@ -122,6 +125,37 @@ class WebhookSinkTest {
     try (var sink = patientSink(url, SECRET)) {
       assertThat(deliver(sink, 1, 1, sold(1)).get()).isEqualTo(expected);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {200, 422})
+  void anotherReceiversAnswerToACheckNeitherClearsNorRaisesAnAlarm(int status) throws Exception {
+    URI url = serve(exchange -> exchange.sendResponseHeaders(status, -1));
+    try (var sink = patientSink(url, SECRET)) {
+      assertThat(check(sink)).isEqualTo(Outcome.FAILED);
+    }
+  }
+
+  @Test
+  void aReceiverThatHasBookedWithoutGivingAPositionIsNotChecked() throws Exception {
+    var methods = new CopyOnWriteArrayList<String>();
+    URI url =
+        serve(
+            exchange -> {
+              methods.add(exchange.getRequestMethod());
+              exchange.sendResponseHeaders(204, -1);
+            });
+    try (var sink = patientSink(url, SECRET)) {
+      assertThat(deliver(sink, 1, 1, sold(1)).get()).isEqualTo(Outcome.BOOKED);
+      assertThat(check(sink)).isEqualTo(Outcome.FAILED);
+    }
+    assertThat(methods).containsExactly("POST");
+  }
+
+  private static Outcome check(WebhookSink sink) throws Exception {
+    var outcome = new CompletableFuture<Outcome>();
+    sink.check(1, 1, 0, List.of(new Position(1, 1)), outcome::complete);
+    return outcome.get();
   }
 
   @Test

@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Notices when the bundled receiver loses what it has confirmed. The entry that settles a lot also
  * logs where the books stood, and the owner keeps asking whether they have passed through there.
- * Other receivers give no position, and so are never asked.
+ * Other receivers give no position, so their losses go unnoticed.
  */
 public final class BooksWatch {
   /** Begins the trouble that a shard reports meanwhile. */

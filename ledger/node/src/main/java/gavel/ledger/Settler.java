@@ -124,7 +124,6 @@ final class Settler {
     switch (outcome) {
       case BOOKED -> {
         booked.add(sequence);
-
         window.booked(sequence);
       }
       case CONFLICT -> {
