@@ -40,7 +40,9 @@ Only the chosen ones were built.
 | The Java client fills in the last edition that it has heard | It cannot know what the program showed. A remembered edition would refuse an old program's every bid after one rise, and one from the stream lags, which brings back the false refusals |
 | Mark every new bid as having its charges | It would add bytes to every bid. A stored 0 instead stands for any charges that have no edition, and a sale begun in format 4 has only one such |
 
-So a Java program that makes a bid from a sale's id, as the guide of 0.4.0 did, now sends a bid that names nothing. It must pass the `Sale` to be guarded.
+So a Java program that makes a bid from a sale's id, as the guide of 0.4.0 did, names no edition. At first such a bid had no guard at all, though that guide
+promised one, and the program still compiled. A separate reading found this. Each attempt now gives the bid's age, which needs no word from the server's clock and also
+guards bids during an upgrade. Only a delay to the attempt itself needs the `Sale`.
 
 ## Wrong guesses
 
@@ -52,6 +54,19 @@ So a Java program that makes a bid from a sale's id, as the guide of 0.4.0 did, 
 - "The cheaper of the bid's and the close's" would have given a winner of format 2 a cut that came after the close, since that format recorded no changes. A close
   that charged more than its winning bid's supposed terms shows that they are not the real ones.
 - The page's confirmation said that the entry had been corrected, but kept the old title as its heading, so a second press bought goods that the dialog had never named.
+
+## A separate attempt to break it
+
+A script that was written apart from the fix ran three ledgers and a gateway, with a sale of 3,000 lots. Twelve bidders read the sale and a lot, waited up to 0.8 s, and
+bid with that edition, over HTTP or a stream. Meanwhile staff saved a random premium 109 times, and tried 167 swaps of two lots, 76 changes of tax code and 38 renumberings of
+most of the catalogue. Each ledger was killed once. It ran once, and found nothing.
+
+| Check | Result |
+|---|---|
+| An accepted bid's lot has the title that its bidder read | All 1,466 |
+| A bid is refused as changed only if the edition has moved | All 390 |
+| A bidder who is given the lot pays at most the rates that they read | All 320 adjustments |
+| A retry with any edition gets the first answer, after every ledger and the gateway were killed | All 2,142 |
 
 ## What remains
 

@@ -63,6 +63,23 @@ while the receiver is down can arrive before the next check. Now the charge carr
 
 **What is left.** A house's own receiver gives no position, so its losses are not noticed. If it is given books of another history, a re-offer can be booked there beside the first sale. The resend's 422 shows it, and the house must credit one buyer.
 
+## A separate attempt to break it
+
+Scripts that were written apart from the fix played these once each, on three real ledgers.
+
+| Play | Result |
+|---|---|
+| A receiver with no rule for shard 0 stalls over a lost shard's webhook. After a restore the lot is sold again, every ledger is killed, and the webhook is booked | Only the first buyer was charged. The sale's other charge went out after the release |
+| Two histories void lot 1 and sell differently named re-offers. One sells lot 2, and the other voids it and sells an unrelated 2-R. A vouch follows, with ledgers killed after it and after the release | Each lot had one buyer, and 2-R kept its own. So it went with the bundled receiver, that of 0.4.0, and one that ignores tokens. Another vouch and a resend raised nothing |
+| The books are put back while every ledger is dead, emptied after a resend, and emptied after a restore | The status reported each loss, and a re-offer waited for its void |
+| The bundled receiver is replaced by a house's own | **It was sent a check every 2 s, until a resend** |
+
+The last was a wrong guess: that only the bundled receiver is ever asked, since only it gives positions. But the positions are in the log, and outlive the receiver. One that took the
+`PUT` for a webhook would clear a true alarm with its 200, or raise a false one with its 422. Now only a 424 means a loss, only an answer with a position clears it, and a ledger stops asking once a call
+has succeeded with no position. Reporting the change of receiver as a loss was the other option. That would tell a house to resend every past charge into its new system.
+
+A loss also showed in no metric, so a house that relies on alerts would still have missed it. `gavel_shard_books_lost` now shows it.
+
 ## Tests
 
-`DisputesTest` has the rules. `RecoveryIT` has the probe, the 422 and a release on real processes, and `OperationsIT` the emptied receiver. `ReceiverTest` puts books back and lets them grow.
+`DisputesTest` has the rules. `RecoveryIT` has the probe, the 422 and a release on real processes, and `OperationsIT` the emptied receiver. `ReceiverTest` puts books back and lets them grow, and `WebhookSinkTest` has the other receivers.

@@ -1,5 +1,6 @@
 package gavel.gateway.api;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.BeforeEach;
@@ -34,6 +35,15 @@ class CrossingEditsApiTest extends ApiFixture {
     put(SALE + seen, admin, TERMS.replace("'T'", "'Mine'")).is(200);
     overtaken(put(SALE + seen, admin, TERMS), "the terms");
     get(SALE, NOBODY).is(200, "title=Mine", "revision=");
+  }
+
+  /** Requiring based_on would break every program that sends a plain PUT. */
+  @Test
+  @Tag("known-limit")
+  void aPutThatNamesNoRevisionUndoesAnEditThatItHasNotSeen() {
+    put(SALE + seen(), admin, TERMS.replace("'T'", "'Mine'")).is(200);
+    put(SALE, admin, TERMS).is(200);
+    get(SALE, NOBODY).is(200, "title=T");
   }
 
   @Test
