@@ -78,8 +78,7 @@ final class Deliveries {
   }
 
   private void check(Signed request) {
-    requirePassed(
-        request, List.of(Json.MAPPER.readValue(request.body, Position[].class)));
+    requirePassed(request, List.of(Json.MAPPER.readValue(request.body, Position[].class)));
   }
 
   private void requirePassed(Signed request, List<Position> positions) {

@@ -1,6 +1,5 @@
 package gavel.accounts;
 
-import java.util.function.Function;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
@@ -24,6 +23,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -131,7 +131,10 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
     return position;
   }
 
-  private void call(Function<HttpResponse, Outcome> judge, Consumer<Outcome> done, Callable<FullHttpRequest> request) {
+  private void call(
+      Function<HttpResponse, Outcome> judge,
+      Consumer<Outcome> done,
+      Callable<FullHttpRequest> request) {
     if (!room.tryAcquire()) {
       done.accept(Outcome.FAILED);
       return;
@@ -142,7 +145,8 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
           answer.addListener(
               _ -> {
                 room.release();
-                done.accept(answer.isSuccess() ? judge.apply(answer.getNow()) : failed(answer.cause()));
+                done.accept(
+                    answer.isSuccess() ? judge.apply(answer.getNow()) : failed(answer.cause()));
               });
         });
   }

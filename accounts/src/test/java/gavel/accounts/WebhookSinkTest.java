@@ -1,8 +1,5 @@
 package gavel.accounts;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.concurrent.CopyOnWriteArrayList;
-import gavel.ports.SettlementSink.Position;
 import static gavel.accounts.Samples.ANY_PORT;
 import static gavel.accounts.Samples.OTHER_SECRET;
 import static gavel.accounts.Samples.SECRET;
@@ -18,6 +15,7 @@ import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import gavel.ports.SettlementSink.Outcome;
+import gavel.ports.SettlementSink.Position;
 import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -34,12 +32,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The sink against accounts systems other than the bundled one. */
 @Timeout(60)

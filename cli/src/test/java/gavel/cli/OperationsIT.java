@@ -140,11 +140,24 @@ class OperationsIT {
     gavel("start", "accounts", "--dir", dir).succeeded();
     awaitStatus("BOOKINGS ARE LOST");
     assertThat(gavel("status", "--json", "--dir", dir).succeeded()).contains("\"healthy\":false");
+    awaitMetric("gavel_shard_books_lost.* 1\\.0");
     gavel("resend", "--dir", dir).succeeded();
     awaitStatus("Healthy");
     var books = new Api(cluster.accounts(), cluster.staffToken());
     Poll.Condition whole = () -> booked.equals(books.get("/v1/settlements?sale=spring").body());
     assertThat(Poll.until(PATIENCE, whole)).isTrue();
+  }
+
+  private void awaitMetric(String pattern) throws Exception {
+    long deadline = System.nanoTime() + PATIENCE.toNanos();
+    while (true) {
+      for (ClusterFile.Node ledger : cluster.nodes(ClusterFile.Role.LEDGER)) {
+        if (monitor(ledger.name(), "/metrics").body().lines().anyMatch(it -> it.matches(pattern))) {
+          return;
+        }
+      }
+      assertThat(deadline - System.nanoTime()).as("time left for " + pattern).isPositive();
+    }
   }
 
   private void awaitStatus(String verdict) throws Exception {
@@ -312,7 +325,11 @@ class OperationsIT {
   }
 
   private HttpResponse<String> monitor(String path) throws Exception {
-    URI url = URI.create("http://" + cluster.node("ledger-1").monitorAddress() + path);
+    return monitor("ledger-1", path);
+  }
+
+  private HttpResponse<String> monitor(String ledger, String path) throws Exception {
+    URI url = URI.create("http://" + cluster.node(ledger).monitorAddress() + path);
     return HTTP.send(HttpRequest.newBuilder(url).build(), BodyHandlers.ofString());
   }
 }

@@ -75,7 +75,8 @@ class RollingUpgradeIT {
       try (var client = new GavelClient(List.of(URI.create(gateway)), PATIENCE)) {
         for (int count = 1; bidding; count++) {
           long amount = count % 5 == 0 ? STEP : highest.addAndGet(STEP);
-          var bid = new Bid("spring", "1", name + "-" + count, amount, Bid.Kind.EXACT, edition, null);
+          var bid =
+              new Bid("spring", "1", name + "-" + count, amount, Bid.Kind.EXACT, edition, null);
           Answer answer = client.bid(token, bid);
           answers.put(bid, answer);
           if (answer.status() == 201) {

@@ -1,10 +1,10 @@
 package gavel.client;
 
-import java.util.Optional;
-import java.util.Objects;
-import java.util.List;
-import java.time.Instant;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +18,13 @@ import org.jspecify.annotations.Nullable;
  *     that it lacks, but misses a delay to the attempt itself. It is no part of equality.
  */
 public record Bid(
-    String sale, String lot, String key, long amount, Kind kind, @Nullable Long edition, @Nullable Instant madeAt) {
+    String sale,
+    String lot,
+    String key,
+    long amount,
+    Kind kind,
+    @Nullable Long edition,
+    @Nullable Instant madeAt) {
   /** What reaches a gateway unchanged as a header of the JDK's client. */
   private static final Pattern KEY = Pattern.compile("(?![ \"])[ -~]{1,255}(?<! )");
 
@@ -69,7 +75,8 @@ public record Bid(
 
   /** A new bid under a random key, on the terms and the lot that the bidder was shown. */
   public static Bid of(Sale shown, String lot, long amount, Kind kind) {
-    return new Bid(shown.sale(), lot, UUID.randomUUID().toString(), amount, kind, shown.edition(), null);
+    return new Bid(
+        shown.sale(), lot, UUID.randomUUID().toString(), amount, kind, shown.edition(), null);
   }
 
   /** A new bid under a random key, which names no edition. */

@@ -1,6 +1,5 @@
 package gavel.client;
 
-import java.util.function.Supplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import gavel.client.Exchange.Ending;
@@ -21,6 +20,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -183,10 +183,11 @@ public final class GavelClient implements AutoCloseable {
       request.header("Content-Type", "application/json");
       request.method(method, BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(body)));
     }
-    Function<URI, HttpRequest> attempt = to -> {
-      headers.get().forEach(request::setHeader);
-      return request.uri(to.resolve(path)).build();
-    };
+    Function<URI, HttpRequest> attempt =
+        to -> {
+          headers.get().forEach(request::setHeader);
+          return request.uri(to.resolve(path)).build();
+        };
     try (var attempts = new Attempts(http, gateways, stopwatch, attempt)) {
       Ending ending = persist(attempts, ticket);
       Answer answer = ending.answer();
