@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { after, afterEach } from "node:test";
+import { ABSENCES } from "./absences.js";
 import { bidUpTo, fits, press, sees, startBrowser, tap } from "./browser.js";
 import {
   followAnAdjustment,
@@ -17,6 +18,7 @@ import { CROSSINGS } from "./crossings.js";
 import { DELAYS } from "./delays.js";
 import { runEvening } from "./evening.js";
 import { releaseHeldCharges } from "./holds.js";
+import { IDENTITIES } from "./identities.js";
 import { test } from "./part.js";
 import {
   askWhatTheFileHolds,
@@ -25,6 +27,7 @@ import {
   importThroughFaults,
   importWorkbook,
 } from "./imports.js";
+import { warnOfUnclosedLots } from "./invoices.js";
 import { KEYS } from "./keys.js";
 import { listLotsClosedOutOfSight, searchLargeSale } from "./searches.js";
 import { SLIPS } from "./slips.js";
@@ -195,16 +198,11 @@ test("a waiting bid whose token expired is not placed at the next sign-in", () =
 test("a sign-in link works once, and a sign-out reaches every tab", () =>
   signOutForGood({ cluster, browser }));
 
-for (const [name, check] of Object.entries(KEYS)) test(name, () => check({ cluster, browser }));
+test("an invoice says, on paper too, that lots have yet to close", () =>
+  warnOfUnclosedLots({ cluster, browser }));
 
-for (const [name, check] of Object.entries(SLIPS)) test(name, () => check({ cluster, browser }));
-
-for (const [name, check] of Object.entries(TRUTHS)) test(name, () => check({ cluster, browser }));
-
-for (const [name, check] of Object.entries(DELAYS)) test(name, () => check({ cluster, browser }));
-
-for (const [name, check] of Object.entries(CROSSINGS))
-  test(name, () => check({ cluster, browser }));
+for (const group of [KEYS, SLIPS, TRUTHS, DELAYS, CROSSINGS, ABSENCES, IDENTITIES])
+  for (const [name, check] of Object.entries(group)) test(name, () => check({ cluster, browser }));
 
 test("a bid needs only the keyboard, and what comes of it is announced", async () => {
   const lot = await timedSale("keyboard");

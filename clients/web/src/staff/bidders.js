@@ -127,7 +127,7 @@ function edit(desk, bidder) {
   /** What a save in doubt sent. Until that is settled, nobody knows what counts as an edit. */
   let inDoubt = "";
   ask(bidder ? `Bidder ${bidder.bidder}` : "New bidder", fields, "Save", async () => {
-    if (!bidder) return add(desk, id.value, changes());
+    if (!bidder) return add(desk, id.value.trim(), changes());
     const sent = JSON.stringify(changes());
     if (inDoubt && sent !== inDoubt) {
       await desk.redraw();

@@ -1,5 +1,6 @@
 package gavel.catalogue;
 
+import gavel.auction.Respellings;
 import java.text.Normalizer;
 import java.util.Locale;
 import java.util.regex.Matcher;
@@ -49,18 +50,11 @@ record Cell(Kind kind, String text, String unit, boolean dressed, @Nullable Bool
   }
 
   static Cell of(String written) {
-    int from = 0;
-    int to = written.length();
-    while (from < to && isPadding(written.charAt(from))) {
-      from++;
-    }
-    while (from < to && isPadding(written.charAt(to - 1))) {
-      to--;
-    }
-    if (from == to) {
+    String stripped = Respellings.stripped(written);
+    if (stripped.isEmpty()) {
       return EMPTY;
     }
-    String text = plain(written.substring(from, to).replace("\r\n", "\n"));
+    String text = plain(stripped.replace("\r\n", "\n"));
     if (text.charAt(0) == '=') {
       Matcher guarded = GUARDED.matcher(text);
       text = guarded.matches() ? guarded.group(1) : text;
@@ -113,11 +107,6 @@ record Cell(Kind kind, String text, String unit, boolean dressed, @Nullable Bool
   String bare() {
     Matcher whole = FORMATTED_WHOLE.matcher(text);
     return whole.matches() ? GROUPING.matcher(whole.group(1)).replaceAll("") : text;
-  }
-
-  /** Spaces, and the invisible marks that copying and old programs leave around a value. */
-  private static boolean isPadding(char c) {
-    return c <= ' ' || Character.isSpaceChar(c) || c == '\uFEFF' || c == '\u200B';
   }
 
   boolean hasDigit() {

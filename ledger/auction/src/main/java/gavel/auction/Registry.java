@@ -152,6 +152,7 @@ final class Registry {
     if (spec.getCreate() && find(sale, spec.getBidder(), 0) != null) {
       problems.conflict(Code.BIDDER_EXISTS, "bidder", "is already registered for this sale");
     }
+    refuseTwin(sale, spec.getBidder(), problems);
     problems.line("name", spec.getName());
     problems.line("email", spec.getEmail());
     problems.line("consignor", spec.getConsignor());
@@ -173,6 +174,18 @@ final class Registry {
       if (!holder.isEmpty() && !holder.equals(spec.getBidder())) {
         problems.conflict(Code.PADDLE_TAKEN, "paddle", "belongs to " + Limits.quote(holder));
       }
+    }
+  }
+
+  /** Nobody could tell the two apart on a screen. Twins that exist can still be changed. */
+  private void refuseTwin(Sale sale, String id, Problems problems) {
+    String bare = Respellings.stripped(id);
+    if (books.shard.rules().refusesPaddedTwins()
+        && !bare.equals(id)
+        && find(sale, id, 0) == null
+        && find(sale, bare, 0) != null) {
+      problems.conflict(
+          Code.BIDDER_EXISTS, "bidder", "is " + Limits.quote(bare) + " with spaces around it");
     }
   }
 

@@ -32,6 +32,23 @@ public final class Respellings {
     this.books = books;
   }
 
+  /** A text without the spaces, and the invisible marks, that copying leaves around it. */
+  public static String stripped(String text) {
+    int from = 0;
+    int to = text.length();
+    while (from < to && isPadding(text.charAt(from))) {
+      from++;
+    }
+    while (from < to && isPadding(text.charAt(to - 1))) {
+      to--;
+    }
+    return text.substring(from, to);
+  }
+
+  private static boolean isPadding(char c) {
+    return c <= ' ' || Character.isSpaceChar(c) || c == '\uFEFF' || c == '\u200B';
+  }
+
   /** An id without the zeros that lead its numbers: 7A for 007A, but 1.01 as it is. */
   public static String unpadded(String id) {
     return id.indexOf('0') < 0 ? id : LEADING_ZEROS.matcher(id).replaceAll("");

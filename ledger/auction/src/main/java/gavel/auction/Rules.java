@@ -227,6 +227,11 @@ record Rules(int format, boolean overrulesFully, boolean followsLostLots, boolea
     return format < 4;
   }
 
+  /** Staff cannot add a bidder whose id is a registered one with spaces around it. */
+  boolean refusesPaddedTwins() {
+    return format >= 4;
+  }
+
   /** A sale's settlements can be delivered again. */
   boolean resendsSettlements() {
     return format >= 3;

@@ -44,6 +44,25 @@ class BiddersTest {
           lot("2").setEndsAt(at("21:00:00")));
 
   @Test
+  void spacesAroundARegisteredIdMakeNoSecondBidder() {
+    room.put(bidder("alice"));
+    for (String twin : List.of("alice ", " alice", "alice\u00A0")) {
+      assertThat(code(room.put(bidder(twin)))).isEqualTo("bidder_exists");
+    }
+  }
+
+  @Test
+  void aTwinFromAnOlderFormatCanStillBeDeclined() {
+    var old = Saleroom.inFormat(3);
+    old.open(terms());
+    old.put(bidder("alice"));
+    assertThat(old.put(bidder("alice ")).getCreated()).isTrue();
+    old.upgrade();
+    Result declined = old.put(bidder("alice ").setStatus(RegistrationStatus.DECLINED));
+    assertThat(declined.getRegistration().getStatus()).isEqualTo(RegistrationStatus.DECLINED);
+  }
+
+  @Test
   void onlyApprovedBiddersMayBid() {
     assertThat(code(room.max("A", "1", 200))).isEqualTo("not_approved");
     var register = Register.newBuilder().setName("Ann");
