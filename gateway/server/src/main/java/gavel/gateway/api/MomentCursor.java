@@ -14,8 +14,11 @@ final class MomentCursor {
 
   private MomentCursor() {}
 
+  /** A list that shows the present, as that of lots does, has no moment. */
   static String of(long moment, String next) {
-    return next.isEmpty() ? next : String.format(Locale.ROOT, "%0128d%s", moment, next);
+    return next.isEmpty() || moment == 0
+        ? next
+        : String.format(Locale.ROOT, "%0128d%s", moment, next);
   }
 
   /** Splits the query's cursor into its place and its moment. */

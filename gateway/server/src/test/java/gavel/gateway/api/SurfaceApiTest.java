@@ -90,6 +90,15 @@ class SurfaceApiTest extends ApiFixture {
   }
 
   @Test
+  void theListOfLotsTakesItsOwnCursor() {
+    timedSale("");
+    put(SALE + "/lots/2", admin, "{'title':'Rug','opening':1,'ends_at':'" + IN_A_MINUTE + "'}")
+        .is(201);
+    String next = get(SALE + "/lots?limit=1", NOBODY).json().get("next").asString();
+    get(SALE + "/lots?after=" + next, NOBODY).is(200, "lots/0/lot=2", "next=null");
+  }
+
+  @Test
   void noMangledRequestIsAServerError() {
     timedSale("");
     String[][] requests = {
