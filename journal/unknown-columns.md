@@ -76,3 +76,29 @@ A separately written generator saved five samples again, and each variant went t
 
 None misread an amount, time, id or status. Four of the others are a curly apostrophe, which is saved as it was written. Two were my own script failing to print in an ASCII locale, and that variant passed in the later runs.
 The generator calls two of the refused forms ordinary: an added column of remarks, which is now asked about, and `4.0050E+02`, which [may have lost digits](reading-spreadsheets.md#what-generated-variants-found).
+
+## What a separately run test found
+
+Another 196 variants of three new samples misread nothing. Of 45 files that were written to fall between the new rules, these did:
+
+| File | What happened | Cause and fix |
+|---|---|---|
+| Bidders with `State: declined` | They were approved | State was listed as part of an address. So a wrong entry in the list of harmless columns is as silent as a gap in the old lists was. It now counts only beside City |
+| `Status (blocked?): yes` | The bidder was approved | Remarks in brackets were overlooked. Yes approves only if the remark holds nothing but words for yes and no |
+| `Estimate (reserve)`, `Buy Now Price (reserve)` | No reserve was saved, where 0.4.0 had refused the file | The deleted near-miss test had also read remarks. A remark that names another optional field now makes the column unknown. Required columns are exempt, or `Username (email)` would be refused |
+
+A blank under a heading `Approved` still approves a new bidder, since 0.4.0 documents that. A title of several cells above a list of bidders, such as `Spring sale,,Printed 1 July`, is asked about.
+Passing rows that do not read as a bidder would spare that question, but would drop `uma,suspended` without a word.
+
+240 keyed files were then sent to a real 0.4.0, which saved 185. The new reader refuses 23 of those. After the upgrade 184 got the same bytes again. The other had the-saleroom's headings beside a Lot column, and its
+`ignored_columns` differed, because the new reader took Number and Main Image for fields. A platform's names now give way to the usual ones. Any new heading has this cost for keys from before format 4.
+
+The stricter reader costs little: its medians are at most 6% above those of 0.4.0. These are the ranges of three alternate runs with one ledger, on three cores of a busy machine, so they are hints:
+
+| Lots | Way | 0.4.0 | 0.5.0 |
+|---|---|---|---|
+| 100 | HTTP | 33 to 34 ms | 25 to 32 ms |
+| 100 | `gavel import` | 373 to 393 ms | 383 to 388 ms |
+| 50,000 | A dry run, now with a preview | 3.0 to 3.9 s | 3.4 to 3.8 s |
+| 50,000 | HTTP | 4.6 to 5.3 s | 5.1 to 6.0 s |
+| 50,000 | `gavel import` | 5.3 to 5.4 s | 5.4 to 6.1 s |

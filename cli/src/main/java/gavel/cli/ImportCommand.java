@@ -332,7 +332,7 @@ final class ImportCommand implements Callable<Integer> {
     List<String> ignored =
         result.path("ignored_columns").valueStream().map(JsonNode::asString).toList();
     if (!ignored.isEmpty()) {
-      System.out.println("Columns not recognised, and left out: " + String.join(", ", ignored));
+      System.out.println("Columns left out: " + String.join(", ", ignored));
     }
     if (result.has("encoding")) {
       System.out.printf(

@@ -11,6 +11,7 @@ import gavel.protocol.auction.RegistrationStatus;
 import gavel.protocol.auction.SaleView;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -59,6 +60,7 @@ public final class BidderList {
   private static final Set<String> NO_LIMIT = Set.of("none", "no limit", "unlimited");
   private static final Set<String> YES = Set.of("yes", "y", "true", "1");
   private static final Set<String> NO = Set.of("no", "n", "false", "0");
+  private static final Pattern BETWEEN_WORDS = Pattern.compile(" or |[^\\p{L}\\d]");
 
   private static final Pattern NO_CONSIGNOR =
       Pattern.compile("(?i)n/a|n\\.a\\.?|not applicable|none|null|nil|[-–—?]+");
@@ -83,7 +85,7 @@ public final class BidderList {
     marksHalfNames = sale.getRevision() != 0;
     amounts = new Amounts(table, List.of(LIMIT), sale, hints);
     ids = new Ids(table, BIDDER, /* lots= */ false);
-    headedAsStatus = table.columns().isHeadedAs(STATUS);
+    headedAsStatus = table.columns().isHeadedAs(STATUS) && remarksOnlyAnswers(table.cell(table.header(), STATUS));
     if (table.has(NAME)) {
       table.columns().ignore(FIRST_NAME, LAST_NAME);
     }
@@ -103,6 +105,13 @@ public final class BidderList {
         bidders,
         Command.newBuilder().setPutBidders(put),
         read -> Preview.ofBidders(read, sale));
+  }
+
+  /** True of "Approved (Y/N)", and not of "Status (blocked?)". */
+  private static boolean remarksOnlyAnswers(Cell heading) {
+    return BETWEEN_WORDS
+        .splitAsStream(Headings.remark(heading.text()).toLowerCase(Locale.ROOT))
+        .allMatch(word -> word.isEmpty() || YES.contains(word) || NO.contains(word));
   }
 
   private BidderSpec bidder(Row row) {

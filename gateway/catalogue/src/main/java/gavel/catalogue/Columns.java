@@ -24,6 +24,7 @@ final class Columns {
   private final ColumnChoices choices;
   private final Faults faults;
   private final List<Platform> platforms;
+  private final Map<String, String> aliases = new HashMap<>();
 
   /** Each column's first cell that is not empty. */
   private final List<Cell> examples = new ArrayList<>();
@@ -38,6 +39,9 @@ final class Columns {
     this.faults = faults;
     choices = headings.choices();
     platforms = headings.platforms().stream().filter(known -> known.wrote(header)).toList();
+    if (!headings.knowsAllRequired(header)) {
+      platforms.forEach(platform -> aliases.putAll(platform.fields()));
+    }
     rows.forEach(row -> noteExamples(row, text ? header.cells().size() : Rows.MAX_COLUMNS));
     var unknown = new ArrayList<Integer>();
     int merged = 0;
@@ -114,17 +118,18 @@ final class Columns {
 
   private @Nullable Field field(int column) {
     String name = nameInChoices(column);
-    if (!choices.settles(name)) {
-      for (Platform platform : platforms) {
-        name = platform.fields().getOrDefault(Headings.key(name), name);
-      }
+    if (choices.settles(name)) {
+      return headings.match(name);
     }
-    return headings.match(name);
+    return headings.isAmbiguous(name)
+        ? null
+        : headings.known(aliases.getOrDefault(Headings.key(name), name));
   }
 
   private boolean isLeftOut(int column) {
     return choices.skips(nameInChoices(column))
-        || platforms.stream().anyMatch(platform -> platform.isUnused(heading(column)));
+        || (!headings.isAmbiguous(heading(column))
+            && platforms.stream().anyMatch(platform -> platform.isUnused(heading(column))));
   }
 
   private void assign(int column, Field field) {

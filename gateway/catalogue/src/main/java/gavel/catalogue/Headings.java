@@ -94,6 +94,26 @@ final class Headings {
     return numbered != null && numbered.use() == Field.Use.REPEATED ? numbered : byKey.get(key);
   }
 
+  /**
+   * Whether a heading's remark names another optional field, as in "Estimate (reserve)". A required
+   * column can be nothing else, so "Username (email)" is not in doubt.
+   */
+  boolean isAmbiguous(String heading) {
+    if (heading.length() > MAX_HEADING_CHARS) {
+      return false;
+    }
+    Field other = known(PUNCTUATION.matcher(remark(heading)).replaceAll(" "));
+    return other != null
+        && other.use() == Field.Use.OPTIONAL
+        && !other.equals(known(heading))
+        && !isRequired(heading);
+  }
+
+  /** Whether the usual headings, with nothing mapped, give every required field a column. */
+  boolean knowsAllRequired(Row header) {
+    return header.cells().stream().map(cell -> known(cell.text())).toList().containsAll(required());
+  }
+
   boolean isRequired(String heading) {
     Field field = match(heading);
     return field != null && field.use() == Field.Use.REQUIRED;

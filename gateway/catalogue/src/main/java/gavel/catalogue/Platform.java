@@ -13,7 +13,7 @@ import java.util.stream.Stream;
  * out cannot change who may bid or what a bid buys a lot for.
  *
  * @param signature the headings by which its files are known; with none, it covers every file
- * @param fields the headings that mean a field in its files alone
+ * @param fields the headings that mean a field in its files, if those lack the usual ones
  * @param unused the headings of what Gavel has no field for
  */
 record Platform(Set<String> signature, Map<String, String> fields, Set<String> unused) {
@@ -56,12 +56,15 @@ record Platform(Set<String> signature, Map<String, String> fields, Set<String> u
           "",
           Map.of(),
           "Salutation, Company, Company Name, Phone, Phone Number, Telephone, Tel, Mobile, Fax,"
-              + " Address, Address Line, Street, City, Town, County, State, Province, Postcode,"
+              + " Address, Address Line, Street, City, Town, County, Province, Postcode,"
               + " Postal Code, Zip, Zip Code, Country");
+
+  /** Outside a postal address, a State may be that of the bidder's account. */
+  private static final Platform WITH_CITIES = of("City", Map.of(), "State");
 
   static final List<Platform> OF_CATALOGUES =
       List.of(ANY_CATALOGUE, GAVEL, LIVEAUCTIONEERS_EXPORT, THE_SALEROOM);
-  static final List<Platform> OF_BIDDER_LISTS = List.of(ANY_BIDDER_LIST);
+  static final List<Platform> OF_BIDDER_LISTS = List.of(ANY_BIDDER_LIST, WITH_CITIES);
 
   private static Platform of(String signature, Map<String, String> fields, String unused) {
     return new Platform(

@@ -151,6 +151,46 @@ class ColumnsTest {
   }
 
   @Test
+  void aStateIsLeftOutOnlyAsPartOfAnAddress() throws BadFile {
+    assertThat(faults(() -> statuses("Bidder,Country,State\nsam,UK,declined")))
+        .singleElement()
+        .asString()
+        .startsWith("C1");
+    assertThat(statuses("Bidder,City,State\nsam,Austin,TX")).containsExactly(UNREGISTERED);
+  }
+
+  @Test
+  void aRemarkMayTurnAYesIntoABar() throws BadFile {
+    String file = "Bidder,Status (blocked?)\nsam,yes";
+    assertThat(faults(() -> statuses(file)))
+        .singleElement()
+        .asString()
+        .endsWith("map the column to Approved or Barred");
+    assertThat(statuses(file, "map=Status (blocked?):Barred")).containsExactly(DECLINED);
+    for (String heading : List.of("Approved (Y/N)", "Approved? [yes or no]")) {
+      assertThat(statuses("Bidder," + heading + "\na,y\nb,n")).containsExactly(APPROVED, DECLINED);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Estimate (reserve)", "Buy Now Price [Reserve Price]"})
+  void aHeadingWhoseRemarkNamesAnotherFieldIsAskedAbout(String heading) throws BadFile {
+    String file = CLEAN.replace("Reserve", heading);
+    assertThat(faults(() -> lots(file, LIVE))).singleElement().asString().startsWith("D1");
+    assertThat(lots(file, LIVE, "map=" + heading + ":Reserve")).isEqualTo(lots(CLEAN, LIVE));
+    assertThat(statuses("Username (email)\nann@example.com")).hasSize(1);
+  }
+
+  /** Version 0.4.0 saved this file, and a retry's answer must name the same columns. */
+  @Test
+  void aPlatformsNamesForFieldsGiveWayToTheUsualOnes() throws BadFile {
+    byte[] file =
+        "Number,Lot,Title,StartPrice,CategoryCode,Main Image\n7,1,a,5,X,a.jpg".getBytes(UTF_8);
+    assertThat(Catalogue.read(file, LIVE, hints().unjudged()).reading().getIgnoredColumnsList())
+        .containsExactly("Number", "CategoryCode", "Main Image");
+  }
+
+  @Test
   void aBidderAboveTheHeaderIsNotDropped() throws BadFile {
     String file = "uma,declined\nBidder,Status\n123,approved\n";
     assertThat(faults(() -> statuses(file, "skip_unknown=true")))

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.protocol.auction.LotSpec;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -89,6 +90,7 @@ class LostThousandsTest {
 
   /** Pins a limit: the bytes are also those of a lot that starts at 1. */
   @Test
+  @Tag("known-limit")
   void aThousandThatBecameOneIsStillImported() throws BadFile {
     long opening = first("xlsx", "", "Estimate", "1;£1,000 - £1,500").getOpening();
     assertThatThrownBy(() -> assertThat(opening).isEqualTo(100_000))
@@ -97,6 +99,7 @@ class LostThousandsTest {
 
   /** Pins a limit: the bytes are also those of a cheap lot. */
   @Test
+  @Tag("known-limit")
   void aRowWhoseEveryAmountWasConvertedIsStillImported() throws BadFile {
     long opening = first("xlsx", "", "LowEst;HighEst", "25;30;40").getOpening();
     assertThatThrownBy(() -> assertThat(opening).isEqualTo(2_500_000))

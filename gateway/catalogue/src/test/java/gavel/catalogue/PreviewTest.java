@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import gavel.protocol.auction.SaleView;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Mistakes that make a sound file, which is imported. The preview lets a person see them. */
@@ -37,6 +38,7 @@ class PreviewTest {
 
   /** Pins a limit: 1200 was cut to 12, and a whole file need not end its last line. */
   @Test
+  @Tag("known-limit")
   void showsTheLastCellOfAFileThatWasCutInsideIt() throws BadFile {
     assertThat(lots("Lot,Title,Opening\n1,Urn,5\n2,Jug,50\n3,Vase,12", LIVE))
         .contains("4 last: lot 3, \"Vase\", opening 12.00 GBP");

@@ -15,6 +15,7 @@ import gavel.protocol.auction.SaleTerms;
 import gavel.protocol.auction.SaleView;
 import java.time.Instant;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -269,6 +270,7 @@ class TwoReadingsTest {
 
   /** Pins a limit: the bytes are also those of an ordinary row. */
   @Test
+  @Tag("known-limit")
   void anUnquotedHundredThousandIsStillReadAsTwoAmounts() throws BadFile {
     String file = "Lot,Title,Opening,Reserve\n1,Vase,100,200\n2,Rug,50\n";
     long opening = lots(file, LIVE).getFirst().getOpening();

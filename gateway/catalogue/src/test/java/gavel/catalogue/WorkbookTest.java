@@ -18,6 +18,7 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.dhatim.fastexcel.Workbook;
 import org.dhatim.fastexcel.Worksheet;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -216,6 +217,7 @@ class WorkbookTest {
 
   /** Pins a limit: the bytes are also those of a sound workbook. */
   @Test
+  @Tag("known-limit")
   void aWorkbookWhoseEveryDateWasSwappedIsStillImported() throws Exception {
     // What Excel in America saves of a British 07/01/2030: 1 July, in its built-in format.
     byte[] file =
