@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Brings revocations to a process that is no gateway. It links as a command does, since owners
@@ -24,13 +25,15 @@ public final class RevocationLink implements AutoCloseable {
   private final EventLoopGroup thread = Sockets.loops("revocations", 1);
   private final NettyLoop loop = new NettyLoop(thread.next());
   private final List<String> seeds;
-  private final Ledgers ledgers;
+  private final Secrets secrets;
   private final CompletableFuture<Void> firstRead;
+  private @Nullable Ledgers ledgers;
   private int turn;
+  private int unanswered;
 
   public RevocationLink(List<String> seeds, Secrets secrets, Revocations list) {
     this.seeds = seeds;
-    ledgers = Ledgers.of(seeds, secrets);
+    this.secrets = secrets;
     firstRead = list.follow(this::ask, loop);
   }
 
@@ -41,10 +44,38 @@ public final class RevocationLink implements AutoCloseable {
 
   private void ask(Ask ask, Consumer<Outcome<Answer>> done) {
     var _ =
-        ledgers
-            .ask(seeds.get(Math.floorMod(turn++, seeds.size())), ask)
-            .thenApply(RevocationLink::outcome)
-            .thenAcceptAsync(done, loop::execute);
+        askNextSeed(ask)
+            // Links that have been closed keep no time.
+            .completeOnTimeout(Ledgers.SILENCE, PATIENCE_MILLIS, TimeUnit.MILLISECONDS)
+            .thenAcceptAsync(
+                answer -> {
+                  unanswered = answer.equals(Ledgers.SILENCE) ? unanswered + 1 : 0;
+                  done.accept(outcome(answer));
+                },
+                loop::execute);
+  }
+
+  private CompletableFuture<Answer> askNextSeed(Ask ask) {
+    // A restore gives the seeds a new cluster's id, and this process runs through it.
+    if (unanswered >= seeds.size()) {
+      unanswered = 0;
+      unlink();
+    }
+    try {
+      if (ledgers == null) {
+        ledgers = Ledgers.of(seeds, secrets);
+      }
+      return ledgers.ask(seeds.get(Math.floorMod(turn++, seeds.size())), ask);
+    } catch (gavel.cli.Failure seedsAreDivided) {
+      return CompletableFuture.completedFuture(Ledgers.SILENCE);
+    }
+  }
+
+  private void unlink() {
+    if (ledgers != null) {
+      ledgers.close();
+      ledgers = null;
+    }
   }
 
   private static Outcome<Answer> outcome(Answer answer) {
@@ -56,6 +87,6 @@ public final class RevocationLink implements AutoCloseable {
   @Override
   public void close() {
     thread.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
-    ledgers.close();
+    unlink();
   }
 }

@@ -1,0 +1,79 @@
+package gavel.cli;
+
+import static gavel.cli.Run.gavel;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+/** Revocations on real processes. */
+@Tag("faults")
+class RevocationIT {
+  private static final Duration PATIENCE = Duration.ofSeconds(120);
+
+  @TempDir Path temp;
+  private Path dir;
+  private ClusterFolder folder;
+  private ClusterFile cluster;
+
+  @BeforeEach
+  void up() throws Exception {
+    dir = temp.resolve("cluster");
+    folder = CommandLine.populateCommand(new ClusterFolder(), "--dir", dir.toString());
+    int port = FreePorts.range();
+    gavel("up", "--dir", dir, "--port", port, "--ledgers=1", "--gateways=1", "--no-demo", "--detach")
+        .succeeded();
+    cluster = folder.read();
+  }
+
+  @AfterEach
+  void down() throws Exception {
+    Run.discardCluster(dir);
+  }
+
+  @Test
+  void aReceiverThatRunsThroughARestoreGivesLostOnesBackAndHearsNewOnes() throws Exception {
+    String inBackup = revokedToken("ann");
+    Path backup = temp.resolve("backup");
+    gavel("backup", backup, "--dir", dir).succeeded();
+    String lost = revokedToken("bob");
+    awaitRefusal(lost);
+
+    LocalCluster.stop(folder, "gateway-1");
+    LocalCluster.stop(folder, "ledger-1");
+    Files.move(folder.dataDir("ledger-1"), temp.resolve("lost"));
+    gavel("restore", backup, "--dir", dir).succeeded();
+    gavel("up", "--dir", dir, "--detach").succeeded();
+
+    for (String token : List.of(inBackup, revokedToken("cy"), lost)) {
+      awaitRefusal(token);
+    }
+  }
+
+  private String revokedToken(String name) throws Exception {
+    var staff = new PatientApi(cluster.gateways().getFirst(), cluster.staffToken());
+    var issued = staff.sendJson("POST", "/v1/tokens", Map.of("staff", name, "role", "viewer"));
+    assertThat(staff.sendJson("POST", "/v1/revocations", Map.of("staff", name)).ok()).isTrue();
+    return issued.body().get("token").asString();
+  }
+
+  private void awaitRefusal(String token) throws Exception {
+    var books = new Api(cluster.accounts(), token);
+    assertThat(Poll.until(PATIENCE, () -> books.get("/v1/balances?sale=s").status() == 401))
+        .as("the receiver refuses it")
+        .isTrue();
+    var gateway = new Api(cluster.gateways().getFirst(), token);
+    assertThat(Poll.until(PATIENCE, () -> gateway.get("/v1/me").status() == 401))
+        .as("the gateway refuses it")
+        .isTrue();
+  }
+}
