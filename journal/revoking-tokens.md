@@ -43,7 +43,30 @@ list: a lease would stop all bidding whenever the directory could not be read.
 
 A vouch can lose revocations. Running gateways would then refuse tokens that restarted ones took. So a gateway that sees
 a new epoch compares the lists, and writes back what is missing. A restore makes a new cluster, which only restarted gateways
-join, so it loses the revocations since its backup.
+join, so it loses the revocations since its backup unless the bundled receiver, which runs the same feed, gives them back.
+
+## What a separately run test found
+
+It used three ledgers, two gateways and the receiver, on three cores of a busy machine, so the times are hints.
+
+| Case | Result |
+|---|---|
+| A silent stream at the other gateway, six times | It was told after 0.13 to 0.38 s. Its bid was refused, and a new token worked at once |
+| Each ledger frozen in turn, twice | The other gateway refused the token after 0.17 to 0.59 s, and the receiver after 0.76 to 1.95 s |
+| Tokens and a link of a real 0.4.0, after the upgrade | They ended with their subject, and not with their issuer, whom they do not name |
+| Everything killed, then one gateway and one ledger started | 503 until the ledger answered, and then 401 |
+| Issuing 100 tokens one by one | 130 to 152 ms, against 87 to 97 ms in 0.4.0. That is the question to the directory's owner |
+| A restore | The backup's revocations held |
+
+**The receiver went deaf after a restore.** It runs through one, but its links kept the first cluster id that they had learned, so it took every token that was revoked
+afterwards. The docs said to restart it, and nothing showed if nobody did. It now makes new links once all its seeds have been silent, and so also writes back what the backup lacked.
+
+**A lone restarted ledger lacked a revocation that was 2 s old.** We guessed that copies are saved only at the log's checkpoints, and were about to add a flush. In fact a changed copy is saved
+every 3 s, and one that was 4.5 s old held. That is within the promised 5 s, and the log still has the revocation, so nothing was changed.
+
+**A gateway that was frozen through a revocation takes the token for 0.7 s after it wakes,** and accepted a bid in four tries of four. That is open. The fix in the gateway would be
+to hold every token while the list is over 4 s old. It was not built: after any outage or overload of that length, every bid would wait for one more round trip, to stop the rare one
+under a token that was revoked during that very fault. It is better stopped by an owner that takes no bids from a lane which has only just come back.
 
 ## Costs and limits
 
@@ -53,4 +76,4 @@ join, so it loses the revocations since its backup.
 - Revocations are never dropped, because `gavel token` and providers set no longest life.
 - A provider that sends no `iat` can never sign a revoked person in again.
 
-**Tests.** `RevocationApiTest`, `RevocationFeedTest`, `StreamRevocationTest` and `RevokingTest`.
+**Tests.** `RevocationApiTest`, `RevocationFeedTest`, `StreamRevocationTest`, `RevokingTest` and `RevocationIT`. `testing/known-issues/thawed_gateway_takes_revoked_token.py` shows the open case.

@@ -18,7 +18,7 @@ import picocli.CommandLine;
 /** Revocations on real processes. */
 @Tag("faults")
 class RevocationIT {
-  private static final Duration PATIENCE = Duration.ofSeconds(120);
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
 
   @TempDir Path temp;
   private Path dir;
@@ -30,7 +30,16 @@ class RevocationIT {
     dir = temp.resolve("cluster");
     folder = CommandLine.populateCommand(new ClusterFolder(), "--dir", dir.toString());
     int port = FreePorts.range();
-    gavel("up", "--dir", dir, "--port", port, "--ledgers=1", "--gateways=1", "--no-demo", "--detach")
+    gavel(
+            "up",
+            "--dir",
+            dir,
+            "--port",
+            port,
+            "--ledgers=1",
+            "--gateways=1",
+            "--no-demo",
+            "--detach")
         .succeeded();
     cluster = folder.read();
   }

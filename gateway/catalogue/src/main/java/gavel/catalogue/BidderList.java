@@ -85,7 +85,9 @@ public final class BidderList {
     marksHalfNames = sale.getRevision() != 0;
     amounts = new Amounts(table, List.of(LIMIT), sale, hints);
     ids = new Ids(table, BIDDER, /* lots= */ false);
-    headedAsStatus = table.columns().isHeadedAs(STATUS) && remarksOnlyAnswers(table.cell(table.header(), STATUS));
+    headedAsStatus =
+        table.columns().isHeadedAs(STATUS)
+            && remarksOnlyAnswers(table.cell(table.header(), STATUS));
     if (table.has(NAME)) {
       table.columns().ignore(FIRST_NAME, LAST_NAME);
     }

@@ -718,6 +718,19 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/revocations:
+    get:
+      operationId: listRevocations
+      tags: [Tokens]
+      summary: The house's revocations, oldest first
+      security: [bearer: [viewer]]
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/RevocationPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
     post:
       operationId: revokeTokens
       tags: [Tokens]
@@ -725,6 +738,7 @@ paths:
       description: Within 5 s they get 401 token_revoked at every gateway, on open streams too.
       security: [bearer: [admin]]
       parameters:
+        - $ref: "#/components/parameters/based_on"
         - $ref: "#/components/parameters/key"
       requestBody:
         required: true
@@ -1574,13 +1588,20 @@ components:
         staff: {$ref: "#/components/schemas/Id"}
     Revocation:
       type: object
-      required: [by, at]
+      required: [at]
       additionalProperties: false
       properties:
         bidder: {$ref: "#/components/schemas/Id"}
         staff: {$ref: "#/components/schemas/Id"}
-        by: {type: string}
+        by: {type: string, description: Absent if a recovery lost the revocation and it was written back.}
         at: {$ref: "#/components/schemas/Time"}
+    RevocationPage:
+      type: object
+      required: [revocations, next]
+      additionalProperties: false
+      properties:
+        revocations: {type: array, items: {$ref: "#/components/schemas/Revocation"}}
+        next: {type: [string, "null"]}
     GuestRequest:
       type: object
       required: [sale]

@@ -39,7 +39,7 @@ final class SaleList {
     var ask =
         ListSales.newBuilder()
             .setHouse(request.caller().house())
-            .setAfter(after.isEmpty() ? 0 : SaleCursor.open(after, secrets(call)))
+            .setAfter(after.isEmpty() ? 0 : DirectoryCursor.open(after, secrets(call)))
             .setLimit(request.limit());
     call.ask(
         Ask.newBuilder().setListSales(ask).build(),
@@ -88,7 +88,7 @@ final class SaleList {
         "sales",
         sales,
         (out, sale) -> sale.accept(out),
-        listed.getNext() == 0 ? "" : SaleCursor.seal(listed.getNext(), secrets(call)));
+        listed.getNext() == 0 ? "" : DirectoryCursor.seal(listed.getNext(), secrets(call)));
   }
 
   private static List<String> secrets(Call call) {

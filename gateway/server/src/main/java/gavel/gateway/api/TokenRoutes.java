@@ -13,11 +13,6 @@ import gavel.protocol.auction.Actor;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.SaleView;
-import gavel.protocol.directory.Answer;
-import gavel.protocol.directory.Ask;
-import gavel.protocol.directory.Revocation;
-import gavel.routing.Failure;
-import gavel.routing.Outcome;
 import io.netty.handler.codec.http.FullHttpResponse;
 import java.time.Duration;
 import java.util.List;
@@ -25,7 +20,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
 
-/** Issuing and revoking tokens and sign-in links. */
+/** Issuing tokens and sign-in links. */
 final class TokenRoutes {
   private static final String DEMO_HOUSE = "demo";
   private static final List<String> DEMO_SALES = List.of("demo", "demo-live");
@@ -71,48 +66,6 @@ final class TokenRoutes {
         fields.optionalNumber(
             "expires_in_s", 1, LONGEST_LIFE.toSeconds(), DEFAULT_LIFE.toSeconds());
     return call.lane().loop().wallMillis() + seconds * 1000;
-  }
-
-  static void revoke(Call call) {
-    Request request = call.request();
-    Fields fields = request.fields().only("bidder", "staff");
-    boolean staff = fields.has("staff");
-    if (fields.has("bidder") == staff) {
-      throw Problem.invalid("give either bidder or staff");
-    }
-    Revocation asked =
-        Revocation.newBuilder()
-            .setHouse(request.caller().house())
-            .setName(fields.id(staff ? "staff" : "bidder"))
-            .setStaff(staff)
-            .setBy(request.caller().name())
-            .setKey(Objects.requireNonNullElse(request.key(), UUID.randomUUID().toString()))
-            .build();
-    call.lane()
-        .router()
-        .ask(
-            Ask.newBuilder().setRevoke(asked).build(),
-            outcome -> call.step(() -> revoked(call, asked, outcome)));
-  }
-
-  private static void revoked(Call call, Revocation asked, Outcome<Answer> outcome) {
-    if (!(outcome instanceof Outcome.Done<Answer>(Answer answer))) {
-      throw Problem.of(Failure.OUTCOME_UNKNOWN);
-    }
-    if (!answer.hasRevocation()) {
-      throw new Problem(503, "upgrading", "tokens can be revoked once the upgrade is complete");
-    }
-    Revocation first = answer.getRevocation();
-    if (!first.toBuilder().clearAt().build().equals(asked)) {
-      throw new Problem(422, "key_reused", "this key was used to revoke another person's tokens");
-    }
-    call.lane().tokens().revocations().add(first);
-    call.reply(
-        Responses.ok(
-            out ->
-                out.text(first.getStaff() ? "staff" : "bidder", first.getName())
-                    .text("by", first.getBy())
-                    .time("at", first.getAt())));
   }
 
   static void link(Call call) {

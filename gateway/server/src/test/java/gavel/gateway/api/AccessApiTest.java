@@ -102,8 +102,8 @@ class AccessApiTest extends ApiFixture {
 
   @Test
   void aCursorOutlivesAChangeOfSecret() {
-    String cursor = SaleCursor.seal(7, List.of("old"));
-    assertThat(SaleCursor.open(cursor, List.of("new", "old"))).isEqualTo(7);
+    String cursor = DirectoryCursor.seal(7, List.of("old"));
+    assertThat(DirectoryCursor.open(cursor, List.of("new", "old"))).isEqualTo(7);
   }
 
   @Test

@@ -110,6 +110,18 @@ class RevocationApiTest extends ApiFixture {
   }
 
   @Test
+  void aHouseReadsItsOwnRevocationsOldestFirst() {
+    post("/v1/revocations?based_on=1", admin, ALICE).is(200);
+    post("/v1/revocations", token("rival", "rex", Role.ADMIN), "{'bidder':'zed'}").is(200);
+    revoke("{'staff':'bob'}").is(200);
+    Reply first =
+        get("/v1/revocations?limit=1", admin)
+            .is(200, "revocations/0/bidder=alice", "revocations/0/by=ann", "revocations/1=");
+    get("/v1/revocations?limit=1&after=" + first.json().get("next").asString(), admin)
+        .is(200, "revocations/0/staff=bob", "next=null");
+  }
+
+  @Test
   void aRevocationNamesOnePerson() {
     for (String body : List.of("{}", "{'bidder':'a','staff':'b'}", "{'bidder':''}", "{'x':1}")) {
       revoke(body).is(400, "code=invalid");

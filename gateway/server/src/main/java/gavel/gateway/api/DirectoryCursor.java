@@ -13,14 +13,14 @@ import javax.crypto.IllegalBlockSizeException;
 import javax.crypto.spec.SecretKeySpec;
 
 /**
- * A place in a house's list of sales. It is a revision of the directory, which counts every house's
- * sales, so callers get it sealed with a token secret.
+ * A place in a house's list of sales or revocations. It is a revision of the directory, which
+ * counts every house's sales, so callers get it sealed with a token secret.
  */
-final class SaleCursor {
+final class DirectoryCursor {
   /** The least that AES Key Wrap takes. */
   private static final int PLAIN_BYTES = 16;
 
-  private SaleCursor() {}
+  private DirectoryCursor() {}
 
   static String seal(long revision, List<String> secrets) {
     byte[] plain = ByteBuffer.allocate(PLAIN_BYTES).putLong(revision).array();

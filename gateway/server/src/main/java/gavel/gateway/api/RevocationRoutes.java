@@ -1,0 +1,104 @@
+package gavel.gateway.api;
+
+import gavel.gateway.json.Fields;
+import gavel.gateway.json.Json;
+import gavel.gateway.json.Problem;
+import gavel.protocol.directory.Answer;
+import gavel.protocol.directory.Ask;
+import gavel.protocol.directory.Fact;
+import gavel.protocol.directory.Facts;
+import gavel.protocol.directory.ListRevocations;
+import gavel.protocol.directory.Revocation;
+import gavel.routing.Failure;
+import gavel.routing.Outcome;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+
+/** Revoking a person's tokens, and the history of who did. */
+final class RevocationRoutes {
+  private RevocationRoutes() {}
+
+  static void revoke(Call call) {
+    Request request = call.request();
+    Fields fields = request.fields().only("bidder", "staff");
+    boolean staff = fields.has("staff");
+    if (fields.has("bidder") == staff) {
+      throw Problem.invalid("give either bidder or staff");
+    }
+    Revocation asked =
+        Revocation.newBuilder()
+            .setHouse(request.caller().house())
+            .setName(fields.id(staff ? "staff" : "bidder"))
+            .setStaff(staff)
+            .setBy(request.caller().name())
+            .setKey(Objects.requireNonNullElse(request.key(), UUID.randomUUID().toString()))
+            .build();
+    call.lane()
+        .router()
+        .ask(
+            Ask.newBuilder().setRevoke(asked).build(),
+            outcome -> call.step(() -> revoked(call, asked, outcome)));
+  }
+
+  private static void revoked(Call call, Revocation asked, Outcome<Answer> outcome) {
+    if (!(outcome instanceof Outcome.Done<Answer>(Answer answer))) {
+      throw Problem.of(Failure.OUTCOME_UNKNOWN);
+    }
+    if (!answer.hasRevocation()) {
+      throw new Problem(503, "upgrading", "tokens can be revoked once the upgrade is complete");
+    }
+    Revocation first = answer.getRevocation();
+    if (!first.toBuilder().clearAt().build().equals(asked)) {
+      throw new Problem(422, "key_reused", "this key was used to revoke another person's tokens");
+    }
+    call.lane().tokens().revocations().add(first);
+    call.reply(Responses.ok(out -> revocation(out, first)));
+  }
+
+  static void history(Call call) {
+    String after = call.request().parameter("after");
+    collect(
+        call, after.isEmpty() ? 0 : DirectoryCursor.open(after, secrets(call)), new ArrayList<>());
+  }
+
+  /** The directory lists all houses' revocations together, so a page may take several of its. */
+  private static void collect(Call call, long since, List<Fact> found) {
+    int limit = call.request().limit();
+    String house = call.request().caller().house();
+    var news = ListRevocations.newBuilder().setSince(since).setConfirmed(true);
+    call.ask(
+        Ask.newBuilder().setListRevocations(news).build(),
+        answer -> {
+          Facts facts = answer.getFacts();
+          facts.getFactsList().stream()
+              .filter(fact -> fact.getRevocation().getHouse().equals(house))
+              .forEach(found::add);
+          if (found.size() > limit) {
+            List<Fact> page = found.subList(0, limit);
+            reply(call, page, DirectoryCursor.seal(page.getLast().getRevision(), secrets(call)));
+          } else if (facts.getMore()) {
+            collect(call, facts.getThrough(), found);
+          } else {
+            reply(call, found, "");
+          }
+        });
+  }
+
+  private static void reply(Call call, List<Fact> page, String next) {
+    call.reply(
+        Responses.page(
+            "revocations", page, (out, fact) -> revocation(out, fact.getRevocation()), next));
+  }
+
+  private static void revocation(Json out, Revocation revocation) {
+    out.text(revocation.getStaff() ? "staff" : "bidder", revocation.getName())
+        .textIfAny("by", revocation.getBy())
+        .time("at", revocation.getAt());
+  }
+
+  private static List<String> secrets(Call call) {
+    return call.lane().config().tokenSecrets();
+  }
+}
