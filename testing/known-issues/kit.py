@@ -74,7 +74,8 @@ class Site:
     def found(self) -> None:
         self.run("secrets", self.secrets)
         founders = ",".join(f"{name}={self.advertised[name]}" for name in self.ledgers)
-        self.start(*self.ledgers, more=("--found", founders, "--shards-per-node", "1"))
+        policy = ("--shards-per-node", "1", "--replicas", str(min(3, len(self.ledgers))))
+        self.start(*self.ledgers, more=("--found", founders, *policy))
         self.start("books", "g1")
         staff = ["staff", "--role", "admin", "--house", "north"]
         self.admin = self.run("token", *staff, "--secrets", self.secrets).stdout.strip()
