@@ -36,6 +36,7 @@ class AccessApiTest extends ApiFixture {
           case "rostrum" -> "{'action':'open','version':1}";
           case "reserve" -> "{'reserve':0}";
           case "adjustments" -> "{'hammer':1}";
+          case "release" -> "{'version':1,'withdraw':[]}";
           case "bidders" -> "[{'bidder':'x'}]";
           default -> "{}";
         };
