@@ -74,14 +74,16 @@ class WrongClocksTest extends ClosingLot {
     assertThat(closed().getSettlement().getSettlement().getClosedAt() - end).isBetween(0L, 100L);
   }
 
-  @Test
-  void aLateBidOnASlowLinkThatHasJustOpenedMovesTheEnd() {
+  /** The bid leaves before the link's first echo, or just after it. */
+  @ParameterizedTest
+  @ValueSource(ints = {-200, -700})
+  void aLateBidOnASlowLinkThatHasJustOpenedMovesTheEnd(int gatewayStart) {
     open(0);
     List<String> seeds = cluster.machines.stream().map(machine -> machine.name).toList();
     cluster.network.slow(owner().name, "gateway-3", 200);
     // This lane keeps the end from becoming final at once.
     addLane(mark -> mark.setBeat(mark.getBeat() - 500));
-    at(-700, () -> cluster.gateways.add(gateway("gateway-3", seeds)));
+    at(gatewayStart, () -> cluster.gateways.add(gateway("gateway-3", seeds)));
     List<Result> late = bidAt(120, 2);
 
     LotEntry lot = closed();
