@@ -74,7 +74,7 @@ hand-over to a node that started under a second ago. The second needs a silent g
 | `BAD_WEATHER,OLD_OWNER_WAKES` | 320 | 196 |
 | Eight mixes of vouches, lost disks, crashes, drains, slow disks and clock steps | 320 each | None |
 
-Each of those mixes can silence a working gateway, as the open bug needs, but the failures were not traced to it one by one. No other check failed.
+Each of those mixes can silence a working gateway, as the open bug needs, and all 22 were put down to it. When they were [traced](bugs/restarted-heir-forgot-a-gateway.md), two were another bug. No other check failed.
 
 ## Still weaker than it should be
 

@@ -26,4 +26,5 @@ forward step of 2 s or more reaches the rules as a gap, and lots get that time b
 
 **Price.** If a majority of a shard's clocks are an hour fast and are then corrected, the shard needs
 20 hours to slew back. Countdowns stay right, since clients count against server time, but lots close
-early by the wall clock. A majority of wrong clocks is outside the promises.
+early by the wall clock. Since 0.5.0 the quorum is [checked against every clock that its owner hears](disputed-time.md), and a shard that
+is far ahead stands still.

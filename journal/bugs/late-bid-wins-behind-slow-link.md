@@ -14,7 +14,7 @@ bounds are over 100 ms apart, as on a link that was never quick, the bid carries
 nobody can know, and the owner logs a short gap.
 
 **Cost.** One small message with each beat. A gateway more than 100 ms from an owner can extend lots by a bid at the very
-end. In a link's first second there is no upper bound yet, and dates are early as before.
+end. Dates were still early [in a link's first second](late-bid-won-on-a-new-link.md).
 
 **Test.** `FinalEndTest.aLinkThatBecomesSlowMakesNoBidEarlierOrLater`, which bids on both sides of the end, and
 `aBidThatALinkWhichWasNeverQuickCannotDateMovesTheEnd`.

@@ -15,7 +15,6 @@ late, never early, until the third returns, and its bidders count down by that s
 
 **Test.** `ShardClockTest.aClockThatIsBehindTheLogDoesNotSetTheTimeWhileOneReplicaIsDown` and `aFastClockDoesNotSetItEither`.
 
-**Why the rest stays.** Two clocks read T and T plus an hour, and the log is older than both. That is one slow clock at the later time, or one fast clock
+**What remained.** Two clocks read T and T plus an hour, and the log is older than both. That is one slow clock at the later time, or one fast clock
 at the earlier, and the two replicas see the same. Choosing the later would close lots early, which cannot be undone. Waiting for the third would let one
-dead node stop the shard. A gateway's clock could break the tie, but often shares a machine with one of the two, and is not built.
-`aSlowClockStillSetsTheTimeAfterALongerIdleWithOneReplicaDown` is expected to fail.
+dead node stop the shard. Since 0.5.0 the gateways' clocks [dispute the wrong choice](../disputed-time.md), and no lot closes by it.

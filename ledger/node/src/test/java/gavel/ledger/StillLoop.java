@@ -1,10 +1,12 @@
 package gavel.ledger;
 
 import gavel.ports.Loop;
+import java.util.OptionalLong;
 
 /** A loop that runs nothing, and whose time moves only when a test moves it. */
 final class StillLoop implements Loop {
   long millis;
+  OptionalLong wall = OptionalLong.empty();
   Runnable lastScheduled = () -> {};
   long lastDelayMillis;
 
@@ -15,7 +17,7 @@ final class StillLoop implements Loop {
 
   @Override
   public long wallMillis() {
-    throw new AssertionError("nothing here may rest on one machine's wall clock");
+    return wall.orElseThrow(() -> new AssertionError("nothing here may rest on one machine's wall clock")) + millis;
   }
 
   @Override
