@@ -17,7 +17,9 @@ final class StillLoop implements Loop {
 
   @Override
   public long wallMillis() {
-    return wall.orElseThrow(() -> new AssertionError("nothing here may rest on one machine's wall clock")) + millis;
+    return wall.orElseThrow(
+            () -> new AssertionError("nothing here may rest on one machine's wall clock"))
+        + millis;
   }
 
   @Override
