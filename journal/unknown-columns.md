@@ -91,7 +91,7 @@ A blank under a heading `Approved` still approves a new bidder, since 0.4.0 docu
 Passing rows that do not read as a bidder would spare that question, but would drop `uma,suspended` without a word.
 
 240 keyed files were then sent to a real 0.4.0, which saved 185. The new reader refuses 23 of those. After the upgrade 184 got the same bytes again. The other had the-saleroom's headings beside a Lot column, and its
-`ignored_columns` differed, because the new reader took Number and Main Image for fields. A platform's names now give way to the usual ones. Any new heading has this cost for keys from before format 4.
+`ignored_columns` differed, because the new reader took Number and Main Image for fields. A platform's names now give way to the usual ones, and all 185 then matched. Any new heading has this cost for keys from before format 4.
 
 The stricter reader costs little: its medians are at most 6% above those of 0.4.0. These are the ranges of three alternate runs with one ledger, on three cores of a busy machine, so they are hints:
 

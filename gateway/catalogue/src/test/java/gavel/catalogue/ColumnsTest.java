@@ -103,6 +103,11 @@ class ColumnsTest {
   }
 
   @Test
+  void aColumnIsNamedInAnyCaseThoughItsCapitalsAreSpeltOtherwise() throws BadFile {
+    assertThat(lots("Lot,Title,Opening,GRÖSSE\n1,a,5,3", LIVE, "skip=Größe")).hasSize(1);
+  }
+
+  @Test
   void aMappedColumnIsCheckedLikeAnyOther() {
     String dollars = CLEAN.replace("Reserve", "Floor (USD)");
     assertThat(faults(() -> lots(dollars, LIVE, "map=Floor (USD):Reserve")))
