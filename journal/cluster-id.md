@@ -69,6 +69,9 @@ Each was run on real processes, once unless a number is given.
 |---|---|
 | Ledgers killed, rebooted or wiped within 0.3 s of the id being drawn, with `init` killed too, or with `--found` | Healthy in 10 runs of 10. One needed `init` again: the only node with the id had been wiped |
 | Each ledger killed three times as it first opened its folder of 0.4.0, more kills until the format rose, and then a power cut | One id, and all 558 receipts came back byte for byte |
+| A power cut as the new format was logged, another as the id was, and a third just after | The first id was never committed, and nobody took it. All took the second, and all 168 receipts were kept |
+| Two old disks from before a restore by 0.4.0, beside one node of the upgraded cluster | The gateway said `no_quorum`, and nothing was set aside |
+| A rehearsal against the real receiver, after the live cluster had settled a lot | It got 409, and the live cluster went on settling |
 | A backup of 0.4.0 restored beside live ledgers of 0.4.0, and that folder started again after their upgrade | The others went on, and all 573 receipts were kept |
 | The same backup restored twice in a row, with no pin | Each cluster took the receiver over and settled a lot |
 | Another node's `state/`, another's `log/`, no `log/`, and no `state/`, under bids | Set aside, refused, set aside, and rebuilt from the log. All 709 receipts were kept |
@@ -86,3 +89,4 @@ Each was run on real processes, once unless a number is given.
 The check is in the handshake, and adds a read of one field to each message. Its cost in a storm was not measured.
 
 **Tests.** `RestoreTest`, `FoundingTest`, `EarlierClusterTest`, `GainingAnIdTest` and `OldStateTest` in the simulator, and `InitIT`, `ServedClusterTest` and `DataFolderTest`.
+With the comparison of ids and the hold taken out, eight of the tests in `RestoreTest` and three in `EarlierClusterTest` failed.

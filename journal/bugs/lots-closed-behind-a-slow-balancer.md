@@ -20,6 +20,9 @@ first, so no check could fail while it still served.
 
 **Cost.** A stop takes 5 s longer. While every gateway is new and unvisited, lots that fall due have their ends moved.
 
+**On real processes,** in one run each: with only health checks at the new gateway, the bid of 5,000 was accepted 15 s after the lot's first end. A lot that fell due behind an unvisited gateway
+was booked 125 s after that gateway's start, since the minute's wait is then given back as lost time.
+
 **What is left.** A request that bypasses the balancer opens a gateway early. A gateway that fails `/readyz` for want of ledgers, and then recovers, counts again
 before the balancer has noticed.
 

@@ -24,4 +24,4 @@ others are down: that looks the same as the only restore, and the receiver is th
 **A regression,** found by a separately run test of the hold. `GET /v1/sales` left held sales out, since it took their refusal for another house's sale. They are now listed as
 `unavailable`, which `RecoveryIT` checks.
 
-**In 0.5.0.** Each restore has [its own id](../cluster-id.md). Those that meet hold each other and answer no gateway. What is left is restores that each start alone, with `--incomplete-bookings`, behind a gateway that is restarted with no pin.
+**In 0.5.0.** Each restore has [its own id](../cluster-id.md). Those that meet hold each other and answer no gateway. What is left is restores that each start alone, with `--incomplete-bookings` and `--replicas 1`, behind a gateway that is restarted with no pin.

@@ -165,7 +165,8 @@ class Site:
         def healthy() -> bool:
             status = json.loads(self.operate("status", "--json", check=False) or "{}")
             up = {n["name"] for n in status.get("nodes", []) if n["up"] and n["caught_up"]}
-            return bool(status.get("healthy")) and up >= set(self.ledgers)
+            too_few = len(self.ledgers) < status.get("replicas_wanted", 0)
+            return bool(status.get("serving" if too_few else "healthy")) and up >= set(self.ledgers)
 
         def ready() -> bool:
             return all(self.call("GET", "/readyz", via=n).status == 200 for n in ("g1", "books"))

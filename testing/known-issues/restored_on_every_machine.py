@@ -1,7 +1,8 @@
 """A restore that is run on every ledger machine must not make clusters that answer differently.
 
-With --incomplete-bookings, none of them waits for the receiver to choose one. Each is started while
-the others are down, and the gateway is restarted with no pinned cluster id.
+With --incomplete-bookings, none of them waits for the receiver to choose one, and with --replicas 1
+none waits for other nodes. Each is started while the others are down, and the gateway is restarted
+with no pinned cluster id.
 """
 
 import json
@@ -19,7 +20,7 @@ def check(site: Site) -> str | None:
     site.kill("g1")
     for node in site.ledgers:
         file = shutil.copy(site.dir / "backup", site.dir / f"backup-at-{node}")
-        into = ("--name", node, "--data", str(site.dir / node))
+        into = ("--name", node, "--data", str(site.dir / node), "--replicas", "1")
         site.run("restore", file, *into, "--bookings", site.dir / "books", "--incomplete-bookings")
     site.start("l1", "g1")
     site.do("POST", "/v1/sales/s/resume")
