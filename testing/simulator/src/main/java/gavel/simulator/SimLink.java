@@ -45,6 +45,8 @@ final class SimLink implements Link {
   /** A packet that is held up holds up all that follow it. */
   private long heldUntil = -1;
 
+  private long departedAt;
+
   SimLink(SimNetwork network, SimProcess process, Listener listener) {
     this.network = network;
     this.world = network.world;
@@ -171,6 +173,7 @@ final class SimLink implements Link {
     boolean heard =
         peer.open
             && !peer.severed
+            && !peer.isStuck()
             && peer.process.isRunning()
             && network.passes(farEnd(), process.name);
     silentTicks = heard ? 0 : silentTicks + 1;
@@ -208,7 +211,14 @@ final class SimLink implements Link {
     }
   }
 
+  /** Keep-alives too wait behind a packet that is held up. */
+  private boolean isStuck() {
+    long now = world.nanos();
+    return heldUntil > now && now - departedAt > TICK_MILLIS * World.MILLI;
+  }
+
   private void depart(Runnable arrival) {
+    departedAt = world.nanos();
     inFlight.add(arrival);
     retransmit();
   }

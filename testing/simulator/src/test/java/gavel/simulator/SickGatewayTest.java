@@ -1,11 +1,9 @@
 package gavel.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import gavel.simulator.Punctuality.Aim;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -40,14 +38,6 @@ class SickGatewayTest {
   })
   void aSickGatewayIsKnownToHoldUpEverySale(Sickness sickness, boolean withClients, Aim missed) {
     assertThat(evening(sickness, withClients, 2 * MINUTE).misses()).contains(missed);
-  }
-
-  /** This pins an open bug: a lane whose packets are held up for long looks like a dead one. */
-  @Test
-  void aGatewayThatLosesManyPacketsIsKnownToLoseItsBidders() {
-    assertThatExceptionOfType(Check.Violation.class)
-        .isThrownBy(() -> evening(Sickness.LOSES_40_PERCENT, true, 10 * MINUTE))
-        .matches(violation -> violation.check == Check.IN_TIME);
   }
 
   private static Punctuality evening(
