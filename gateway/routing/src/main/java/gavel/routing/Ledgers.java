@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps links open to the seeds and to every ledger node that they name, since an owner waits only
- * for lanes that it knows of. A node that stays silent is also tried by way of the others.
+ * for lanes that it knows of. A node that stays silent, or no longer hears this lane, is also tried by way of the others.
  *
  * <p>A host name can lead to another node while a cache holds its old address. Such a link is used
  * for what it is, but only the node that was wanted can end the search for it.
@@ -114,12 +114,12 @@ final class Ledgers {
     return links.isEmpty() ? null : links.get(Math.floorMod(turn++, links.size()));
   }
 
-  /** The links on which a Beat has come lately. */
+  /** The links that have lately worked both ways. */
   List<Link> responsive() {
     List<Link> links = new ArrayList<>();
     long since = loop.millis() - QUIET_MILLIS;
     for (Ledger ledger : byAddress.values()) {
-      if (ledger.link != null && ledger.beatAt >= since) {
+      if (ledger.link != null && ledger.beatAt >= since && !ledger.echoes.areMissingSince(since)) {
         links.add(ledger.link);
       }
     }
@@ -208,6 +208,10 @@ final class Ledgers {
     long relayDueAt = loop.millis() + RELAY_MILLIS;
     long wantedAt;
     long secondDueAt;
+
+    /** Of {@link #link}. */
+    Echoes echoes = new Echoes();
+
     long beatAt = Long.MIN_VALUE;
     boolean everHeard;
     boolean tried;
@@ -300,6 +304,9 @@ final class Ledgers {
     @Override
     public void received(Link from, Message message) {
       long now = loop.millis();
+      if (from.equals(link)) {
+        echoes.received(message, now);
+      }
       if (isAtTheEndOf(from)) {
         reachedBy(from, now);
       } else if (!from.equals(link)) {
@@ -338,6 +345,8 @@ final class Ledgers {
     private void reachedBy(Link from, long now) {
       if (!from.equals(link)) {
         adopt(from);
+      } else if (echoes.areMissingSince(now - QUIET_MILLIS)) {
+        return;
       }
       closeDetours();
       relayDueAt = now + RELAY_MILLIS;
@@ -352,6 +361,7 @@ final class Ledgers {
     private void adopt(Link attempt) {
       Link old = link;
       link = attempt;
+      echoes = new Echoes();
       second = attempt.equals(second) ? null : second;
       detours.remove(attempt);
       if (old != null) {
@@ -369,6 +379,7 @@ final class Ledgers {
       }
       loop.schedule(worked() ? 0 : REDIAL_MILLIS * 1_000_000, this::dial);
       link = null;
+      echoes = new Echoes();
       tried = true;
       roster = List.of();
       beatAt = Long.MIN_VALUE;
