@@ -70,7 +70,11 @@ final class DiskHealth {
   }
 
   private boolean isStalled() {
-    return race.ticksInThisSync() >= STALL_TICKS;
+    return hasBeenInOneSyncFor(STALL_TICKS);
+  }
+
+  boolean hasBeenInOneSyncFor(long ticks) {
+    return race.ticksInThisSync() >= ticks;
   }
 
   /**

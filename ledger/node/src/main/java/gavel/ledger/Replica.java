@@ -63,6 +63,7 @@ final class Replica {
   private long commandTerm;
   private long commands;
   private long leaderlessTicks;
+  private boolean suspectWhenElected;
   private boolean wasProven;
   private boolean crammed;
   private boolean abandoned;
@@ -172,11 +173,14 @@ final class Replica {
     raft.setElectionTicks(Math.max(electionTicks, withGrace));
     List<String> voters = raft.membership().getVotersList();
     leaderlessTicks = raft.leader() == null ? leaderlessTicks + 1 : 0;
+    suspectWhenElected = raft.role() == Role.LEADER ? suspectWhenElected : disk.isSuspect();
+    // That it won shows that the voters which it cannot hear may be gone.
+    boolean mayGuess = !suspectWhenElected || disk.hasBeenInOneSyncFor(DEFER_TICKS);
     raft.setStalled(
         (disk.isAloneStalled(voters) && leaderlessTicks < DEFER_TICKS)
             || disk.isAloneBehind(voters.size(), this::countingVoters)
             || (raft.role() == Role.LEADER
-                && (disk.mayBeAloneStalled(voters) || disk.yieldsTo(() -> rivalTicks(disk)))));
+                && ((mayGuess && disk.mayBeAloneStalled(voters)) || disk.yieldsTo(() -> rivalTicks(disk)))));
     receiver.tick(!raft.isSurveying());
     drive(Raft::tick);
   }

@@ -93,9 +93,14 @@ class SlowDiskTest {
                     List.of(400, 700, 1300, 3000).get(seed / 4)));
   }
 
+  /** Here the faster disk and the two lost nodes can pass for a faster quorum. */
+  static Stream<Arguments> doubleLosses() {
+    return IntStream.range(16, 40).mapToObj(seed -> Arguments.of(seed, 5, false, 1300));
+  }
+
   /** Of five, a second node is lost too, and one disk may be faster. */
   @ParameterizedTest
-  @MethodSource("losses")
+  @MethodSource({"losses", "doubleLosses"})
   void slowDisksElectASuccessorAndKeepIt(int seed, int replicas, boolean hung, int syncMillis) {
     var sale = new CalmSale(seed, replicas, true);
     sale.bidding = false;
