@@ -54,7 +54,7 @@ public record Canvass(List<Reply> replies, List<String> silent) {
    * ledgers can tell whether such a node is one of theirs, and they relay to it if it is.
    */
   public static void learn(
-      Loop loop, Network network, List<String> seeds, OwnCluster own, Consumer<Canvass> heard) {
+      Loop loop, Network network, Link.Role role, List<String> seeds, OwnCluster own, Consumer<Canvass> heard) {
     if (!own.pin().isEmpty()) {
       own.set(Affiliations.memberOf(own.pin()));
       heard.accept(new Canvass(List.of(), List.of()));
@@ -67,12 +67,14 @@ public record Canvass(List<Reply> replies, List<String> silent) {
         canvass -> {
           canvass
               .agreed()
+              // A founding's id can still be lost with a disk, which a gateway would outlive.
+              .filter(it -> role == Link.Role.TOOL || !it.hasFounding())
               .filter(it -> !own.isMember() || Affiliations.areOneCluster(own.get(), it))
               .ifPresent(it -> own.set(Affiliations.memberOf(it.getId())));
           heard.accept(canvass);
           if (own.get().getId().isEmpty()) {
             long rest = own.isMember() ? UPGRADE_REST_NANOS : REST_NANOS;
-            loop.schedule(rest, () -> learn(loop, network, seeds, own, heard));
+            loop.schedule(rest, () -> learn(loop, network, role, seeds, own, heard));
           }
         });
   }

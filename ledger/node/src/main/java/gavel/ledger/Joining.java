@@ -175,8 +175,10 @@ final class Joining {
 
   private void considerEmpty(Canvass canvass, long waited) {
     Optional<Affiliation> offered = canvass.agreed().filter(it -> !isContested(it, canvass));
-    if (offered.isPresent()) {
+    if (offered.filter(this::mayJoin).isPresent()) {
       join(offered.get());
+    } else if (offered.isPresent()) {
+      await("not joining until the founders have finished founding the cluster");
     } else if (!own.pin().isEmpty()) {
       await(
           "no node of cluster %s, which the secrets file pins, has answered; to found a new cluster, take cluster_id out of that file"
@@ -189,6 +191,13 @@ final class Joining {
     } else {
       considerFounding(canvass, waited);
     }
+  }
+
+  /** Until a founding is over its id can be lost with one disk, so only its voters take it. */
+  private boolean mayJoin(Affiliation cluster) {
+    return !cluster.hasFounding()
+        || cluster.getFounding().getVotersList().stream()
+            .anyMatch(voter -> voter.getName().equals(place.name()));
   }
 
   /** A restored seed shows that an operator may be about to replace this cluster. */
@@ -243,11 +252,7 @@ final class Joining {
   }
 
   /** The id is on disk before anything of that cluster can be, and before another can take it. */
-  private void join(Affiliation offered) {
-    boolean votes =
-        offered.getFounding().getVotersList().stream()
-            .anyMatch(voter -> voter.getName().equals(place.name()));
-    Affiliation cluster = votes ? offered : offered.toBuilder().clearFounding().build();
+  private void join(Affiliation cluster) {
     waiting = "";
     own.set(cluster.toBuilder().setStage(Stage.HELD).build());
     journal.addAffiliation(cluster, () -> becomeMember(cluster));

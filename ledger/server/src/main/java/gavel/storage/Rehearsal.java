@@ -107,7 +107,7 @@ final class Rehearsal {
     var self = new Identity("g", Link.Role.GATEWAY, "", secrets, new OwnCluster(""));
     try (var network = new NettyNetwork(loop, self)) {
       List<String> seeds = nodes.stream().map(Node::getAddress).toList();
-      loop.execute(() -> Canvass.learn(loop, network, seeds, self.cluster(), _ -> {}));
+      loop.execute(() -> Canvass.learn(loop, network, self.role(), seeds, self.cluster(), _ -> {}));
       var routers = Stream.generate(() -> new Router(loop, network, seeds)).limit(LANES).toList();
       return sell(loop, routers, SPARSE) + (LONG ? sellUntilCompiled(loop, routers) : 0);
     }

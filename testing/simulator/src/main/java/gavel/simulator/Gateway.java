@@ -65,7 +65,7 @@ final class Gateway {
     process.cluster = new OwnCluster(pin);
     this.network = network;
     process.onRunning = _ -> stalledAt = world.time();
-    Canvass.learn(process, process, seeds, process.cluster, _ -> start(0, seeds));
+    Canvass.learn(process, process, process.role, seeds, process.cluster, _ -> start(0, seeds));
   }
 
   /** Lanes start in turn, as real ones do, since each takes its id from the clock. */

@@ -64,6 +64,26 @@ class FoundingTest {
   }
 
   @Test
+  void nobodyIsLeftWithAnIdThatWasLostWithTheFirstFoundersDisk() {
+    var larger = new Cluster(world, Scenario.calm(3, 4), new Evidence(world, true));
+    Machine drawer = larger.machines.getFirst();
+    while (!drawer.affiliation().hasFounding()) {
+      world.run(1);
+    }
+    var cut = new SimNetwork.Cut(List.of(drawer.name), scenario.ledgers());
+    larger.network.cut(cut);
+    world.run(A_WHILE_MILLIS);
+    wipe(drawer);
+    larger.network.mend(cut);
+    drawer.start();
+    world.run(A_WHILE_MILLIS);
+
+    assertThat(larger.gateways).map(it -> it.process.cluster.get()).containsOnly(drawer.affiliation());
+    assertThat(larger.machines).map(Machine::affiliation).containsOnly(drawer.affiliation());
+    assertThat(world.poll(larger::isWhole, 60_000)).isTrue();
+  }
+
+  @Test
   void anInitThatGaveUpFoundsNothingLater() {
     List<SimNetwork.Cut> cuts = Disaster.isolate(cluster, all.getLast());
     SimProcess command = init(all);
