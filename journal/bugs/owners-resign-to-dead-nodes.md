@@ -22,4 +22,4 @@ after 1 s to a faster quorum that it can hear. Dropping the guess altogether wou
 
 **Cost.** A suspect owner that hangs while it cannot hear some followers is replaced after 5 s instead of 1 s. Syncs of over 5 s can still repeat the cycle.
 
-**Test.** The same one, with 24 more seeds of this case and its limit unchanged.
+**Test.** `SlowDiskTest.aSlowOwnerStopsResigningToLostNodes` keeps the faster node from winning. Without that, a script passed on the old code, and so did 24 more seeds.

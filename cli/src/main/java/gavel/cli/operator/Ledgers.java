@@ -89,7 +89,8 @@ public final class Ledgers implements AutoCloseable {
 
   private Canvass learnCluster() {
     var first = new CompletableFuture<Canvass>();
-    loop.execute(() -> Canvass.learn(loop, network, Link.Role.TOOL, seeds, cluster, first::complete));
+    loop.execute(
+        () -> Canvass.learn(loop, network, Link.Role.TOOL, seeds, cluster, first::complete));
     return first.join();
   }
 

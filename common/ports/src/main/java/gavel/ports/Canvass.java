@@ -54,7 +54,12 @@ public record Canvass(List<Reply> replies, List<String> silent) {
    * ledgers can tell whether such a node is one of theirs, and they relay to it if it is.
    */
   public static void learn(
-      Loop loop, Network network, Link.Role role, List<String> seeds, OwnCluster own, Consumer<Canvass> heard) {
+      Loop loop,
+      Network network,
+      Link.Role role,
+      List<String> seeds,
+      OwnCluster own,
+      Consumer<Canvass> heard) {
     if (!own.pin().isEmpty()) {
       own.set(Affiliations.memberOf(own.pin()));
       heard.accept(new Canvass(List.of(), List.of()));

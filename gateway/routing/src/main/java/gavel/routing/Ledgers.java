@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps links open to the seeds and to every ledger node that they name, since an owner waits only
- * for lanes that it knows of. A node that stays silent, or no longer hears this lane, is also tried by way of the others.
+ * for lanes that it knows of. A node that stays silent, or no longer hears this lane, is also tried
+ * by way of the others.
  *
  * <p>A host name can lead to another node while a cache holds its old address. Such a link is used
  * for what it is, but only the node that was wanted can end the search for it.

@@ -28,7 +28,9 @@ final class ClusterFinder {
   /** Returns once the seeds have been asked once. If need be, it goes on asking on the loop. */
   static void start(NettyLoop loop, Identity self, List<String> seeds) {
     var finder = new ClusterFinder(loop, self);
-    loop.execute(() -> Canvass.learn(loop, finder.network, self.role(), seeds, self.cluster(), finder::heard));
+    loop.execute(
+        () ->
+            Canvass.learn(loop, finder.network, self.role(), seeds, self.cluster(), finder::heard));
     finder.asked.join();
   }
 

@@ -180,7 +180,8 @@ final class Replica {
         (disk.isAloneStalled(voters) && leaderlessTicks < DEFER_TICKS)
             || disk.isAloneBehind(voters.size(), this::countingVoters)
             || (raft.role() == Role.LEADER
-                && ((mayGuess && disk.mayBeAloneStalled(voters)) || disk.yieldsTo(() -> rivalTicks(disk)))));
+                && ((mayGuess && disk.mayBeAloneStalled(voters))
+                    || disk.yieldsTo(() -> rivalTicks(disk)))));
     receiver.tick(!raft.isSurveying());
     drive(Raft::tick);
   }

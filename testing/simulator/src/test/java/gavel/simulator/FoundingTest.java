@@ -78,7 +78,9 @@ class FoundingTest {
     drawer.start();
     world.run(A_WHILE_MILLIS);
 
-    assertThat(larger.gateways).map(it -> it.process.cluster.get()).containsOnly(drawer.affiliation());
+    assertThat(larger.gateways)
+        .map(it -> it.process.cluster.get())
+        .containsOnly(drawer.affiliation());
     assertThat(larger.machines).map(Machine::affiliation).containsOnly(drawer.affiliation());
     assertThat(world.poll(larger::isWhole, 60_000)).isTrue();
   }

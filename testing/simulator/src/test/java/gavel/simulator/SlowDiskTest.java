@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -93,14 +94,24 @@ class SlowDiskTest {
                     List.of(400, 700, 1300, 3000).get(seed / 4)));
   }
 
-  /** Here the faster disk and the two lost nodes can pass for a faster quorum. */
-  static Stream<Arguments> doubleLosses() {
-    return IntStream.range(16, 40).mapToObj(seed -> Arguments.of(seed, 5, false, 1300));
+  /** The faster disk, which cannot win, and the two lost nodes pass for a faster quorum. */
+  @Test
+  void aSlowOwnerStopsResigningToLostNodes() {
+    var sale = new CalmSale(0, 5, true);
+    List<Machine> all = sale.cluster.machines;
+    long shards = owned(all);
+    all.forEach(machine -> machine.disk.delay(1300));
+    all.get(0).disk.delay(400);
+    sale.cluster.network.cut(new SimNetwork.Cut(List.of("ledger-1"), List.of("ledger-3")));
+    sale.cluster.network.cut(new SimNetwork.Cut(List.of("ledger-3"), List.of("ledger-1")));
+    all.subList(3, 5).forEach(machine -> machine.stop(false));
+
+    assertThat(sale.world.poll(() -> owned(all.subList(1, 2)) == shards, 60_000)).isTrue();
   }
 
   /** Of five, a second node is lost too, and one disk may be faster. */
   @ParameterizedTest
-  @MethodSource({"losses", "doubleLosses"})
+  @MethodSource("losses")
   void slowDisksElectASuccessorAndKeepIt(int seed, int replicas, boolean hung, int syncMillis) {
     var sale = new CalmSale(seed, replicas, true);
     sale.bidding = false;
