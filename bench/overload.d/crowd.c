@@ -119,12 +119,13 @@ static void answered(int bid, int error, double time) {
 static void send_bid(int bid, double time) {
   bids[bid].sent = time;
   char text[256];
+  int amount = bid % 19 ? 1 : bid;  // As in a storm, few can win, in whatever order they arrive.
   if (!http) {
-    int length = sprintf(text, "{\"type\":\"bid\",\"sale\":\"%s\",\"lot\":\"1\",\"key\":\"%d\",\"amount\":%d}", sale, bid, bid);
+    int length = sprintf(text, "{\"type\":\"bid\",\"sale\":\"%s\",\"lot\":\"1\",\"key\":\"%d\",\"amount\":%d}", sale, bid, amount);
     add_frame(&connections[bid % bidder_count], 1, text, length);
   } else if (idle_count) {
     Connection *to = idle[--idle_count];
-    int length = sprintf(text, "{\"amount\":%d}", bid);
+    int length = sprintf(text, "{\"amount\":%d}", amount);
     to->bid = bid;
     to->unsent = sprintf(to->out,
         "POST /v1/sales/%s/lots/1/bids HTTP/1.1\r\nHost: gavel\r\nAuthorization: Bearer %s\r\n"
