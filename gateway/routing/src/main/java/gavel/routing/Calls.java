@@ -243,7 +243,11 @@ final class Calls implements Locator.Listener {
     if (shard.owner == null) {
       return !isInOutage(shard, now) || shard.commands < MAX_HELD_IN_OUTAGE;
     }
-    return call.isBulk() ? bulk.admits(shard.owner, now) : shard.window.hasRoomFor(call);
+    if (call.isBulk()) {
+      return bulk.admits(shard.owner, now);
+    }
+    // What comes for a silent owner is held for the next.
+    return shard.window.hasRoomFor(call) || !hasLiveOwner(shard);
   }
 
   private void route(Call call, Shard shard, long now) {

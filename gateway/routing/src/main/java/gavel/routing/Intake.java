@@ -76,18 +76,25 @@ public final class Intake {
    */
   public final class Deferral {
     private final Reading reading;
+
+    /**
+     * Its requests' deadlines run from this time, at which its socket may still have been unread.
+     */
+    private final long began;
+
     private boolean released;
 
-    private Deferral(Reading reading) {
+    private Deferral(Reading reading, long began) {
+      this.began = began;
       this.reading = reading;
     }
 
     /** Runs a step that handles some of the input. Its requests are dated as the input is. */
     public void run(Runnable step) {
       resumed = reading;
-      deferred = reading;
+      deferred = this;
       try {
-        since(Math.max(reading.at(), loop.millis() + LEAST_PATIENCE_MILLIS - Deadlines.CALL), step);
+        since(Math.max(began, loop.millis() + LEAST_PATIENCE_MILLIS - Deadlines.CALL), step);
       } finally {
         resumed = null;
         deferred = null;
@@ -108,7 +115,7 @@ public final class Intake {
   private final SequencedSet<Hold> holds = new LinkedHashSet<>();
   private final Deque<Stall> stalls = new ArrayDeque<>();
   private @Nullable Reading resumed;
-  private @Nullable Reading deferred;
+  private @Nullable Deferral deferred;
   private long cameAt = Long.MAX_VALUE;
   private long awakeAt;
   private Consumer<Runnable> whenAccepted = Runnable::run;
@@ -134,7 +141,8 @@ public final class Intake {
   public Deferral defer(@Nullable Deferral unread) {
     Reading now = present();
     long from = unread == null ? now.from() : Math.min(now.from(), unread.reading.from());
-    var deferral = new Deferral(new Reading(from, now.at()));
+    var deferral =
+        new Deferral(new Reading(from, now.at()), unread == null ? now.at() : unread.began);
     deferrals.add(deferral);
     return deferral;
   }
@@ -156,7 +164,7 @@ public final class Intake {
 
   /** How long the lane put off the request in hand. */
   long queuedFor() {
-    return deferred == null ? 0 : loop.millis() - deferred.at();
+    return deferred == null ? 0 : loop.millis() - deferred.began;
   }
 
   /** Sets what runs a task, on this loop, once the connections now waiting have been accepted. */

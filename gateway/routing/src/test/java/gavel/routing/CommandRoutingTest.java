@@ -410,7 +410,12 @@ class CommandRoutingTest extends RouterFixture {
     cluster.pass(Calls.MISSED_BEATS_MILLIS + 50);
     bid();
     cluster.pass(0);
-    assertThat(heard).containsExactly("NO_QUORUM");
+    assertThat(heard).as("another may yet take over").isEmpty();
+    cluster.pass(Deadlines.FAILOVER + 50);
+    assertThat(heard)
+        .hasSize(StateMachine.FIRST_CREDIT + Window.WAITING + 1)
+        .containsOnly("OUTCOME_UNKNOWN", "NO_QUORUM")
+        .endsWith("NO_QUORUM");
   }
 
   @Test

@@ -107,6 +107,15 @@ class CreditRoutingTest extends RouterFixture {
   }
 
   @Test
+  void aDeadlineCountsTheTimeThatTheSocketWentUnread() {
+    Intake.Deferral unread = router.intake().defer(null);
+    cluster.pass(1000);
+    router.intake().defer(unread).run(() -> bids("hot", "ann", 1));
+    cluster.pass(Deadlines.CALL - 1000 + 50);
+    assertThat(heard).containsExactly("OUTCOME_UNKNOWN");
+  }
+
+  @Test
   void aRequestThatWasPutOffPastItsDeadlineStillHasTimeToBeDecided() {
     Intake.Deferral input = router.intake().defer(null);
     cluster.pass(Deadlines.CALL);

@@ -101,16 +101,17 @@ public final class Gateway implements AutoCloseable {
                 Loop requests = timing.forRequests(loop);
                 var router =
                     new Router(requests, new NettyNetwork(loop, self), config.ledgers(), id);
+                var turnstile = new Turnstile(timing.forInput(loop), router.intake());
                 var streams =
                     new Streams(
                         timing.forStreams(loop),
                         router,
+                        turnstile::lowerRanksNanos,
                         tokens,
                         bidRates,
                         limits,
                         config.lanes(),
                         metrics.stream);
-                var turnstile = new Turnstile(timing.forInput(loop), router.intake());
                 return new Lane(
                     limits,
                     bodyRoom,

@@ -50,7 +50,7 @@ class BusyLaneTest extends GatewayFixture {
     }
     assertThat(String.join(", ", answers.stream().sorted().toList()))
         .isEqualTo(
-            "k1 too_low, k2 too_low, k3 too_low, k4 too_low, "
+            "k1 too_low, k2 too_low, k3 too_low, k4 overloaded, "
                 + "k5 overloaded, k6 overloaded, k7 overloaded");
     assertThat(owner.watermark().getShards(0).hasTurnedAwayAt()).isTrue();
 

@@ -39,6 +39,15 @@ public final class Inlet extends ChannelDuplexHandler {
   /** Of a client that has hung up, so much is handled at once. It covers any one bid. */
   private static final int LAST_BYTES = 4 << 10;
 
+  /** A sender that has not been in line for this long gets a head start, as in FQ-CoDel. */
+  private static final long REST_MILLIS = 250;
+
+  /**
+   * Late input may place a bid for each such span that is left before its deadline, and always one.
+   * So the larger the crowd, the less each gets, and a round of them all still ends in time.
+   */
+  private static final long MILLIS_A_LATE_BID = 900;
+
   /** What the connection is being used for. */
   public interface Reader {
     Rank rank();
@@ -81,9 +90,18 @@ public final class Inlet extends ChannelDuplexHandler {
   private Reader reader;
   private int heldBytes;
   private long reads;
+  private long visitedAt;
   private boolean wanted = true;
   private boolean paused;
-  private boolean late;
+  private boolean inLine;
+
+  /** Since when the input that is next has awaited its present turn. */
+  private long inLineSince;
+
+  /** The bids placed since the sender last rested, and how many the input in hand allows. */
+  private long bids;
+
+  private long mostBids = Long.MAX_VALUE;
 
   /** From when the socket was paused, until it has been read to its end. */
   private @Nullable Deferral unread;
@@ -91,9 +109,13 @@ public final class Inlet extends ChannelDuplexHandler {
   private long unreadSince;
   private int unreadBytes;
 
+  /** Whether the last read took the rest of what had lain unread. */
+  private boolean readBacklog;
+
   public Inlet(Turnstile turnstile, Reader reader) {
     this.turnstile = turnstile;
     this.reader = reader;
+    visitedAt = turnstile.loop.millis() - REST_MILLIS;
   }
 
   /** Gives the connection another use. */
@@ -113,9 +135,13 @@ public final class Inlet extends ChannelDuplexHandler {
     return !chunks.isEmpty() || unread != null;
   }
 
-  /** Whether the input being handled has waited so long that most of it should be refused. */
-  public boolean isLate() {
-    return late;
+  /** False if the input in hand is late, and its sender has had its share. */
+  public boolean admitsBid() {
+    return bids < mostBids;
+  }
+
+  public void countBid() {
+    bids++;
   }
 
   Rank rank() {
@@ -160,14 +186,16 @@ public final class Inlet extends ChannelDuplexHandler {
             Unpooled.wrappedBuffer(ByteBufUtil.getBytes(bytes)),
             unread == null ? now : unreadSince);
     chunk.deferral = mayHaveBids ? turnstile.intake.defer(unread) : null;
-    if (chunks.isEmpty()) {
-      turnstile.await(this);
+    if (!inLine) {
+      // What lay unread has done its waiting, and does not go to the back again.
+      joinLine(chunk.since, hasRested(now) ? Deadlines.TURN : 0);
     }
     chunks.add(chunk);
     reads++;
     heldBytes += bytes.readableBytes();
     unreadBytes += bytes.readableBytes();
     boolean emptied = bytes.isWritable();
+    readBacklog = emptied && unread != null;
     if (emptied || unreadBytes >= MAX_UNREAD_BYTES) {
       releaseUnread();
     }
@@ -182,14 +210,27 @@ public final class Inlet extends ChannelDuplexHandler {
     steer();
   }
 
+  private void joinLine(long since, long headStart) {
+    inLine = true;
+    inLineSince = since;
+    turnstile.await(this, since - headStart);
+  }
+
   /** Takes one turn. Late input goes all at once, so that no backlog outlasts the load. */
   void visit() {
-    if (oldestIsLate()) {
-      late = true;
-      while (oldestIsLate()) {
+    long now = turnstile.loop.millis();
+    bids = hasRested(now) ? 0 : bids;
+    visitedAt = now;
+    inLine = false;
+    boolean hadItsShare = false;
+    if (isLate(now)) {
+      long left = chunks.element().since + Deadlines.ANSWER - now;
+      mostBids = Math.max(1, Math.ceilDiv(left, MILLIS_A_LATE_BID));
+      while (isLate(now)) {
         pass(chunks.element().bytes.readableBytes());
       }
-      late = false;
+      hadItsShare = !admitsBid();
+      mostBids = Long.MAX_VALUE;
     } else {
       pass(reader.bytesAVisit());
     }
@@ -197,19 +238,28 @@ public final class Inlet extends ChannelDuplexHandler {
       chunks.forEach(Chunk::release);
       releaseUnread();
     }
-    if (chunks.isEmpty()) {
-      resume();
+    if (!chunks.isEmpty()) {
+      joinLine(now, 0);
+    } else if (hadItsShare && readBacklog && unread != null) {
+      // It will send more, and its next turn costs least if all of that waits in the socket.
+      joinLine(unreadSince, 0);
     } else {
-      turnstile.await(this);
+      resume();
     }
     context().fireChannelReadComplete();
   }
 
-  private boolean oldestIsLate() {
+  private boolean hasRested(long now) {
+    return now - visitedAt >= REST_MILLIS;
+  }
+
+  /** Whether the oldest input cannot wait for another turn, if that takes as long as this did. */
+  private boolean isLate(long now) {
+    long nextVisit = now + (now - inLineSince);
     return !chunks.isEmpty()
         && rank() != Rank.BACKGROUND
         && chunks.element().deferral != null
-        && turnstile.loop.millis() - chunks.element().since >= Deadlines.TURN;
+        && nextVisit - chunks.element().since >= Deadlines.TURN;
   }
 
   private void pass(int most) {

@@ -5,6 +5,7 @@ import gavel.routing.Intake;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.Queue;
 
 /**
@@ -35,8 +36,17 @@ public final class Turnstile {
   /** One poll reports at least 4,096 sockets, and each that is full doubles the next. */
   private static final int TURNS_TO_READ_ALL = 3;
 
+  private record Waiter(Inlet inlet, long since, long serial) implements Comparable<Waiter> {
+    @Override
+    public int compareTo(Waiter other) {
+      return since == other.since
+          ? Long.compare(serial, other.serial)
+          : Long.compare(since, other.since);
+    }
+  }
+
   private static final class Line {
-    final Queue<Inlet> waiting = new ArrayDeque<>();
+    final Queue<Waiter> waiting = new PriorityQueue<>();
     long spentNanos;
   }
 
@@ -49,11 +59,18 @@ public final class Turnstile {
   private final Queue<Reminder> reminders = new ArrayDeque<>();
   private final Runnable endOfTurn = this::endTurn;
   private long turns;
+  private long serials;
+  private long lowerRanksNanos;
   private boolean planned;
 
   public Turnstile(Loop loop, Intake intake) {
     this.loop = loop;
     this.intake = intake;
+  }
+
+  /** All the time so far taken by the ranks below bidders, which the sweep outranks. */
+  public long lowerRanksNanos() {
+    return lowerRanksNanos;
   }
 
   /** Whether input of this rank may be handled as it is read. */
@@ -64,11 +81,13 @@ public final class Turnstile {
 
   void spend(Rank rank, long nanos) {
     line(rank).spentNanos += nanos;
+    count(rank, nanos);
     plan();
   }
 
-  void await(Inlet inlet) {
-    line(inlet.rank()).waiting.add(inlet);
+  /** Puts an inlet in its rank's line, as if it had joined at that time. */
+  void await(Inlet inlet, long since) {
+    line(inlet.rank()).waiting.add(new Waiter(inlet, since, serials++));
     plan();
   }
 
@@ -107,8 +126,15 @@ public final class Turnstile {
   private void serve(Rank rank, Line line) {
     line.spentNanos = 0;
     long start = loop.nanos();
-    while (!line.waiting.isEmpty() && loop.nanos() - start < rank.nanosATurn) {
-      line.waiting.remove().visit();
+    long spent = 0;
+    while (!line.waiting.isEmpty() && spent < rank.nanosATurn) {
+      line.waiting.remove().inlet().visit();
+      spent = loop.nanos() - start;
     }
+    count(rank, spent);
+  }
+
+  private void count(Rank rank, long nanos) {
+    lowerRanksNanos += rank == Rank.BIDDERS ? 0 : nanos;
   }
 }

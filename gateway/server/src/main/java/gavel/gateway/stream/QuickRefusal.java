@@ -7,6 +7,9 @@ import gavel.gateway.json.Bids;
 import gavel.gateway.json.Problem;
 import gavel.routing.Failure;
 import io.netty.buffer.ByteBuf;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.function.Consumer;
 
@@ -20,6 +23,8 @@ final class QuickRefusal {
   private static final byte[] ERROR = Answer.of(Problem.of(Failure.OVERLOADED)).message();
   private static final String[] NAMES = {"sale", "lot", "key", "type"};
   private static final int SALE = 0;
+  private static final int LOT = 1;
+  private static final int KEY = 2;
   private static final int TYPE = 3;
 
   /** What goes before each member that the refusal repeats. */
@@ -32,8 +37,13 @@ final class QuickRefusal {
   private static final int TWO_BYTE_LENGTH = 126;
   private static final int MASK_BYTES = 4;
   private static final int LONGEST_BID = 1024;
+  private static final int FRAMES_BYTES = 4 << 10;
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
 
-  private final byte[] frames = new byte[4 << 10];
+  /** Unmasking may read a little past a frame's end. */
+  private final byte[] frames = new byte[FRAMES_BYTES + MASK_BYTES];
+
   private final byte[] json = new byte[LONGEST_BID];
 
   /** A refusal is under five times as long as the shortest bid. */
@@ -54,7 +64,7 @@ final class QuickRefusal {
   int refuse(ByteBuf input, String sale, Consumer<byte[]> send) {
     int count = 0;
     while (true) {
-      int end = Math.min(frames.length, input.readableBytes());
+      int end = Math.min(FRAMES_BYTES, input.readableBytes());
       input.getBytes(input.readerIndex(), frames, 0, end);
       written = 0;
       int at = 0;
@@ -82,8 +92,9 @@ final class QuickRefusal {
     if (code > TWO_BYTE_LENGTH || length > LONGEST_BID || text + length > end) {
       return -1;
     }
-    for (int i = 0; i < length; i++) {
-      json[i] = (byte) (frames[text + i] ^ frames[mask + (i & 3)]);
+    int key = (int) INTS.get(frames, mask);
+    for (int i = 0; i < length; i += MASK_BYTES) {
+      INTS.set(json, i, (int) INTS.get(frames, text + i) ^ key);
     }
     return text + length;
   }
@@ -144,15 +155,20 @@ final class QuickRefusal {
 
   /** Returns false if the member is one of ours, and has come twice. */
   private boolean note(int name, int nameEnd, int value, int valueEnd) {
-    for (int i = 0; i < NAMES.length; i++) {
-      if (says(name, nameEnd, NAMES[i])) {
-        boolean first = ends[i] == 0;
-        starts[i] = value;
-        ends[i] = valueEnd;
-        return first;
-      }
+    int i =
+        switch (json[name + 1]) {
+          case 's' -> SALE;
+          case 'l' -> LOT;
+          case 'k' -> KEY;
+          default -> TYPE;
+        };
+    if (!says(name, nameEnd, NAMES[i])) {
+      return true;
     }
-    return true;
+    boolean first = ends[i] == 0;
+    starts[i] = value;
+    ends[i] = valueEnd;
+    return first;
   }
 
   private boolean says(int start, int end, String text) {

@@ -31,9 +31,6 @@ final class Session {
   /** A read is acted on whole, and one could hold thousands of tiny bad messages. */
   private static final int MAX_UNREADABLE_A_READ = 32;
 
-  /** Of late input, so many bids are placed even so. Only a busier stream has any refused. */
-  private static final int ASSURED_BIDS = 4;
-
   private final Streams lane;
   private final Socket socket;
   private final Screen screen;
@@ -47,16 +44,11 @@ final class Session {
 
   private int bidsInFlight;
 
-  // Since the present read began.
+  /** Since the present read began. */
   private int unreadable;
-  private int placed;
-  private int turnedAway;
 
-  /**
-   * The sale in which a bid was last turned away. This bidder may bid there, and its owner will be
-   * told.
-   */
-  private String turnedAwayIn = "";
+  /** Where this stream last made a valid bid. */
+  private String lastSale = "";
 
   Session(Streams lane, Socket socket, Screen screen) {
     this.lane = lane;
@@ -98,22 +90,24 @@ final class Session {
     }
   }
 
-  /** Once a bid has been turned away, so are those like it that follow in the same read. */
+  /** Once the stream has had its share, refuses the bids like its last without decoding them. */
   void turnAwayMore(ByteBuf frames) {
-    if (turnedAway > 0) {
-      int more = lane.quickRefusal.refuse(frames, turnedAwayIn, socket::send);
-      turnedAway += more;
-      socket.charge(more);
+    if (!socket.inlet.admitsBid()) {
+      int refused = lane.quickRefusal.refuse(frames, lastSale, socket::send);
+      if (refused > 0) {
+        socket.charge(refused);
+        turnedAway(refused);
+      }
     }
   }
 
+  private void turnedAway(int bids) {
+    lane.router.turnedAway(lastSale);
+    lane.metrics.turnedAway.inc(bids);
+  }
+
   void readEnded() {
-    if (turnedAway > 0) {
-      lane.metrics.turnedAway.inc(turnedAway);
-    }
     unreadable = 0;
-    placed = 0;
-    turnedAway = 0;
   }
 
   void tellIfRevoked() {
@@ -272,13 +266,13 @@ final class Session {
     Command command = Bids.command(caller, lot.getSale(), lot.getLot(), key, message);
     long start = lane.loop.nanos();
     socket.throttle(lane.bidRates.admitFromStream(caller));
-    if (socket.inlet.isLate() && ++placed > ASSURED_BIDS) {
-      turnedAway++;
-      turnedAwayIn = lot.getSale();
-      lane.router.turnedAway(turnedAwayIn);
+    lastSale = lot.getSale();
+    if (!socket.inlet.admitsBid()) {
+      turnedAway(1);
       socket.send(Messages.error(Problem.of(Failure.OVERLOADED), message));
       return;
     }
+    socket.inlet.countBid();
     bidsInFlight++;
     boolean onlyARetry = UnsafeKeys.isUnsafe(key);
     Consumer<Outcome<ByteString>> reply =

@@ -22,6 +22,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.concurrent.Semaphore;
+import java.util.function.LongSupplier;
 
 /** One lane's WebSockets, and all that they share. Used only on the lane's loop. */
 public final class Streams {
@@ -65,6 +66,7 @@ public final class Streams {
   public Streams(
       Loop loop,
       Router router,
+      LongSupplier lowerRanksNanos,
       Tokens tokens,
       BidRates bidRates,
       Limits limits,
@@ -76,7 +78,7 @@ public final class Streams {
     this.bidRates = bidRates;
     this.limits = limits;
     this.metrics = metrics;
-    sweeper = new Sweeper(loop, lanes, metrics);
+    sweeper = new Sweeper(loop, lowerRanksNanos, lanes, metrics);
     suspends = new Suspends(loop, router::serverTimeHeardAt);
     decoding =
         WebSocketDecoderConfig.newBuilder()

@@ -2,6 +2,7 @@ package gavel.gateway.stream;
 
 import gavel.ports.Loop;
 import java.util.ArrayDeque;
+import java.util.function.LongSupplier;
 
 /**
  * Decides which of a lane's sockets is written next. A screen joins the queue when it falls behind
@@ -40,6 +41,7 @@ final class Sweeper {
   private static final long REST_RECHECK_NANOS = 4_000_000;
 
   private final Loop loop;
+  private final LongSupplier lowerRanksNanos;
   private final StreamMetrics metrics;
   private final ArrayDeque<Screen> first = new ArrayDeque<>();
   private final ArrayDeque<Screen> inOrder = new ArrayDeque<>();
@@ -53,8 +55,10 @@ final class Sweeper {
   private boolean held;
   private long heldSince;
   private long slicePlannedAt;
+  private long lowerRanksAtPlan;
 
-  Sweeper(Loop loop, int lanes, StreamMetrics metrics) {
+  Sweeper(Loop loop, LongSupplier lowerRanksNanos, int lanes, StreamMetrics metrics) {
+    this.lowerRanksNanos = lowerRanksNanos;
     pacer = new Pacer(lanes);
     this.loop = loop;
     this.metrics = metrics;
@@ -133,6 +137,7 @@ final class Sweeper {
     if (!slicePlanned && anyBehind()) {
       slicePlanned = true;
       slicePlannedAt = loop.nanos();
+      lowerRanksAtPlan = lowerRanksNanos.getAsLong();
       loop.schedule(0, this::writeSlice);
     }
   }
@@ -165,9 +170,13 @@ final class Sweeper {
     metrics.writes.inc(writes);
   }
 
-  /** Input comes first, but a lane that is full of it must not leave its watchers behind. */
-  private static long sliceNanos(long waited) {
-    return Math.clamp(waited / 8, SLICE_NANOS, LONGEST_SLICE_NANOS);
+  /**
+   * Bids come first, but a lane that is full of them must not leave its watchers behind. Arrivals
+   * get no more time than the sweep does.
+   */
+  private long sliceNanos(long waited) {
+    long lowerRanks = lowerRanksNanos.getAsLong() - lowerRanksAtPlan;
+    return Math.clamp(Math.max(waited / 8, lowerRanks), SLICE_NANOS, LONGEST_SLICE_NANOS);
   }
 
   private void writeSlice() {

@@ -20,10 +20,12 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A lane on a clock of its own. A byte takes a microsecond to handle, or nothing if it is late. */
+/** A lane on a clock of its own. A bid takes a microsecond a byte, or nothing if it is refused. */
 class TurnstileTest implements Loop {
   private static final int READ_BYTES = 16 << 10;
+  private static final int BID_BYTES = 100;
   private static final long NOTHING_HELD = Long.MAX_VALUE;
 
   private final List<Runnable> tasks = new ArrayList<>();
@@ -38,7 +40,7 @@ class TurnstileTest implements Loop {
     final ByteBuf socket = Unpooled.buffer();
     final ByteArrayOutputStream got = new ByteArrayOutputStream();
     Rank rank;
-    int late;
+    int refused;
 
     Client(Rank rank) {
       this.rank = rank;
@@ -59,10 +61,16 @@ class TurnstileTest implements Loop {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) throws IOException {
-      int length = bytes.readableBytes();
-      late += inlet.isLate() ? length : 0;
-      nanos += inlet.isLate() ? 0 : length * 1000L;
-      bytes.readBytes(got, length);
+      while (bytes.isReadable()) {
+        int length = Math.min(BID_BYTES, bytes.readableBytes());
+        if (inlet.admitsBid()) {
+          inlet.countBid();
+          nanos += length * 1000L;
+        } else {
+          refused += length;
+        }
+        bytes.readBytes(got, length);
+      }
     }
 
     @Override
@@ -104,7 +112,10 @@ class TurnstileTest implements Loop {
       turn();
     }
     assertThat(crowds)
-        .map(crowd -> Math.round(crowd.stream().mapToInt(it -> it.got.size()).sum() / 100_000f))
+        .map(
+            crowd ->
+                Math.round(
+                    crowd.stream().mapToInt(it -> it.got.size() - it.refused).sum() / 100_000f))
         .containsExactly(4, 2, 1);
   }
 
@@ -119,6 +130,28 @@ class TurnstileTest implements Loop {
   }
 
   @Test
+  void aSparseSenderGoesAheadOfThoseWhoAreAlwaysInLine() {
+    crowd(Rank.BIDDERS, 1000, 2048);
+    while (millis() < 400) {
+      turn();
+    }
+    Client sparse = new Client(Rank.BIDDERS).sending(100);
+    turn();
+    assertThat(sparse.got.size()).isEqualTo(100);
+  }
+
+  @Test
+  void sparseSendersCannotStarveABusyOne() {
+    crowd(Rank.BIDDERS, 100, 256);
+    Client busy = new Client(Rank.BIDDERS).sending(2048);
+    while (millis() < 2 * Deadlines.TURN) {
+      crowd(Rank.BIDDERS, 33, 256);
+      turn();
+    }
+    assertThat(busy.got.size()).isEqualTo(2048);
+  }
+
+  @Test
   void atTenTimesCapacityAQuietBidderIsServedAndNoBacklogOutlastsTheLoad() {
     List<Client> crowd = crowd(Rank.BIDDERS, 200, 0);
     var quiet = new Client(Rank.BIDDERS);
@@ -130,11 +163,31 @@ class TurnstileTest implements Loop {
       }
     }
     assertThat(quiet.got.size()).isEqualTo(5000);
-    assertThat(quiet.late).isZero();
+    assertThat(quiet.refused).isZero();
     settle();
     assertThat(millis()).isLessThan(5000 + Deadlines.TURN + 200);
     assertThat(crowd).allMatch(client -> client.got.size() == 250_000);
-    assertThat(crowd).allSatisfy(it -> assertThat(it.got.size() - it.late).isGreaterThan(20_000));
+    assertThat(crowd)
+        .allSatisfy(it -> assertThat(it.got.size() - it.refused).isGreaterThan(20_000));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 8000})
+  void atTenTimesCapacityASmallOrLargeCrowdIsAnsweredInTime(int size) {
+    List<Client> crowd = crowd(Rank.BIDDERS, size, 0);
+    int sent = 0;
+    int answered = 0;
+    int bidsAMillisecond = 10 * 1000 / BID_BYTES;
+    while (millis() < 6000) {
+      while (sent < millis() * bidsAMillisecond) {
+        crowd.get(sent++ % size).sending(BID_BYTES);
+      }
+      turn();
+      while (crowd.get(answered % size).got.size() > answered / size * BID_BYTES) {
+        answered++;
+      }
+      assertThat(millis() - answered / bidsAMillisecond).isLessThan(Deadlines.ANSWER);
+    }
   }
 
   @ParameterizedTest

@@ -24,7 +24,7 @@ class ScreenTest {
   private final class StoppedLoop implements Loop {
     @Override
     public long nanos() {
-      return 0;
+      return nanos;
     }
 
     @Override
@@ -43,6 +43,8 @@ class ScreenTest {
     }
   }
 
+  private static final long MILLISECOND = 1_000_000;
+
   private static final Link NEVER_OPEN =
       (Link)
           Proxy.newProxyInstance(
@@ -58,11 +60,15 @@ class ScreenTest {
       new Streams(
           loop,
           new Router(loop, (_, _) -> NEVER_OPEN, List.of("nowhere:1")),
+          () -> this.lowerRanksNanos,
           new Tokens(List.of("a secret of more than thirty-two bytes")),
           new BidRates(1, loop::nanos),
           Limits.DEFAULT,
           1,
           new StreamMetrics(new PrometheusRegistry()));
+
+  private long nanos;
+  private long lowerRanksNanos;
 
   private Screen screen() {
     return new Screen(lane, new Outbox(new EmbeddedChannel(), () -> {}));
@@ -96,6 +102,36 @@ class ScreenTest {
     List.copyOf(soon).forEach(Runnable::run);
     assertThat(written)
         .containsExactly(Turn.IN_ORDER, Turn.BESIDE_CROWDS, Turn.IN_ORDER, Turn.BESIDE_CROWDS);
+  }
+
+  @Test
+  void theSweepGetsAnEighthOfTheTimeThatBidsTookAndAllThatArrivalsTook() {
+    var millisecondEach =
+        new ChannelOutboundHandlerAdapter() {
+          @Override
+          public boolean isSharable() {
+            return true;
+          }
+
+          @Override
+          public void flush(ChannelHandlerContext context) {
+            nanos += MILLISECOND;
+          }
+        };
+    for (int n = 0; n < 40; n++) {
+      new Screen(lane, new Outbox(new EmbeddedChannel(millisecondEach), () -> {}))
+          .send(Frames.ping(), Turn.IN_ORDER);
+    }
+    assertThat(sliceAfter(16 * MILLISECOND)).isEqualTo(2 * MILLISECOND);
+    lowerRanksNanos += 16 * MILLISECOND;
+    assertThat(sliceAfter(16 * MILLISECOND)).isEqualTo(16 * MILLISECOND);
+  }
+
+  private long sliceAfter(long wait) {
+    nanos += wait;
+    long start = nanos;
+    soon.removeLast().run();
+    return nanos - start;
   }
 
   @Test
