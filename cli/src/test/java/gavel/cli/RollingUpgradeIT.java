@@ -76,7 +76,7 @@ class RollingUpgradeIT {
         for (int count = 1; bidding; count++) {
           long amount = count % 5 == 0 ? STEP : highest.addAndGet(STEP);
           var bid =
-              new Bid("spring", "1", name + "-" + count, amount, Bid.Kind.EXACT, edition, null);
+              new Bid("spring", "1", name + "-" + count, amount, Bid.Kind.EXACT, null, edition);
           Answer answer = client.bid(token, bid);
           answers.put(bid, answer);
           if (answer.status() == 201) {

@@ -1,7 +1,5 @@
 package gavel.client;
 
-import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -12,19 +10,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * A bid and its key. Save it before sending, and after a crash send the same one again.
  *
- * @param edition the sale's, as the bidder saw it. The bid is refused if the premium or tax has
- *     since risen, or the lot's title has changed.
- * @param madeAt by this device's clock, and null means now. The bid's age stands in for an edition
- *     that it lacks, but misses a delay to the attempt itself. It is no part of equality.
+ * @param made null means now. The bid is refused if the premium or tax has since risen, or the lot's
+ *     title has changed. As in the key's request, it is no part of equality.
+ * @param edition the sale's, as the bidder saw it. It is exact, and so counts in place of {@code made}.
  */
 public record Bid(
-    String sale,
-    String lot,
-    String key,
-    long amount,
-    Kind kind,
-    @Nullable Long edition,
-    @Nullable Instant madeAt) {
+    String sale, String lot, String key, long amount, Kind kind, @Nullable Moment made, @Nullable Long edition) {
   /** What reaches a gateway unchanged as a header of the JDK's client. */
   private static final Pattern KEY = Pattern.compile("(?![ \"])[ -~]{1,255}(?<! )");
 
@@ -36,29 +27,30 @@ public record Bid(
               + " quote at the start: "
               + key);
     }
-    madeAt = Objects.requireNonNullElseGet(madeAt, Instant::now);
+    made = Objects.requireNonNullElseGet(made, Moment::now);
   }
 
   /** A bid that names no edition. */
-  public Bid(String sale, String lot, String key, long amount, Kind kind) {
-    this(sale, lot, key, amount, kind, null, null);
+  public Bid(String sale, String lot, String key, long amount, Kind kind, @Nullable Moment made) {
+    this(sale, lot, key, amount, kind, made, null);
   }
 
-  long ageMillis() {
-    return Duration.between(Objects.requireNonNull(madeAt), Instant.now()).toMillis();
+  /** A bid that is made now, and names no edition. */
+  public Bid(String sale, String lot, String key, long amount, Kind kind) {
+    this(sale, lot, key, amount, kind, null);
   }
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof Bid bid && undated().equals(bid.undated());
+    return other instanceof Bid bid && request().equals(bid.request());
   }
 
   @Override
   public int hashCode() {
-    return undated().hashCode();
+    return request().hashCode();
   }
 
-  private List<Object> undated() {
+  private List<Object> request() {
     return List.of(sale, lot, key, amount, kind, Optional.ofNullable(edition));
   }
 
@@ -76,10 +68,10 @@ public record Bid(
   /** A new bid under a random key, on the terms and the lot that the bidder was shown. */
   public static Bid of(Sale shown, String lot, long amount, Kind kind) {
     return new Bid(
-        shown.sale(), lot, UUID.randomUUID().toString(), amount, kind, shown.edition(), null);
+        shown.sale(), lot, UUID.randomUUID().toString(), amount, kind, null, shown.edition());
   }
 
-  /** A new bid under a random key, which names no edition. */
+  /** A new bid under a random key, on the terms and the lot as they are now. */
   public static Bid of(String sale, String lot, long amount, Kind kind) {
     return new Bid(sale, lot, UUID.randomUUID().toString(), amount, kind);
   }

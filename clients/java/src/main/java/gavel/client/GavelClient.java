@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -47,6 +48,7 @@ public final class GavelClient implements AutoCloseable {
   private final Duration patience;
   private final Stopwatch stopwatch;
   private final AtomicInteger preferred;
+  private final BidDates dates;
   private final RetryTurns turns = new RetryTurns();
   private final Set<LotStream> streams = ConcurrentHashMap.newKeySet();
   private volatile long busyUntil;
@@ -72,6 +74,8 @@ public final class GavelClient implements AutoCloseable {
     this.stopwatch = stopwatch;
     this.busyUntil = stopwatch.nanos();
     this.preferred = new AtomicInteger(ThreadLocalRandom.current().nextInt(gateways.size()));
+    this.dates = new BidDates(http, this.gateways);
+    dates.ask(preferred.get());
   }
 
   /** The path of a sale. */
@@ -110,6 +114,9 @@ public final class GavelClient implements AutoCloseable {
         streams.forEach(stream -> stream.takeReceipt(token, answer));
       }
       return answer;
+    } finally {
+      // Not before the bid, whose open connection the question would take.
+      dates.refresh(preferred.get());
     }
   }
 
@@ -129,6 +136,7 @@ public final class GavelClient implements AutoCloseable {
     if (answer.status() != 200) {
       throw new IOException("cannot read " + name + ": " + answer.body());
     }
+    dates.refresh(preferred.get());
     return Json.MAPPER.readValue(answer.body(), type);
   }
 
@@ -144,9 +152,9 @@ public final class GavelClient implements AutoCloseable {
     return send(method, path, () -> headers(token, key), body, null);
   }
 
-  private static Map<String, String> headers(String token, Bid bid) {
+  private Map<String, String> headers(String token, Bid bid) {
     var headers = new HashMap<>(headers(token, bid.key()));
-    headers.put("Made-Ago", Long.toString(Math.max(1, bid.ageMillis())));
+    headers.putAll(dates.headers(Objects.requireNonNull(bid.made())));
     if (bid.edition() != null) {
       headers.put("Edition", bid.edition().toString());
     }
@@ -235,6 +243,9 @@ public final class GavelClient implements AutoCloseable {
       }
       if (wait.toNanos() >= left.getAsLong()) {
         return attempts.lastWord(ending);
+      }
+      if (ticket != null) {
+        dates.refresh(preferred.get());
       }
       stopwatch.sleep(wait);
       if (ticket != null) {

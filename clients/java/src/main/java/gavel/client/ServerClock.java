@@ -18,9 +18,6 @@ public final class ServerClock {
   /** The local clock and the stopwatch are not read at one instant, and may differ this much. */
   private static final Duration READING = Duration.ofMillis(50);
 
-  /** A clock drifts by less than one part in this many. */
-  private static final long DRIFT = 10_000;
-
   private static final Duration UNBOUNDED = Duration.ofNanos(Long.MAX_VALUE);
 
   /** Where the local clock puts the stopwatch's zero. It moves with a step or a sleep. */
@@ -80,7 +77,7 @@ public final class ServerClock {
   }
 
   private Duration drift() {
-    return Duration.ofNanos((stopwatch.nanos() - nanosAtPong) / DRIFT);
+    return Duration.ofNanos((stopwatch.nanos() - nanosAtPong) / BidDates.DRIFT);
   }
 
   private Duration jump() {

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -42,6 +43,8 @@ class GavelClientTest {
   private static final int WITHHOLD = 3;
   private static final int NO_QUORUM = 4;
   private static final int OVERLOADED = 5;
+  private static final long HOUR = 3_600_000;
+  private static final long SERVER_TIME = 100 * HOUR;
   private static final Bid BID = Bid.of("spring sale", "27/A", 12_000, Bid.Kind.MAX);
 
   private record Received(int port, String path, String key, Headers headers, String body) {}
@@ -57,6 +60,9 @@ class GavelClientTest {
 
   /** The status once the script has run out. */
   private volatile int otherwise = HANG_UP;
+
+  /** Questions about the time, which only a test answers. */
+  private final BlockingQueue<HttpExchange> questions = new LinkedBlockingQueue<>();
 
   GavelClientTest() throws IOException {}
 
@@ -102,6 +108,7 @@ class GavelClientTest {
           }
           exchange.close();
         });
+    server.createContext("/v1/gateways", question -> questions.add(question));
     server.start();
     return server;
   }
@@ -169,24 +176,70 @@ class GavelClientTest {
   }
 
   @Test
-  void aSavedBidWithNoEditionGivesItsAgeSoThatALaterRiseRefusesIt() throws Exception {
-    var bid = new Bid("s", "1", "k", 5, Bid.Kind.MAX, null, Instant.now().minusSeconds(60));
-    String saved = Json.MAPPER.writeValueAsString(bid);
+  void aBidThatAnOlderClientSavedKeepsItsAgeAndNamesNoEdition() throws Exception {
+    String saved =
+        "{'sale':'s','lot':'1','key':'k','amount':5,'kind':'MAX','made':{'wall':%d,'steady':0,'process':%d}}"
+            .formatted(anHourAgo().wall(), anHourAgo().process() + 1);
+    Bid bid = Json.MAPPER.readValue(saved.replace('\'', '"'), Bid.class);
     script.add(201);
-    client(Duration.ofMinutes(1)).bid("token", Json.MAPPER.readValue(saved, Bid.class));
-    assertThat(received.getFirst().headers().getFirst("Made-Ago"))
-        .asLong()
-        .isBetween(60_000L, bid.ageMillis());
+    client(Duration.ofMinutes(1)).bid("token", bid);
+    Headers sent = received.getFirst().headers();
+    assertThat(sent.containsKey("Edition")).isFalse();
+    assertThat(sent.getFirst("Made-Ago")).asLong().isBetween(HOUR, 2 * HOUR);
   }
 
   @Test
-  void aBidThatAnOlderClientSavedIsTheSameBidAndNamesNoEdition() throws Exception {
-    String saved = "{'sale':'s','lot':'1','key':'k','amount':5,'kind':'MAX','made':{'wall':1}}";
-    Bid bid = Json.MAPPER.readValue(saved.replace('\'', '"'), Bid.class);
-    assertThat(bid).isEqualTo(new Bid("s", "1", "k", 5, Bid.Kind.MAX));
-    script.add(201);
-    client(Duration.ofMinutes(1)).bid("token", bid);
-    assertThat(received.getFirst().headers().containsKey("Edition")).isFalse();
+  void everyAttemptSaysHowOldASavedBidIsAndNoneWaitsForTheTime() throws Exception {
+    var bid = new Bid("s", "1", "k", 100, Bid.Kind.MAX, anHourAgo());
+    String saved = Json.MAPPER.writeValueAsString(bid);
+    script.addAll(List.of(503, 201));
+    GavelClient client = client(Duration.ofMinutes(1));
+    var answer = threads.submit(() -> client.bid("token", Json.MAPPER.readValue(saved, Bid.class)));
+    stopwatch.passSleeps(1);
+    assertThat(answer.get().status()).isEqualTo(201);
+    assertThat(received)
+        .extracting(Received::headers)
+        .hasSize(2)
+        .noneMatch(it -> it.containsKey("Made-At"))
+        .allSatisfy(
+            it -> assertThat(Long.valueOf(it.getFirst("Made-Ago"))).isBetween(HOUR, 2 * HOUR));
+  }
+
+  @Test
+  void aFirstBidAndItsRetrySayWhenItWasMadeInServerTime() throws Exception {
+    GavelClient client = client(Duration.ofMinutes(1), gateways.subList(0, 1));
+    HttpExchange question = questions.take();
+    // Any slower machine only makes this answer slower.
+    Thread.sleep(BidDates.QUICK.multipliedBy(2));
+    Moment told = Moment.now();
+    question.sendResponseHeaders(200, 0);
+    String time = "{\"server_time\":\"" + Instant.ofEpochMilli(SERVER_TIME) + "\"}";
+    question.getResponseBody().write(time.getBytes(UTF_8));
+    question.close();
+    // The client asks again, so it has heard.
+    questions.take();
+
+    var bid = Bid.of("s", "1", 100, Bid.Kind.MAX);
+    long made = SERVER_TIME + Objects.requireNonNull(bid.made()).millisSince(told);
+    script.addAll(List.of(503, 201));
+    var answer = threads.submit(() -> client.bid("token", bid));
+    stopwatch.passSleeps(1);
+    assertThat(answer.get().status()).isEqualTo(201);
+    String date = received.getFirst().headers().getFirst("Made-At");
+    assertThat(Long.valueOf(date)).isBetween(SERVER_TIME, made);
+    assertThat(received).map(it -> it.headers().getFirst("Made-At")).containsExactly(date, date);
+  }
+
+  private static Moment anHourAgo() {
+    Moment now = Moment.now();
+    return new Moment(now.wall() - HOUR, now.steady() - HOUR, now.process());
+  }
+
+  @Test
+  void aBidThatWasSavedWithNoDateIsTheSameBid() {
+    String saved = "{'sale':'s','lot':'1','key':'k','amount':5,'kind':'MAX'}".replace('\'', '"');
+    assertThat(Json.MAPPER.readValue(saved, Bid.class))
+        .isEqualTo(new Bid("s", "1", "k", 5, Bid.Kind.MAX, anHourAgo()));
   }
 
   private long keysSent(int times) {
