@@ -17,8 +17,8 @@ did not cover the goods.
 - Each accepted bid keeps the number of its charges, in its event and in the bidder's own record of it.
 - A lot that has bids takes a new title only with `same_goods`.
 
-The Java client lost `BidDates` and `Moment`, and with them up to nine requests for the time at each start. The page no longer dates bids. The server
-still takes dates, because released clients send them and stored logs hold them. The page still sends its total, which guards it during an upgrade.
+The page no longer dates bids. The server
+still takes dates, because the Java client and released pages send them and stored logs hold them. The page still sends its total, which guards it during an upgrade.
 
 **Cost.** By arithmetic, not measured: three or four bytes of log for a bid that names an edition, against nine for a date. An accepted bid stores
 nothing more until the sale's charges first change, and then three bytes twice. A bid on the present charges reads nothing more from the store.
@@ -40,9 +40,17 @@ Only the chosen ones were built.
 | The Java client fills in the last edition that it has heard | It cannot know what the program showed. A remembered edition would refuse an old program's every bid after one rise, and one from the stream lags, which brings back the false refusals |
 | Mark every new bid as having its charges | It would add bytes to every bid. A stored 0 instead stands for any charges that have no edition, and a sale begun in format 4 has only one such |
 
-So a Java program that makes a bid from a sale's id, as the guide of 0.4.0 did, names no edition. At first such a bid had no guard at all, though that guide
-promised one, and the program still compiled. A separate reading found this. Each attempt now gives the bid's age, which needs no word from the server's clock and also
-guards bids during an upgrade. Only a delay to the attempt itself needs the `Sale`.
+So a Java program that makes a bid from a sale's id, as the guide of 0.4.0 did, names no edition. The plan was to delete the client's dates, and with them up to nine requests for the time
+at each start. That left such a bid with no guard, though that guide promised one and the program still compiled. Sending only the bid's age was tried next. In a test on real processes, a proxy held one attempt
+for 0.4 s while the premium rose from 10% to 30%:
+
+| Client | Refused as `charges_changed` |
+|---|---|
+| 0.4.0 | 3 of 3 |
+| With the age alone | 0 of 3 |
+| With the date and the age, as in 0.4.0 (chosen) | 3 of 3 |
+
+The Java client therefore dates every bid, and adds the edition if it has one. The date also guards a bid during an upgrade, while editions are ignored.
 
 ## Wrong guesses
 

@@ -32,6 +32,10 @@ A release names the version of the hold that staff read, since the books' side o
 
 A re-offer's resent copy used to wait for its void through the guessed link. An upgrade in the middle of a resend would have dropped that wait, so the step to format 4 notes the voids that are pending.
 
+Dropping the guess at first opened a hole. The wait that was left, in which all of a sale's charges follow a lost void, applied only to shards that had begun a new epoch. But a vouch that only reads the books
+begins none, so there a resend queued the re-offer's charge beside its void, and books that had sold the lot could take it. The tests of such resends had been kept for format 3 alone. A second reading
+ran them under format 4, where seven cases failed. The wait now applies in every epoch, and `ResendScenarios` runs under both formats.
+
 ## A receiver that may not shut lost shards out
 
 The lost shard's sale is not in the backup, so any sale that is made after the restore may be it.
@@ -82,4 +86,4 @@ A loss also showed in no metric, so a house that relies on alerts would still ha
 
 ## Tests
 
-`DisputesTest` has the rules. `RecoveryIT` has the probe, the 422 and a release on real processes, and `OperationsIT` the emptied receiver. `ReceiverTest` puts books back and lets them grow, and `WebhookSinkTest` has the other receivers.
+`DisputesTest` and `ResentDisputesTest` have the rules. `RecoveryIT` has the probe, the 422 and a release on real processes, and `OperationsIT` the emptied receiver. `ReceiverTest` puts books back and lets them grow, and `WebhookSinkTest` has the other receivers.

@@ -10,12 +10,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * A bid and its key. Save it before sending, and after a crash send the same one again.
  *
- * @param made null means now. The bid is refused if the premium or tax has since risen, or the lot's
- *     title has changed. As in the key's request, it is no part of equality.
- * @param edition the sale's, as the bidder saw it. It is exact, and so counts in place of {@code made}.
+ * @param made null means now. The bid is refused if the premium or tax has since risen, or the
+ *     lot's title has changed. As in the key's request, it is no part of equality.
+ * @param edition the sale's, as the bidder saw it. It is exact, and so counts in place of {@code
+ *     made}.
  */
 public record Bid(
-    String sale, String lot, String key, long amount, Kind kind, @Nullable Moment made, @Nullable Long edition) {
+    String sale,
+    String lot,
+    String key,
+    long amount,
+    Kind kind,
+    @Nullable Moment made,
+    @Nullable Long edition) {
   /** What reaches a gateway unchanged as a header of the JDK's client. */
   private static final Pattern KEY = Pattern.compile("(?![ \"])[ -~]{1,255}(?<! )");
 

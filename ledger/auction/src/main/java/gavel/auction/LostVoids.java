@@ -51,7 +51,7 @@ final class LostVoids {
 
   /** For a resend that is under way when a shard stops guessing re-offers from their ids. */
   void notePending() {
-    outbox.pending(0, mayHaveAny() ? Integer.MAX_VALUE : 0).stream()
+    outbox.pending(0, Integer.MAX_VALUE).stream()
         .filter(it -> it.getOutcome() == LotStatus.VOID)
         .map(Settlement::getSale)
         .distinct()
@@ -66,7 +66,9 @@ final class LostVoids {
 
   /** Whether this is a charge in a sale with such a void that is being sent again. */
   boolean holdUp(Settlement pending) {
-    if (pending.getOutcome() != LotStatus.SOLD || !mayHaveAny()) {
+    if (pending.getOutcome() != LotStatus.SOLD
+        || !mayHaveAny()
+        || !mayHaveReoffers(pending.getSale())) {
       return false;
     }
     List<String> noted = new ArrayList<>();
@@ -76,8 +78,9 @@ final class LostVoids {
     return noted.stream().anyMatch(lot -> pendingVoid(pending.getSale(), lot) != null);
   }
 
+  /** A vouch that only reads the books begins no epoch, which format 3 overlooked. */
   boolean mayHaveAny() {
-    return books.shard.state.getEpoch() > 0;
+    return books.shard.state.getEpoch() > 0 || books.shard.rules().holdsDisputedCharges();
   }
 
   /** Whether the last lot that is known to have offered these goods is void. */
