@@ -187,8 +187,9 @@ public final class Inlet extends ChannelDuplexHandler {
             unread == null ? now : unreadSince);
     chunk.deferral = mayHaveBids ? turnstile.intake.defer(unread) : null;
     if (!inLine) {
-      // What lay unread has done its waiting, and does not go to the back again.
-      joinLine(chunk.since, hasRested(now) ? Deadlines.TURN : 0);
+      // What lay unread has done its waiting, but a socket that is never empty goes to the back.
+      boolean flood = unread != null && unreadBytes + bytes.readableBytes() >= FULL_BYTES;
+      joinLine(flood ? now : chunk.since, hasRested(now) ? Deadlines.TURN : 0);
     }
     chunks.add(chunk);
     reads++;

@@ -47,6 +47,11 @@ public final class BidRates {
     return spend(bidder, STREAM_OVERDRAFT, 1);
   }
 
+  /** Likewise for bids that have been refused unread. It never throws. */
+  long chargeRefused(Caller bidder, int bids) {
+    return spend(bidder, Integer.MAX_VALUE, bids);
+  }
+
   private long spend(Caller bidder, int overdraft, int bids) {
     long now = nanos.getAsLong();
     Allowance allowance =

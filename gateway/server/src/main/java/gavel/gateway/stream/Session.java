@@ -92,9 +92,10 @@ final class Session {
 
   /** Once the stream has had its share, refuses the bids like its last without decoding them. */
   void turnAwayMore(ByteBuf frames) {
-    if (!socket.inlet.admitsBid()) {
+    if (pass != null && !socket.inlet.admitsBid()) {
       int refused = lane.quickRefusal.refuse(frames, lastSale, socket::send);
       if (refused > 0) {
+        socket.throttle(lane.bidRates.chargeRefused(pass.caller, refused));
         socket.charge(refused);
         turnedAway(refused);
       }

@@ -33,6 +33,7 @@ class TurnstileTest implements Loop {
   private final Intake intake = new Intake(this);
   private final Turnstile turnstile = new Turnstile(this, intake);
   private long nanos;
+  private long refusedByteNanos;
 
   private final class Client extends SimpleChannelInboundHandler<ByteBuf> implements Inlet.Reader {
     final Inlet inlet = new Inlet(turnstile, this);
@@ -68,6 +69,7 @@ class TurnstileTest implements Loop {
           nanos += length * 1000L;
         } else {
           refused += length;
+          nanos += length * refusedByteNanos;
         }
         bytes.readBytes(got, length);
       }
@@ -138,6 +140,20 @@ class TurnstileTest implements Loop {
     Client sparse = new Client(Rank.BIDDERS).sending(100);
     turn();
     assertThat(sparse.got.size()).isEqualTo(100);
+  }
+
+  @Test
+  void sendersWhoKeepTheirSocketsFullDoNotStayAtTheFront() {
+    crowd(Rank.BIDDERS, 100, Inlet.MAX_UNREAD_BYTES);
+    refusedByteNanos = 200;
+    while (millis() < 2500) {
+      turn();
+    }
+    Client modest = new Client(Rank.BIDDERS).sending(BID_BYTES);
+    while (modest.got.size() == 0) {
+      turn();
+    }
+    assertThat(millis()).isLessThan(2600);
   }
 
   @Test
