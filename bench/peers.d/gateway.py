@@ -119,7 +119,7 @@ def storm(rig: Rig, cluster: Cluster, seed: int, gateways: int) -> Storm:
         await_ready(url)
         start = int(time.time()) + SECONDS_TO_CONNECT
         load = [
-            *("load", "hot-lot", "--seed", seed, "--watchers", 100),
+            *("load", "hot-lot", "--clients", "silent", "--seed", seed, "--watchers", 100),
             *("--start-at", f"{datetime.fromtimestamp(start, timezone.utc):%FT%TZ}"),
             *("--gateways", ",".join([*others, url])),
             *("--accounts", cluster.accounts, "--token-file", cluster.token),

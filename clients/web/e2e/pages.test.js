@@ -40,6 +40,7 @@ import {
   stopStopwatch,
   until,
 } from "./timing.js";
+import { sendWhatTheLoadToolSends } from "./traffic.js";
 import { TRUTHS } from "./truths.js";
 import {
   placeNothingAfterAReload,
@@ -435,3 +436,6 @@ test("bidders and staff find their way in a sale too large to read whole", () =>
 
 test("the Closed tab lists lots that closed out of sight", () =>
   listLotsClosedOutOfSight({ cluster, browser }));
+
+test("the bidder's page and the load tool's send the same, on the same occasions", () =>
+  sendWhatTheLoadToolSends({ cluster, browser }));

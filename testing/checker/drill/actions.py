@@ -185,7 +185,7 @@ class Actions:
         size = ["--watchers", int(STORM_WATCHERS * share), "--seconds", int(seconds)]
         size += ["--bids", int(rate * share * int(seconds))]
         command = [self._site.gavel, "load", scenario, *size, *self._site.client_options]
-        command += ["--not-before", rfc3339(self._start + begins)]
+        command += ["--clients", "silent", "--not-before", rfc3339(self._start + begins)]
         command += ["--json", "--out", self._site.work / name]
         self.storms.append(self._processes.spawn(name, command))
 

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import tools.jackson.databind.JsonNode;
 
@@ -65,6 +66,19 @@ class LoadIT {
     assertThat(figures.required("lots").intValue()).isEqualTo(51);
   }
 
+  @ParameterizedTest
+  @CsvSource({"pages, evening", "pages-0.4, hot-lot"})
+  void pagesAreAnsweredRightlyWhileAGatewayDies(String clients, String scenario) throws Exception {
+    JsonNode figures =
+        figures(loadOf(clients, List.of(scenario, "--sales", 2, "--fault", "kill-gateway")));
+    assertThat(figures.required("clients").asString()).isEqualTo(clients);
+    assertThat(figures.required("over_http").intValue()).isEqualTo(900);
+    assertThat(figures.required("watchers_cut_off").intValue()).isPositive();
+    assertThat(figures.required("current_again_max_ms").isNumber()).isTrue();
+    assertThat(figures.required("reads").intValue()).isPositive();
+    assertThat(figures.required("outbid_notices").intValue()).isPositive();
+  }
+
   @Test
   void aBystanderIsAnsweredRightlyBesideACrowdThatRetriesWithoutBound() throws Exception {
     String staff = cluster().required("staff_token").asString();
@@ -76,6 +90,7 @@ class LoadIT {
           "hot-lot --unbounded-retries --fault no-quorum-twice --bids 40000 --seconds 20";
       List<Object> command =
           new ArrayList<>(List.of("load", "--dir", dir, "--json", "--seed", SEED));
+      command.addAll(List.of("--clients", "silent"));
       command.addAll(List.of(storm.split(" ")));
       FutureTask<Run> crowd = new FutureTask<>(() -> gavel(command.toArray()));
       Thread.ofVirtual().start(crowd);
@@ -212,8 +227,13 @@ class LoadIT {
   }
 
   private static Run load(List<Object> shared, Object... arguments) throws Exception {
+    return loadOf("silent", shared, arguments);
+  }
+
+  private static Run loadOf(String clients, List<Object> shared, Object... arguments)
+      throws Exception {
     List<Object> all = new ArrayList<>(List.of("load", "--dir", dir, "--json", "--seed", SEED));
-    all.addAll(List.of("--watchers", 120, "--bids", 900, "--seconds", 3));
+    all.addAll(List.of("--clients", clients, "--watchers", 120, "--bids", 900, "--seconds", 3));
     all.addAll(shared);
     all.addAll(List.of(arguments));
     return gavel(all.toArray());

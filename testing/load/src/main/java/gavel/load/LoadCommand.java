@@ -48,6 +48,12 @@ public final class LoadCommand implements Callable<Integer> {
   private Path dir = Path.of(".gavel");
 
   @Option(
+      names = "--launcher",
+      paramLabel = "FILE",
+      description = "The gavel script with which a fault restarts nodes. Default: this build's.")
+  private @Nullable Path launcher;
+
+  @Option(
       names = "--gateways",
       paramLabel = "URL",
       split = ",",
@@ -123,7 +129,8 @@ public final class LoadCommand implements Callable<Integer> {
         return run.whole(
             timers,
             notBefore == null ? Instant.EPOCH : notBefore,
-            fault == null ? null : fault.on(new LocalCluster(dir), loseWitness));
+            gateways == null ? local().processes("gateway") : List.of(),
+            fault == null ? null : fault.on(local(), loseWitness));
       }
       if (merge) {
         return run.merge(startAt);
@@ -147,14 +154,18 @@ public final class LoadCommand implements Callable<Integer> {
     run.part(Integer.parseInt(numbers.group(1)) - 1, Integer.parseInt(numbers.group(2)), startAt);
   }
 
+  private LocalCluster local() {
+    return new LocalCluster(dir, launcher);
+  }
+
   private Target target() throws IOException {
+    String trusted = caFile == null ? "" : Files.readString(caFile);
     if (gateways == null) {
-      return new LocalCluster(dir).target();
+      return local().target(trusted);
     }
     if (accounts == null || tokenFile == null) {
       throw new IllegalArgumentException("--gateways needs --accounts and --token-file");
     }
-    String trusted = caFile == null ? "" : Files.readString(caFile);
     return new Target(gateways, Files.readString(tokenFile).strip(), accounts, trusted);
   }
 }

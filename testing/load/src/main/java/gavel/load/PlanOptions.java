@@ -3,6 +3,7 @@ package gavel.load;
 import static java.util.Objects.requireNonNullElse;
 
 import gavel.load.fault.Fault;
+import gavel.load.plan.Clients;
 import gavel.load.plan.Plan;
 import gavel.load.plan.Scenario;
 import java.time.Instant;
@@ -16,7 +17,13 @@ final class PlanOptions {
   @Parameters(paramLabel = "SCENARIO", description = "One of ${COMPLETION-CANDIDATES}.")
   private Scenario scenario;
 
-  @Option(names = "--watchers", paramLabel = "N", description = "Connections that only watch.")
+  @Option(
+      names = "--clients",
+      paramLabel = "KIND",
+      description = "How watchers and bidders behave: ${COMPLETION-CANDIDATES}.")
+  private Clients clients = Clients.PAGES;
+
+  @Option(names = "--watchers", paramLabel = "N", description = "Clients that only watch.")
   private int watchers = 2_000;
 
   @Option(names = "--bids", paramLabel = "N", description = "Bids to send, retries included.")
@@ -72,6 +79,7 @@ final class PlanOptions {
     Plan plan =
         new Plan(
             scenario,
+            clients,
             requireNonNullElse(seed, new SplittableRandom(millis).nextLong(1_000_000_000)),
             Long.toString(millis, 36),
             watchers,

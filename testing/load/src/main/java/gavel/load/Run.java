@@ -19,6 +19,7 @@ import gavel.load.staff.Catalogue;
 import gavel.load.staff.Staff;
 import gavel.load.trace.Recording;
 import gavel.load.trace.Trace.Share;
+import gavel.load.wire.CpuMeter;
 import gavel.load.wire.RunClock;
 import gavel.load.worker.Assignment;
 import java.io.IOException;
@@ -57,15 +58,22 @@ final class Run implements AutoCloseable {
     this.console = console;
     this.staff = new Staff(target);
     console.note(plan.scenario() + " with seed " + plan.seed() + "; traces in " + folder);
+    if (plan.clients().arePages() && !target.secure()) {
+      console.note("these gateways serve plain HTTP, so the cost of TLS is left out");
+    }
   }
 
-  /** All steps on this machine, whose clock is the reference. Returns the exit code. */
-  int whole(int timers, Instant notBefore, @Nullable Injection fault)
+  /**
+   * All steps on this machine, whose clock is the reference. The processes of the {@code gateways}
+   * are measured, if any are known. Returns the exit code.
+   */
+  int whole(int timers, Instant notBefore, List<ProcessHandle> gateways, @Nullable Injection fault)
       throws IOException, InterruptedException {
     RunClock clock = new RunClock(Duration.ZERO);
     createSales(timers);
     long start;
     double settled;
+    CpuMeter meter;
     try (fault) {
       if (fault != null) {
         fault.prepare(staff, workload, clock);
@@ -73,11 +81,10 @@ final class Run implements AutoCloseable {
       // Every worker reads this machine's clock.
       launch(0, 1, Duration.ZERO, Duration.ZERO);
       workers.awaitReady(CONNECT_LIMIT);
-      // Time for the lots to be created and for every watcher to get a first state.
-      long lead = 1_500_000 + 15L * workload.watchers() + 150L * workload.lots().size();
-      start = Math.max(clock.now() + lead, RunClock.micros(notBefore)) / 1000 * 1000;
+      start = Math.max(clock.now() + lead(), RunClock.micros(notBefore)) / 1000 * 1000;
       new Catalogue(staff).createLots(workload, start);
       workers.begin(start);
+      meter = new CpuMeter(gateways, clock, start, start + plan.micros());
       console.note("everyone is connected; the bids start at " + RunClock.instant(start));
       FutureTask<Double> settling = new FutureTask<>(() -> timeSettling(clock, start));
       Thread.ofVirtual().start(settling);
@@ -93,6 +100,9 @@ final class Run implements AutoCloseable {
     return judge(
         start,
         (recording, report) -> {
+          if (!gateways.isEmpty()) {
+            report.figures().cores("gateway", meter.cores());
+          }
           if (plan.closing() > 0) {
             report.figures().micros("all_settled", settled);
           }
@@ -100,6 +110,19 @@ final class Run implements AutoCloseable {
             fault.judge(recording, report);
           }
         });
+  }
+
+  /**
+   * Time for the lots to be created and for every watcher to get a first state, in microseconds.
+   */
+  private long lead() {
+    long lead = 1_500_000 + 15L * workload.watchers() + 150L * workload.lots().size();
+    if (!plan.clients().arePages()) {
+      return lead;
+    }
+    // Pages are also sent the new edition and their standings, and bidders open their connections.
+    long work = 100L * workload.watchers() + 1_000L * workload.bidders();
+    return lead + work / target.gateways().size();
   }
 
   void prepare(int timers, Instant startAt) throws IOException, InterruptedException {
@@ -185,7 +208,7 @@ final class Run implements AutoCloseable {
     Recording recording = Recording.read(workload, start, folder);
     Books books = new Audit(staff, workload).read(recording.bids(), Instant.now().plus(patience));
     Verdict verdict = Checker.check(recording, books);
-    Report report = Report.of(recording, verdict);
+    Report report = Report.of(recording, verdict, target.secure());
     more.accept(recording, report);
     Figures figures = report.figures();
     figures.put("violations", verdict.findings().count());

@@ -22,6 +22,13 @@ final class Workers implements AutoCloseable {
   // A process may be allowed only 20,000 open files, and one thread reads about this many in time.
   private static final int WATCHERS_A_WORKER = 12_500;
   private static final int BIDDERS_A_WORKER = 4_000;
+
+  /** A page that looks for a gateway holds up to three sockets. */
+  private static final int WATCHING_PAGES_A_WORKER = 6_250;
+
+  /** One that bids may hold twelve more, and the worker sends copies too. */
+  private static final int BIDDING_PAGES_A_WORKER = 1_000;
+
   private static final int BIDS_A_SECOND_A_WORKER = 25_000;
   private static final int BIDS_A_WORKER = 1_000_000;
 
@@ -57,9 +64,12 @@ final class Workers implements AutoCloseable {
   /** The shares of part {@code part} of {@code parts}, counting from zero. */
   static List<Share> shares(Workload workload, int part, int parts) {
     int bids = workload.plan().bids();
+    int biddersEach = workload.bidsOnPages() ? BIDDING_PAGES_A_WORKER : BIDDERS_A_WORKER;
+    int watchersEach =
+        workload.plan().clients().arePages() ? WATCHING_PAGES_A_WORKER : WATCHERS_A_WORKER;
     int bidding =
         Math.max(
-            Math.ceilDiv(workload.bidders(), BIDDERS_A_WORKER),
+            Math.ceilDiv(workload.bidders(), biddersEach),
             Math.max(
                 Math.ceilDiv(bids, BIDS_A_WORKER),
                 (int) Math.ceil(bids / workload.plan().seconds() / BIDS_A_SECOND_A_WORKER)));
@@ -67,8 +77,8 @@ final class Workers implements AutoCloseable {
       bidding = Math.max(bidding, LONG_RUN_BIDDING_WORKERS);
     }
     // The few watchers of background sales do not call for another process.
-    int watching = Math.max(1, (int) Math.ceil(workload.watchers() / 1.1 / WATCHERS_A_WORKER));
-    watching = Math.max(watching, Math.ceilDiv(workload.plan().watchers(), WATCHERS_A_WORKER));
+    int watching = Math.max(1, (int) Math.ceil(workload.watchers() / 1.1 / watchersEach));
+    watching = Math.max(watching, Math.ceilDiv(workload.plan().watchers(), watchersEach));
     List<Share> shares = new ArrayList<>();
     for (boolean bidders : new boolean[] {true, false}) {
       int each = Math.ceilDiv(bidders ? bidding : watching, parts);

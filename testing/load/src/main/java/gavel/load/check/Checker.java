@@ -117,10 +117,24 @@ public final class Checker {
   private void checkNotices() {
     for (Notice notice : recording.all(Trace::notices)) {
       Replay replay = replays.get(notice.lot());
-      boolean buyer = replay.buyer().equals(Workload.bidderName(notice.bidder()));
+      String bidder = Workload.bidderName(notice.bidder());
+      String leader = replay.leaderAt(notice.version());
+      boolean buyer = replay.buyer().equals(bidder);
       boolean afterClose = replay.close() != null && notice.version() >= replay.version();
-      if (notice.type().equals("won") ? !(buyer && afterClose) : buyer && afterClose) {
-        findings.add(RIGHT_ANSWERS, replay.lot() + " went to " + replay.buyer() + ": " + notice);
+      boolean right =
+          switch (notice.type()) {
+            case "leading" -> leader.equals(bidder);
+            case "outbid" -> !leader.equals(bidder);
+            case "won" -> afterClose && buyer;
+            case "lost" -> afterClose && !buyer;
+            case "passed" -> afterClose && !buyer && leader.equals(bidder);
+            default -> false;
+          };
+      if (!right) {
+        findings.add(
+            RIGHT_ANSWERS,
+            "%s was then led by %s, and went to %s: %s"
+                .formatted(replay.lot(), leader, replay.buyer(), notice));
       }
     }
   }

@@ -30,7 +30,7 @@ public final class Replay {
   /** A recorded bid, and whether its bidder led just after it. */
   record Decision(Event event, boolean leading) {}
 
-  private record Expected(String status, long price, long ask, long endsAt) {}
+  private record Expected(String status, long price, long ask, long endsAt, String leader) {}
 
   private final Lot lot;
   private final Findings findings;
@@ -153,7 +153,7 @@ public final class Replay {
   }
 
   private void remember(String status) {
-    versions.put(version, new Expected(status, rules.price(), rules.ask(), endsAt));
+    versions.put(version, new Expected(status, rules.price(), rules.ask(), endsAt, rules.leader()));
   }
 
   /** Checks a state that some client was shown against the history. */
@@ -185,6 +185,12 @@ public final class Replay {
 
   long version() {
     return version;
+  }
+
+  /** Who led at a version; empty if nobody did. */
+  String leaderAt(long version) {
+    var entry = versions.floorEntry(version);
+    return entry == null ? "" : entry.getValue().leader();
   }
 
   /** Who bought the lot; empty if nobody did. */

@@ -49,13 +49,13 @@ final class SettlementCheck {
 
   private static Settlement due(String id, Replay replay) {
     long hammer = replay.hammer();
-    long premium = part(hammer, Sale.PREMIUM_BPS);
-    long tax = part(premium, Sale.TAX_BPS);
-    return new Settlement(id, true, replay.buyer(), hammer, premium, tax, hammer + premium + tax);
-  }
-
-  /** Basis points of an amount, rounded half up. */
-  private static long part(long amount, int bps) {
-    return (Math.multiplyExact(amount, bps) + 5_000) / 10_000;
+    return new Settlement(
+        id,
+        true,
+        replay.buyer(),
+        hammer,
+        Sale.premium(hammer),
+        Sale.tax(hammer),
+        Sale.total(hammer));
   }
 }

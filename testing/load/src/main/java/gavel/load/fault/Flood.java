@@ -41,7 +41,7 @@ final class Flood {
 
   private void play() throws IOException, InterruptedException {
     stage.waitUntil(0);
-    Target target = stage.cluster.target();
+    Target target = stage.cluster.target("");
     Reactor reactor = new Reactor(stage.clock, 100, target);
     var sockets =
         target.addresses().stream().map(gateway -> new Hose(reactor, gateway).socket).toList();
@@ -56,7 +56,7 @@ final class Flood {
     final StreamSocket socket;
 
     Hose(Reactor reactor, InetSocketAddress gateway) {
-      socket = StreamSocket.open(reactor, gateway, 0, this);
+      socket = StreamSocket.open(reactor, gateway, "", 0, this);
     }
 
     @Override

@@ -31,8 +31,11 @@ public final class LocalCluster {
       List<URI> gateways, String staffToken, URI accounts, List<Node> nodes) {}
 
   private final Path dir;
+  private final @Nullable Path launcher;
 
-  public LocalCluster(Path dir) {
+  /** With no {@code launcher}, the cluster is of this build. */
+  public LocalCluster(Path dir, @Nullable Path launcher) {
+    this.launcher = launcher;
     this.dir = dir;
   }
 
@@ -47,9 +50,9 @@ public final class LocalCluster {
     return Json.MAPPER.readValue(Files.readAllBytes(file), Description.class);
   }
 
-  public Target target() throws IOException {
+  public Target target(String trusted) throws IOException {
     Description cluster = describe();
-    return new Target(cluster.gateways(), cluster.staffToken(), cluster.accounts(), "");
+    return new Target(cluster.gateways(), cluster.staffToken(), cluster.accounts(), trusted);
   }
 
   Path dir() {
@@ -80,6 +83,15 @@ public final class LocalCluster {
             process ->
                 Arrays.stream(process.info().arguments().orElse(new String[0]))
                     .anyMatch(argument -> argument.contains(folder)));
+  }
+
+  /** The running processes of a role. */
+  public List<ProcessHandle> processes(String role) throws IOException {
+    List<ProcessHandle> processes = new ArrayList<>();
+    for (String name : names(role)) {
+      process(name).ifPresent(processes::add);
+    }
+    return processes;
   }
 
   private ProcessHandle running(String name) throws IOException {
@@ -151,7 +163,11 @@ public final class LocalCluster {
   private String gavel(List<String> wrapper, String... arguments)
       throws IOException, InterruptedException {
     List<String> command = new ArrayList<>(wrapper);
-    command.add(Path.of(System.getProperty("gavel.home"), "gavel").toString());
+    Path script =
+        launcher != null
+            ? launcher.toAbsolutePath()
+            : Path.of(System.getProperty("gavel.home"), "gavel");
+    command.add(script.toString());
     command.addAll(List.of(arguments));
     command.addAll(List.of("--dir", dir.toString()));
     return Shell.run(command.toArray(String[]::new));

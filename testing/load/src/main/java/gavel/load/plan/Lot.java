@@ -15,6 +15,23 @@ public record Lot(
     public static final long STEP = 100;
     public static final int PREMIUM_BPS = 2_450;
     public static final int TAX_BPS = 2_000;
+
+    public static long premium(long hammer) {
+      return part(hammer, PREMIUM_BPS);
+    }
+
+    public static long tax(long hammer) {
+      return part(premium(hammer), TAX_BPS);
+    }
+
+    public static long total(long hammer) {
+      return hammer + premium(hammer) + tax(hammer);
+    }
+
+    /** Basis points of an amount, rounded half up. */
+    private static long part(long amount, int bps) {
+      return (Math.multiplyExact(amount, bps) + 5_000) / 10_000;
+    }
   }
 
   @Override

@@ -15,6 +15,7 @@ package gavel.load.plan;
  */
 public record Plan(
     Scenario scenario,
+    Clients clients,
     long seed,
     String run,
     int watchers,

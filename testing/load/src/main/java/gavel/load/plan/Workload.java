@@ -9,7 +9,13 @@ import java.util.stream.IntStream;
 
 /** The sales, lots, watchers and bids that follow from a {@link Plan}. */
 public final class Workload {
-  private static final long OPENING = 10_000;
+  public static final long OPENING = 10_000;
+
+  /**
+   * A page watches a screenful. Quiet lots, which get no bids and stay open, make up the number.
+   */
+  public static final int LOTS_A_PAGE = 48;
+
   private static final int LOTS_A_SALE = 5;
   private static final int LOTS_A_CLOSING_WATCHER = 25;
   private static final int BACKGROUND_WATCHERS_A_SALE = 25;
@@ -17,7 +23,7 @@ public final class Workload {
   private static final int BACKGROUND_BIDS_A_SECOND_A_SALE = 20;
 
   /** Some watchers who all follow the same lots. */
-  private record Audience(int firstWatcher, List<Integer> lots) {}
+  private record Audience(int firstWatcher, List<Lot> lots) {}
 
   /** A sale and the range of bidders who take part in it. */
   public record Room(Lot.Sale sale, int firstBidder, int bidders) {}
@@ -27,6 +33,7 @@ public final class Workload {
   private final List<Room> rooms = new ArrayList<>();
   private final List<Audience> audiences = new ArrayList<>();
   private final List<Consumer<Bidding>> contests = new ArrayList<>();
+  private final int firstClosingWatcher;
   private int watchers;
   private int bidders;
 
@@ -44,6 +51,7 @@ public final class Workload {
           (int) (others * BACKGROUND_BIDS_A_SECOND_A_SALE * plan.seconds()),
           false);
     }
+    firstClosingWatcher = watchers;
     addClosingLots();
   }
 
@@ -119,7 +127,7 @@ public final class Workload {
 
   private void addAudience(int size, int... watched) {
     if (size > 0) {
-      audiences.add(new Audience(watchers, IntStream.of(watched).boxed().toList()));
+      audiences.add(new Audience(watchers, IntStream.of(watched).mapToObj(lots::get).toList()));
       watchers += size;
     }
   }
@@ -165,8 +173,22 @@ public final class Workload {
     return bidder % 19 == 11;
   }
 
-  /** The indexes of the lots that a watcher follows. */
-  public List<Integer> lotsWatchedBy(int watcher) {
+  /** Those who watch closing lots only time the closes, which no page could see so many of. */
+  public boolean watchesOnAPage(int watcher) {
+    return plan.clients().arePages() && watcher < firstClosingWatcher;
+  }
+
+  /** Bids that must keep their order need a stream, on which a page does not bid. */
+  public boolean bidsOnPages() {
+    return plan.clients().arePages() && !takesTurns();
+  }
+
+  public List<Lot> lotsOf(Lot.Sale sale) {
+    return lots.stream().filter(lot -> lot.sale().equals(sale)).toList();
+  }
+
+  /** The lots that a watcher follows. They are of one sale, and their indexes are consecutive. */
+  public List<Lot> lotsWatchedBy(int watcher) {
     return audiences.reversed().stream()
         .filter(audience -> audience.firstWatcher() <= watcher)
         .findFirst()

@@ -29,6 +29,11 @@ public final class Figures {
     micros(name, (double) micros);
   }
 
+  /** Adds {@code name_cores}. */
+  public void cores(String name, double cores) {
+    put(name + "_cores", Math.round(cores * 100) / 100.0);
+  }
+
   public void spread(String name, Times times) {
     millis(name + "_p50", times.millis(50));
     millis(name + "_p99", times.millis(99));

@@ -16,7 +16,8 @@ import java.util.Optional;
 
 /**
  * The time from a bid being due until the leader whom it displaced is told, by a notice or by the
- * receipt for a later bid of their own. Only leaders whose receipt came on a stream can be told.
+ * receipt for a later bid of their own. Only leaders who are on a page, or whose receipt came on a
+ * stream, can be told.
  */
 final class OutbidFigures {
   private record Party(int bidder, int lot) {}
@@ -31,6 +32,7 @@ final class OutbidFigures {
       told.computeIfAbsent(new Party(notice.bidder(), notice.lot()), _ -> new ArrayList<>())
           .add(new News(notice.version(), notice.at()));
     }
+    boolean onPages = recording.workload().bidsOnPages();
     Times times = new Times();
     for (Replay replay : replays.stream().filter(each -> each.lot().measured()).toList()) {
       for (Change change : replay.changes()) {
@@ -46,7 +48,10 @@ final class OutbidFigures {
         Optional<Placed> loser = recording.bid(change.displacedKey());
         if (!change.displaced().isEmpty()
             && winner.isPresent()
-            && loser.flatMap(OutbidFigures::receipt).filter(each -> !each.http()).isPresent()) {
+            && loser
+                .flatMap(OutbidFigures::receipt)
+                .filter(each -> onPages || !each.http())
+                .isPresent()) {
           told.getOrDefault(party(loser.orElseThrow()), List.of()).stream()
               .filter(news -> news.version() >= change.version())
               .mapToLong(News::at)

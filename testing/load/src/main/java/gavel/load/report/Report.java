@@ -6,6 +6,7 @@ import gavel.load.check.Replay;
 import gavel.load.plan.Plan;
 import gavel.load.trace.Recording;
 import gavel.load.trace.Trace;
+import gavel.load.trace.Trace.Effort;
 import gavel.load.trace.Trace.Links;
 import gavel.load.trace.Trace.Sighting;
 import java.util.HashMap;
@@ -14,11 +15,13 @@ import java.util.Map;
 
 /** The figures of one run. */
 public record Report(Verdict verdict, Figures figures, Timeline timeline, int unanswered) {
-  public static Report of(Recording recording, Verdict verdict) {
+  public static Report of(Recording recording, Verdict verdict, boolean tls) {
     Plan plan = recording.workload().plan();
     Figures figures = new Figures();
     Timeline timeline = new Timeline();
     figures.put("scenario", plan.scenario().toString());
+    figures.put("clients", plan.clients().toString());
+    figures.put("tls", tls);
     figures.put("seed", plan.seed());
     figures.put("watchers", plan.watchers());
     BidFigures bids = new BidFigures(recording, timeline);
@@ -29,6 +32,7 @@ public record Report(Verdict verdict, Figures figures, Timeline timeline, int un
     addCloses(figures, recording, verdict.replays());
     figures.put("late_refusals", verdict.lateRefusals());
     addLinks(figures, recording);
+    addEffort(figures, recording.traces().stream().map(Trace::effort).toList());
     return new Report(verdict, figures, timeline, bids.unanswered());
   }
 
@@ -61,6 +65,14 @@ public record Report(Verdict verdict, Figures figures, Timeline timeline, int un
     figures.put("soft_close_extensions", replays.stream().mapToInt(Replay::extensions).sum());
     figures.put("outage_extensions", replays.stream().mapToInt(Replay::timesGivenBack).sum());
     figures.put("extensions", replays.stream().filter(lot -> lot.timesGivenBack() > 0).count());
+  }
+
+  private static void addEffort(Figures figures, List<Effort> efforts) {
+    figures.put("reads", efforts.stream().mapToInt(each -> each.reads().made()).sum());
+    figures.put("reads_failed", efforts.stream().mapToInt(each -> each.reads().failed()).sum());
+    figures.put("dials", efforts.stream().mapToInt(each -> each.dials().made()).sum());
+    figures.put("dials_delayed", efforts.stream().mapToInt(each -> each.dials().delayed()).sum());
+    figures.cores("tool", efforts.stream().mapToDouble(Effort::cores).sum());
   }
 
   private static void addLinks(Figures figures, Recording recording) {

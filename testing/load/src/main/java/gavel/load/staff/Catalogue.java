@@ -32,7 +32,7 @@ public final class Catalogue {
     this.staff = staff;
   }
 
-  /** Creates the sales and, if the plan says so, registers and approves their bidders. */
+  /** Creates the sales and, if the plan calls for them, their approved bidders and quiet lots. */
   public void createSales(Workload workload) throws IOException, InterruptedException {
     boolean approval = workload.plan().approval();
     staff.each(
@@ -41,6 +41,14 @@ public final class Catalogue {
           createSale(room.sale(), approval);
           if (approval) {
             approve(room);
+          }
+          if (workload.plan().clients().arePages() && room.bidders() > 0) {
+            createPending(
+                room.sale(),
+                workload.lotsOf(room.sale()).size() + 1,
+                Workload.LOTS_A_PAGE,
+                Workload.OPENING,
+                farOff());
           }
           return room;
         });
@@ -87,8 +95,7 @@ public final class Catalogue {
         workload.rooms(),
         room -> {
           var pages =
-              workload.lots().stream()
-                  .filter(lot -> lot.sale().equals(room.sale()))
+              workload.lotsOf(room.sale()).stream()
                   .map(lot -> entry(lot, RunClock.instant(start + lot.endsAt())))
                   .gather(Gatherers.windowFixed(LOTS_A_REQUEST))
                   .toList();
@@ -101,7 +108,7 @@ public final class Catalogue {
 
   /** Makes sure that at least this many lots are pending, keeping those of earlier runs. */
   public void createTimers(int count) throws IOException, InterruptedException {
-    Instant first = Instant.now().plus(Duration.ofDays(300)).truncatedTo(ChronoUnit.SECONDS);
+    Instant first = farOff();
     var lists = IntStream.iterate(0, made -> made < count, made -> made + LOTS_A_REQUEST).boxed();
     for (List<Integer> some : lists.gather(Gatherers.windowFixed(LISTS_AT_ONCE)).toList()) {
       staff.each(some, made -> createTimers(first, made, Math.min(LOTS_A_REQUEST, count - made)));
@@ -116,14 +123,24 @@ public final class Catalogue {
       return sale;
     }
     createSale(sale, false);
-    Instant from = first.plusSeconds(made);
+    createPending(sale, 1, size, 100, first.plusSeconds(made));
+    return sale;
+  }
+
+  private static Instant farOff() {
+    return Instant.now().plus(Duration.ofDays(300)).truncatedTo(ChronoUnit.SECONDS);
+  }
+
+  /** Creates the lots with these numbers, each of which ends that many seconds after a time. */
+  private void createPending(Sale sale, int first, int last, long opening, Instant from)
+      throws IOException, InterruptedException {
     staff.call(
         "POST",
         path(sale.id()) + "/lots",
-        IntStream.rangeClosed(1, size)
-            .mapToObj(i -> entry(new Lot(i, sale, "" + i, 100, 0, 0, false), from.plusSeconds(i)))
+        IntStream.rangeClosed(first, last)
+            .mapToObj(
+                i -> entry(new Lot(i, sale, "" + i, opening, 0, 0, false), from.plusSeconds(i)))
             .toList());
-    return sale;
   }
 
   /** Adds a lot that stays open for a day to an existing sale. */

@@ -26,6 +26,7 @@ public record Trace(
     Share share,
     long clockUncertainty,
     long longestPass,
+    Effort effort,
     List<Placed> bids,
     List<Notice> notices,
     List<Sighting> sightings,
@@ -41,6 +42,21 @@ public record Trace(
       return (bidders ? "bidders-" : "watchers-") + index;
     }
   }
+
+  /**
+   * What a worker did beside bidding and watching.
+   *
+   * @param cores how many it kept busy while the bids went on
+   */
+  public record Effort(double cores, Dials dials, Reads reads) {
+    public static final Effort NONE = new Effort(0, new Dials(0, 0), new Reads(0, 0));
+  }
+
+  /** Connections that clients opened, and how many of them had to wait for a free file. */
+  public record Dials(int made, int delayed) {}
+
+  /** Pages' reads over HTTP, and how many of them got no lasting answer. */
+  public record Reads(int made, int failed) {}
 
   /** A bid and every request that was made under its key. */
   public record Placed(PlannedBid bid, List<Request> requests) {
@@ -65,7 +81,7 @@ public record Trace(
     }
   }
 
-  /** An {@code outbid} or {@code won} notice, as a bidder got it. */
+  /** Where a bidder was told that they stand, such as {@code outbid} or {@code won}. */
   public record Notice(String type, int bidder, int lot, long version, long at) {}
 
   /** A state of a lot that some connection was shown, and the first time that one was. */
@@ -154,6 +170,16 @@ public record Trace(
 
   private Trace with(List<Sighting> other) {
     return new Trace(
-        plan, share, clockUncertainty, longestPass, bids, notices, other, moves, links, violations);
+        plan,
+        share,
+        clockUncertainty,
+        longestPass,
+        effort,
+        bids,
+        notices,
+        other,
+        moves,
+        links,
+        violations);
   }
 }

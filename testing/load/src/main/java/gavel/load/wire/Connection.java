@@ -1,5 +1,7 @@
 package gavel.load.wire;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -21,8 +23,10 @@ public abstract class Connection {
   private static final byte[] END_OF_HEAD = {'\r', '\n', '\r', '\n'};
 
   private final Reactor reactor;
-  private final SocketChannel channel;
-  private final SelectionKey key;
+
+  /** Null until the reactor has room for another socket. */
+  private @Nullable SelectionKey key;
+
   private byte[] unconsumed = NOTHING;
   private @Nullable ByteBuffer unsent;
   private @Nullable List<LongConsumer> onWritten;
@@ -34,16 +38,6 @@ public abstract class Connection {
 
   Connection(Reactor reactor) {
     this.reactor = reactor;
-    try {
-      channel = SocketChannel.open();
-      channel.configureBlocking(false);
-      channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
-      // A reset leaves no TIME_WAIT behind to use up the next run's ports.
-      channel.setOption(StandardSocketOptions.SO_LINGER, 0);
-      key = channel.register(reactor.selector, SelectionKey.OP_CONNECT);
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot open another socket", e);
-    }
   }
 
   /** Handles the whole messages in {@code data[from, to)}, and returns where the rest begins. */
@@ -54,7 +48,34 @@ public abstract class Connection {
 
   /** Starts connecting. A {@code receiveBuffer} of zero leaves its size to the kernel. */
   final void connect(InetSocketAddress address, int receiveBuffer) {
-    key.attach(this);
+    reactor.whenRoom(
+        () -> {
+          if (!closed) {
+            open();
+            dial(address, receiveBuffer);
+          }
+        });
+  }
+
+  private void open() {
+    try {
+      SocketChannel channel = SocketChannel.open();
+      channel.configureBlocking(false);
+      channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
+      // A reset leaves no TIME_WAIT behind to use up the next run's ports.
+      channel.setOption(StandardSocketOptions.SO_LINGER, 0);
+      key = channel.register(reactor.selector, SelectionKey.OP_CONNECT, this);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot open another socket", e);
+    }
+  }
+
+  private SocketChannel channel() {
+    return (SocketChannel) requireNonNull(key).channel();
+  }
+
+  private void dial(InetSocketAddress address, int receiveBuffer) {
+    SocketChannel channel = channel();
     tls = reactor.secure(channel, address);
     try {
       if (receiveBuffer > 0) {
@@ -103,7 +124,7 @@ public abstract class Connection {
       if (tls != null) {
         full = tls.write(bytes);
       } else if (bytes.hasRemaining()) {
-        channel.write(bytes);
+        channel().write(bytes);
         full = bytes.hasRemaining();
       }
       unsent = bytes.hasRemaining() ? bytes.compact() : null;
@@ -112,19 +133,21 @@ public abstract class Connection {
         onWritten.forEach(listener -> listener.accept(now));
         onWritten = null;
       }
-      key.interestOps((reading ? SelectionKey.OP_READ : 0) | (full ? SelectionKey.OP_WRITE : 0));
+      requireNonNull(key)
+          .interestOps((reading ? SelectionKey.OP_READ : 0) | (full ? SelectionKey.OP_WRITE : 0));
     } catch (IOException e) {
       fail();
     }
   }
 
-  final void ready() {
+  /** Does whatever the socket is ready for. Not to be called while a message is being handled. */
+  public final void serve() {
     if (closed) {
       return;
     }
     try {
       if (!connected) {
-        connected = channel.finishConnect();
+        connected = channel().finishConnect();
         flush();
         return;
       }
@@ -141,7 +164,7 @@ public abstract class Connection {
 
   private void read() throws IOException {
     reactor.direct.clear();
-    int size = tls == null ? channel.read(reactor.direct) : tls.read(reactor.direct);
+    int size = tls == null ? channel().read(reactor.direct) : tls.read(reactor.direct);
     if (size < 0) {
       throw new IOException("closed by the server");
     }
@@ -183,8 +206,14 @@ public abstract class Connection {
 
   public final void close() {
     closed = true;
+    if (tls != null) {
+      tls.release();
+      tls = null;
+    }
     try {
-      channel.close();
+      if (key != null) {
+        channel().close();
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,7 +1,9 @@
 package gavel.load.wire;
 
 import gavel.load.plan.Target;
+import gavel.load.trace.Trace.Dials;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.OpenSslSessionContext;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -29,6 +31,9 @@ public final class Reactor {
   /** With fewer sockets ready than this, a nap lets more gather. */
   private static final int BUSY = 64;
 
+  /** Leaves room for a process's other files, under a limit of 20,000. */
+  private static final int MOST_SOCKETS = 19_500;
+
   private record Timer(long due, long order, Runnable task) {}
 
   final Selector selector = Selector.open();
@@ -39,15 +44,28 @@ public final class Reactor {
   private final PriorityQueue<Timer> timers =
       new PriorityQueue<>(Comparator.comparingLong(Timer::due).thenComparingLong(Timer::order));
   private final ArrayDeque<Runnable> awaitingInput = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> awaitingRoom = new ArrayDeque<>();
+  private final int mostSockets;
   private final RunClock clock;
   private final long napMicros;
   private final @Nullable SslContext tls;
   private final ByteBuffer tlsBuffer = ByteBuffer.allocateDirect(Tls.BUFFER_SIZE);
   private long timersMade;
   private long longestPass;
+  private int dials;
+  private int delayedDials;
 
   public Reactor(RunClock clock, long napMicros, Target target) throws IOException {
+    this(clock, napMicros, target, MOST_SOCKETS);
+  }
+
+  Reactor(RunClock clock, long napMicros, Target target, int mostSockets) throws IOException {
+    this.mostSockets = mostSockets;
     this.tls = target.secure() ? target.tls().build() : null;
+    if (tls != null && tls.sessionContext() instanceof OpenSslSessionContext sessions) {
+      // One device could not resume the session of another.
+      sessions.setSessionCacheEnabled(false);
+    }
     this.clock = clock;
     this.napMicros = napMicros;
   }
@@ -60,6 +78,30 @@ public final class Reactor {
             tls.newEngine(ByteBufAllocator.DEFAULT, peer.getHostString(), peer.getPort()),
             channel,
             tlsBuffer);
+  }
+
+  /** Runs a task that opens a socket, once the process can afford another. */
+  void whenRoom(Runnable dial) {
+    dials++;
+    if (awaitingRoom.isEmpty() && hasRoom()) {
+      dial.run();
+    } else {
+      delayedDials++;
+      awaitingRoom.add(dial);
+    }
+  }
+
+  /** A closed socket keeps its file, and its key, until the next poll. */
+  private boolean hasRoom() {
+    return selector.keys().size() < mostSockets;
+  }
+
+  /** The connections asked for since the last call. */
+  public Dials takeDials() {
+    Dials taken = new Dials(dials, delayedDials);
+    dials = 0;
+    delayedDials = 0;
+    return taken;
   }
 
   public long now() {
@@ -90,6 +132,9 @@ public final class Reactor {
   public void runDue() {
     for (long now = now(); !timers.isEmpty() && timers.element().due() <= now; ) {
       timers.remove().task().run();
+    }
+    while (!awaitingRoom.isEmpty() && hasRoom()) {
+      awaitingRoom.remove().run();
     }
     while (!unflushed.isEmpty()) {
       unflushed.remove().flush();
@@ -122,6 +167,6 @@ public final class Reactor {
   }
 
   private static void serve(SelectionKey key) {
-    ((Connection) key.attachment()).ready();
+    ((Connection) key.attachment()).serve();
   }
 }

@@ -8,6 +8,7 @@ import gavel.load.plan.Lot;
  */
 public final class Say {
   public static final String PING = "{\"type\":\"ping\",\"id\":1}";
+  public static final String EXPLICIT = "{\"type\":\"explicit\"}";
 
   private Say() {}
 
@@ -15,14 +16,37 @@ public final class Say {
     return "{\"type\":\"auth\",\"token\":\"" + token + "\"}";
   }
 
-  /** A negative {@code since} is left out. */
+  public static String ping(double id) {
+    return "{\"type\":\"ping\",\"id\":" + id + "}";
+  }
+
   public static String watch(Lot lot, long since) {
-    return "{\"type\":\"watch\"," + names(lot) + (since < 0 ? "" : ",\"since\":" + since) + "}";
+    return watch(lot.sale(), lot.id(), since);
+  }
+
+  /** A negative {@code since} is left out. */
+  public static String watch(Lot.Sale sale, String lot, long since) {
+    return "{\"type\":\"watch\","
+        + names(sale, lot)
+        + (since < 0 ? "" : ",\"since\":" + since)
+        + "}";
+  }
+
+  public static String unwatch(Lot.Sale sale, String lot) {
+    return "{\"type\":\"unwatch\"," + names(sale, lot) + "}";
+  }
+
+  public static String watchCurrent(Lot.Sale sale) {
+    return "{\"type\":\"watch\",\"sale\":\"" + sale.id() + "\"}";
+  }
+
+  public static String watchSale(Lot.Sale sale) {
+    return "{\"type\":\"watch_sale\",\"sale\":\"" + sale.id() + "\"}";
   }
 
   public static String bid(Lot lot, String key, long amount, boolean max) {
     return "{\"type\":\"bid\","
-        + names(lot)
+        + names(lot.sale(), lot.id())
         + ",\"key\":\""
         + key
         + "\","
@@ -39,8 +63,15 @@ public final class Say {
         + ("Content-Length: " + body.length() + "\r\n\r\n" + body);
   }
 
-  private static String names(Lot lot) {
-    return "\"sale\":\"" + lot.sale().id() + "\",\"lot\":\"" + lot.id() + "\"";
+  public static String httpToken(String host, String staffToken, String bidder) {
+    String body = "{\"bidder\":\"" + bidder + "\"}";
+    return ("POST /v1/tokens HTTP/1.1\r\nHost: " + host + "\r\n")
+        + ("Authorization: Bearer " + staffToken + "\r\nContent-Type: application/json\r\n")
+        + ("Content-Length: " + body.length() + "\r\n\r\n" + body);
+  }
+
+  private static String names(Lot.Sale sale, String lot) {
+    return "\"sale\":\"" + sale.id() + "\",\"lot\":\"" + lot + "\"";
   }
 
   private static String terms(long amount, boolean max) {

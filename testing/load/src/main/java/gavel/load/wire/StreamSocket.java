@@ -37,14 +37,24 @@ public final class StreamSocket extends Connection {
     this.listener = listener;
   }
 
-  /** Starts connecting. A {@code receiveBuffer} of zero leaves its size to the kernel. */
+  /**
+   * Starts connecting.
+   *
+   * @param headers further lines for the handshake, each with its ending
+   * @param receiveBuffer zero leaves its size to the kernel
+   */
   public static StreamSocket open(
-      Reactor reactor, InetSocketAddress gateway, int receiveBuffer, Listener listener) {
+      Reactor reactor,
+      InetSocketAddress gateway,
+      String headers,
+      int receiveBuffer,
+      Listener listener) {
     StreamSocket socket = new StreamSocket(reactor, listener);
     byte[] request =
         ("GET /v1/stream HTTP/1.1\r\nHost: "
                 + gateway.getHostString()
                 + "\r\nUpgrade: websocket\r\nConnection: Upgrade\r\nSec-WebSocket-Version: 13\r\n"
+                + headers
                 + "Sec-WebSocket-Key: Z2F2ZWwtbG9hZC10b29sIQ==\r\n\r\n")
             .getBytes(US_ASCII);
     socket.output(request.length).put(request);

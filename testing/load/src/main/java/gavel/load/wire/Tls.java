@@ -3,6 +3,7 @@ package gavel.load.wire;
 import static javax.net.ssl.SSLEngineResult.HandshakeStatus.NEED_TASK;
 import static javax.net.ssl.SSLEngineResult.HandshakeStatus.NEED_WRAP;
 
+import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
@@ -56,6 +57,11 @@ final class Tls {
       }
     }
     return false;
+  }
+
+  /** Frees the native memory now, since a worker seldom collects garbage. */
+  void release() {
+    ReferenceCountUtil.release(engine);
   }
 
   private boolean runTasks() {

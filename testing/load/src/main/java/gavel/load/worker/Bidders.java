@@ -1,9 +1,12 @@
 package gavel.load.worker;
 
 import gavel.client.Answer;
+import gavel.load.page.Page;
+import gavel.load.page.Pages;
 import gavel.load.plan.Lot;
 import gavel.load.plan.PlannedBid;
 import gavel.load.plan.PlannedBid.Mishap;
+import gavel.load.plan.Target;
 import gavel.load.plan.Workload;
 import gavel.load.staff.Staff;
 import gavel.load.trace.Request;
@@ -12,8 +15,10 @@ import gavel.load.trace.Request.Purpose;
 import gavel.load.trace.Trace;
 import gavel.load.trace.Trace.Notice;
 import gavel.load.trace.Trace.Placed;
+import gavel.load.wire.Client;
+import gavel.load.wire.Messages;
+import gavel.load.wire.Network;
 import gavel.load.wire.Reactor;
-import gavel.load.worker.Messages.Message;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -32,12 +37,14 @@ final class Bidders implements Crowd {
 
   private final Workload workload;
   private final Reactor reactor;
-  private final Device.Network network;
+  private final Network network;
   private final List<Placed> placed = new ArrayList<>();
   private final List<Sending> schedule = new ArrayList<>();
   private final Map<Integer, List<Line>> lines = new LinkedHashMap<>();
   private final List<Notice> notices = new ArrayList<>();
-  private final Map<Integer, String> tokens = new HashMap<>();
+  private final Map<Integer, Sender> senders = new HashMap<>();
+  private final Pages pages;
+  private final List<Page> ownPages = new ArrayList<>();
 
   /** Requests that reuse a key, by the id of the bid whose answer they wait for. */
   private final Map<Integer, Sending> reuses = new HashMap<>();
@@ -48,6 +55,8 @@ final class Bidders implements Crowd {
   private long start;
   private int nextDue;
   private int ended;
+  private int dialled;
+  private int joined;
 
   Bidders(Assignment assignment, Workload workload, Reactor reactor, Messages messages)
       throws IOException, InterruptedException {
@@ -55,13 +64,14 @@ final class Bidders implements Crowd {
     this.reactor = reactor;
     Trace.Share share = assignment.share();
     this.network =
-        new Device.Network(
+        new Network(
             reactor,
             assignment.target().addresses(),
             messages,
             new SplittableRandom(~workload.plan().seed() + share.index()));
+    this.pages = new Pages(network, assignment.target(), workload.plan().clients());
     this.copies =
-        new Copies(network, this::ended, bidder -> Objects.requireNonNull(tokens.get(bidder)));
+        new Copies(network, this::ended, bidder -> Objects.requireNonNull(senders.get(bidder)));
     this.retries = new Retries(network, workload.plan().unboundedRetries(), this::send);
     workload.forEachBid(
         bid -> {
@@ -70,8 +80,56 @@ final class Bidders implements Crowd {
           }
         });
     schedule.sort(Comparator.comparingLong(sending -> sending.request.due()));
+    if (workload.bidsOnPages()) {
+      openPages();
+    } else {
+      connectPrograms(assignment.target());
+    }
+  }
+
+  private void openPages() {
+    Map<Lot.Sale, List<Lot>> lots = new HashMap<>();
+    for (Placed each : placed) {
+      if (!senders.containsKey(each.bid().bidder())) {
+        Lot.Sale sale = workload.lots().get(each.bid().lot()).sale();
+        openPage(each.bid().bidder(), lots.computeIfAbsent(sale, workload::lotsOf));
+      }
+    }
+    while (dialled < Math.min(Pages.JOINING_AT_ONCE, ownPages.size())) {
+      ownPages.get(dialled++).connect();
+    }
+  }
+
+  private void openPage(int bidder, List<Lot> lots) {
+    Client.Listener listener =
+        new Client.Listener() {
+          @Override
+          public void joined() {
+            joined++;
+            if (dialled < ownPages.size()) {
+              ownPages.get(dialled++).connect();
+            }
+          }
+
+          @Override
+          public void told(String standing, int lot, long version) {
+            noticed(bidder, standing, lot, version);
+          }
+        };
+    int home = network.random().nextInt(network.gateways().size());
+    ownPages.add(pages.add(Workload.bidderName(bidder), lots, home, 0, listener));
+    Sender sender = new Sender.OnPage(ownPages.getLast(), () -> start);
+    senders.put(bidder, sender);
+    lines.put(
+        bidder,
+        List.of(
+            new HttpLine(network, home, sender, this::ended),
+            new HttpLine(network, network.another(home), sender, this::ended)));
+  }
+
+  private void connectPrograms(Target target) throws IOException, InterruptedException {
     List<Integer> bidders = placed.stream().map(each -> each.bid().bidder()).distinct().toList();
-    try (Staff staff = new Staff(assignment.target())) {
+    try (Staff staff = new Staff(target)) {
       List<String> tokens = staff.tokens(bidders);
       for (int i = 0; i < bidders.size(); i++) {
         connect(bidders.get(i), tokens.get(i));
@@ -101,7 +159,7 @@ final class Bidders implements Crowd {
   }
 
   private void connect(int bidder, String token) {
-    tokens.put(bidder, token);
+    senders.put(bidder, new Sender.Program(network, token));
     // Drawn, since any rule by the bidder's number would fall in step with the split over workers.
     // But turns go round the gateways, so that none waits behind the answers to the one before.
     int gateways = network.gateways().size();
@@ -116,24 +174,31 @@ final class Bidders implements Crowd {
 
   private Line line(int bidder, int gateway, String token, boolean http) {
     return http
-        ? new HttpLine(network, gateway, token, this::ended)
-        : new StreamLine(network, gateway, token, this::ended, notice -> noticed(bidder, notice));
+        ? new HttpLine(network, gateway, Objects.requireNonNull(senders.get(bidder)), this::ended)
+        : new StreamLine(
+            network,
+            gateway,
+            token,
+            this::ended,
+            notice -> noticed(bidder, notice.type(), notice.lot(), notice.version()));
   }
 
-  private void noticed(int bidder, Message notice) {
-    notices.add(
-        new Notice(notice.type(), bidder, notice.lot(), notice.version(), reactor.now() - start));
+  private void noticed(int bidder, String standing, int lot, long version) {
+    notices.add(new Notice(standing, bidder, lot, version, reactor.now() - start));
   }
 
   @Override
   public boolean connected() {
-    return lines.values().stream().flatMap(List::stream).allMatch(Line::ready);
+    return joined == ownPages.size()
+        && lines.values().stream().flatMap(List::stream).allMatch(Line::ready);
   }
 
   @Override
   public void begin(long start) {
     this.start = start;
-    // A few also watch, to check that no state older than a receipt follows it.
+    pages.countFrom(start);
+    ownPages.forEach(Page::begin);
+    // A few on streams also watch, to check that no state older than a receipt follows it.
     int watching = 0;
     for (Placed each : placed) {
       Lot lot = workload.lots().get(each.bid().lot());
@@ -211,6 +276,9 @@ final class Bidders implements Crowd {
     long now = reactor.now() - start;
     String outcome =
         request.answered() && code.equals(Line.DISCONNECTED) ? Attempt.OVERTAKEN : code;
+    if (!request.answered() && senders.get(sending.bid().bidder()) instanceof Sender.OnPage on) {
+      on.page().answered(sending.lot, status, code, body);
+    }
     long written = Math.min(now, sending.writtenAt - start);
     request
         .attempts()
@@ -248,6 +316,11 @@ final class Bidders implements Crowd {
     // What is still in flight goes into the trace as an attempt with no answer.
     expire(Long.MAX_VALUE);
     return placed;
+  }
+
+  @Override
+  public Trace.Reads reads() {
+    return pages.reads();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package gavel.load.worker;
 
 import gavel.client.GavelClient;
+import gavel.load.wire.Network;
 import gavel.load.wire.Reactor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -15,8 +16,7 @@ import java.util.function.IntFunction;
  * stream is pinged first, so a bid that is only waiting for its owner is not copied.
  */
 final class Copies {
-  private static final long COPY_MICROS = GavelClient.COPY_AFTER.toNanos() / 1000;
-  private static final long PING_MICROS = COPY_MICROS / 2;
+  private static final long PING_MICROS = GavelClient.COPY_AFTER.toNanos() / 1000 / 2;
   private static final long SWEEP_MICROS = 10_000;
 
   /** Each takes a socket, and a worker has only so many. Further bids wait without a copy. */
@@ -24,18 +24,18 @@ final class Copies {
 
   private record Sent(Sending sending, long at) {}
 
-  private final Device.Network network;
+  private final Network network;
   private final Reactor reactor;
   private final Sending.Listener listener;
-  private final IntFunction<String> tokens;
+  private final IntFunction<Sender> senders;
 
   /** Oldest first, so that the many bids which are answered in time need no timer. */
   private final ArrayDeque<Sent> recent = new ArrayDeque<>();
 
   private final Map<Sending, HttpLine> inFlight = new LinkedHashMap<>();
 
-  Copies(Device.Network network, Sending.Listener listener, IntFunction<String> tokens) {
-    this.tokens = tokens;
+  Copies(Network network, Sending.Listener listener, IntFunction<Sender> senders) {
+    this.senders = senders;
     this.network = network;
     this.reactor = network.reactor();
     this.listener = listener;
@@ -67,7 +67,7 @@ final class Copies {
     long askedAt = reactor.now();
     line.ping();
     reactor.at(
-        askedAt + PING_MICROS,
+        askedAt + copyAfter(sent) - PING_MICROS,
         () -> {
           if (line.heardSince(askedAt)) {
             ping(sent);
@@ -87,10 +87,14 @@ final class Copies {
     int gateway = network.another(tried);
     tried.add(gateway);
     Sending copy = sent.sending().copy(reactor.now());
-    HttpLine line = new HttpLine(network, gateway, tokens.apply(copy.bid().bidder()), this::ended);
+    HttpLine line = new HttpLine(network, gateway, senders.apply(copy.bid().bidder()), this::ended);
     inFlight.put(copy, line);
     line.send(copy);
-    reactor.at(reactor.now() + COPY_MICROS, () -> copy(sent, tried));
+    reactor.at(reactor.now() + copyAfter(sent), () -> copy(sent, tried));
+  }
+
+  private long copyAfter(Sent sent) {
+    return senders.apply(sent.sending().bid().bidder()).copyAfterMicros();
   }
 
   private void ended(

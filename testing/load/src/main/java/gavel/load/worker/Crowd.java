@@ -14,6 +14,8 @@ interface Crowd {
   /** Whether there is nothing left to wait for. */
   boolean finished();
 
+  Trace.Reads reads();
+
   default List<Trace.Placed> bids() {
     return List.of();
   }

@@ -1,41 +1,12 @@
 package gavel.load.worker;
 
-import gavel.client.Backoff;
-import gavel.load.wire.Reactor;
+import gavel.load.wire.Messages;
+import gavel.load.wire.Network;
 import gavel.load.wire.StreamSocket;
-import java.net.InetSocketAddress;
-import java.util.List;
-import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /** A simulated device's stream, which moves to another gateway when its connection is lost. */
 abstract class Device implements StreamSocket.Listener {
-  /** What all the devices of a worker share. */
-  record Network(
-      Reactor reactor,
-      List<InetSocketAddress> gateways,
-      Messages messages,
-      SplittableRandom random) {
-
-    long backoff(int failures) {
-      return reactor.now() + Backoff.DEFAULT.after(failures, random).toNanos() / 1000;
-    }
-
-    /** Any gateway but the given one, unless it is the only one. */
-    int another(int gateway) {
-      return another(List.of(gateway));
-    }
-
-    /** Any gateway that has not been tried, unless all have. */
-    int another(List<Integer> tried) {
-      int gateway;
-      do {
-        gateway = random.nextInt(gateways.size());
-      } while (tried.contains(gateway) && tried.size() < gateways.size());
-      return gateway;
-    }
-  }
-
   final Network network;
   int gateway;
   long listeningSince;
@@ -59,14 +30,14 @@ abstract class Device implements StreamSocket.Listener {
     return true;
   }
 
-  final void connect() {
+  public final void connect() {
     listeningSince = network.reactor().now();
     socket = dial(gateway, this);
   }
 
   final StreamSocket dial(int gateway, StreamSocket.Listener listener) {
     return StreamSocket.open(
-        network.reactor(), network.gateways().get(gateway), receiveBuffer, listener);
+        network.reactor(), network.gateways().get(gateway), "", receiveBuffer, listener);
   }
 
   /** Takes an open connection in place of one that was lost. */
@@ -100,7 +71,7 @@ abstract class Device implements StreamSocket.Listener {
     }
   }
 
-  final void setReading(boolean reading) {
+  public final void setReading(boolean reading) {
     if (socket != null) {
       this.reading = reading;
       listeningSince = network.reactor().now();
@@ -109,7 +80,7 @@ abstract class Device implements StreamSocket.Listener {
   }
 
   /** Drops the connection, as a lost signal would. */
-  final void drop() {
+  public final void drop() {
     if (socket != null) {
       socket.fail();
     }

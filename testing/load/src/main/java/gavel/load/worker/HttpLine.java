@@ -4,24 +4,28 @@ import gavel.client.Json;
 import gavel.load.trace.Request.Attempt;
 import gavel.load.trace.Violation.Promise;
 import gavel.load.wire.HttpSocket;
+import gavel.load.wire.Network;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** A bidder's HTTP connections. Like a browser, it opens another when all are busy. */
 final class HttpLine implements Line {
   private static final int MOST_CONNECTIONS = 6;
 
-  private final Device.Network network;
-  private final String token;
+  private final Network network;
+  private final Sender sender;
   private final Sending.Listener listener;
   private final List<Slot> slots = new ArrayList<>();
+  private final Queue<Sending> queued = new ArrayDeque<>(1);
   private int gateway;
 
-  HttpLine(Device.Network network, int gateway, String token, Sending.Listener listener) {
+  HttpLine(Network network, int gateway, Sender sender, Sending.Listener listener) {
     this.network = network;
     this.gateway = gateway;
-    this.token = token;
+    this.sender = sender;
     this.listener = listener;
   }
 
@@ -45,26 +49,44 @@ final class HttpLine implements Line {
 
   @Override
   public boolean ready() {
+    return sender.queues() || hasRoom();
+  }
+
+  private boolean hasRoom() {
     return slots.size() < MOST_CONNECTIONS || idle() != null;
   }
 
   @Override
   public void send(Sending sending) {
+    sending.via = this;
+    sending.gateway = gateway;
+    queued.add(sending);
+    sendQueued();
+  }
+
+  private void sendQueued() {
+    while (!queued.isEmpty() && hasRoom()) {
+      write(queued.remove());
+    }
+  }
+
+  private void write(Sending sending) {
     Slot slot = idle();
     if (slot == null) {
       slot = new Slot();
       slots.add(slot);
     }
     slot.sending = sending;
-    sending.via = this;
     sending.gateway = slot.through;
-    slot.socket.send(
-        sending.httpRequest(network.gateways().get(slot.through).getHostString(), token));
+    slot.socket.send(sender.request(sending, slot.through));
     slot.socket.whenWritten(sending::written);
   }
 
   @Override
   public void expire(long sentBefore) {
+    while (!queued.isEmpty() && queued.element().sentAt < sentBefore) {
+      listener.ended(queued.remove(), -1, true, 0, DISCONNECTED, "");
+    }
     for (Slot slot : List.copyOf(slots)) {
       if (slot.sending != null && slot.sending.sentAt < sentBefore) {
         slot.socket.fail();
@@ -121,6 +143,7 @@ final class HttpLine implements Line {
       if (ended != null) {
         listener.ended(ended, through, true, status, code, body);
       }
+      sendQueued();
     }
   }
 }

@@ -1,6 +1,7 @@
 package gavel.load.worker;
 
 import gavel.client.LotStream;
+import gavel.load.wire.Network;
 import gavel.load.wire.Say;
 import java.time.Duration;
 import java.util.Arrays;
@@ -19,7 +20,7 @@ final class Pulses {
   private static final long SILENT_CHECKS = LotStream.SILENCE.dividedBy(CHECK_EVERY);
   private static final long HEAD_START_MICROS = LotStream.HEAD_START.toNanos() / 1000;
 
-  private final Device.Network network;
+  private final Network network;
   private final List<? extends Device> devices;
 
   /**
@@ -27,7 +28,7 @@ final class Pulses {
    */
   private final int[] quiet;
 
-  Pulses(Device.Network network, List<? extends Device> devices) {
+  Pulses(Network network, List<? extends Device> devices) {
     this.network = network;
     this.devices = devices;
     quiet = new int[network.gateways().size()];

@@ -1,6 +1,7 @@
 package gavel.load.worker;
 
 import gavel.client.LotStream;
+import gavel.load.wire.Network;
 import gavel.load.wire.StreamSocket;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +15,7 @@ final class Redial {
   private static final long TIMEOUT_MICROS = LotStream.DIAL_TIMEOUT.toNanos() / 1000;
 
   private final Device device;
-  private final Device.Network network;
+  private final Network network;
   private final List<Attempt> opening = new ArrayList<>();
   private final List<Integer> tried = new ArrayList<>();
   private int last;

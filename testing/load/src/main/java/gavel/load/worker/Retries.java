@@ -1,5 +1,6 @@
 package gavel.load.worker;
 
+import gavel.load.wire.Network;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -14,14 +15,14 @@ import java.util.function.Consumer;
 final class Retries {
   private record Retry(Sending sending, long due) {}
 
-  private final Device.Network network;
+  private final Network network;
   private final boolean unbounded;
   private final Consumer<Sending> send;
 
   /** The first in each queue is being retried. */
   private final Map<Integer, Queue<Retry>> byBidder = new HashMap<>();
 
-  Retries(Device.Network network, boolean unbounded, Consumer<Sending> send) {
+  Retries(Network network, boolean unbounded, Consumer<Sending> send) {
     this.unbounded = unbounded;
     this.network = network;
     this.send = send;

@@ -75,7 +75,7 @@ final class Sending {
     return Say.httpBid(host, token, lot, key, amount(), bid().max());
   }
 
-  private long amount() {
+  long amount() {
     return bid().amount() + (request.purpose() == Request.Purpose.REUSE ? Lot.Sale.STEP : 0);
   }
 }

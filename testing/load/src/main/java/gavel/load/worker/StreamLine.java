@@ -4,8 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import gavel.load.plan.Lot;
 import gavel.load.trace.Violation.Promise;
+import gavel.load.wire.Messages.Message;
+import gavel.load.wire.Network;
 import gavel.load.wire.Say;
-import gavel.load.worker.Messages.Message;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;

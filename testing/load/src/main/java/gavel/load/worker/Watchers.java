@@ -1,14 +1,17 @@
 package gavel.load.worker;
 
+import gavel.load.page.Pages;
 import gavel.load.plan.Cohort;
+import gavel.load.plan.Lot;
 import gavel.load.plan.Workload;
 import gavel.load.trace.State;
 import gavel.load.trace.Trace;
 import gavel.load.trace.Trace.Recovery;
-import gavel.load.trace.Violation.Promise;
+import gavel.load.wire.Client;
+import gavel.load.wire.Messages;
+import gavel.load.wire.Messages.Message;
+import gavel.load.wire.Network;
 import gavel.load.wire.Reactor;
-import gavel.load.wire.Say;
-import gavel.load.worker.Messages.Message;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -26,16 +29,19 @@ final class Watchers implements Crowd {
 
   private final Workload workload;
   private final Reactor reactor;
-  private final Device.Network network;
+  private final Network network;
   private final long tick;
   private final List<Watcher> watchers = new ArrayList<>();
   private final Map<Group, Census> censuses = new LinkedHashMap<>();
   private final Recoveries recoveries = new Recoveries();
+  private final List<SilentClient> silent = new ArrayList<>();
   private final Pulses pulses;
+  private final Pages pages;
   private int dialled;
   private int connected;
   private long start = NEVER;
   private int awaitedCloses;
+  private int recoveringPages;
   private int lost;
   private long longestRecovery;
   private int staleNotices;
@@ -45,12 +51,13 @@ final class Watchers implements Crowd {
     this.reactor = reactor;
     Trace.Share share = assignment.share();
     this.network =
-        new Device.Network(
+        new Network(
             reactor,
             assignment.target().addresses(),
             messages,
             new SplittableRandom(workload.plan().seed() + share.index()));
-    this.pulses = new Pulses(network, watchers);
+    this.pulses = new Pulses(network, silent);
+    this.pages = new Pages(network, assignment.target(), workload.plan().clients());
     // Coarser with more workers, to keep their traces small in all.
     this.tick = share.count() <= 32 ? 250 : share.count() <= 200 ? 1_000 : 2_000;
     // Each worker's watchers sit on few gateways, so they see the same few messages.
@@ -61,8 +68,9 @@ final class Watchers implements Crowd {
       int gateway = (int) (place * network.gateways().size());
       watchers.add(new Watcher(share.index() + i * share.count(), gateway));
     }
-    while (dialled < Math.min(CONNECTING_AT_ONCE, watchers.size())) {
-      watchers.get(dialled++).connect();
+    int atOnce = workload.plan().clients().arePages() ? Pages.JOINING_AT_ONCE : CONNECTING_AT_ONCE;
+    while (dialled < Math.min(atOnce, watchers.size())) {
+      watchers.get(dialled++).client.connect();
     }
   }
 
@@ -74,13 +82,19 @@ final class Watchers implements Crowd {
   @Override
   public void begin(long start) {
     this.start = start;
+    pages.countFrom(start);
     watchers.forEach(Watcher::begin);
     pulses.check();
   }
 
   @Override
   public boolean finished() {
-    return awaitedCloses == 0;
+    return awaitedCloses == 0 && recoveringPages == 0;
+  }
+
+  @Override
+  public Trace.Reads reads() {
+    return pages.reads();
   }
 
   @Override
@@ -97,39 +111,45 @@ final class Watchers implements Crowd {
         .plus(new Trace.Links(0, 0, waiting.size(), 0, unfinished.all()));
   }
 
-  private final class Watcher extends Device {
+  private final class Watcher implements Client.Listener {
+    private final Client client;
+    private final boolean onPage;
     private final Cohort cohort;
-    private final int[] lots;
+    private final int firstLot;
     private final long[] held;
     private final Census[] census;
     // One bit for each of this watcher's lots.
     private long closed;
-    private long awaited;
-    private boolean everOpened;
     private boolean dropping;
     private boolean pauseOwed;
     private long lostAt = NEVER;
 
     Watcher(int id, int gateway) {
-      super(Watchers.this.network, gateway, Cohort.of(id) == Cohort.SLOW ? SLOW_RECEIVE_BUFFER : 0);
       cohort = Cohort.of(id);
-      lots = workload.lotsWatchedBy(id).stream().mapToInt(lot -> lot).toArray();
-      held = new long[lots.length];
+      List<Lot> lots = workload.lotsWatchedBy(id);
+      firstLot = lots.getFirst().index();
+      held = new long[lots.size()];
       Arrays.fill(held, -1);
-      census = new Census[lots.length];
-      for (int i = 0; i < lots.length; i++) {
+      census = new Census[lots.size()];
+      for (int i = 0; i < census.length; i++) {
         census[i] =
             censuses.computeIfAbsent(
-                new Group(lots[i], cohort), group -> new Census(group.lot(), cohort, tick));
+                new Group(firstLot + i, cohort), group -> new Census(group.lot(), cohort, tick));
         census[i].addWatcher();
       }
-      awaitedCloses += lots.length;
+      awaitedCloses += lots.size();
+      int buffer = cohort == Cohort.SLOW ? SLOW_RECEIVE_BUFFER : 0;
+      onPage = workload.watchesOnAPage(id);
+      if (onPage) {
+        client = pages.add("w" + id, lots, gateway, buffer, this);
+      } else {
+        silent.add(new SilentClient(network, lots, gateway, buffer, pulses, this));
+        client = silent.getLast();
+      }
     }
 
     void begin() {
-      if (isOpen()) {
-        watchAll();
-      }
+      client.begin();
       long length = workload.plan().micros();
       long from = start + network.random().nextLong(length / 2);
       switch (cohort) {
@@ -146,84 +166,57 @@ final class Watchers implements Crowd {
     private void pauseReading() {
       pauseOwed = lostAt != NEVER;
       if (!pauseOwed) {
-        setReading(false);
-        reactor.at(reactor.now() + workload.plan().micros() / 2, () -> setReading(true));
+        client.setReading(false);
+        reactor.at(reactor.now() + workload.plan().micros() / 2, () -> client.setReading(true));
       }
     }
 
     private void dropOnPurpose() {
       dropping = true;
-      drop();
+      client.drop();
       dropping = false;
     }
 
-    private void watchAll() {
-      // Order must hold across a reconnect whether or not the client says what it holds.
-      boolean withSince = network.random().nextBoolean();
-      for (int i = 0; i < lots.length; i++) {
-        send(Say.watch(workload.lots().get(lots[i]), withSince ? held[i] : -1));
-      }
-      awaited = (1L << lots.length) - 1;
-    }
-
     @Override
-    void onOpen() {
-      pulses.heard(gateway);
-      if (!everOpened) {
-        everOpened = true;
-        connected++;
-        if (dialled < watchers.size()) {
-          watchers.get(dialled++).connect();
-        }
-      }
-      if (start != NEVER) {
-        watchAll();
+    public void joined() {
+      connected++;
+      if (dialled < watchers.size()) {
+        watchers.get(dialled++).client.connect();
       }
     }
 
     @Override
-    void onLoss() {
+    public void lost(long since) {
       if (start != NEVER && !dropping && lostAt == NEVER) {
         lost++;
-        lostAt = Math.max(listeningSince, reactor.now() - pulses.silentMicros(gateway));
+        lostAt = since;
+        recoveringPages += onPage ? 1 : 0;
       }
     }
 
     @Override
-    void onMessage(Message message) {
-      // What a slow reader reads may have been sent long ago.
-      if (cohort != Cohort.SLOW || message.type().equals("pong")) {
-        pulses.heard(gateway);
+    public void stale() {
+      staleNotices++;
+    }
+
+    @Override
+    public void shown(State state, Message message) {
+      int slot = message.lot() - firstLot;
+      if (network.messages().isInOrder(held[slot], message) && state.version() > held[slot]) {
+        census[slot].move(reactor.now() - start, held[slot], state.version());
+        held[slot] = state.version();
       }
-      int slot = 0;
-      while (slot < lots.length && lots[slot] != message.lot()) {
-        slot++;
-      }
-      State state = message.state();
-      if (slot < lots.length && state != null) {
-        show(slot, state, message);
-      } else if (slot < lots.length && message.type().equals("stale")) {
-        staleNotices++;
-      } else if (!message.type().equals("pong")) {
-        network.messages().reject(Promise.RIGHT_ANSWERS, "a watcher was sent", message);
+      if ((closed & (1L << slot)) == 0 && state.closed()) {
+        closed |= 1L << slot;
+        awaitedCloses--;
       }
     }
 
-    private void show(int slot, State state, Message message) {
-      long now = reactor.now();
-      long bit = 1L << slot;
-      if (state.version() < held[slot]) {
-        network.messages().reject(Promise.ORDER, "after version " + held[slot], message);
-      } else if (state.version() > held[slot]) {
-        census[slot].move(now - start, held[slot], state.version());
-        held[slot] = state.version();
-      }
-      if ((closed & bit) == 0 && state.closed()) {
-        closed |= bit;
-        awaitedCloses--;
-      }
-      awaited &= ~bit;
-      if (lostAt != NEVER && awaited == 0) {
+    @Override
+    public void current() {
+      if (lostAt != NEVER) {
+        long now = reactor.now();
+        recoveringPages -= onPage ? 1 : 0;
         longestRecovery = Math.max(longestRecovery, now - lostAt);
         recoveries.add(cohort, lostAt - start, now - start);
         lostAt = NEVER;

@@ -5,11 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import gavel.client.Json;
 import gavel.load.plan.Workload;
 import gavel.load.trace.Trace;
+import gavel.load.wire.CpuMeter;
+import gavel.load.wire.Messages;
 import gavel.load.wire.Reactor;
 import gavel.load.wire.RunClock;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 
@@ -32,11 +35,9 @@ public final class Worker {
     BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
     Assignment assignment = Json.MAPPER.readValue(input.readLine(), Assignment.class);
     boolean bidders = assignment.share().bidders();
+    RunClock clock = new RunClock(assignment.clockOffset());
     Reactor reactor =
-        new Reactor(
-            new RunClock(assignment.clockOffset()),
-            bidders ? BIDDERS_NAP_MICROS : WATCHERS_NAP_MICROS,
-            assignment.target());
+        new Reactor(clock, bidders ? BIDDERS_NAP_MICROS : WATCHERS_NAP_MICROS, assignment.target());
     Workload workload = new Workload(assignment.plan());
     Messages messages = new Messages(workload, reactor);
     Crowd crowd =
@@ -56,10 +57,14 @@ public final class Worker {
     long start = Long.parseLong(startLine.get());
     long deadline = start + assignment.plan().micros() + assignment.patience().toNanos() / 1000;
     Future<String> released = nextLine(input);
+    CpuMeter meter =
+        new CpuMeter(
+            List.of(ProcessHandle.current()), clock, start, start + assignment.plan().micros());
     messages.begin(start);
     crowd.begin(start);
     reactor.runUntil(() -> reactor.now() >= start || released.isDone());
     reactor.takeLongestPass();
+    reactor.takeDials();
     reactor.runUntil(() -> crowd.finished() || reactor.now() >= deadline || released.isDone());
     long longestPass = reactor.takeLongestPass();
     System.out.println(DONE);
@@ -71,6 +76,7 @@ public final class Worker {
             assignment.share(),
             assignment.clockUncertainty().toNanos() / 1000,
             longestPass,
+            new Trace.Effort(meter.cores(), reactor.takeDials(), crowd.reads()),
             crowd.bids(),
             crowd.notices(),
             messages.sightings(),

@@ -235,6 +235,18 @@ class CheckerTest {
   }
 
   @Test
+  void catchesALeaderWhoIsToldTheyAreOutbid() {
+    run.notices.add(new Notice("outbid", 0, 0, 3, 210_000));
+    assertCaught(RIGHT_ANSWERS, "then led by b0");
+  }
+
+  @Test
+  void catchesAnOutbidBidderWhoIsToldTheyLead() {
+    run.notices.add(new Notice("leading", 1, 0, 3, 210_000));
+    assertCaught(RIGHT_ANSWERS, "then led by b0");
+  }
+
+  @Test
   void catchesALoserWhoIsToldTheyWon() {
     run.notices.add(new Notice("won", 0, 0, 5, 3_010_000));
     assertCaught(RIGHT_ANSWERS, "went to b2");

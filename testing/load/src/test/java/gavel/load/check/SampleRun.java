@@ -5,6 +5,7 @@ import gavel.load.check.Books.Booking;
 import gavel.load.check.Books.Event;
 import gavel.load.check.Books.LotBook;
 import gavel.load.check.Books.Settlement;
+import gavel.load.plan.Clients;
 import gavel.load.plan.Plan;
 import gavel.load.plan.PlannedBid;
 import gavel.load.plan.PlannedBid.Mishap;
@@ -34,7 +35,8 @@ import org.jspecify.annotations.Nullable;
 final class SampleRun {
   static final String SALE = "load-test-hot";
   private static final Plan PLAN =
-      new Plan(Scenario.HOT_LOT, 1, "test", 1, 4, 5, 3, 0, 0, 1, 0, 0, false, false);
+      new Plan(
+          Scenario.HOT_LOT, Clients.SILENT, 1, "test", 1, 4, 5, 3, 0, 0, 1, 0, 0, false, false);
 
   final List<Placed> bids = new ArrayList<>();
   final List<Event> history = new ArrayList<>();
@@ -146,6 +148,7 @@ final class SampleRun {
             new Trace.Share(true, 0, 1),
             0,
             0,
+            Trace.Effort.NONE,
             bids,
             notices,
             sightings,

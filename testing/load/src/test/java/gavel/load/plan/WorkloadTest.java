@@ -12,6 +12,7 @@ class WorkloadTest {
     Plan plan =
         new Plan(
             scenario,
+            Clients.SILENT,
             seed,
             "t",
             100,

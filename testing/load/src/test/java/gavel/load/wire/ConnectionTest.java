@@ -3,6 +3,7 @@ package gavel.load.wire;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.load.plan.Target;
+import gavel.load.trace.Trace;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -24,6 +25,41 @@ class ConnectionTest implements HttpSocket.Listener {
 
   @Override
   public void lost() {}
+
+  @Test
+  void aConnectionBeyondTheLimitWaitsUntilAnotherCloses() throws Exception {
+    try (var server = new ServerSocket(0, 3, InetAddress.getLoopbackAddress())) {
+      URI uri = URI.create("http://localhost:" + server.getLocalPort());
+      var reactor =
+          new Reactor(new RunClock(Duration.ZERO), 100, new Target(List.of(uri), "", uri, ""), 1);
+      var address = (InetSocketAddress) server.getLocalSocketAddress();
+      var first = HttpSocket.open(reactor, address, this);
+      var givenUp = HttpSocket.open(reactor, address, this);
+      var last = HttpSocket.open(reactor, address, this);
+      givenUp.close();
+      last.send("x");
+      try (var selector = reactor.selector;
+          var _ = server.accept()) {
+        reactor.runDue();
+        assertThat(selector.keys()).hasSize(1);
+        assertThat(reactor.takeDials()).isEqualTo(new Trace.Dials(3, 2));
+
+        first.close();
+        var read =
+            new FutureTask<>(
+                () -> {
+                  try (var accepted = server.accept()) {
+                    return accepted.getInputStream().read();
+                  }
+                });
+        Thread.ofVirtual().start(read);
+        reactor.runUntil(read::isDone);
+        assertThat(read.get()).isEqualTo('x');
+      } finally {
+        last.close();
+      }
+    }
+  }
 
   @Test
   void saysThatARequestIsWrittenOnlyOnceTheKernelHasAllOfIt() throws Exception {

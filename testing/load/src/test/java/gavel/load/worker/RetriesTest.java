@@ -2,6 +2,7 @@ package gavel.load.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.load.plan.Clients;
 import gavel.load.plan.Plan;
 import gavel.load.plan.PlannedBid;
 import gavel.load.plan.Scenario;
@@ -9,6 +10,8 @@ import gavel.load.plan.Target;
 import gavel.load.plan.Workload;
 import gavel.load.trace.Request;
 import gavel.load.trace.Trace.Placed;
+import gavel.load.wire.Messages;
+import gavel.load.wire.Network;
 import gavel.load.wire.Reactor;
 import gavel.load.wire.RunClock;
 import java.io.IOException;
@@ -26,13 +29,14 @@ class RetriesTest {
   private static final URI UNUSED = URI.create("http://localhost");
 
   private final Workload workload =
-      new Workload(new Plan(Scenario.HOT_LOT, 1, "t", 1, 2, 2, 3, 0, 0, 1, 0, 0, false, false));
+      new Workload(
+          new Plan(
+              Scenario.HOT_LOT, Clients.SILENT, 1, "t", 1, 2, 2, 3, 0, 0, 1, 0, 0, false, false));
   private final Reactor reactor =
       new Reactor(new RunClock(Duration.ZERO), 100, new Target(List.of(UNUSED), "", UNUSED, ""));
   private final List<Sending> sent = new ArrayList<>();
-  private final Device.Network network =
-      new Device.Network(
-          reactor, List.of(), new Messages(workload, reactor), new SplittableRandom(1));
+  private final Network network =
+      new Network(reactor, List.of(), new Messages(workload, reactor), new SplittableRandom(1));
 
   RetriesTest() throws IOException {}
 

@@ -3,6 +3,7 @@ package gavel.load.worker;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.load.plan.Clients;
 import gavel.load.plan.Cohort;
 import gavel.load.plan.Plan;
 import gavel.load.plan.Scenario;
@@ -10,6 +11,7 @@ import gavel.load.plan.Target;
 import gavel.load.plan.Workload;
 import gavel.load.trace.Trace;
 import gavel.load.trace.Violation;
+import gavel.load.wire.Messages;
 import gavel.load.wire.Reactor;
 import gavel.load.wire.RunClock;
 import java.io.IOException;
@@ -143,7 +145,22 @@ class WatchersTest {
   private Seen watch(int watcher, List<List<Integer>> connections) throws Exception {
     URI uri = URI.create("http://localhost:" + gateway.socket().getLocalPort());
     Plan plan =
-        new Plan(Scenario.HOT_LOT, 1, "t", watcher + 1, 2, 2, 1, 0, 0, 1, 0, 0, false, false);
+        new Plan(
+            Scenario.HOT_LOT,
+            Clients.SILENT,
+            1,
+            "t",
+            watcher + 1,
+            2,
+            2,
+            1,
+            0,
+            0,
+            1,
+            0,
+            0,
+            false,
+            false);
     Assignment assignment =
         new Assignment(
             plan,

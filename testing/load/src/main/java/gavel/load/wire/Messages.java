@@ -1,4 +1,4 @@
-package gavel.load.worker;
+package gavel.load.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -9,13 +9,13 @@ import gavel.load.trace.State;
 import gavel.load.trace.Trace.Sighting;
 import gavel.load.trace.Violation;
 import gavel.load.trace.Violation.Promise;
-import gavel.load.wire.Reactor;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -26,20 +26,24 @@ import tools.jackson.databind.JsonNode;
  * <p>Thousands of sockets get the same bytes. A message that equals one already parsed, byte for
  * byte, is not parsed again, so all are checked at little more than the cost of reading them.
  */
-final class Messages {
+public final class Messages {
   private static final int CACHE_SLOTS = 4096;
   private static final int MOST_VIOLATIONS = 100;
   private static final long TICK_MICROS = 250;
   private static final int REHEARSALS = 2_000;
 
+  /** These differ from page to page, and would only push the shared messages out of the cache. */
+  private static final Set<String> PERSONAL = Set.of("pong", "standing");
+
   /**
    * One message, parsed.
    *
    * @param lot the index of the lot that it names, or -1
+   * @param current whether it answers a watch of the sale's current lot
    * @param state its content, if it is a {@code lot} message
    */
   @SuppressWarnings("ArrayRecordComponent") // Compared in place with what a socket holds.
-  record Message(
+  public record Message(
       byte[] bytes,
       String type,
       int lot,
@@ -47,7 +51,9 @@ final class Messages {
       String key,
       int status,
       String code,
-      @Nullable State state) {}
+      boolean current,
+      @Nullable State state,
+      JsonNode json) {}
 
   private record Seen(int lot, State state) {}
 
@@ -60,7 +66,7 @@ final class Messages {
   private @Nullable Message last;
   private long start;
 
-  Messages(Workload workload, Reactor reactor) {
+  public Messages(Workload workload, Reactor reactor) {
     this.reactor = reactor;
     for (Lot lot : workload.lots()) {
       lotIndexes.computeIfAbsent(lot.sale().id(), _ -> new HashMap<>()).put(lot.id(), lot.index());
@@ -82,11 +88,11 @@ final class Messages {
     firstSeen.clear();
   }
 
-  void begin(long start) {
+  public void begin(long start) {
     this.start = start;
   }
 
-  Message read(byte[] data, int from, int to) {
+  public Message read(byte[] data, int from, int to) {
     if (last != null && same(last, data, from, to)) {
       return last;
     }
@@ -96,6 +102,9 @@ final class Messages {
     Message message = cache[slot];
     if (message == null || !same(message, data, from, to)) {
       message = parse(Arrays.copyOfRange(data, from, to));
+      if (PERSONAL.contains(message.type())) {
+        return message;
+      }
       cache[slot] = message;
     }
     last = message;
@@ -115,8 +124,7 @@ final class Messages {
             .getOrDefault(json.path("lot").asString(""), -1);
     State state = type.equals("lot") ? State.of(json) : null;
     if (state != null) {
-      firstSeen.putIfAbsent(
-          new Seen(lot, state), Math.ceilDiv(reactor.now() - start, TICK_MICROS) * TICK_MICROS);
+      sight(lot, state);
     }
     return new Message(
         bytes,
@@ -126,28 +134,44 @@ final class Messages {
         json.path("key").asString(""),
         json.path("status").asInt(0),
         json.path("code").asString(""),
-        state);
+        json.path("turn").asLong(0) > 0,
+        state,
+        json);
+  }
+
+  /** Keeps a state that a client was shown, for the checker. */
+  public void sight(int lot, State state) {
+    firstSeen.putIfAbsent(
+        new Seen(lot, state), Math.ceilDiv(reactor.now() - start, TICK_MICROS) * TICK_MICROS);
+  }
+
+  /** Whether a state may follow the version that its client holds. If not, it is reported. */
+  public boolean isInOrder(long held, Message state) {
+    if (state.version() < held) {
+      reject(Promise.ORDER, "after version " + held, state);
+    }
+    return state.version() >= held;
   }
 
   /** Reports a message that its connection should never have been sent. */
-  void reject(Promise promise, String why, Message message) {
+  public void reject(Promise promise, String why, Message message) {
     reject(promise, why + ": " + new String(message.bytes(), UTF_8));
   }
 
-  void reject(Promise promise, String what) {
+  public void reject(Promise promise, String what) {
     if (violations.size() < MOST_VIOLATIONS) {
       violations.add(new Violation(promise, what));
     }
   }
 
-  List<Sighting> sightings() {
+  public List<Sighting> sightings() {
     return firstSeen.entrySet().stream()
         .filter(seen -> seen.getKey().lot() >= 0)
         .map(seen -> new Sighting(seen.getKey().lot(), seen.getKey().state(), seen.getValue()))
         .toList();
   }
 
-  List<Violation> violations() {
+  public List<Violation> violations() {
     return violations;
   }
 }

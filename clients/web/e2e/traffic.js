@@ -1,0 +1,223 @@
+import assert from "node:assert/strict";
+import { until } from "./timing.js";
+import { realPage, simulatedPage } from "./visitors.js";
+import { Wiretap } from "./wiretap.js";
+
+/** @import { IncomingMessage } from "node:http" */
+/** @import { World } from "./pages.test.js" */
+/** @import { Visitor } from "./visitors.js" */
+
+/**
+ * @typedef {object} Stage
+ * @property {Visitor} page
+ * @property {Wiretap} tap
+ * @property {string} sale
+ * @property {(pounds: number) => Promise<unknown>} rivalBids
+ * @property {() => Promise<unknown>} closeLot
+ */
+
+const LOTS = 60;
+const WATCHED = 48;
+/** The load tool's pages are loaded before its run, so it leaves these requests out. */
+const FILES = /^\/(?!v1\/)/;
+const LOADING = /^\/v1\/(tokens|gateways|me|sales\/[^/]+(\/lots\?.*)?)$/;
+/** These vary with the browser's version, so only their size is compared. */
+const BROWSERS_OWN =
+  /^(sec-.*|user-agent|accept-.*|host|connection|upgrade|pragma|cache-control|content-length|priority)$/;
+
+/** @type {(gateway: string) => (...lines: string[]) => string[]} */
+const to =
+  (gateway) =>
+  (...lines) =>
+    lines.map((line) => `${gateway} ${line}`);
+const [A, B] = [to("A"), to("B")];
+
+const DIAL = "GET /v1/stream | origin: A";
+const PING = '{"type":"ping","id":ID}';
+/** @type {(lot: number, since: number) => string} */
+const watch = (lot, since) => `{"type":"watch","sale":"S","lot":"${lot}","since":${since}}`;
+/** @param {number} version of the first lot */
+const join = (version) => [
+  '{"type":"auth","token":"TOKEN"}',
+  '{"type":"explicit"}',
+  PING,
+  '{"type":"watch_sale","sale":"S"}',
+  ...Array.from({ length: WATCHED }, (_, i) => watch(i + 1, i ? 1 : version)),
+  PING,
+];
+
+const MINE = ["/v1/sales/S/my/bids?limit=1000&after=", "/v1/sales/S/my/registration"];
+const READS = MINE.map((path) => `GET ${path} | accept: */* | authorization: Bearer TOKEN`);
+const REGISTRATION = READS[1];
+const READS_ACROSS = READS.map((read) => `${read} | origin: A`);
+const PREFLIGHTS = MINE.map(
+  (path) =>
+    `OPTIONS ${path} | accept: */* | access-control-request-headers: authorization | access-control-request-method: GET | origin: A`,
+);
+/** @type {(amount: number, total: number) => string} */
+const bid = (amount, total) =>
+  `POST /v1/sales/S/lots/1/bids | accept: application/json; edition=EDITION; max-total=${total} | authorization: Bearer TOKEN | content-type: application/json | idempotency-key: KEY | origin: A | {"amount":${amount},"kind":"max"}`;
+
+/**
+ * Each step is an occasion, and everything that a page then sends. Gateway A served the page.
+ * When the pages change, change this script and `gavel.load.page` with them.
+ * @param {Stage} stage
+ * @returns {[string, () => unknown, string[]][]}
+ */
+function script({ page, tap, sale, rivalBids, closeLot }) {
+  return [
+    ["it is loaded", () => {}, A(DIAL)],
+    ["its stream opens", () => (tap.stalled = []), A(...join(1), ...READS)],
+    ["1.9 s pass", () => page.wait(1900), []],
+    ["2 s have passed", () => page.wait(100), A(PING)],
+
+    ["its stream lags", () => tap.hold(), []],
+    ["it bids", () => page.bid(200), A(bid(20_000, 25_880), REGISTRATION)],
+    ["it hears that it leads", () => tap.release(), A(...READS)],
+    ["it leads for 2.9 s", () => page.wait(2900), A(PING)],
+    ["it has led for 3 s", () => page.wait(100), A(...READS)],
+    ["it is outbid", () => rivalBids(500), A(...READS, ...READS)],
+    ["its stream lags again", () => tap.hold(), []],
+    ["it bids again, too low to lead", () => page.bid(300), A(bid(30_000, 38_820), ...READS)],
+    ["it hears the price", () => tap.release(), []],
+
+    ["the gateways are slow to open streams", () => (tap.stalled = [0, 1]), []],
+    ["its stream is cut", () => tap.cut(), []],
+    ["it has backed off", () => page.wait(200), B(DIAL)],
+    ["that dial has its head start", () => page.wait(590), []],
+    ["it has backed off again", () => page.wait(410), A(DIAL)],
+    ["both dials wait", () => page.wait(5000), []],
+    ["one opens", () => (tap.stalled = [0]), B(...join(4), ...PREFLIGHTS, ...READS_ACROSS)],
+
+    ["its gateway falls silent", () => tap.hold(), []],
+    ["2 s of silence", () => page.wait(2000), B(PING)],
+    ["2.7 s of silence", () => page.wait(700), []],
+    ["2.9 s of silence", () => page.wait(200), []],
+    ["3 s of silence", () => page.wait(100), []],
+    ["it has backed off from that", () => page.wait(200), A(DIAL)],
+    ["the other gateway answers", () => (tap.stalled = []), A(...join(4), ...READS)],
+
+    ["a lot goes stale", () => tap.say({ type: "stale", sale, lot: "1" }), []],
+    ["it notices", () => page.wait(100), []],
+    ["the lot has been stale for 1.9 s", () => page.wait(1800), []],
+    ["it is time for a ping", () => page.wait(100), A(PING)],
+    ["the other gateway is slow", () => (tap.stalled = [1]), []],
+    ["the lot has been stale for over 4 s", () => page.wait(2100), [...A(PING), ...B(DIAL)]],
+    ["that gateway has it", () => (tap.stalled = []), B(watch(1, 4), ...join(4), ...READS_ACROSS)],
+
+    ["a minute passes", () => page.wait(60_000), B(PING, READS_ACROSS[1])],
+    [
+      "the lot closes",
+      closeLot,
+      B('{"type":"unwatch","sale":"S","lot":"1"}', '{"type":"watch","sale":"S"}'),
+    ],
+  ];
+}
+
+/**
+ * Keeps the order of a stream's messages. Pings and requests race with them, and are sorted.
+ * @param {string[]} lines
+ */
+function inFixedOrder(lines) {
+  const races = (/** @type {string} */ line) => line[2] !== "{" || line.endsWith(PING);
+  return [...lines.filter((line) => !races(line)), ...lines.filter(races).sort()];
+}
+
+/**
+ * @param {IncomingMessage} request
+ * @param {string} body
+ */
+function describe({ method, url, headers }, body) {
+  const chosen = Object.entries(headers).filter(([name]) => !BROWSERS_OWN.test(name));
+  const lines = chosen.map(([name, value]) => `${name}: ${value}`).sort();
+  return [`${method} ${url}`, ...lines, body].filter(Boolean).join(" | ");
+}
+
+/**
+ * A sale on the load tool's terms. Returns its edition.
+ * @param {World["cluster"]["staff"]} staff
+ * @param {string} sale
+ */
+async function createSale(staff, sale) {
+  const charges = { premium: [{ from: 0, bps: 2450 }], tax_bps: 2000 };
+  const terms = { title: sale, currency: "GBP", registration: "open", ...charges };
+  await staff.write("PUT", `/v1/sales/${sale}`, terms);
+  const lots = Array.from({ length: LOTS }, (_, i) => {
+    const ends_at = new Date(Date.now() + (i + 1) * 86_400_000);
+    return { lot: `${i + 1}`, title: "Clock", opening: 10_000, ends_at };
+  });
+  await staff.write("POST", `/v1/sales/${sale}/lots`, lots);
+  return (await staff.get(`/v1/sales/${sale}`)).edition;
+}
+
+/**
+ * Holds one page to the script. Returns the bytes of all the headers that it sent.
+ * @param {World["cluster"]} cluster
+ * @param {string} sale
+ * @param {(tap: Wiretap) => Promise<Visitor>} open
+ */
+async function follow(cluster, sale, open) {
+  const edition = await createSale(cluster.staff, sale);
+  const rival = await cluster.bidder("rival");
+  const lot = `/v1/sales/${sale}/lots/1`;
+  /** @type {Stage["rivalBids"]} */
+  const rivalBids = (pounds) =>
+    rival.write("POST", `${lot}/bids`, { amount: pounds * 100, kind: "max" });
+  const closeLot = () => cluster.staff.write("POST", `${lot}/withdraw`, { reason: "A test" });
+
+  const tap = new Wiretap();
+  await tap.start(cluster.gateways);
+  /** @type {string[]} */
+  const sent = [];
+  let headerBytes = 0;
+  tap.onmessage = (gateway, text) => {
+    const line = text
+      .replace(/eyJ[\w.-]+/, "TOKEN")
+      .replace(sale, "S")
+      .replace(tap.urls[0], "A")
+      .replace(`edition=${edition};`, "edition=EDITION;")
+      .replace(/"id":[\d.]+/, '"id":ID')
+      .replace(/idempotency-key: \w+/, "idempotency-key: KEY");
+    sent.push(...[A, B][gateway](line));
+  };
+  let loading = true;
+  tap.onrequest = (gateway, request, body) => {
+    if (FILES.test(`${request.url}`) || (loading && LOADING.test(`${request.url}`))) return;
+    headerBytes += request.rawHeaders.join("").length;
+    tap.onmessage(gateway, describe(request, body));
+  };
+
+  // A stream that opened before the catalogue was read would watch the current lot meanwhile.
+  tap.stalled = [0];
+  const page = await open(tap);
+  try {
+    for (const [occasion, happen, expected] of script({ page, tap, sale, rivalBids, closeLot })) {
+      await happen();
+      // What is missing shows in the comparison.
+      await until(() => sent.length >= expected.length && tap.idle).catch(() => {});
+      await page.wait(0);
+      assert.deepEqual(
+        { occasion, sent: inFixedOrder(sent.splice(0)) },
+        { occasion, sent: inFixedOrder(expected) },
+      );
+      loading = false;
+    }
+  } finally {
+    await page.leave();
+    await tap.stop();
+  }
+  return headerBytes;
+}
+
+/** @param {World} world */
+export async function sendWhatTheLoadToolSends({ cluster, browser }) {
+  const [device, token] = [await browser.device(), await cluster.token("visitor")];
+  const real = await follow(cluster, "browsed", (tap) =>
+    realPage(device, tap, `${tap.urls[0]}/sales/browsed#token=${token}`),
+  );
+  const simulated = await follow(cluster, "load-stepped-hot", (tap) =>
+    simulatedPage(tap, "stepped", `${cluster.staff.token}`),
+  );
+  const sizes = `${simulated} bytes of headers from the load tool, and ${real} from the browser`;
+  assert.ok(Math.abs(simulated / real - 1) < 0.25, sizes);
+}

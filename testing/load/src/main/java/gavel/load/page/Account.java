@@ -1,0 +1,188 @@
+package gavel.load.page;
+
+import gavel.client.Answer;
+import gavel.client.Json;
+import gavel.load.trace.Violation.Promise;
+import gavel.load.wire.Network;
+import java.util.BitSet;
+import java.util.function.BiPredicate;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * A page's reads of its bidder's bids and registration, as {@code bidder/my-bids.js} and {@code
+ * bidder/account.js} make them.
+ */
+final class Account {
+  static final long POLL_MICROS = 60_000_000;
+
+  private static final long LEAD_POLL_MICROS = 3_000_000;
+  private static final long READ_AGAIN_MICROS = 5_000_000;
+  private static final int ATTEMPTS = 4;
+
+  private final Pages pages;
+  private final Network network;
+  private final Browser browser;
+  private final Board board;
+  private final String bidder;
+  private final Read bids;
+  private final Read registration;
+
+  /** The gateways to which a browser would hold a connection. */
+  private final BitSet reached = new BitSet();
+
+  private String token = "";
+  private int turn;
+  private long bidsReadAt;
+  private boolean hasPaddle;
+
+  Account(Pages pages, Page.Visit visit, Browser browser, Board board) {
+    this.pages = pages;
+    this.network = pages.network;
+    this.browser = browser;
+    this.board = board;
+    this.bidder = visit.bidder();
+    String mine = "/v1/sales/" + visit.sale().id() + "/my/";
+    bids = new Read(mine + "bids?limit=1000&after=", this::takeBids);
+    registration = new Read(mine + "registration", this::takeRegistration);
+    reached.set(visit.home());
+  }
+
+  String token() {
+    return token;
+  }
+
+  void signIn(String token, long age) {
+    this.token = token;
+    pollAt(network.reactor().now() + POLL_MICROS - age);
+  }
+
+  private void pollAt(long due) {
+    Runnable poll =
+        () -> {
+          registration.refresh();
+          pollAt(due + POLL_MICROS);
+        };
+    network.reactor().at(due, poll);
+  }
+
+  /** Has the next request go to a gateway that is known to work. */
+  void prefer(int gateway) {
+    turn += Math.floorMod(browser.turnOf(gateway) - turn, network.gateways().size());
+  }
+
+  /** Reads the bids, and then the registration. */
+  void readBids() {
+    bidsReadAt = network.reactor().now();
+    bids.refresh();
+  }
+
+  /** Called often while the bidder leads the lot in the panel. */
+  void followLead(long now) {
+    if (now - bidsReadAt >= LEAD_POLL_MICROS) {
+      readBids();
+    }
+  }
+
+  void readPaddle() {
+    if (!hasPaddle) {
+      registration.refresh();
+    }
+  }
+
+  private boolean takeBids(int status, JsonNode answer) {
+    registration.refresh();
+    return status == 200 && answer.path("bids").valueStream().allMatch(board::takeMyBid);
+  }
+
+  private boolean takeRegistration(int status, JsonNode answer) {
+    if (status == 404) {
+      return !hasPaddle;
+    }
+    hasPaddle = answer.hasNonNull("paddle");
+    return status == 200 && answer.path("bidder").asString("").equals(bidder);
+  }
+
+  /** One runs at a time, and one more follows if it was asked for meanwhile. */
+  private final class Read {
+    private final String path;
+
+    /** Takes a lasting answer, and says whether it can be right. */
+    private final BiPredicate<Integer, JsonNode> taker;
+
+    private final BitSet preflighted = new BitSet();
+    private boolean running;
+    private boolean wanted;
+    private int runs;
+
+    Read(String path, BiPredicate<Integer, JsonNode> taker) {
+      this.path = path;
+      this.taker = taker;
+    }
+
+    void refresh() {
+      wanted = running;
+      if (!running) {
+        running = true;
+        runs++;
+        attempt(1, turn);
+      }
+    }
+
+    private void attempt(int number, int at) {
+      int gateway = browser.gatewayAt(at);
+      if (!reached.get(gateway)) {
+        reached.set(gateway);
+        pages.http.connect(gateway);
+      }
+      boolean asksFirst = browser.isCrossOrigin(gateway) && !preflighted.get(gateway);
+      pages.http.send(
+          gateway,
+          asksFirst ? browser.preflight(gateway, path) : browser.get(gateway, path, token),
+          (status, body) -> {
+            reached.set(gateway, status != 0);
+            if (asksFirst && status / 100 == 2) {
+              preflighted.set(gateway);
+              attempt(number, at);
+            } else if (status == 0 || Answer.isTemporary(status)) {
+              failed(number, at);
+            } else {
+              answered(status, body);
+            }
+          });
+    }
+
+    private void answered(int status, String body) {
+      pages.countRead(false);
+      if (!body.startsWith("{") || !taker.test(status, Json.MAPPER.readTree(body))) {
+        network.messages().reject(Promise.RIGHT_ANSWERS, bidder + " read " + path + " as " + body);
+      }
+      end();
+    }
+
+    private void failed(int number, int at) {
+      pages.countRead(true);
+      turn = Math.max(turn, at + 1);
+      if (number < ATTEMPTS) {
+        network.reactor().at(network.backoff(number), () -> attempt(number + 1, turn));
+        return;
+      }
+      int run = runs;
+      Runnable again =
+          () -> {
+            if (runs == run) {
+              refresh();
+            }
+          };
+      long wait = network.random().nextLong(READ_AGAIN_MICROS, 2 * READ_AGAIN_MICROS);
+      network.reactor().at(network.reactor().now() + wait, again);
+      end();
+    }
+
+    private void end() {
+      running = false;
+      if (wanted) {
+        refresh();
+      }
+    }
+  }
+}

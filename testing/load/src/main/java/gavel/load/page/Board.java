@@ -1,0 +1,184 @@
+package gavel.load.page;
+
+import gavel.load.plan.Lot;
+import gavel.load.plan.Workload;
+import gavel.load.trace.State;
+import gavel.load.trace.Violation.Promise;
+import gavel.load.wire.Client;
+import gavel.load.wire.Messages;
+import gavel.load.wire.Messages.Message;
+import java.util.Arrays;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * What a page knows of its sale, checked as it arrives. Lots go by their numbers, and a set of them
+ * is the bits of a {@code long}. The run's lots come first, and the quiet ones after them.
+ */
+final class Board {
+  /** Stands for the sale's current lot. */
+  static final int CURRENT = 0;
+
+  /** The lot in the page's panel. */
+  static final int SHOWN = 1;
+
+  private final Messages messages;
+  private final Client.Listener listener;
+  private final String bidder;
+  private final String sale;
+  private final int firstIndex;
+  private final int runLots;
+  private final long[] versions = new long[Workload.LOTS_A_PAGE + 1];
+
+  /** For each of the run's lots, a version at which the bidder led, until they are outbid. */
+  private final long[] ledAt;
+
+  /** The newest version at which the page showed that they do not lead. */
+  private final long[] trailedAt;
+
+  /** The watches that have a standing, and those whose standing is a lead. */
+  private long stated;
+
+  private long leads;
+  private long receipted;
+  private long bidOn;
+
+  Board(Messages messages, Page.Visit visit, Client.Listener listener) {
+    this.messages = messages;
+    this.listener = listener;
+    bidder = visit.bidder();
+    sale = visit.sale().id();
+    firstIndex = visit.lots().getFirst().index();
+    runLots = visit.lots().size();
+    ledAt = new long[runLots + 1];
+    trailedAt = new long[runLots + 1];
+    // As the catalogue gave them when the page was loaded.
+    Arrays.fill(versions, 1);
+  }
+
+  static long bit(int lot) {
+    return 1L << lot;
+  }
+
+  int numberOf(Lot lot) {
+    return lot.index() - firstIndex + 1;
+  }
+
+  /** The lot that a message names, or {@link #CURRENT} if none; -1 if it is not on this page. */
+  int numberOf(Message message) {
+    int number = message.lot() - firstIndex + 1;
+    return number >= 1 && number <= runLots ? number : numberOf(message.json());
+  }
+
+  private int numberOf(JsonNode json) {
+    int number = json.hasNonNull("lot") ? json.path("lot").asInt(-1) : CURRENT;
+    return json.path("sale").asString(sale).equals(sale) && number < versions.length ? number : -1;
+  }
+
+  long version(int lot) {
+    return versions[lot];
+  }
+
+  boolean leads(int lot) {
+    return (leads & bit(lot)) != 0;
+  }
+
+  void forgetStandings() {
+    stated = 0;
+  }
+
+  void noteBid(int lot) {
+    bidOn |= bit(lot);
+  }
+
+  void takeStanding(int lot, int watch, Message message) {
+    boolean leading = message.json().path("leads").asBoolean();
+    if (!message.json().path("bidder").asString("").equals(bidder) || (leading && !hasBidOn(lot))) {
+      reject(message);
+      return;
+    }
+    stated |= bit(watch);
+    leads = leading ? leads | bit(watch) : leads & ~bit(watch);
+  }
+
+  /** Returns whether it ends a lead. */
+  boolean takeState(int lot, State state, Message message) {
+    if (!messages.isInOrder(versions[lot], message)) {
+      return false;
+    }
+    versions[lot] = state.version();
+    if (lot > runLots) {
+      if (state.closed() || state.price() != 0 || state.ask() != Workload.OPENING) {
+        reject(message);
+      }
+      return false;
+    }
+    listener.shown(state, message);
+    return hasBidOn(lot) && judgeLead(lot, message.current() ? CURRENT : lot);
+  }
+
+  /** A standing holds for each later state of its watch. */
+  private boolean judgeLead(int lot, int watch) {
+    if ((stated & bit(watch)) == 0) {
+      return false;
+    }
+    if (leads(watch)) {
+      ledAt[lot] = Math.max(ledAt[lot], versions[lot]);
+      tell("leading", lot, versions[lot]);
+      return false;
+    }
+    trailedAt[lot] = versions[lot];
+    return endLead(lot);
+  }
+
+  private boolean endLead(int lot) {
+    boolean ended = ledAt[lot] > 0 && trailedAt[lot] >= ledAt[lot];
+    if (ended) {
+      ledAt[lot] = 0;
+      tell("outbid", lot, trailedAt[lot]);
+    }
+    return ended;
+  }
+
+  /** Returns whether the bidder already had a receipt for the lot. */
+  boolean takeReceipt(int lot, JsonNode receipt) {
+    if (receipt.path("standing").asString("").equals("leading")) {
+      ledAt[lot] = Math.max(ledAt[lot], receipt.path("version").asLong());
+      endLead(lot);
+    }
+    boolean second = (receipted & bit(lot)) != 0;
+    receipted |= bit(lot);
+    return second;
+  }
+
+  void takeNotice(int lot, Message notice) {
+    if (hasBidOn(lot)) {
+      tell(notice.type(), lot, notice.version());
+    } else {
+      reject(notice);
+    }
+  }
+
+  /** Takes an item of the bidder's list, and returns whether it can be theirs. */
+  boolean takeMyBid(JsonNode bid) {
+    int lot = numberOf(bid.path("lot"));
+    if (lot < 0 || !hasBidOn(lot)) {
+      return false;
+    }
+    State state = State.of(bid.path("lot"));
+    messages.sight(firstIndex + lot - 1, state);
+    tell(bid.path("standing").asString(""), lot, state.version());
+    return true;
+  }
+
+  private boolean hasBidOn(int lot) {
+    return (bidOn & bit(lot)) != 0;
+  }
+
+  private void tell(String standing, int lot, long version) {
+    listener.told(standing, firstIndex + lot - 1, version);
+  }
+
+  void reject(Message message) {
+    messages.reject(Promise.RIGHT_ANSWERS, "the page of " + bidder + " was sent", message);
+  }
+}

@@ -1,0 +1,201 @@
+package gavel.load.page;
+
+import gavel.client.LotStream;
+import gavel.load.wire.Messages.Message;
+import gavel.load.wire.Network;
+import gavel.load.wire.StreamSocket;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps a page's stream open, as {@code client/stream.js} and {@code client/scout.js} do. */
+final class Dialler {
+  private static final long HEAD_START_MICROS = LotStream.HEAD_START.toNanos() / 1000;
+  private static final long OPEN_MICROS = LotStream.DIAL_TIMEOUT.toNanos() / 1000;
+  private static final long FIRST_SCOUT_MICROS = 4_000_000;
+  private static final int SCOUT_DOUBLINGS = 2;
+
+  private final Page page;
+  private final Network network;
+  private final Browser browser;
+  private final int mostDials;
+  private final int receiveBuffer;
+  private final List<Dial> opening = new ArrayList<>(1);
+  private @Nullable Dial inUse;
+  private int turn;
+  private int failures;
+  private boolean searching;
+
+  /** Timers cannot be cancelled, so only the one with this number dials. */
+  private int timer;
+
+  private @Nullable Dial scout;
+  private List<String> scoutAsks = List.of();
+  private int scouts;
+  private long scoutAt = Page.NEVER;
+
+  Dialler(Page page, Pages pages, Browser browser, int receiveBuffer) {
+    this.page = page;
+    this.network = pages.network;
+    this.browser = browser;
+    this.mostDials = pages.release.mostDials(network.gateways().size());
+    this.receiveBuffer = receiveBuffer;
+  }
+
+  /** The stream, which may be a silent one that is kept until another opens. */
+  @Nullable StreamSocket socket() {
+    return inUse == null ? null : inUse.socket;
+  }
+
+  boolean isSettled() {
+    return inUse != null && !searching;
+  }
+
+  /** Dials the next gateway, and goes on to further ones until a stream opens. */
+  void dial() {
+    if (opening.size() >= mostDials) {
+      return;
+    }
+    Dial dial = new Dial(browser.gatewayAt(turn++));
+    opening.add(dial);
+    network.reactor().at(network.reactor().now() + OPEN_MICROS, dial::timeOut);
+    dialAfter(HEAD_START_MICROS);
+  }
+
+  void dialAfter(long least) {
+    searching = true;
+    int number = ++timer;
+    Runnable again =
+        () -> {
+          if (timer == number) {
+            failures++;
+            dial();
+          }
+        };
+    network.reactor().at(least + network.backoff(failures + 1), again);
+  }
+
+  /** A gateway has answered a ping, so the next search starts with short waits. */
+  void resetBackoff() {
+    failures = 0;
+  }
+
+  /** Reads whatever has arrived on the stream. */
+  void poll() {
+    if (inUse != null) {
+      inUse.socket.serve();
+    }
+  }
+
+  /** Asked often while a lot is stale. */
+  boolean isScoutDue(long now) {
+    if (scoutAt == Page.NEVER) {
+      scoutAt = now + scoutsWait();
+    }
+    return now >= scoutAt;
+  }
+
+  /** Asks a gateway other than this one for a lot, and moves there if it gives the state. */
+  void scout(List<String> messages, int gateway) {
+    hangUp(scout);
+    int others = Math.max(1, network.gateways().size() - 1);
+    scout = new Dial(browser.gatewayAt(browser.turnOf(gateway) + 1 + scouts++ % others));
+    scoutAsks = messages;
+    scoutAt = network.reactor().now() + scoutsWait();
+  }
+
+  private long scoutsWait() {
+    long most = FIRST_SCOUT_MICROS << Math.min(scouts, SCOUT_DOUBLINGS);
+    return network.random().nextLong(most / 2, most);
+  }
+
+  void stopScouting() {
+    hangUp(scout);
+    scout = null;
+    scoutAt = Page.NEVER;
+    scouts = 0;
+  }
+
+  /** Closes every other socket, and stops looking for one. */
+  private void keep(Dial kept) {
+    Dial before = inUse;
+    inUse = kept;
+    hangUp(before);
+    opening.forEach(this::hangUp);
+    opening.clear();
+    stopScouting();
+    searching = false;
+    timer++;
+  }
+
+  private void hangUp(@Nullable Dial dial) {
+    if (dial != null && !dial.equals(inUse)) {
+      dial.socket.close();
+    }
+  }
+
+  private final class Dial implements StreamSocket.Listener {
+    final int gateway;
+    final StreamSocket socket;
+
+    Dial(int gateway) {
+      this.gateway = gateway;
+      socket =
+          StreamSocket.open(
+              network.reactor(),
+              network.gateways().get(gateway),
+              browser.streamHeaders(),
+              receiveBuffer,
+              this);
+    }
+
+    void timeOut() {
+      if (opening.contains(this)) {
+        socket.fail();
+      }
+    }
+
+    private void adopt() {
+      keep(this);
+      turn = browser.turnOf(gateway) + 1;
+      page.opened(gateway);
+    }
+
+    @Override
+    public void opened() {
+      if (equals(scout)) {
+        scoutAsks.forEach(socket::send);
+      } else {
+        adopt();
+      }
+    }
+
+    @Override
+    public void message(byte[] data, int from, int to) {
+      Message message = network.messages().read(data, from, to);
+      if (equals(scout)) {
+        if (message.state() != null) {
+          adopt();
+        }
+        return;
+      }
+      page.heard();
+      if (searching) {
+        keep(this);
+        page.resume();
+      }
+      page.receive(message);
+    }
+
+    @Override
+    public void lost() {
+      if (equals(inUse)) {
+        inUse = null;
+        page.lost();
+        dialAfter(0);
+      } else if (opening.remove(this)) {
+        dialAfter(0);
+      }
+    }
+  }
+}

@@ -1,0 +1,40 @@
+package gavel.load.page;
+
+import gavel.client.GavelClient;
+import gavel.client.LotStream;
+import gavel.load.plan.Clients;
+import java.time.Duration;
+
+/** All that differs between the pages of two releases. A change to the pages adds a method here. */
+enum Release {
+  V0_4,
+  CURRENT;
+
+  private static final Duration BUSY_COPY_AFTER = Duration.ofMillis(1500);
+
+  static Release of(Clients clients) {
+    return clients == Clients.PAGES_0_4 ? V0_4 : CURRENT;
+  }
+
+  /** How many attempts to open a stream may be under way at once. */
+  int mostDials(int gateways) {
+    return this == V0_4 ? Integer.MAX_VALUE : LotStream.mostDials(gateways);
+  }
+
+  /** Whether it watches the sale's current lot once the lot in its panel has closed. */
+  boolean followsTheSale() {
+    return this != V0_4;
+  }
+
+  /** How long a bid waits for each copy. {@code busy} is after a recent {@code overloaded}. */
+  Duration copyAfter(boolean busy) {
+    return busy && this != V0_4 ? BUSY_COPY_AFTER : GavelClient.COPY_AFTER;
+  }
+
+  /** What a bid says that its bidder was shown, as parameters of its Accept header. */
+  String conditions(long total, long edition, long madeAtMillis) {
+    return this == V0_4
+        ? "; max-total=" + total + "; made-at=" + madeAtMillis
+        : "; edition=" + edition + "; max-total=" + total;
+  }
+}

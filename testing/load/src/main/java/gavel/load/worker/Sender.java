@@ -1,0 +1,55 @@
+package gavel.load.worker;
+
+import gavel.client.GavelClient;
+import gavel.load.page.Page;
+import gavel.load.wire.Network;
+import java.util.function.LongSupplier;
+
+/** What sends one bidder's bids over HTTP. */
+sealed interface Sender {
+  String request(Sending sending, int gateway);
+
+  /** Whether a request waits for a connection when all are busy, instead of failing. */
+  boolean queues();
+
+  /** How long an unanswered bid waits for each copy. */
+  long copyAfterMicros();
+
+  /** A program that sends no more than the API requires. */
+  record Program(Network network, String token) implements Sender {
+    @Override
+    public String request(Sending sending, int gateway) {
+      return sending.httpRequest(network.gateways().get(gateway).getHostString(), token);
+    }
+
+    @Override
+    public boolean queues() {
+      return false;
+    }
+
+    @Override
+    public long copyAfterMicros() {
+      return GavelClient.COPY_AFTER.toNanos() / 1000;
+    }
+  }
+
+  /** A page in a browser. {@code start} gives the run's start. */
+  record OnPage(Page page, LongSupplier start) implements Sender {
+    @Override
+    public String request(Sending sending, int gateway) {
+      long madeAt = start.getAsLong() + sending.bid().due();
+      return page.bid(
+          gateway, sending.lot, sending.key, sending.amount(), sending.bid().max(), madeAt);
+    }
+
+    @Override
+    public boolean queues() {
+      return true;
+    }
+
+    @Override
+    public long copyAfterMicros() {
+      return page.copyAfterMicros();
+    }
+  }
+}

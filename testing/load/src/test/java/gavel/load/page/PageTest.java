@@ -1,0 +1,143 @@
+package gavel.load.page;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.load.plan.Clients;
+import gavel.load.plan.Lot;
+import gavel.load.plan.Plan;
+import gavel.load.plan.Scenario;
+import gavel.load.plan.Target;
+import gavel.load.plan.Workload;
+import gavel.load.trace.Violation;
+import gavel.load.trace.Violation.Promise;
+import gavel.load.wire.Client;
+import gavel.load.wire.Messages;
+import gavel.load.wire.Network;
+import gavel.load.wire.Reactor;
+import gavel.load.wire.RunClock;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a page checks, and how releases differ. A browser test covers what it sends. */
+class PageTest implements Client.Listener {
+  private final Workload workload =
+      new Workload(
+          new Plan(
+              Scenario.HOT_LOT, Clients.PAGES, 1, "t", 1, 2, 2, 1, 0, 0, 1, 0, 0, false, false));
+  private final Lot lot = workload.lots().getFirst();
+
+  /** It never answers. */
+  @AutoClose
+  private final ServerSocket gateway = new ServerSocket(0, 100, InetAddress.getLoopbackAddress());
+
+  private final URI uri = URI.create("http://localhost:" + gateway.getLocalPort());
+  private final Target target = new Target(List.of(uri), "", uri, "");
+  private long now;
+  private final Reactor reactor = new Reactor(new RunClock(() -> now), 100, target);
+  private final Messages messages = new Messages(workload, reactor);
+  private final Network network =
+      new Network(reactor, target.addresses(), messages, new SplittableRandom(1));
+  private final Page page = pageOf(new Pages(network, target, Clients.PAGES));
+  private final List<String> told = new ArrayList<>();
+
+  PageTest() throws IOException {}
+
+  @Override
+  public void told(String standing, int lot, long version) {
+    told.add(standing + " at " + version);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 48})
+  void catchesAnOlderVersionOfAnyLot(int number) {
+    hear(state(number, 3, 0));
+    hear(state(number, 3, 0));
+    assertThat(messages.violations()).isEmpty();
+    hear(state(number, 2, 0));
+    assertThat(messages.violations()).extracting(Violation::promise).containsExactly(Promise.ORDER);
+  }
+
+  @Test
+  void catchesWhatItShouldNeverBeSent() {
+    List<String> wrong =
+        List.of(
+            state(2, 2, 10_000),
+            state(49, 1, 0),
+            state(2, 1, 0).replace("load-t-hot", "another"),
+            standing(1, true),
+            standing(1, false).replace("ann", "bob"),
+            "{'type':'outbid','sale':'load-t-hot','lot':'1','version':2}",
+            "{'type':'pong','id':5}",
+            "{'type':'error','status':401,'code':'token_expired'}");
+    wrong.forEach(this::hear);
+    assertThat(messages.violations())
+        .extracting(Violation::promise)
+        .hasSameSizeAs(wrong)
+        .containsOnly(Promise.RIGHT_ANSWERS);
+  }
+
+  @Test
+  void learnsFromAStateThatALeadCameAndWentWithNoNotice() {
+    hear(standing(1, false));
+    page.bid(0, lot, "k", 10_000, false, 0);
+    page.answered(lot, 201, "receipt", "{\"standing\":\"leading\",\"version\":3}");
+    hear(state(1, 2, 10_000));
+    assertThat(told).isEmpty();
+    hear(state(1, 5, 10_300));
+    hear(state(1, 6, 10_400));
+    assertThat(told).containsExactly("outbid at 5");
+  }
+
+  @Test
+  void aBidOfRelease04IsDated() {
+    Page old = pageOf(new Pages(network, target, Clients.PAGES_0_4));
+    assertThat(old.bid(0, lot, "k", 10_000, false, 7_000))
+        .contains("accept: application/json; max-total=12940; made-at=7\r\n");
+  }
+
+  @Test
+  void onlyAPageOfRelease04GoesOnDiallingASlowGateway() {
+    assertThat(dialsInNineSeconds(Clients.PAGES)).isEqualTo(2);
+    assertThat(dialsInNineSeconds(Clients.PAGES_0_4)).isGreaterThanOrEqualTo(5);
+  }
+
+  private int dialsInNineSeconds(Clients clients) {
+    now = 0;
+    Pages pages = new Pages(network, target, clients);
+    new Dialler(pageOf(pages), pages, new Browser(target.gateways(), 0), 0).dial();
+    for (; now < 9_000_000; now += 10_000) {
+      reactor.runDue();
+    }
+    return reactor.takeDials().made();
+  }
+
+  private Page pageOf(Pages pages) {
+    return pages.add("ann", workload.lots(), 0, 0, this);
+  }
+
+  private void hear(String json) {
+    byte[] bytes = json.replace('\'', '"').getBytes(UTF_8);
+    page.receive(messages.read(bytes, 0, bytes.length));
+  }
+
+  private static String state(int lot, long version, long price) {
+    return ("{'type':'lot','sale':'load-t-hot','lot':'%d','version':%d,'status':'open','price':%d,"
+            + "'ask':10000,'ends_at':'2030-01-01T00:00:00.000Z'}")
+        .formatted(lot, version, price);
+  }
+
+  private static String standing(int lot, boolean leads) {
+    return "{'type':'standing','sale':'load-t-hot','lot':'%d','bidder':'ann','leads':%b}"
+        .formatted(lot, leads);
+  }
+}

@@ -1,0 +1,90 @@
+package gavel.load.page;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import gavel.load.plan.Clients;
+import gavel.load.plan.Lot;
+import gavel.load.plan.Plan;
+import gavel.load.plan.Scenario;
+import gavel.load.plan.Target;
+import gavel.load.plan.Workload;
+import gavel.load.wire.Client;
+import gavel.load.wire.HttpPool;
+import gavel.load.wire.Messages;
+import gavel.load.wire.Network;
+import gavel.load.wire.Reactor;
+import gavel.load.wire.RunClock;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.URI;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.FutureTask;
+
+/**
+ * One of the load tool's pages, for {@code clients/web/e2e/traffic.js}, on a clock that moves only
+ * when it is told to. It answers each line of input with the violations that it has found so far.
+ *
+ * <p>Its arguments are the kind of clients, the run's name, a staff token and the gateways.
+ */
+public final class SteppedPage {
+  private final Reactor reactor;
+  private final Messages messages;
+  private final HttpPool http;
+  private final Lot lot;
+  private final Page page;
+  private long now;
+
+  private SteppedPage(Clients clients, String run, Target target) throws IOException {
+    Workload workload =
+        new Workload(
+            new Plan(Scenario.HOT_LOT, clients, 1, run, 1, 2, 2, 1, 0, 0, 1, 0, 0, false, false));
+    lot = workload.lots().getFirst();
+    reactor = new Reactor(new RunClock(() -> now), 1_000, target);
+    messages = new Messages(workload, reactor);
+    Network network = new Network(reactor, target.addresses(), messages, new SplittableRandom(1));
+    http = new HttpPool(network);
+    page =
+        new Pages(network, target, clients)
+            .add(new Page.Visit("visitor", workload.lots(), 0, 0, 0), new Client.Listener() {});
+    page.begin();
+    page.connect();
+  }
+
+  public static void main(String[] args) throws Exception {
+    List<URI> gateways = Arrays.stream(args).skip(3).map(URI::create).toList();
+    Target target = new Target(gateways, args[2], gateways.getFirst(), "");
+    new SteppedPage(Clients.valueOf(args[0]), args[1], target).serve();
+  }
+
+  private void serve() throws Exception {
+    BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
+    while (true) {
+      FutureTask<String> next = new FutureTask<>(input::readLine);
+      Thread.ofPlatform().daemon().start(next);
+      reactor.runUntil(next::isDone);
+      String line = next.get();
+      if (line == null) {
+        return;
+      }
+      reactor.afterInput(() -> obey(line.split(" ", 2)));
+    }
+  }
+
+  private void obey(String[] words) {
+    long number = Long.parseLong(words[1]);
+    switch (words[0]) {
+      case "wait" -> now += 1000 * number;
+      case "bid" ->
+          http.send(
+              0,
+              page.bid(0, lot, "k" + number, number, true, now),
+              (status, body) -> page.answered(lot, status, "", body));
+      default -> throw new IllegalArgumentException(words[0]);
+    }
+    reactor.runDue();
+    System.out.println(messages.violations());
+  }
+}
