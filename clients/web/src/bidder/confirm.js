@@ -1,13 +1,12 @@
 import { ask, fill, h, REACTION_MS } from "../common/dom.js";
+import { LARGE_JUMP } from "../common/money.js";
+import { lotNumber } from "../common/words.js";
 
 /** @import { Bid, LotEntry, LotState } from "../client/types.js" */
 /** @import { Room } from "./main.js" */
 
-/** A bid of this many times the ask may be a slip of the finger. */
-const LARGE_JUMP = 5;
-
 /** @param {LotEntry} entry */
-const heading = ({ lot, title }) => `Lot ${lot}: ${title}`;
+const heading = (entry) => `Lot ${lotNumber(entry)}: ${entry.title}`;
 
 /**
  * Shows what a bid could come to, and places it if the bidder agrees. If that or the lot's entry

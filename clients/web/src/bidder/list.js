@@ -4,7 +4,7 @@ import { LOT_ORDER, picture } from "../common/catalogue.js";
 import { badge, explain, fill, h, setText } from "../common/dom.js";
 import { invoiceSheet, readCaveat } from "../common/invoice.js";
 import { coalesced } from "../common/page.js";
-import { estimate, headline, progress } from "../common/words.js";
+import { estimate, headline, lotNumber, progress } from "../common/words.js";
 
 /** @import { LotEntry } from "../client/types.js" */
 /** @import { Room } from "./main.js" */
@@ -193,8 +193,9 @@ export class LotList {
     const search = this.#search.value.trim().toLowerCase();
     /** @param {string} lot */
     const matches = (lot) =>
-      lot.toLowerCase() === search ||
-      Boolean(board.state(lot)?.title.toLowerCase().includes(search));
+      board.latest(lot) === lot &&
+      ([lot, board.number(lot)].some((name) => name.toLowerCase() === search) ||
+        Boolean(board.state(lot)?.title.toLowerCase().includes(search)));
     if (tab === "mine") {
       if (!this.#room.mine.known) await this.#room.mine.read();
       const mine = board.bidOn.filter(matches).sort(LOT_ORDER.compare).slice(0, most);
@@ -240,7 +241,12 @@ export class LotList {
         fill(
           link,
           picture(entry),
-          h("span", { class: "name" }, h("span", { class: "unseen" }, `Lot ${lot}: `), entry.title),
+          h(
+            "span",
+            { class: "name" },
+            h("span", { class: "unseen" }, `Lot ${lotNumber(entry)}: `),
+            entry.title,
+          ),
           h("span", { class: "quiet" }, estimate(entry, money)),
           h("span", { class: "state" }, price, standing, clock),
         );

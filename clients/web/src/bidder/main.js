@@ -112,7 +112,8 @@ boot(async (http, demo) => {
     catalogue.first;
 
   const draw = () => {
-    const lot = shown();
+    const first = shown();
+    const lot = first && board.latest(first);
     const wanted = [...(lot ? [lot] : []), ...board.bidOn, ...list.lots];
     const open = wanted.filter((id) => !isClosed(board.state(id)?.status ?? "void"));
     // From a lot that has closed, the panel points to the one that closes next.
@@ -124,7 +125,10 @@ boot(async (http, demo) => {
     setText(top.children[1], sale.title);
     panel.draw(lot);
     list.draw(lot);
-    news.toasts.draw((topic, about) => panel.shows(topic, about));
+    news.toasts.draw(
+      (topic, about) => panel.shows(topic, about),
+      (about) => board.number(about),
+    );
   };
 
   if (me) outbox.resume();

@@ -4,9 +4,20 @@ import { Standings } from "./standings.js";
 import { Toasts } from "./toasts.js";
 
 /** @import { Problem } from "../client/http.js" */
-/** @import { Bid, KeyedBid, LotState, Receipt } from "../client/types.js" */
+/** @import { Bid, DroppedBid, KeyedBid, LotState, Receipt } from "../client/types.js" */
 /** @import { Room } from "./main.js" */
 /** @import { Memory } from "./memory.js" */
+
+/** Why a bid was not carried over to a lot's new offering. @type {Record<string, string>} */
+const DROPPED = {
+  struck: "The auction house has struck it out.",
+  wrong_paddle: "It was another bidder's, and had been entered as yours.",
+  not_approved: "The lot was offered again, and you are not approved to bid.",
+  over_limit: "The lot was offered again, and it would take you over your spending limit.",
+  own_lot: "The lot was offered again, and a seller may not bid on it.",
+  too_low: "The lot was offered again at a higher opening price.",
+  already_leading: "You already lead with a higher one.",
+};
 
 /** Puts what happens to the bidder's bids into words. What they have not read outlasts the visit. */
 export class News {
@@ -76,7 +87,8 @@ export class News {
     for (const { lot, standing, isNews } of changes) {
       const words = () => this.standing(/** @type {LotState} */ (board.state(lot)));
       if (isNews) this.toasts.add("standing", lot, words, standing);
-      else if (standing === "leading") this.toasts.remove("standing", lot);
+      else if (standing === "leading" || standing === "carried")
+        this.toasts.remove("standing", lot);
     }
     return changes.some(({ endsLead }) => endsLead);
   }
@@ -111,6 +123,10 @@ export class News {
         return `You won this lot for ${headline(state, money, catalogue.entry(lot)).figure}.`;
       case "lost":
         return unsold[status] ?? "This lot went to another bidder.";
+      case "dropped": {
+        const bid = /** @type {DroppedBid} */ (stream.board.dropped(lot));
+        return `Your ${this.label(bid)} no longer stands. ${DROPPED[bid.code]}`;
+      }
       case "unknown":
         return http.token
           ? "Checking where you stand…"

@@ -1,7 +1,7 @@
 import { isClosed } from "../client/board.js";
 import { picture } from "../common/catalogue.js";
 import { explain, fill, h, REACTION_MS, setText } from "../common/dom.js";
-import { count, estimate, headline, progress } from "../common/words.js";
+import { count, estimate, headline, lotNumber, progress } from "../common/words.js";
 import { confirmBid } from "./confirm.js";
 import { MaximumForm } from "./maximum.js";
 import { waitingWords } from "./waiting.js";
@@ -140,7 +140,7 @@ export class Panel {
     this.#clock.classList.toggle("words", !counting);
     setText(
       this.#spoken,
-      `Lot ${lot}. ${label} ${figure}. ${counting ? "" : text.replace(/ \d+$/, "")}`,
+      `Lot ${lotNumber(entry)}. ${label} ${figure}. ${counting ? "" : text.replace(/ \d+$/, "")}`,
     );
     const standing = this.#news.standing(state);
     const doubtful = standing && stream.stale && !isClosed(state.status);
@@ -175,14 +175,19 @@ export class Panel {
     this.#shown = null;
     this.element.classList.add("absent");
     const missing = lot !== undefined && this.#room.catalogue.isMissing(lot);
-    setText(this.#wait, missing ? `This sale has no lot ${lot}.` : `Loading lot ${lot}…`);
+    setText(
+      this.#wait,
+      missing
+        ? `This sale has no lot ${lot}.`
+        : `Loading lot ${this.#room.stream.board.number(lot ?? "")}…`,
+    );
   }
 
   /** @param {LotEntry} entry */
   #drawEntry(entry) {
     setText(this.#title, entry.title);
     const caption = [
-      h("p", { class: "eyebrow" }, `Lot ${entry.lot}`),
+      h("p", { class: "eyebrow" }, `Lot ${lotNumber(entry)}`),
       this.#title,
       h("p", { class: "quiet" }, estimate(entry, this.#room.money)),
     ];
@@ -234,7 +239,7 @@ export class Panel {
       this.#link,
       reoffered_as
         ? `Offered again as lot ${reoffered_as}`
-        : `Follow the sale, now at lot ${current}`,
+        : `Follow the sale, now at lot ${stream.board.number(current ?? "")}`,
     );
   }
 

@@ -26,19 +26,25 @@ export class Standings {
    * @returns {Change[]}
    */
   changes() {
-    return this.#board.bidOn.flatMap((lot) => {
-      const [before, standing] = [this.#told.get(lot), this.#board.standing(lot)];
-      if (!standing || standing === "unknown") return [];
-      // Being outbid on a further bid is news again.
-      const now = standing === "outbid" ? `outbid ${this.#board.highest(lot)}` : standing;
-      if (now === before) return [];
-      this.#told.set(lot, now);
-      const endsLead = before === "leading";
-      const isNews = standing === "lost" ? endsLead || before === "won" : standing !== "leading";
-      // Any other loss is left unmarked, since the outbid before it may be unread.
-      if (standing === "leading") this.markRead(lot);
-      return [{ lot, standing, isNews, endsLead }];
-    });
+    return this.#board.bidOn.flatMap(
+      /** @returns {Change[]} */ (lot) => {
+        const [before, standing] = [this.#told.get(lot), this.#board.standing(lot)];
+        if (!standing || standing === "unknown") return [];
+        // Being outbid on a further bid is news again.
+        const now = standing === "outbid" ? `outbid ${this.#board.highest(lot)}` : standing;
+        if (now === before) return [];
+        this.#told.set(lot, now);
+        if (standing === "carried") {
+          this.markRead(lot);
+          return [{ lot, standing, isNews: false, endsLead: true }];
+        }
+        const endsLead = before === "leading";
+        const isNews = standing === "lost" ? endsLead || before === "won" : standing !== "leading";
+        // Any other loss is left unmarked, since the outbid before it may be unread.
+        if (standing === "leading") this.markRead(lot);
+        return [{ lot, standing, isNews, endsLead }];
+      },
+    );
   }
 
   /** @param {string} lot */

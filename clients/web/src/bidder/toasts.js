@@ -68,8 +68,11 @@ export class Toasts {
     return this.#toasts.has(topic + lot);
   }
 
-  /** @param {(topic: Topic, lot: string) => boolean} inSight */
-  draw(inSight) {
+  /**
+   * @param {(topic: Topic, lot: string) => boolean} inSight
+   * @param {(lot: string) => string} numberOf
+   */
+  draw(inSight, numberOf) {
     const now = performance.now();
     let shown = 0;
     for (const toast of [...this.#toasts.values()].reverse()) {
@@ -80,7 +83,7 @@ export class Toasts {
       } else if (toast.inSightSince !== undefined || shown++ >= MOST_SHOWN) {
         element.remove();
       } else {
-        setText(element.children[0], (lot && `Lot ${lot}: `) + toast.words());
+        setText(element.children[0], (lot && `Lot ${numberOf(lot)}: `) + toast.words());
         if (!element.isConnected) this.element.prepend(element);
       }
     }

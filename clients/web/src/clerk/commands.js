@@ -1,5 +1,7 @@
 import { isPassing, path, Problem } from "../client/http.js";
 import { ask, explain, field, h } from "../common/dom.js";
+import { LARGE_JUMP } from "../common/money.js";
+import { lotNumber } from "../common/words.js";
 import { Dropped, Turns } from "./turns.js";
 
 /** @import { Board } from "../client/board.js" */
@@ -10,7 +12,7 @@ import { Dropped, Turns } from "./turns.js";
 /** @import { Pauses } from "./pauses.js" */
 /** @import { Known } from "./turns.js" */
 
-/** @typedef {{action: string, amount?: number, paddle?: number, source?: string}} Command */
+/** @typedef {{action: string, amount?: number, paddle?: number, source?: string, override?: boolean}} Command */
 
 const LOG_LINES = 8;
 const CHANGED = "The lot changed just before. Look again.";
@@ -71,10 +73,11 @@ export class Commands {
   send(seen, what, command) {
     const { action, amount, paddle } = command;
     this.#take(this.#describe(seen, what, command), seen, async (lot) => {
-      if ((action === "hammer" || action === "pass") && lot.justChanged) throw new Error(CHANGED);
+      if ((action === "hammer" || action === "pass" || command.override) && lot.justChanged)
+        throw new Error(CHANGED);
       if (action === "confirm" || (action === "hammer" && !paddle)) checkLeaderKnown(lot);
       const after = await this.#write(lot, command);
-      const leaderKnown = lot.leaderKnown || action === "hammer";
+      const leaderKnown = lot.leaderKnown || action === "hammer" || command.override;
       this.turns.extend(lot, { ...after, leaderKnown });
     });
     if (action === "ask") this.#typedAsk = { seen, amount };
@@ -104,12 +107,28 @@ export class Commands {
   }
 
   /**
+   * Sends a command, but first asks whether an amount that is far above the ask was meant.
+   * @param {Known} seen
+   * @param {number | undefined} amount
+   * @param {() => void} send
+   */
+  checkJump(seen, amount, send) {
+    if (!amount || amount <= LARGE_JUMP * seen.ask) return send();
+    const [typed, asked] = [amount, seen.ask].map((each) => this.#money.short(each));
+    const notes = [
+      `The ask is ${asked}, and you typed ${typed}.`,
+      "Enter records it. To type it again, press Escape.",
+    ];
+    this.#confirm(seen, "A large jump", notes, `Record ${typed}`, send);
+  }
+
+  /**
    * Opening a lot confirms a hammer on the last, so this names them both.
    * @param {Known | undefined} seen
    * @param {LotState} lot
    */
   open(seen, lot) {
-    this.#take(`Lot ${lot.lot}: Opened`, seen, async (last) => {
+    this.#take(`Lot ${lotNumber(lot)}: Opened`, seen, async (last) => {
       if (last?.status === "hammered") checkLeaderKnown(last);
       const named = last && this.#pauses.revision !== undefined;
       const guard = named && { last_lot: last.lot, last_version: last.version };
@@ -131,21 +150,34 @@ export class Commands {
   }
 
   /**
-   * A pass is final, and its key is the one that Pause might have had.
+   * A pass closes the lot, and its key is the one that Pause might have had.
    * @param {Known} seen
    */
   askToPass(seen) {
+    const notes = [
+      "Enter closes the lot unsold.",
+      "To pause the sale instead, press Escape and then S.",
+    ];
+    this.#confirm(seen, "Pass", notes, "Pass", () => this.send(seen, "Passed", { action: "pass" }));
+  }
+
+  /**
+   * Asks a question that Enter answers.
+   * @param {Known} seen
+   * @param {string} title
+   * @param {string[]} notes
+   * @param {string} verb
+   * @param {() => void} send
+   */
+  #confirm(seen, title, notes, verb, send) {
     const turn = this.turns.reserve(seen);
     /** @param {HTMLDialogElement} dialog */
-    const pass = async (dialog) => {
+    const act = async (dialog) => {
       await turn;
-      if (dialog.open) this.send(seen, "Passed", { action: "pass" });
+      if (dialog.open) send();
     };
-    const notes = [
-      h("p", {}, "Enter closes the lot unsold. This cannot be undone."),
-      h("p", {}, "To pause the sale instead, press Escape and then S."),
-    ];
-    const dialog = ask(`Pass: lot ${seen.lot}`, notes, "Pass", pass, { cancellable: true });
+    const body = notes.map((note) => h("p", {}, note));
+    const dialog = ask(`${title}: lot ${lotNumber(seen)}`, body, verb, act, { cancellable: true });
     /** @type {HTMLElement} */ (dialog.querySelector(".primary")).focus();
   }
 
@@ -156,7 +188,9 @@ export class Commands {
     /** @param {HTMLDialogElement} dialog */
     const open = async (dialog) => {
       const last = await turn;
-      const lot = await this.#http.get(this.#api + path`/lots/${id.value.trim()}`);
+      const read = (/** @type {string} */ lot) => this.#http.get(this.#api + path`/lots/${lot}`);
+      let lot = await read(id.value.trim());
+      while (lot.bids_carried) lot = await read(lot.reoffered_as);
       if (dialog.open) this.open(last, lot);
     };
     ask("Open a lot out of turn", [field("Lot", id)], "Open", open, { cancellable: true });
@@ -174,7 +208,7 @@ export class Commands {
    */
   turnFor(seen) {
     const turn = this.turns.reserve(seen);
-    return (what, send) => this.#logged(`Lot ${seen.lot}: ${what}`, turn.then(send));
+    return (what, send) => this.#logged(`Lot ${lotNumber(seen)}: ${what}`, turn.then(send));
   }
 
   /**
@@ -218,9 +252,9 @@ export class Commands {
    * @param {string} what
    * @param {{amount?: number, paddle?: number}} figures
    */
-  #describe({ lot }, what, { amount, paddle }) {
+  #describe(lot, what, { amount, paddle }) {
     const line = [what, amount && this.#money.short(amount), paddle && `paddle ${paddle}`];
-    return `Lot ${lot}: ${line.filter(Boolean).join(", ")}`;
+    return `Lot ${lotNumber(lot)}: ${line.filter(Boolean).join(", ")}`;
   }
 
   /**

@@ -15,7 +15,7 @@ import {
   signInStaff,
   staffSignOut,
 } from "../common/page.js";
-import { count, estimate, headline, progress } from "../common/words.js";
+import { count, estimate, headline, lotNumber, progress } from "../common/words.js";
 import { Pauses } from "./pauses.js";
 import { Rostrum } from "./rostrum.js";
 import { RunningOrder } from "./running-order.js";
@@ -122,7 +122,7 @@ boot(async (http) => {
     const entry = catalogue.entry(state.lot);
     const shown = headline(state, money, entry);
     const { text, tone } = progress(state, stream.clock);
-    setText(number, `Lot ${state.lot} · ${count(state.bids, "bid")}`);
+    setText(number, `Lot ${lotNumber(state)} · ${count(state.bids, "bid")}`);
     setText(title, state.title);
     setText(range, entry ? estimate(entry, money) : "");
     setText(status, text);
@@ -145,14 +145,14 @@ boot(async (http) => {
   };
 
   /** @param {LotState} state */
-  const queued = ({ lot, title, price }) =>
+  const queued = ({ lot, number = lot, title, price }) =>
     h(
       "li",
       {},
       h(
         "button",
-        { class: "small", "aria-label": `Open lot ${lot}`, onclick: () => rostrum.open(lot) },
-        lot,
+        { class: "small", "aria-label": `Open lot ${number}`, onclick: () => rostrum.open(lot) },
+        number,
       ),
       h("span", {}, title),
       price !== null && badge(`Book ${money.short(price)}`),

@@ -1,3 +1,4 @@
+import { isClosed } from "../client/board.js";
 import { path } from "../client/http.js";
 import { explain, h, setText } from "../common/dom.js";
 import { LotActions } from "../common/lot-actions.js";
@@ -24,9 +25,11 @@ import { Glances } from "./glances.js";
 
 const FIGURE = /^[\d.,]$/;
 /** Keys that open a dialog, and so are followed by words. */
-const DIALOG_KEYS = ["G", "L", "V", "W"];
+const DIALOG_KEYS = ["G", "L", "M", "V", "W", "X"];
 /** After an upset, keys are dropped until none has been pressed for this long. */
 const LOOK_MS = 500;
+/** The reasons for a dropped bid that the clerk gave, and so need not be told. */
+const MEANT = ["struck", "wrong_paddle"];
 const UNSEEN = "That figure was begun before you could see the last answer";
 
 /**
@@ -74,6 +77,11 @@ export class Rostrum {
     /** The next correction must find this one on the screen. @param {LotEntry} entry */
     const done = async (entry) => {
       board.takeState(entry);
+      const fallen = entry.carried?.dropped_bids.filter(({ code }) => !MEANT.includes(code)) ?? [];
+      const names = new Set(
+        fallen.map(({ bidder, code }) => `${bidder} (${code.replace("_", " ")})`),
+      );
+      if (names.size) setText(this.#fault, `These bids no longer stand: ${[...names].join(", ")}.`);
       await pauses.read();
       await catalogue.read(entry.lot).catch(console.warn);
       board.onchange();
@@ -119,7 +127,10 @@ export class Rostrum {
       label,
       statuses: ["open"],
       takes: ["amount", "paddle"],
-      run: (lot, figures) => commands.bid(lot, label, { action: "bid", source, ...figures }),
+      run: (lot, figures) =>
+        commands.checkJump(lot, figures.amount, () =>
+          commands.bid(lot, label, { action: "bid", source, ...figures }),
+        ),
     });
     /** @type {(label: string, status: Status, action: string, done?: string) => Control} */
     const plain = (label, status, action, done = label) => ({
@@ -127,16 +138,44 @@ export class Rostrum {
       statuses: [status],
       run: (lot, figures) => commands.send(lot, done, { action, ...figures }),
     });
+    /** A list of bids must have the clerk's own last one. @param {Known} lot */
+    const turnOnceAnswered = (lot) => {
+      if (commands.turns.isAhead(lot)) throw new Error("Still waiting for an answer");
+      return commands.turnFor(lot);
+    };
     return {
       B: bid("Floor bid", "floor"),
       T: bid("Telephone bid", "telephone"),
+      O: {
+        label: "Room takes it",
+        statuses: ["open"],
+        takes: ["paddle"],
+        run: (lot, { paddle }) =>
+          commands.send(lot, "Room takes it", { action: "bid", override: true, paddle }),
+      },
+      Z: {
+        label: "Undo",
+        statuses: ["open", "hammered", "passed", "withdrawn"],
+        run: (lot) =>
+          isClosed(lot.status)
+            ? actions.offerAgain(lot, commands.turnFor(lot))
+            : actions.strike(lot, turnOnceAnswered(lot)),
+      },
+      X: {
+        label: "Correct paddle",
+        statuses: ["open", "hammered"],
+        takes: ["paddle"],
+        run: (lot, { paddle }) => actions.correctPaddle(lot, turnOnceAnswered(lot), paddle),
+      },
       A: {
         label: "Set ask",
         statuses: ["open"],
         takes: ["amount"],
         run(lot, { amount }) {
           if (amount === undefined) throw new Error("Type the amount first");
-          commands.send(lot, "Ask", { action: "ask", amount });
+          commands.checkJump(lot, amount, () =>
+            commands.send(lot, "Ask", { action: "ask", amount }),
+          );
         },
       },
       F: plain("Fair warning", "open", "fair_warning"),
@@ -151,6 +190,12 @@ export class Rostrum {
         statuses: ["open"],
         takes: ["amount"],
         run: (lot, { amount }) => actions.lowerReserve(lot, commands.turnFor(lot), amount),
+      },
+      M: {
+        label: "Lower maximum",
+        statuses: ["open"],
+        takes: ["amount"],
+        run: (lot, { amount }) => actions.lowerMaximum(lot, commands.turnFor(lot), amount),
       },
       V: {
         label: "Void, re-offer",

@@ -1,4 +1,4 @@
-/** @import { LotState, MyBid, Notice, Receipt, Standing, Status, Word } from "./types.js" */
+/** @import { DroppedBid, LotState, MyBid, Notice, Receipt, Standing, Status, Word } from "./types.js" */
 
 /** @param {Status} status */
 export function isClosed(status) {
@@ -25,6 +25,10 @@ export class Board {
   #turn = 0;
   /** @type {Map<string, number | undefined>} */
   #cuts = new Map();
+  /** The lot to which each one's bidding has moved. @type {Map<string, string>} */
+  #successors = new Map();
+  /** @type {Map<string, DroppedBid | undefined>} */
+  #dropped = new Map();
 
   /** The sale's current lot. @type {string | null} */
   current = null;
@@ -35,6 +39,31 @@ export class Board {
   /** @param {string} lot */
   state(lot) {
     return this.#lots.get(lot);
+  }
+
+  /**
+   * The offering at which a lot's bidding goes on, after any struck bids.
+   * @param {string} lot
+   */
+  latest(lot) {
+    for (let left = this.#successors.size; left > 0; left--) lot = this.#successors.get(lot) ?? lot;
+    return lot;
+  }
+
+  /**
+   * The number by which people know a lot.
+   * @param {string} lot
+   */
+  number(lot) {
+    return this.#lots.get(lot)?.number ?? lot;
+  }
+
+  /**
+   * This bidder's last bid on a lot that its re-offer did not carry over.
+   * @param {string} lot
+   */
+  dropped(lot) {
+    return this.#dropped.get(lot);
   }
 
   /** The lots on which this bidder has a saved bid. */
@@ -74,6 +103,7 @@ export class Board {
     const word = this.#words.get(lot);
     const state = this.#lots.get(lot);
     if (!this.#mine.has(lot) || !word || !state) return null;
+    if (state.bids_carried) return this.dropped(lot) ? "dropped" : "carried";
     if (word.version < state.version || this.#doubted.has(lot)) return "unknown";
     if (!isClosed(state.status)) return word.leads ? "leading" : (word.reason ?? "outbid");
     return word.leads && state.status === "sold" ? "won" : "lost";
@@ -94,6 +124,9 @@ export class Board {
       this.#turn = state.turn;
       this.current = state.lot;
     }
+    const { lot, reoffered_as, reoffer_of } = state;
+    if (reoffered_as && state.bids_carried) this.#successors.set(lot, reoffered_as);
+    if (reoffer_of && state.number) this.#successors.set(reoffer_of, lot);
     if (state.version > (this.#lots.get(state.lot)?.version ?? 0)) this.#lots.set(state.lot, state);
     this.onchange();
   }
@@ -130,13 +163,14 @@ export class Board {
   }
 
   /** @param {MyBid} bid */
-  takeMyBid({ standing, amount, lot: state, cut_to }) {
+  takeMyBid({ standing, amount, lot: state, cut_to, dropped }) {
     const { lot, version } = state;
     const leads = standing === "leading" || standing === "won";
     // The list counts no adjustments, but has every one that was made before it was read.
     const known = this.#words.get(lot);
     if (known?.version === version) known.leads = leads;
     this.#cuts.set(lot, cut_to);
+    this.#dropped.set(lot, dropped);
     this.#takeAmount(lot, version, amount);
     this.takeWord({ lot, version, leads });
     this.takeState(state);

@@ -17,6 +17,9 @@
  * @property {string} [paused_at]
  * @property {string} [fair_warning_ends_at]
  * @property {string} [reoffered_as]
+ * @property {boolean} [bids_carried] Whether the bidding goes on there.
+ * @property {string} [reoffer_of]
+ * @property {string} [number] The lot number to show, if it is not the id.
  * @property {number} [turn] Only when this is sent as the sale's current lot.
  *
  * @typedef {object} Details
@@ -31,6 +34,7 @@
  * @property {number} [reserve] This and the rest are for staff only.
  * @property {string} [leader]
  * @property {Settlement} [settlement]
+ * @property {{dropped_bids: (DroppedBid & {bidder?: string})[]}} [carried] In a re-offer's answer.
  *
  * @typedef {LotState & Details} LotEntry
  *
@@ -67,9 +71,10 @@
  * @typedef {Bid & {key: string}} KeyedBid
  * @typedef {KeyedBid & {receipt: string, standing: "leading" | "outbid", price: number,
  *   version: number, at: string}} Receipt
- * @typedef {"leading" | "outbid" | "reopened" | "won" | "lost"} Standing
+ * @typedef {"leading" | "outbid" | "reopened" | "won" | "lost" | "carried" | "dropped"} Standing
  * @typedef {{standing: Standing, amount: number, kind: Bid["kind"], lot: LotState,
- *   cut_to?: number}} MyBid
+ *   cut_to?: number, dropped?: DroppedBid}} MyBid
+ * @typedef {{amount: number, kind: Bid["kind"], code: string}} DroppedBid
  * @typedef {{lot: string, version: number, leads: boolean, adjustments?: number,
  *   reason?: "reopened"}} Word
  * @typedef {{type: string, sale: string, lot: string, version: number, price: number,

@@ -1,6 +1,7 @@
 import { path, Problem } from "../client/http.js";
 import { h } from "./dom.js";
 import { coalesced } from "./page.js";
+import { lotNumber } from "./words.js";
 
 /** @import { Board } from "../client/board.js" */
 /** @import { Http } from "../client/http.js" */
@@ -225,8 +226,9 @@ export class Catalogue {
  * @param {LotEntry} entry
  */
 export function picture(entry) {
-  const frame = h("div", { class: "picture", "aria-hidden": "true" }, h("span", {}, entry.lot));
-  const hue = [...entry.lot].reduce((sum, letter) => sum * 31 + letter.charCodeAt(0) * 67, 0) % 360;
+  const number = lotNumber(entry);
+  const frame = h("div", { class: "picture", "aria-hidden": "true" }, h("span", {}, number));
+  const hue = [...number].reduce((sum, letter) => sum * 31 + letter.charCodeAt(0) * 67, 0) % 360;
   frame.style.setProperty("--hue", `${hue}`);
   const src = entry.images?.find((image) => image.startsWith("https://"));
   if (src) {

@@ -1,7 +1,8 @@
 import { isPassing, newKey, path, Problem } from "../client/http.js";
+import { bidChooser } from "./bid-chooser.js";
 import { ask, explain, field, h } from "./dom.js";
 import { basedOn, isOvertaken } from "./revisions.js";
-import { headline } from "./words.js";
+import { headline, lotNumber } from "./words.js";
 
 /** @import { Http } from "../client/http.js" */
 /** @import { LotEntry, LotState } from "../client/types.js" */
@@ -40,7 +41,7 @@ export class LotActions {
    * @param {Turn} [turn]
    */
   withdraw(lot, turn) {
-    const note = h("p", {}, "The lot closes unsold. This cannot be undone.");
+    const note = h("p", {}, "The lot closes unsold.");
     this.#ask(lot, "withdraw", "Withdraw", [note], (version) => ({ version }), turn);
   }
 
@@ -81,6 +82,63 @@ export class LotActions {
     );
   }
 
+  /**
+   * @param {LotEntry} lot
+   * @param {Turn} [turn]
+   */
+  strike(lot, turn) {
+    const bid = bidChooser(this.#http, this.#money, lot, { rostrumOnly: false });
+    this.#carry(
+      lot,
+      "Strike bid",
+      [field("Bid", bid, "The lot goes on under its number, with all of its other bids.")],
+      () => ({ strike: [Number(bid.value)] }),
+      turn,
+    ).focus();
+  }
+
+  /**
+   * @param {LotEntry} lot
+   * @param {Turn} [turn]
+   * @param {number} [typed]
+   */
+  correctPaddle(lot, turn, typed) {
+    const bid = bidChooser(this.#http, this.#money, lot, { rostrumOnly: true });
+    const paddle = h("input", { type: "number", min: 1, required: true, value: `${typed ?? ""}` });
+    this.#carry(
+      lot,
+      "Correct paddle",
+      [field("The right paddle", paddle), field("Bid", bid)],
+      () => ({ paddles: [{ sequence: Number(bid.value), paddle: paddle.valueAsNumber }] }),
+      turn,
+    );
+  }
+
+  /**
+   * @param {LotEntry} lot passed or withdrawn
+   * @param {Turn} [turn]
+   */
+  offerAgain(lot, turn) {
+    const note = h("p", {}, "The lot is offered again under its number, with its bids.");
+    this.#carry(lot, "Offer again", [note], () => ({}), turn).focus();
+  }
+
+  /**
+   * @param {LotEntry} lot
+   * @param {Turn} [turn]
+   */
+  lowerMaximum(lot, turn, typed = lot.price ?? 0) {
+    const amount = this.#amount(typed);
+    this.#ask(
+      lot,
+      "maximum",
+      "Lower maximum",
+      [field(`New maximum for ${lot.leader ?? "the leader"}`, amount, "No less than the price.")],
+      (version) => ({ version, bidder: lot.leader, amount: this.#money.parse(amount.value) }),
+      turn,
+    );
+  }
+
   /** @param {LotEntry} lot */
   adjust(lot) {
     const paddle = h("input", { type: "number", min: 1 });
@@ -103,6 +161,21 @@ export class LotActions {
   }
 
   /**
+   * The room is waiting, so the reason is filled in. Returns the button that confirms.
+   * @param {LotState} lot
+   * @param {string} verb
+   * @param {HTMLElement[]} fields
+   * @param {() => object} read
+   * @param {Turn} [turn]
+   */
+  #carry(lot, verb, fields, read, turn) {
+    /** @param {number | undefined} version */
+    const body = (version) => ({ version, carry_bids: true, ...read() });
+    const dialog = this.#ask(lot, "reoffer", verb, fields, body, turn, "Correction");
+    return /** @type {HTMLElement} */ (dialog.querySelector(".primary"));
+  }
+
+  /**
    * A box whose figure is replaced by what is typed, not joined to it.
    * @param {number} minor
    */
@@ -120,10 +193,10 @@ export class LotActions {
    * @param {string} route
    * @param {string} verb
    * @param {HTMLElement[]} fields
-   * @param {(version: number | undefined) => Record<string, number | undefined>} read
+   * @param {(version: number | undefined) => Record<string, any>} read
    */
-  #ask({ sale, lot, version }, route, verb, fields, read, turn = atOnce) {
-    const reason = h("input", { required: true });
+  #ask({ sale, lot, number, version }, route, verb, fields, read, turn = atOnce, why = "") {
+    const reason = h("input", { required: true, value: why });
     const target = path`/v1/sales/${sale}/lots/${lot}`;
     /** @type {number | undefined} */
     let seen = version;
@@ -148,10 +221,11 @@ export class LotActions {
         throw new Error(`The lot has changed. ${label} ${figure}. ${again}`, { cause: error });
       }
     };
-    ask(`${verb}: lot ${lot}`, [...fields, field("Reason", reason)], verb, () => {
+    const title = `${verb}: lot ${lotNumber({ lot, number })}`;
+    return ask(title, [...fields, field("Reason", reason)], verb, () => {
       const values = read(seen);
       const body = { ...values, reason: reason.value };
-      const amount = values.opening ?? values.reserve;
+      const amount = values.opening ?? values.reserve ?? values.amount;
       const what = amount === undefined ? verb : `${verb}, ${this.#money.short(amount)}`;
       return turn(what, () => send(body));
     });

@@ -2,6 +2,9 @@ import { decimalMark, readDecimal } from "./numerals.js";
 
 /** @import { Amounts, Sale } from "../client/types.js" */
 
+/** A bid of this many times the ask may be a slip of the finger. */
+export const LARGE_JUMP = 5;
+
 const BASIS = 10_000n;
 
 /** A sale's money: how it is written and read, and what a hammer price comes to. */

@@ -49,6 +49,14 @@ export function progress(state, clock) {
 }
 
 /**
+ * The number by which people know a lot, which a struck bid does not change.
+ * @param {{lot: string, number?: string}} state
+ */
+export function lotNumber({ lot, number }) {
+  return number ?? lot;
+}
+
+/**
  * The figure to show large, and what to call it.
  * @param {LotState} state
  * @param {Money} money

@@ -4,7 +4,7 @@ import { fill, h, setText } from "../common/dom.js";
 import { Editions } from "../common/editions.js";
 import { Money } from "../common/money.js";
 import { boot, keepDrawn, saleOfPage } from "../common/page.js";
-import { estimate, headline, progress } from "../common/words.js";
+import { estimate, headline, lotNumber, progress } from "../common/words.js";
 
 boot(async (http) => {
   const sale = await saleOfPage(http);
@@ -39,7 +39,7 @@ boot(async (http) => {
     pictured = entry;
     const shown = headline(state, money, entry);
     const { text, tone } = progress(state, stream.clock);
-    setText(number, `Lot ${state.lot}`);
+    setText(number, `Lot ${lotNumber(state)}`);
     setText(title, state.title);
     setText(range, entry ? estimate(entry, money) : "");
     setText(label, shown.label);

@@ -22,9 +22,20 @@ export async function auditView(desk, id) {
   const lot = await http.get(`${target}/entry`);
   const actions = new LotActions(http, money, redraw, () => desk.summary.revision);
   const owed = debt(lot);
+  const hasBids = lot.price !== null;
   const buttons = isClosed(lot.status)
-    ? [lot.status === "sold" && smallButton("Adjust", () => actions.adjust(lot))]
+    ? [
+        lot.status === "sold" && smallButton("Adjust", () => actions.adjust(lot)),
+        ["passed", "withdrawn"].includes(lot.status) &&
+          !lot.reoffered_as &&
+          smallButton("Offer again", () => actions.offerAgain(lot)),
+      ]
     : [
+        hasBids && smallButton("Strike a bid", () => actions.strike(lot)),
+        hasBids &&
+          sale.kind === "live" &&
+          smallButton("Correct a paddle", () => actions.correctPaddle(lot)),
+        hasBids && smallButton("Lower a maximum", () => actions.lowerMaximum(lot)),
         lot.reserve !== undefined && smallButton("Lower reserve", () => actions.lowerReserve(lot)),
         smallButton("Void and re-offer", () => actions.reoffer(lot)),
         smallButton("Withdraw", () => actions.withdraw(lot)),
@@ -80,12 +91,22 @@ function trail({ sale, money }, events) {
     return [
       h("time", { datetime: event.at }, `${day} ${instant(event.at, sale.time_zone)}`),
       [
-        badge(event.type.replaceAll("_", " "), event.type === "bid_refused" ? "bad" : "open"),
+        badge(
+          event.type.replaceAll("_", " "),
+          ["bid_refused", "bid_dropped"].includes(event.type) ? "bad" : "open",
+        ),
         " ",
         h(
           "span",
           { class: "quiet" },
-          [event.source, outcome.replaceAll("_", " ")].filter(Boolean).join(", "),
+          [
+            event.source,
+            event.carried_from && !event.code && "carried over",
+            event.override && "override",
+            outcome.replaceAll("_", " "),
+          ]
+            .filter(Boolean)
+            .join(", "),
         ),
       ],
       event.bidder,

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  * What everyone may see of a lot. Money is in minor units.
  *
  * @param pausedAt while the sale is paused, when the lot's clock stopped; count down from this
+ * @param number the lot number to show, if this offering goes on under that of an earlier one
  */
 public record LotState(
     String sale,
@@ -22,4 +23,5 @@ public record LotState(
     @Nullable Instant pausedAt,
     @Nullable Instant fairWarningEndsAt,
     @Nullable String reofferedAs,
-    @Nullable String reofferOf) {}
+    @Nullable String reofferOf,
+    @Nullable String number) {}

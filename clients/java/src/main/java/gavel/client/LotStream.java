@@ -37,7 +37,7 @@ public final class LotStream implements AutoCloseable {
     /** The last state shown may be out of date, until {@link #lot} is called again. */
     default void stale(String sale, String lot) {}
 
-    /** An {@code outbid} or {@code won} notice, or an {@code error}. */
+    /** A notice, such as {@code outbid}, {@code won} or {@code bid_dropped}, or an {@code error}. */
     default void notice(JsonNode message) {}
 
     /**
@@ -76,6 +76,7 @@ public final class LotStream implements AutoCloseable {
   private static final class Watch {
     long version = -1;
     @Nullable LotState shown;
+    boolean followsReoffer;
 
     /** Whether the gateway has yet to confirm the state. */
     boolean stale;
@@ -180,13 +181,40 @@ public final class LotStream implements AutoCloseable {
 
   /** Follows a lot, now and after every reconnect, unless an error says that there is none. */
   public void watch(String sale, String lot) {
-    thread.execute(
-        () -> {
-          LotId id = new LotId(sale, lot);
-          if (watches.putIfAbsent(id, new Watch()) == null) {
-            send(watchMessage(id, -1));
-          }
-        });
+    thread.execute(() -> start(new LotId(sale, lot)));
+  }
+
+  /**
+   * Watches a lot, and each lot that offers its goods again, as when staff strike a bid. Each has
+   * its own id and versions, and is given up by its own {@link #unwatch}.
+   */
+  public void follow(String sale, String lot) {
+    thread.execute(() -> follow(new LotId(sale, lot)));
+  }
+
+  private void follow(LotId id) {
+    Watch watch = start(id);
+    if (!watch.followsReoffer) {
+      watch.followsReoffer = true;
+      followReoffer(watch);
+    }
+  }
+
+  private void followReoffer(Watch watch) {
+    LotState state = watch.shown;
+    if (watch.followsReoffer && state != null && state.reofferedAs() != null) {
+      follow(new LotId(state.sale(), state.reofferedAs()));
+    }
+  }
+
+  private Watch start(LotId id) {
+    Watch watch = watches.get(id);
+    if (watch == null) {
+      watch = new Watch();
+      watches.put(id, watch);
+      send(watchMessage(id, -1));
+    }
+    return watch;
   }
 
   /** Stops following a lot. */
@@ -290,6 +318,7 @@ public final class LotStream implements AutoCloseable {
       if (unheard.remove(id)) {
         dialler.catchingUp();
       }
+      followReoffer(watch);
       listener.lot(state);
       if (lagging) {
         warn(id, watch);

@@ -97,6 +97,20 @@ class LotStreamTest implements LotStream.Listener {
   }
 
   @Test
+  void followsALotToItsReoffer() throws Exception {
+    stream.follow("s", "1");
+    send(first, state("1", 7).replace("}", ",\"reoffered_as\":\"1-R\"}"));
+    assertThat(heard.take()).isEqualTo("version 7");
+    String watched;
+    do {
+      watched = next(first, "lot");
+    } while (watched.equals("1"));
+    assertThat(watched).isEqualTo("1-R");
+    send(first, state("1-R", 2));
+    assertThat(heard.take()).isEqualTo("version 2");
+  }
+
+  @Test
   void movesToWhicheverConnectionOpensFirst() throws Exception {
     try (Socket _ = acceptAfter(Backoff.DEFAULT.first());
         Socket third =

@@ -17,6 +17,19 @@ paths:
     parameters:
       - $ref: "#/components/parameters/sale"
       - $ref: "#/components/parameters/lot"
+    get:
+      operationId: listLotBids
+      tags: [Lots]
+      summary: A lot's accepted bids, newest first
+      security: [bearer: [viewer]]
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/EventPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
     post:
       operationId: bid
       tags: [Bidding]
@@ -254,7 +267,7 @@ paths:
     post:
       operationId: reoffer
       tags: [Rostrum]
-      summary: Close a lot as void, and answer with its new offering
+      summary: Offer a lot again, with or without its bids, and answer with the new offering
       security: [bearer: [clerk]]
       parameters:
         - $ref: "#/components/parameters/key"
@@ -281,6 +294,26 @@ paths:
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/LowerReserve"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/LotEntry"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}/lots/{lot}/maximum:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+      - $ref: "#/components/parameters/lot"
+    post:
+      operationId: lowerMaximum
+      tags: [Rostrum]
+      summary: Lower the leader's maximum, to no less than the price
+      security: [bearer: [clerk]]
+      parameters:
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/based_on"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/LowerMaximum"}}}
       responses:
         "200":
           description: OK
@@ -1124,6 +1157,8 @@ components:
         fair_warning_ends_at: {$ref: "#/components/schemas/Time"}
         reoffered_as: {$ref: "#/components/schemas/Id"}
         reoffer_of: {$ref: "#/components/schemas/Id"}
+        number: {type: string, description: "The lot number to show, if it is not the id: that of the goods' first offering."}
+        bids_carried: {type: boolean, description: The bidding goes on at reoffered_as.}
     LotState:
       type: object
       allOf: [{$ref: "#/components/schemas/PublicState"}]
@@ -1146,6 +1181,7 @@ components:
         consignor: {type: string}
         adjusted_hammer: {type: integer, format: int64, description: "What the lot sold for, if an adjustment has replaced its price."}
         leader: {$ref: "#/components/schemas/Id"}
+        carried: {$ref: "#/components/schemas/Carried"}
         settlement: {$ref: "#/components/schemas/Settlement"}
     LotSpec:
       type: object
@@ -1207,7 +1243,7 @@ components:
       required: [type, sequence, at]
       additionalProperties: false
       properties:
-        type: {enum: [bid_accepted, bid_refused, closed, lot_created, lot_changed, opened, ask_set, fair_warning, hammered, reopened, reserve_lowered, maximum_cut, adjusted, sale_created, sale_changed, paused, resumed, bidder_changed, charges_released]}
+        type: {enum: [bid_accepted, bid_refused, closed, lot_created, lot_changed, opened, ask_set, fair_warning, hammered, reopened, reserve_lowered, maximum_cut, maximum_lowered, bid_dropped, reoffered, adjusted, sale_created, sale_changed, paused, resumed, bidder_changed, charges_released]}
         sequence: {type: integer, format: int64}
         at: {$ref: "#/components/schemas/Time"}
         bidder: {$ref: "#/components/schemas/Id"}
@@ -1223,6 +1259,8 @@ components:
         code: {type: string}
         by: {type: string}
         reason: {type: string}
+        override: {type: boolean}
+        carried_from: {type: integer, format: int64, description: This event's sequence on the lot that was re-offered.}
         shift_ms: {type: integer, format: int64}
     Rostrum:
       type: object
@@ -1236,6 +1274,7 @@ components:
         bidder: {$ref: "#/components/schemas/Id"}
         paddle: {type: integer, format: int64}
         source: {enum: [floor, telephone]}
+        override: {type: boolean, description: "With bid: takes the lead at the present price, unless the leader's maximum is higher."}
         last_lot: {$ref: "#/components/schemas/Id"}
         last_version:
           type: integer
@@ -1254,8 +1293,54 @@ components:
       properties:
         version: {type: integer, format: int64}
         new_lot: {$ref: "#/components/schemas/Id"}
+        carry_bids: {type: boolean, description: Replays the lot's bids on the new one. The lot may then be passed or withdrawn.}
+        strike:
+          type: array
+          description: The bids to leave out, by the sequences of their bid_accepted events.
+          maxItems: 1000
+          items: {type: integer, format: int64, minimum: 1}
+        paddles:
+          type: array
+          description: Bids from the rostrum that were another paddle's.
+          maxItems: 1000
+          items:
+            type: object
+            required: [sequence, paddle]
+            additionalProperties: false
+            properties:
+              sequence: {type: integer, format: int64, minimum: 1}
+              paddle: {type: integer, format: int64, minimum: 1}
         opening: {$ref: "#/components/schemas/Money"}
         ends_at: {$ref: "#/components/schemas/LocalTime"}
+        reason: {type: string}
+    Carried:
+      type: object
+      description: Only in the answer to a re-offer that carries bids. It lists the last 100 that were dropped.
+      required: [bids, dropped, dropped_bids]
+      additionalProperties: false
+      properties:
+        bids: {type: integer}
+        dropped: {type: integer}
+        dropped_bids: {type: array, items: {$ref: "#/components/schemas/DroppedBid"}}
+    DroppedBid:
+      type: object
+      description: A bid that a re-offer did not carry over.
+      required: [kind, code]
+      additionalProperties: false
+      properties:
+        sequence: {type: integer, format: int64}
+        bidder: {$ref: "#/components/schemas/Id"}
+        amount: {$ref: "#/components/schemas/Money"}
+        kind: {$ref: "#/components/schemas/BidKind"}
+        code: {enum: [struck, wrong_paddle, not_approved, over_limit, own_lot, too_low, already_leading]}
+    LowerMaximum:
+      type: object
+      required: [amount]
+      additionalProperties: false
+      properties:
+        amount: {$ref: "#/components/schemas/Money"}
+        bidder: {type: string, description: "The leader, as staff believe. If another leads, it is refused as not_leading."}
+        version: {type: integer, format: int64}
         reason: {type: string}
     LowerReserve:
       type: object
@@ -1526,6 +1611,7 @@ components:
         kind: {$ref: "#/components/schemas/BidKind"}
         cut_to: {type: integer, format: int64, description: "What is left of the maximum, if it has been cut or would be at the next bid."}
         cut_code: {enum: [not_approved, over_limit, own_lot]}
+        dropped: {$ref: "#/components/schemas/DroppedBid"}
         lot: {$ref: "#/components/schemas/LotState"}
     LotPage:
       type: object

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import gavel.auction.Editions;
 import gavel.gateway.auth.Role;
 import gavel.gateway.auth.Tokens;
+import gavel.protocol.auction.DroppedBid;
 import gavel.protocol.auction.Edition;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.LotView;
@@ -43,6 +44,43 @@ class StreamNoticeTest extends GatewayFixture {
     owner.change(lot("1", 4).setLeader("b"));
     expect(a, "lot 1 v4", "outbid 1 v4");
     expectNothing(a);
+  }
+
+  @Test
+  void biddersHearWhatBecameOfTheirBidsAtAReoffer() throws IOException {
+    BlockingStream a = bidder("a");
+    BlockingStream b = bidder("b");
+    a.send(bid("1", 20));
+    expect(a, "receipt 1 v2");
+    b.send(bid("1", 30));
+    expect(b, "receipt 1 v3");
+    expect(a, "outbid 1 v3");
+
+    owner.change(lot("2", 2).setLeader("a"));
+    owner.change(
+        lot("1", 4)
+            .setLeader("b")
+            .setStatus(LotStatus.VOID)
+            .setReofferedAs("2")
+            .setBidsCarried(true)
+            .addDroppedBids(DroppedBid.newBuilder().setBidder("b").setAmount(30).setCode("struck")));
+
+    expect(a, "leading 2 v2");
+    expect(b, "void 1 v4");
+    assertThat(b.receive()).contains("bid_dropped", json("'amount':30"), json("'code':'struck'"));
+    expectNothing(a);
+    expectNothing(b);
+  }
+
+  @Test
+  void aPassedLotThatIsOfferedAgainIsNotAnnouncedTwice() throws IOException {
+    BlockingStream a = watching(bidder("a"), "1");
+    var passed = lot("1", 2).setLeader("a").setStatus(LotStatus.PASSED);
+    owner.change(passed);
+    expect(a, "lot 1 v2", "passed 1 v2");
+    owner.change(lot("2", 2).setLeader("a"));
+    owner.change(passed.clone().setVersion(3).setReofferedAs("2").setBidsCarried(true));
+    expect(a, "lot 1 v3", "leading 2 v2");
   }
 
   @Test

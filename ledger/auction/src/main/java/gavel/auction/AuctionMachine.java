@@ -277,7 +277,7 @@ public final class AuctionMachine implements StateMachine {
   public static boolean isList(Query query) {
     return switch (query.getKind()) {
       case SALE, LOT, SETTLEMENT, REGISTRATION, SUMMARY, IMPORT, BID_ANSWER, UNRECOGNIZED -> false;
-      case LOTS, RESULTS, HISTORY, INVOICE, INVOICES, REGISTRATIONS, MY_BIDS, HOLD -> true;
+      case LOTS, RESULTS, HISTORY, INVOICE, INVOICES, REGISTRATIONS, MY_BIDS, HOLD, BIDS -> true;
     };
   }
 

@@ -3,8 +3,8 @@ package gavel.auction;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.LotStatus;
+import gavel.protocol.auction.MaximumCut;
 import gavel.protocol.auction.Refusal;
-import gavel.protocol.auction.store.OwnBid;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
@@ -51,7 +51,9 @@ final class Bidding {
       refusal =
           eligibility.check(sale, lot, bidder, amount - (leading ? lot.state.getMaximum() : 0));
     }
-    if (refusal == null) {
+    if (refusal == null && event.getOverride()) {
+      refusal = checkOverride(sale, lot, bidder, amount);
+    } else if (refusal == null) {
       refusal = leading ? checkRaise(sale, lot, amount, kind) : checkAmount(sale, lot, amount);
     }
     if (refusal == null) {
@@ -61,16 +63,46 @@ final class Bidding {
       if (!leading) {
         eligibility.cutMaximum(sale, lot);
       }
-      event.setType(Event.Type.BID_ACCEPTED).setLeading(accept(sale, lot, bidder, amount, kind));
+      long price = lot.state.getPrice();
+      accept(sale, lot, bidder, event);
+      if (sale.isTimed() && lot.state.getPrice() != price) {
+        long softClose = books.shard.now() + sale.terms().getSoftCloseMs();
+        lot.state.setEndsAt(Math.max(lot.state.getEndsAt(), softClose));
+      }
       charges.note(sale, lot, event, consent);
       if (bidder != null) {
-        remember(sale, lot, bidder, event);
+        OwnBids.remember(books.records, sale, lot, bidder, event);
       }
     } else {
       event.setType(Event.Type.BID_REFUSED).setCode(refusal.getCode());
     }
     books.history.add(sale, lot, event.setBidder(bidder == null ? "" : bidder.id));
     return refusal;
+  }
+
+  /**
+   * Places a bid again on the re-offer of its lot, unless it returns why not. The bid was once at or
+   * over the ask, and on the ladder, so only a higher opening price can make it too low.
+   */
+  Refusal.@Nullable Builder carry(
+      Sale sale, Lot lot, @Nullable Bidder bidder, Event.Builder event) {
+    long more = event.getAmount() - (leads(bidder, lot) ? lot.state.getMaximum() : 0);
+    var refusal = bidder == null ? null : eligibility.check(sale, lot, bidder, more);
+    if (refusal != null) {
+      return refusal;
+    }
+    if (more < 0) {
+      return Code.ALREADY_LEADING.refusal("the bidder leads with more");
+    }
+    if (!lot.hasBids() && event.getAmount() < lot.ask(sale)) {
+      return Code.TOO_LOW.refusal("the ask is " + sale.money(lot.ask(sale)));
+    }
+    accept(sale, lot, bidder, event);
+    if (bidder != null) {
+      OwnBids.remember(books.records, sale, lot, bidder, event);
+    }
+    books.history.add(sale, lot, event);
+    return null;
   }
 
   /** Refuses a lot that has closed, or whose time is up. */
@@ -149,6 +181,25 @@ final class Bidding {
         : Code.ALREADY_LEADING.refusal("the leader may only raise their maximum");
   }
 
+  private Refusal.@Nullable Builder checkOverride(
+      Sale sale, Lot lot, @Nullable Bidder bidder, long amount) {
+    long price = lot.state.getPrice();
+    if (!lot.hasBids()) {
+      return Code.NO_BIDS.refusal("the lot has no bid to override");
+    }
+    if (amount != price) {
+      return (amount < price ? Code.TOO_LOW : Code.INVALID)
+          .refusal("an override is at the present price, " + sale.money(price));
+    }
+    if (lot.state.getLeader().equals(bidder == null ? "" : bidder.id)) {
+      return Code.ALREADY_LEADING.refusal("that bidder has the lead already");
+    }
+    MaximumCut cut = eligibility.dueCut(sale, lot);
+    return (cut == null ? lot.state.getMaximum() : cut.getMaximum()) > price
+        ? Code.TOO_LOW.refusal("the leader has left a higher maximum")
+        : null;
+  }
+
   /** The opening price and the clerk's ask are valid bids wherever they lie. */
   private static Refusal.@Nullable Builder checkRung(Sale sale, Lot lot, long amount) {
     long below = sale.increments().floor(amount);
@@ -169,37 +220,35 @@ final class Bidding {
         .setRungAbove(above);
   }
 
-  /** Returns whether the bidder now leads. */
-  private boolean accept(Sale sale, Lot lot, @Nullable Bidder bidder, long amount, BidKind kind) {
+  /** Moves the price and the lead, and notes in the event whether the bidder now leads. */
+  private void accept(Sale sale, Lot lot, @Nullable Bidder bidder, Event.Builder bid) {
     var state = lot.state;
+    long amount = bid.getAmount();
     long before = state.getPrice();
     long maximum = state.getMaximum();
-    if (amount <= maximum) {
-      state.setPrice(Math.min(maximum, sale.increments().next(amount)));
+    boolean led = leads(bidder, lot);
+    boolean wins = amount > maximum || led || (amount == maximum && bid.getOverride());
+    if (!wins) {
+      state.setPrice(Math.max(before, Math.min(maximum, sale.increments().next(amount))));
     } else {
-      if (kind == BidKind.EXACT) {
+      if (bid.getKind() == BidKind.EXACT) {
         state.setPrice(amount);
       } else if (!lot.hasBids()) {
         state.setPrice(lot.ask(sale));
-      } else if (!leads(bidder, lot)) {
+      } else if (!led) {
         long needed = Math.max(sale.increments().next(maximum), state.getClerkAsk());
         state.setPrice(Math.min(amount, needed));
       }
       lead(sale, lot, bidder, amount);
     }
     lot.meetReserve();
-    // A new lead always moves the price, so this covers all that watchers can see.
-    if (state.getPrice() != before) {
+    if (state.getPrice() != before || wins != led) {
       state.setBids(state.getBids() + 1).clearClerkAsk().clearFairWarningEndsAt();
       state.clearTakenBackFrom();
-      if (sale.isTimed()) {
-        long softClose = books.shard.now() + sale.terms().getSoftCloseMs();
-        state.setEndsAt(Math.max(state.getEndsAt(), softClose));
-      }
       lot.newVersion();
     }
     sale.state.setHasBids(true);
-    return amount > maximum;
+    bid.setType(Event.Type.BID_ACCEPTED).setLeading(wins);
   }
 
   /** Moves the lead, and with it the sum that counts against a spending limit. */
@@ -232,23 +281,7 @@ final class Bidding {
 
   /** Makes the room's leading bid that of the buyer whom the hammer has named. */
   void rememberRoomsBid(Sale sale, Lot lot, Bidder buyer) {
-    remember(sale, lot, buyer, charges.leadingBid(lot));
-  }
-
-  /** Notes a bid for the bidder's own list, and for an adjustment that gives them the lot. */
-  private void remember(Sale sale, Lot lot, Bidder bidder, Event.Builder bid) {
-    OwnBid last = bidder.state.getLastBid();
-    if (bidder.state.hasLastBid() && !last.getLot().equals(lot.id())) {
-      books.records.put(Keys.ownBids(sale.id, bidder.id).lot(last.getLot()), last);
-    }
-    bidder.state.setLastBid(
-        OwnBid.newBuilder()
-            .setLot(lot.id())
-            .setAmount(bid.getAmount())
-            .setKind(bid.getKind())
-            .setChargeChanges(bid.getChargeChanges())
-            .setBeforeTaxCode(bid.getBeforeTaxCode()));
-    sale.changed(bidder);
+    OwnBids.remember(books.records, sale, lot, buyer, charges.leadingBid(lot));
   }
 
   private static boolean leads(@Nullable Bidder bidder, Lot lot) {

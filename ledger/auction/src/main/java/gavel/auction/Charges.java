@@ -103,6 +103,13 @@ final class Charges {
     note(bid, number, formerCode);
   }
 
+  /** Keeps those of the carried bid that leads a re-offer. */
+  void carry(Sale sale, Lot lot, Event.Builder bid) {
+    boolean formerCode = bid.getBeforeTaxCode();
+    int number = numberOfBid(sale, lot, bid.getChargeChanges(), formerCode, lot.state.getPrice());
+    lot.state.setChargeChanges(number).setLedBeforeTaxCode(formerCode);
+  }
+
   /** The room's leading bid with its charges, for the buyer whom the hammer has named. */
   Event.Builder leadingBid(Lot lot) {
     var bid = Event.newBuilder().setAmount(lot.state.getPrice());
@@ -140,12 +147,17 @@ final class Charges {
     if (bid == null) {
       return null;
     }
-    // Before format 4 every bid was stored with 0, so that stands for any charges of that time.
-    int first = bid.getChargeChanges();
-    int last = first > 0 ? first : numberAt(sale, (_, edition) -> edition > 0);
-    return IntStream.rangeClosed(first, last)
-        .mapToObj(number -> terms(sale, lot, number, bid.getBeforeTaxCode()))
-        .min(Comparator.comparingLong(terms -> total(terms, hammer)))
+    boolean formerCode = bid.getBeforeTaxCode();
+    int number = numberOfBid(sale, lot, bid.getChargeChanges(), formerCode, hammer);
+    return terms(sale, lot, number, formerCode);
+  }
+
+  /** Before format 4 every bid was stored with 0, so that stands for the cheapest of that time. */
+  private int numberOfBid(Sale sale, Lot lot, int stored, boolean formerCode, long hammer) {
+    int last = stored > 0 ? stored : numberAt(sale, (_, edition) -> edition > 0);
+    return IntStream.rangeClosed(stored, last)
+        .boxed()
+        .min(Comparator.comparingLong(it -> total(terms(sale, lot, it, formerCode), hammer)))
         .orElseThrow();
   }
 

@@ -74,7 +74,7 @@ public final class Clearance {
 
   /**
    * Whether this follows a settlement that is still to be delivered: the one that it adjusts, or
-   * the void of a lot that it may re-offer. A recovery that found only the re-offer in the books
+   * the close of a lot that it may re-offer. A recovery that found only the re-offer in the books
    * would sell the same goods again.
    */
   private boolean awaitsItsSettlement(Settlement pending) {
@@ -84,8 +84,14 @@ public final class Clearance {
     if (first.isEmpty() || !outbox.hasCloseOf(sale, first)) {
       return lostVoids.holdUp(pending);
     }
-    // Charges wait for voids, so a void waits only for an earlier void, and no wait is circular.
+    // Charges wait for voids, so a void waits for no charge, and no wait is circular.
     return pending.getOutcome() != LotStatus.VOID
-        || (lostVoids.pendingVoid(sale, first) != null && !reoffers.isCircular(sale, first));
+        || (isUnsold(sale, first) && !reoffers.isCircular(sale, first));
+  }
+
+  private boolean isUnsold(String sale, String id) {
+    Lot lot = reoffers.find(sale, id);
+    return lostVoids.pendingVoid(sale, id) != null
+        || (lot != null && lot.isLeftUnsold() && !lot.state.getReofferedAs().isEmpty());
   }
 }

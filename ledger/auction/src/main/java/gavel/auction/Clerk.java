@@ -71,7 +71,8 @@ final class Clerk {
       return Code.INVALID.refusal("action is unknown");
     }
     boolean needsAmount = action == Rostrum.Action.BID || action == Rostrum.Action.ASK;
-    if (needsAmount && !Limits.isAmount(rostrum.getAmount())) {
+    boolean atThePrice = action == Rostrum.Action.BID && isAtThePrice(rostrum);
+    if (needsAmount && !atThePrice && !Limits.isAmount(rostrum.getAmount())) {
       return Code.INVALID.refusal("amount " + Limits.AMOUNT_RULE);
     }
     if (sale.isTimed()) {
@@ -129,8 +130,15 @@ final class Clerk {
 
   private Refusal.@Nullable Builder bid(
       Sale sale, Lot lot, @Nullable Bidder bidder, Command command) {
-    return bidding.place(
-        sale, lot, bidder, bidEvent(Event.Type.BID_ACCEPTED, command), Consent.PRESENT);
+    var event = bidEvent(Event.Type.BID_ACCEPTED, command);
+    if (isAtThePrice(command.getRostrum())) {
+      event.setAmount(lot.state.getPrice());
+    }
+    return bidding.place(sale, lot, bidder, event, Consent.PRESENT);
+  }
+
+  private static boolean isAtThePrice(Rostrum bid) {
+    return bid.getOverride() && bid.getAmount() == 0;
   }
 
   /** Records a well-formed bid that the rostrum turned away before the bidding saw it. */
@@ -147,6 +155,7 @@ final class Clerk {
     boolean telephone = command.getRostrum().getSource() == BidSource.TELEPHONE;
     return History.byStaff(type, command)
         .setAmount(command.getRostrum().getAmount())
+        .setOverride(command.getRostrum().getOverride())
         .setSource(telephone ? BidSource.TELEPHONE : BidSource.FLOOR);
   }
 
@@ -155,10 +164,7 @@ final class Clerk {
     if (ask <= lot.state.getPrice()) {
       return Code.TOO_LOW.refusal("the ask must be above " + sale.money(lot.state.getPrice()));
     }
-    if (ask != lot.ask(sale)) {
-      lot.state.setClerkAsk(ask);
-      lot.newVersion();
-    }
+    lot.setAsk(sale, ask);
     books.history.add(sale, lot, History.byStaff(Event.Type.ASK_SET, command).setAmount(ask));
     return null;
   }

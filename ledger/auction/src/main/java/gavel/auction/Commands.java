@@ -58,7 +58,7 @@ final class Commands {
     this.installer = installer;
     staging = new Staging(books, catalogue, registry);
     clerk = new Clerk(books, bidding, registry, settlements, views);
-    corrections = new Corrections(books, bidding, catalogue, settlements, views);
+    corrections = new Corrections(books, bidding, catalogue, registry, settlements, views);
     releases = new Releases(books, timers, settlements);
   }
 
@@ -122,7 +122,7 @@ final class Commands {
     return switch (command.getBodyCase()) {
       case BID, REGISTER, USE_LINK -> Role.BIDDER;
       case PUT_BIDDER, PUT_BIDDERS, ROSTRUM, PAUSE, RESUME -> Role.CLERK;
-      case WITHDRAW, REOFFER, LOWER_RESERVE -> Role.CLERK;
+      case WITHDRAW, REOFFER, LOWER_RESERVE, LOWER_MAXIMUM -> Role.CLERK;
       case IMPORT_STEP -> command.getImportStep().hasLots() ? Role.ADMIN : Role.CLERK;
       case PUT_SALE, PUT_LOT, PUT_LOTS, ADJUST, RELEASE, MAKE_LINK, OWNER, BODY_NOT_SET ->
           Role.ADMIN;
@@ -226,6 +226,11 @@ final class Commands {
               sale,
               command.getLowerReserve().getLot(),
               lot -> corrections.lowerReserve(sale, lot, command));
+      case LOWER_MAXIMUM ->
+          onLot(
+              sale,
+              command.getLowerMaximum().getLot(),
+              lot -> corrections.lowerMaximum(sale, lot, command));
       case ADJUST ->
           onLot(sale, command.getAdjust().getLot(), lot -> settlements.adjust(sale, lot, command));
       case BID, OWNER, BODY_NOT_SET -> throw new IllegalStateException("handled elsewhere");

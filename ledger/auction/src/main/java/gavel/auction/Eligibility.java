@@ -4,7 +4,6 @@ import gavel.protocol.auction.Event;
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.MaximumCut;
 import gavel.protocol.auction.Refusal;
-import gavel.protocol.auction.store.OwnBid;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,7 +63,7 @@ final class Eligibility {
   @Nullable MaximumCut dueCut(Sale sale, Lot lot) {
     long price = lot.state.getPrice();
     long maximum = lot.state.getMaximum();
-    if (maximum == price || !books.shard.rules().cutsMaximums()) {
+    if (maximum == price || lot.state.getLeader().isEmpty() || !books.shard.rules().cutsMaximums()) {
       return null;
     }
     Bidder leader = books.bidder(sale, lot.state.getLeader());
@@ -93,7 +92,7 @@ final class Eligibility {
     Bidder leader = books.bidder(sale, lot.state.getLeader());
     leader.commit(sale, cut.getMaximum() - lot.state.getMaximum());
     lot.state.setMaximum(cut.getMaximum());
-    noteInOwnBid(sale, lot, leader, cut);
+    OwnBids.amend(books.records, sale, lot, leader, bid -> bid.setCut(cut));
     books.history.add(
         sale,
         lot,
@@ -110,16 +109,6 @@ final class Eligibility {
   void upgrade(Sale sale, Lot lot) {
     if (!lot.state.hasConsignor() && books.shard.rules().barsSellers()) {
       lot.state.setConsignor(consignor(sale, lot));
-    }
-  }
-
-  private void noteInOwnBid(Sale sale, Lot lot, Bidder leader, MaximumCut cut) {
-    if (leader.state.getLastBid().getLot().equals(lot.id())) {
-      leader.state.setLastBid(leader.state.getLastBid().toBuilder().setCut(cut));
-    } else {
-      Keys key = Keys.ownBids(sale.id, leader.id).lot(lot.id());
-      books.records.put(
-          key, books.records.get(key, OwnBid.parser()).toBuilder().setCut(cut).build());
     }
   }
 

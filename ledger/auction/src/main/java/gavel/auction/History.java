@@ -30,6 +30,7 @@ final class History {
   void add(Sale sale, Lot lot, Event.Builder event) {
     var state = lot.state;
     state.setEvents(shard.next(state.getEvents()));
+    Moves.link(shard, lot, event);
     lot.newEvents.add(
         event
             .setSequence(state.getEvents())

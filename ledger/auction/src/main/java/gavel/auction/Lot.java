@@ -74,6 +74,10 @@ final class Lot extends Cached {
     return state.hasSettlement();
   }
 
+  boolean isLeftUnsold() {
+    return is(LotStatus.PASSED) || is(LotStatus.WITHDRAWN);
+  }
+
   /** Whether its close was read back from the accounts system, and so came without its terms. */
   boolean isRecovered() {
     return isClosed() && state.getSettlement().getSequence() == 0;
@@ -107,6 +111,13 @@ final class Lot extends Cached {
       return state.getClerkAsk();
     }
     return hasBids() ? sale.increments().next(state.getPrice()) : state.getOpening();
+  }
+
+  void setAsk(Sale sale, long ask) {
+    if (ask != ask(sale)) {
+      state.setClerkAsk(ask);
+      newVersion();
+    }
   }
 
   boolean maximumCoversUnmetReserve() {

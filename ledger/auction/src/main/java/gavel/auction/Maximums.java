@@ -47,7 +47,7 @@ final class Maximums {
 
   /** The key goes too, since a client may have made it from the amount. */
   private static void withhold(Event.Builder event) {
-    if (event.getKind() == BidKind.MAX || event.getType() == Event.Type.MAXIMUM_CUT) {
+    if (event.getKind() == BidKind.MAX || event.getType() == Event.Type.MAXIMUM_CUT || event.getType() == Event.Type.MAXIMUM_LOWERED) {
       event.clearAmount().clearKey();
     }
   }
@@ -58,6 +58,9 @@ final class Maximums {
       if (bid.hasCut()) {
         bid.getCutBuilder().clearMaximum();
       }
+    }
+    if (bid.getDropped().getKind() == BidKind.MAX && isOnOffer(sale, bid.getView().getLot())) {
+      bid.getDroppedBuilder().clearAmount();
     }
   }
 

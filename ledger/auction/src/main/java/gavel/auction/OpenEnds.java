@@ -38,6 +38,7 @@ final class OpenEnds {
       case WITHDRAW -> List.of(command.getWithdraw().getLot());
       case REOFFER -> List.of(command.getReoffer().getLot());
       case RELEASE -> command.getRelease().getWithdrawList();
+      case LOWER_MAXIMUM -> List.of(command.getLowerMaximum().getLot());
       case LOWER_RESERVE -> List.of(command.getLowerReserve().getLot());
       case PUT_LOT -> List.of(command.getPutLot().getLot());
       case PUT_LOTS -> ids(command.getPutLots().getLotsList());

@@ -76,6 +76,7 @@ final class Queries {
       case LOTS -> lots(sale, query, lot -> Views.adjusted(views.entry(sale, lot, staff), lot));
       case RESULTS -> asStaff(sale, query, () -> atMoment(query, dated -> results(sale, dated)));
       case HISTORY -> asStaff(sale, query, () -> byNumber(query, n -> history(sale, query, n)));
+      case BIDS -> asStaff(sale, query, () -> byNumber(query, n -> bids(sale, query, n)));
       case SETTLEMENT -> asStaff(sale, query, () -> settlement(sale, query.getLot()));
       case INVOICES ->
           asStaff(sale, query, () -> atMoment(query, dated -> invoices.page(sale, dated)));
@@ -207,6 +208,25 @@ final class Queries {
         .build();
   }
 
+  private Result bids(Sale sale, Query query, long before) {
+    Lot lot = books.findLot(sale, query.getLot());
+    if (lot == null) {
+      return Code.noSuchLot(query.getLot());
+    }
+    var page = new Page<Event>(query);
+    Predicate<Event> add =
+        move ->
+            move.getType() != Event.Type.BID_ACCEPTED
+                || (before != 0 && move.getSequence() >= before)
+                || page.add(Long.toString(move.getSequence()), move);
+    if (!Moves.walk(records, sale, lot, add)) {
+      return Code.TOO_LARGE.result("the lot has too many bids to list; read its history");
+    }
+    return Result.newBuilder()
+        .setHistory(EventPage.newBuilder().addAllEvents(page.items).setNext(page.next()))
+        .build();
+  }
+
   private Result settlement(Sale sale, String id) {
     Lot lot = books.findLot(sale, id);
     if (lot == null) {
@@ -302,6 +322,9 @@ final class Queries {
     var mine = MyBid.newBuilder();
     if (due != null || bid.hasCut()) {
       mine.setCut(due == null ? bid.getCut() : due);
+    }
+    if (bid.hasDropped()) {
+      mine.setDropped(bid.getDropped());
     }
     return mine.setView(views.lot(sale, lot))
         .setStanding(standing)

@@ -260,7 +260,7 @@ final class Reconciliation {
     settlements.takeBack(sale, lot);
     close(sale, lot, booking);
     if (!last.equals(lot.id())) {
-      lot.state.clearReofferedAs();
+      lot.state.clearReofferedAs().clearBidsCarried().clearDroppedBids();
       withdrawReoffer(sale.id, last);
     }
     return overruled;

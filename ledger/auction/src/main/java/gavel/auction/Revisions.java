@@ -165,6 +165,7 @@ final class Revisions {
       case PUT_LOTS -> command.getPutLots().getLotsList().stream().map(LotSpec::getLot).toList();
       case WITHDRAW -> List.of(command.getWithdraw().getLot());
       case REOFFER -> List.of(command.getReoffer().getLot());
+      case LOWER_MAXIMUM -> List.of(command.getLowerMaximum().getLot());
       case LOWER_RESERVE -> List.of(command.getLowerReserve().getLot());
       case ADJUST -> List.of(command.getAdjust().getLot());
       default -> List.of();

@@ -132,6 +132,11 @@ record Rules(int format, boolean overrulesFully, boolean followsLostLots, boolea
     return format >= 4;
   }
 
+  /** A lot's {@link Moves} are linked, so that a re-offer can carry its bids over. */
+  boolean linksMoves() {
+    return format >= 4;
+  }
+
   /** The rostrum opens a lot only if the clerk has seen how the last one ended. */
   boolean checksLastLot() {
     return format >= 3;

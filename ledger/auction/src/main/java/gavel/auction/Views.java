@@ -48,6 +48,8 @@ final class Views {
         .setEndsAt(state.getEndsAt())
         .setPausedAt(lot.isClosed() ? 0 : sale.state.getPausedAt())
         .setFairWarningEndsAt(state.getFairWarningEndsAt())
+        .setBidsCarried(state.getBidsCarried())
+        .setNumber(state.getNumber())
         .setReofferedAs(state.getReofferedAs())
         .setReofferOf(state.getReofferOf());
   }
@@ -66,6 +68,7 @@ final class Views {
       return null;
     }
     var view = lotWithLeader(sale, lot).setTurn(turn(sale, id));
+    view.addAllDroppedBids(lot.state.getDroppedBidsList());
     if (lot.state.getAdjustmentsCount() > 0) {
       Adjustment last = lot.state.getAdjustmentsList().getLast();
       view.setAdjustments(lot.state.getAdjustmentsCount())

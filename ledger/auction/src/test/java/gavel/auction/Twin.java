@@ -1,6 +1,7 @@
 package gavel.auction;
 
 import gavel.protocol.auction.LotStatus;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -28,7 +29,14 @@ final class Twin {
     String leader = "";
     String consignor = "";
     LotStatus status = LotStatus.OPEN;
+    String number = "";
+    String reofferOf = "";
+    String reofferedAs = "";
+    final List<Placed> placed = new ArrayList<>();
   }
+
+  /** An accepted bid, or what cuts and lowerings have left of it. */
+  record Placed(String bidder, long amount, boolean exact) {}
 
   /** What staff have decided about a bidder. */
   static final class Person {
@@ -138,11 +146,12 @@ final class Twin {
       return "off_increment";
     } else if (leader.isEmpty() || amount > allowed(lot)) {
       long least = leader.isEmpty() ? lot.opening : Math.min(amount, next(allowed(lot)));
+      reduce(lot, allowed(lot));
       lot.price = exact ? amount : least;
       lot.maximum = amount;
       lot.leader = bidder;
     } else {
-      lot.maximum = allowed(lot);
+      reduce(lot, allowed(lot));
       lot.price = Math.min(lot.maximum, next(amount));
     }
     stepEight(lot);
@@ -151,7 +160,70 @@ final class Twin {
       lot.bids++;
       lot.version++;
     }
+    lot.placed.add(new Placed(bidder, amount, exact));
     return lot.leader.equals(bidder) ? "leading" : "outbid";
+  }
+
+  /** Cuts or lowers the leader's maximum, and so every bid that led up to it. */
+  private static void reduce(Item lot, long maximum) {
+    lot.maximum = maximum;
+    lot.placed.replaceAll(
+        bid ->
+            bid.bidder().equals(lot.leader) && bid.amount() > maximum
+                ? new Placed(bid.bidder(), maximum, bid.exact())
+                : bid);
+  }
+
+  void lowerMaximum(Item lot, long amount, long now) {
+    boolean valid = step > 0 || amount == lot.price || LADDER.contains(amount);
+    if (!isOver(lot, now) && valid && lot.price <= amount && amount <= lot.maximum) {
+      reduce(lot, amount);
+    }
+  }
+
+  /** Offers a lot again with its bids, less the one at an index if there is one. */
+  void carry(String id, int struck, long now) {
+    Item old = Objects.requireNonNull(lots.get(id));
+    boolean unsold = old.status == LotStatus.PASSED || old.status == LotStatus.WITHDRAWN;
+    if (unsold ? !old.reofferedAs.isEmpty() : isOver(old, now)) {
+      return;
+    }
+    old.status = unsold ? old.status : LotStatus.VOID;
+    old.reofferedAs = id + "-R";
+    old.version++;
+    long end = Math.max(old.end, (pausedAt == 0 ? now : pausedAt) + 120_000);
+    add(old.reofferedAs, old.opening, old.reserve, end, old.consignor);
+    Item lot = Objects.requireNonNull(lots.get(old.reofferedAs));
+    lot.reofferOf = id;
+    lot.number = old.number.isEmpty() ? id : old.number;
+    for (int i = 0; i < old.placed.size(); i++) {
+      Placed bid = old.placed.get(i);
+      if (i != struck && objection(lot, bid.bidder(), bid.amount()).isEmpty()) {
+        boolean unopposed = bid.bidder().equals(lot.leader) && lot.placed.size() < i;
+        replay(lot, new Placed(bid.bidder(), bid.amount(), bid.exact() && i < struck && !unopposed));
+      }
+    }
+  }
+
+  private void replay(Item lot, Placed bid) {
+    long price = lot.price;
+    if (bid.amount() <= lot.maximum && !bid.bidder().equals(lot.leader)) {
+      lot.price = Math.clamp(next(bid.amount()), price, lot.maximum);
+    } else {
+      if (bid.exact()) {
+        lot.price = bid.amount();
+      } else if (!bid.bidder().equals(lot.leader)) {
+        lot.price = price == 0 ? lot.opening : Math.min(bid.amount(), next(lot.maximum));
+      }
+      lot.leader = bid.bidder();
+      lot.maximum = bid.amount();
+    }
+    stepEight(lot);
+    lot.placed.add(bid);
+    if (lot.price != price) {
+      lot.bids++;
+      lot.version++;
+    }
   }
 
   /** What a bidder has won or is leading, leaving out one lot. */
@@ -174,7 +246,7 @@ final class Twin {
       boolean met = price >= lot.reserve;
       lot.reserve = reserve;
       if (price < reserve && reserve <= lot.maximum) {
-        lot.maximum = allowed(lot);
+        reduce(lot, allowed(lot));
       }
       stepEight(lot);
       if (price != lot.price || met != (lot.price >= reserve)) {

@@ -16,12 +16,14 @@ import gavel.protocol.auction.Command;
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.LotView;
+import gavel.protocol.auction.LowerMaximum;
 import gavel.protocol.auction.LowerReserve;
 import gavel.protocol.auction.MyBid;
 import gavel.protocol.auction.Pause;
 import gavel.protocol.auction.PutBidders;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.RegistrationStatus;
+import gavel.protocol.auction.Reoffer;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.Resume;
 import gavel.protocol.auction.SaleTerms;
@@ -88,12 +90,13 @@ class TwinTest {
 
     void run() {
       for (int step = 0; step < 300; step++) {
-        switch (random.nextInt(16)) {
+        switch (random.nextInt(17)) {
           case 0 -> failOver(pick(0, 300, 700, 1_999, 2_000, 9_000, 400_000));
           case 1 -> closeSome();
           case 2 -> closeAll();
           case 3 -> retry();
           case 4 -> compare(pick("s1", "s2", "s3"));
+          case 5 -> strike(pick("s1", "s2", "s3"));
           default -> commands();
         }
       }
@@ -111,11 +114,11 @@ class TwinTest {
     }
 
     private void command(Twin twin, Command.Builder command) {
-      int choice = random.nextInt(36);
-      String id = "" + (twin.lots.size() - random.nextInt(5));
+      int choice = random.nextInt(38);
+      String id = recentLot(twin);
       Twin.Item lot = twin.lots.get(id);
       if (lot == null || choice < 4) {
-        id = "" + (twin.lots.size() + 1);
+        id = "" + (catalogued(twin) + 1);
         long end = room.now + pick(1, 1_000, 2_000, 4_000, 10_000, 30_000, 200_000);
         var spec = lot(id).setOpening(pick(10L, 33L)).setReserve(pick(0L, 0L, 72L, 150L));
         spec.setEndsAt(end).setConsignor(pick("", "", "", "", "A", "V1"));
@@ -149,6 +152,10 @@ class TwinTest {
         var list = PutBidders.newBuilder();
         BIDDERS.forEach(bidder -> list.addBidders(decide(twin, bidder)));
         command.setPutBidders(list);
+      } else if (choice < 18) {
+        long amount = pick(lot.price, twin.next(lot.price), (long) random.nextInt(300));
+        twin.lowerMaximum(lot, amount, room.now);
+        command.setLowerMaximum(LowerMaximum.newBuilder().setLot(id).setAmount(amount));
       } else {
         String bidder = BIDDERS.get(random.nextInt(BIDDERS.size()));
         long amount =
@@ -158,6 +165,38 @@ class TwinTest {
         command.mergeFrom(room.bid(bidder, id, amount, kind).clearSale().build());
       }
       entry.add(command.build().toByteString());
+    }
+
+    /** The last offering of one of the latest lots, which may not exist. */
+    private String recentLot(Twin twin) {
+      String id = "" + (catalogued(twin) - random.nextInt(5));
+      while (twin.lots.containsKey(id + "-R")) {
+        id += "-R";
+      }
+      return id;
+    }
+
+    private static long catalogued(Twin twin) {
+      return twin.lots.values().stream().filter(lot -> lot.reofferOf.isEmpty()).count();
+    }
+
+    /** Offers a lot again with all of its bids, or all but one. */
+    private void strike(String sale) {
+      String id = recentLot(sale(sale));
+      if (!sale(sale).lots.containsKey(id)) {
+        return;
+      }
+      var bids = room.ask(query(Query.Kind.BIDS).setSale(sale).setLot(id)).getHistory();
+      int struck = random.nextInt(bids.getEventsCount() + 1);
+      var reoffer = Reoffer.newBuilder().setLot(id).setCarryBids(true);
+      if (struck < bids.getEventsCount()) {
+        reoffer.addStrike(bids.getEventsList().reversed().get(struck).getSequence());
+      }
+      sale(sale).carry(id, struck, room.now);
+      entry.add(room.staff().setSale(sale).setReoffer(reoffer).build().toByteString());
+      flush();
+      LotSpec spec = parse(answered.getLast().result()).getLot().getSpec();
+      specs.put(sale + "/" + spec.getLot(), spec);
     }
 
     /** Something that staff decide about a bidder. Most of it lets them bid. */
@@ -209,7 +248,7 @@ class TwinTest {
       for (Settlement settlement : room.machine.pendingSettlements(settlements, 1_000)) {
         Twin twin = sale(settlement.getSale());
         Twin.Item lot = Objects.requireNonNull(twin.lots.get(settlement.getLot()));
-        if (lot.status != LotStatus.WITHDRAWN) {
+        if (lot.status != LotStatus.WITHDRAWN && lot.status != LotStatus.VOID) {
           assertThat(twin.isDue(lot, cutoff)).isTrue();
           twin.close(lot);
         }
@@ -263,7 +302,8 @@ class TwinTest {
                         .setHouse(ADMIN.getHouse())
                         .setSale(sale)
                         .setLot(id)
-                        .setTitle("Lot " + id)
+                        .setTitle("Lot " + (lot.number.isEmpty() ? id : lot.number))
+.setNumber(lot.number).setReofferOf(lot.reofferOf).setReofferedAs(lot.reofferedAs).setBidsCarried(!lot.reofferedAs.isEmpty())
                         .setVersion(lot.version)
                         .setStatus(lot.status)
                         .setPrice(lot.price)

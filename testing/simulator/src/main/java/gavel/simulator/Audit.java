@@ -26,6 +26,7 @@ final class Audit {
   private final Restrictions restrictions;
   private final Map<String, Long> madeAt = new HashMap<>();
   private final Map<String, Long> spent = new HashMap<>();
+  private final Map<Lot, List<Event>> histories = new HashMap<>();
   private int audited;
 
   Audit(
@@ -47,6 +48,10 @@ final class Audit {
   /** How many lots have been found closed, settled and in order. */
   int audited() {
     return audited;
+  }
+
+  Map<Lot, List<Event>> histories() {
+    return histories;
   }
 
   /** Waits for the lot to be settled, then checks it. */
@@ -82,6 +87,7 @@ final class Audit {
           restrictions.check(lot, events, madeAt);
           checkClose(lot, view, events);
           checkSettlement(lot, view, settlement, events);
+          histories.put(lot, events);
           audited++;
         });
   }
@@ -89,7 +95,8 @@ final class Audit {
   private void checkBids(Lot lot, List<Event> events) {
     Map<String, Event> byKey = new HashMap<>();
     for (Event event : events) {
-      if (event.getType() == Event.Type.BID_ACCEPTED || event.getType() == Event.Type.BID_REFUSED) {
+      boolean accepted = event.getType() == Event.Type.BID_ACCEPTED && event.getCarriedFrom() == 0;
+      if (accepted || event.getType() == Event.Type.BID_REFUSED) {
         Check.RECEIPT_KEPT.require(
             byKey.put(event.getKey(), event) == null, () -> "recorded twice: " + event);
       }

@@ -1,6 +1,7 @@
 package gavel.simulator;
 
 import gavel.directory.Epochs;
+import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.LotView;
 import gavel.protocol.auction.Receipt;
 import gavel.protocol.auction.Refusal;
@@ -35,6 +36,9 @@ final class Evidence {
     long finalEnd = Long.MAX_VALUE;
     long closedAt = Long.MAX_VALUE;
     long firstSeenClosed = Long.MAX_VALUE;
+
+    /** Commands to void it that have not been refused. Only they can close it before its end. */
+    int voids;
   }
 
   /** A time in which no ledger node ran. */
@@ -80,8 +84,12 @@ final class Evidence {
     return of(lot).firstSeenClosed;
   }
 
+  void countVoids(Lot lot, int more) {
+    of(lot).voids += more;
+  }
+
   void shown(LotView shown) {
-    LotView view = shown.toBuilder().clearTurn().build();
+    LotView view = shown.toBuilder().clearTurn().clearDroppedBids().build();
     Lot lot = new Lot(view.getSale(), view.getLot());
     Sightings seen = of(lot);
     LotView same = seen.views.put(view.getVersion(), view);
@@ -99,7 +107,7 @@ final class Evidence {
       seen.firstSeenClosed = Math.min(seen.firstSeenClosed, world.time());
       for (Outage outage : outages) {
         Check.TIME_GIVEN_BACK.require(
-            view.getEndsAt() <= outage.from() || view.getEndsAt() >= outage.until(),
+            view.getStatus() == LotStatus.VOID || view.getEndsAt() <= outage.from() || view.getEndsAt() >= outage.until(),
             () -> view + " ran out during " + outage);
       }
     }
@@ -127,6 +135,7 @@ final class Evidence {
     Refusal refusal = answer.getRefusal();
     Check.IN_TIME.require(
         !refusal.getCode().equals("closed")
+            || of(new Lot(refusal.getSale(), refusal.getLot())).voids > 0
             || readAt + SKEW_MILLIS > refusal.getEndsAt() - PROMISED_MILLIS,
         () -> "a gateway read the bid at " + readAt + ", but " + refusal);
   }
@@ -158,21 +167,27 @@ final class Evidence {
         () -> lot + " jumped to version " + version + " without a vouch");
     seen.newestVersion = Math.max(seen.newestVersion, version);
     seen.latestEnd = Math.max(seen.latestEnd, endsAt);
+    long earliestClose = seen.voids > 0 ? 0 : seen.latestEnd;
     Check.ONE_CLOSE.require(
-        Math.max(seen.latestAccepted, seen.latestEnd) <= seen.closedAt,
+        Math.max(seen.latestAccepted, earliestClose) <= seen.closedAt,
         () -> lot + " closed at " + seen.closedAt + ", before its end or its last accepted bid");
     Check.IN_TIME.require(
         seen.latestEnd <= seen.finalEnd,
         () -> lot + " ends at " + seen.latestEnd + " but refused a bid as past " + seen.finalEnd);
     Check.TRUE_TIME.require(
-        seen.latestEnd - SKEW_MILLIS <= seen.firstSeenClosed,
+        earliestClose - SKEW_MILLIS <= seen.firstSeenClosed,
         () -> lot + " ends at " + seen.latestEnd + " but was closed by " + seen.firstSeenClosed);
   }
 
   private static void requireOrder(LotView older, LotView newer) {
-    // A new epoch lifts every version, and must change nothing else of a closed lot.
+    // A new epoch lifts every version, and a passed lot may gain a re-offer. Nothing else changes.
     long lift = Epochs.start(Epochs.of(newer.getVersion()) - Epochs.of(older.getVersion()));
-    boolean lifted = older.toBuilder().setVersion(older.getVersion() + lift).build().equals(newer);
+    var allowed = older.toBuilder().setVersion(older.getVersion() + lift);
+    if (older.getStatus() == LotStatus.PASSED && !older.getBidsCarried() && newer.getBidsCarried()) {
+      allowed.setReofferedAs(older.getLot() + "-R").setBidsCarried(true);
+      allowed.setVersion(allowed.getVersion() + 1);
+    }
+    boolean lifted = allowed.build().equals(newer);
     Check.ONE_CLOSE.require(
         lifted || !Messages.isClosed(older.getStatus()),
         () -> newer + " follows the close " + older);

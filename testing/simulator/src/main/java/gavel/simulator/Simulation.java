@@ -14,6 +14,11 @@ final class Simulation {
   /** Within this time of the last change, every screen must show it. */
   private static final long CURRENT_MILLIS = 5000;
 
+  /** From this seed on, staff also correct {@link Slips}. A void hides a lot's end from the checks. */
+  static final long FIRST_SEED_WITH_SLIPS = 1_000_000_000;
+
+  private static final int SLIP_GAP_MILLIS = 600;
+
   /**
    * What happened in a run.
    *
@@ -28,7 +33,8 @@ final class Simulation {
       int faults,
       int bids,
       int receipts,
-      int bookings) {}
+      int bookings,
+      int reoffers) {}
 
   private final World world;
   private final Scenario scenario;
@@ -39,7 +45,9 @@ final class Simulation {
   private final Bidders bidders;
   private final Restrictions restrictions;
   private final Faults faults;
+  private final Slips slips;
   private boolean storming;
+  private boolean slipping;
 
   private Simulation(World world, Scenario scenario, GatewayTier tier) {
     world.note(tier::toString);
@@ -51,6 +59,7 @@ final class Simulation {
     staff = new Staff(world, clients, evidence);
     bidders = new Bidders(world, clients, evidence, !scenario.oneBadMachine());
     restrictions = new Restrictions(world, clients);
+    slips = new Slips(world, clients, evidence, staff);
     faults = new Faults(world, scenario, cluster, bidders);
     evidence.afterAVouch = faults.operator::hasVouched;
     Recovery.watch(cluster, faults.operator, staff);
@@ -59,7 +68,7 @@ final class Simulation {
   /** Runs a seed, and tells {@code trace} of every message and fault. */
   static Report run(long seed, @Nullable Consumer<String> trace) {
     World world = new World(seed, trace);
-    return run(seed, new Simulation(world, Scenario.draw(world), GatewayTier.draw(world)), _ -> {});
+    return run(seed, new Simulation(world, Scenario.draw(world), GatewayTier.draw(world)), it -> it.slipping = seed >= FIRST_SEED_WITH_SLIPS);
   }
 
   /** Forms a cluster of this many ledger nodes, and runs a sale for every two of them. */
@@ -105,6 +114,9 @@ final class Simulation {
     storming = true;
     duringStorm(scenario.bidGapMillis(), this::act);
     duringStorm(scenario.faultGapMillis(), faults::injectOne);
+    if (slipping) {
+      duringStorm(SLIP_GAP_MILLIS, slips::correctOne);
+    }
     world.run(scenario.stormMillis());
     storming = false;
   }
@@ -169,6 +181,7 @@ final class Simulation {
         new Audit(world, clients, evidence, cluster.receiver, bidders.bids(), restrictions);
     staff.lots().forEach(audit::begin);
     await(() -> audit.audited() == staff.lots().size(), () -> "a lot was not closed and settled");
+    slips.check(audit.histories());
     Check.ONE_SETTLEMENT.require(
         cluster.receiver.bookings() == staff.lots().size(), () -> "a booking has no lot");
 
@@ -199,6 +212,7 @@ final class Simulation {
         faults.injected(),
         bidders.bids().size(),
         (int) receipts,
-        cluster.receiver.bookings());
+        cluster.receiver.bookings(),
+        slips.reoffers());
   }
 }

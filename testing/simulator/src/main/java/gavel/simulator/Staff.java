@@ -69,6 +69,15 @@ final class Staff {
     demand(sale, Command.newBuilder().setPutSale(terms), _ -> stock(sale, live, lengthMillis));
   }
 
+  /** Takes on a lot that re-offers another. */
+  void adopt(Lot lot, boolean live) {
+    lots.add(lot);
+    if (live) {
+      working++;
+      call(List.of(lot));
+    }
+  }
+
   void reviseASale() {
     revisions.reviseOne();
   }

@@ -19,6 +19,13 @@ class SimulationTest {
   }
 
   @Test
+  void correctedSlipsKeepThePromises() {
+    List<Report> reports = Seeds.run(Simulation.FIRST_SEED_WITH_SLIPS, 40);
+    assertThat(reports).filteredOn(report -> report.broken() != null).isEmpty();
+    assertThat(reports.stream().mapToLong(Report::reoffers).sum()).isGreaterThan(40);
+  }
+
+  @Test
   void aLargeClusterFormsAndKeepsThePromises() {
     int nodes = Integer.getInteger("gavel.simulator.nodes", 24);
     Report report = Simulation.runLarge(0, nodes);

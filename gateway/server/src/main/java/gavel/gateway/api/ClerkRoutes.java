@@ -4,6 +4,7 @@ import gavel.gateway.json.BidderJson;
 import gavel.gateway.json.Fields;
 import gavel.gateway.json.SaleJson;
 import gavel.protocol.auction.BidSource;
+import gavel.protocol.auction.LowerMaximum;
 import gavel.protocol.auction.LowerReserve;
 import gavel.protocol.auction.Pause;
 import gavel.protocol.auction.Reoffer;
@@ -26,6 +27,8 @@ final class ClerkRoutes {
           Action.REOPEN,
           Action.CONFIRM);
 
+  private static final int MAX_NAMED_BIDS = 1_000;
+
   private ClerkRoutes() {}
 
   static void rostrum(Call call) {
@@ -34,7 +37,7 @@ final class ClerkRoutes {
     switch (action) {
       case OPEN -> fields.only("action", "version", "reason", "last_lot", "last_version");
       case BID ->
-          fields.only("action", "version", "reason", "amount", "bidder", "paddle", "source");
+          fields.only("action", "version", "reason", "amount", "bidder", "paddle", "source", "override");
       case ASK -> fields.only("action", "version", "reason", "amount");
       case HAMMER -> fields.only("action", "version", "reason", "bidder", "paddle");
       default -> fields.only("action", "version", "reason");
@@ -51,7 +54,9 @@ final class ClerkRoutes {
           .setLastLot(fields.id("last_lot"))
           .setLastVersion(fields.number("last_version", 1, Fields.MAX_MONEY));
     }
-    if (action == Action.BID || action == Action.ASK) {
+    if (fields.flag("override")) {
+      rostrum.setOverride(true).setAmount(fields.optionalMoney("amount"));
+    } else if (action == Action.BID || action == Action.ASK) {
       rostrum.setAmount(fields.money("amount"));
     }
     if (action == Action.BID) {
@@ -70,13 +75,22 @@ final class ClerkRoutes {
 
   static void reoffer(Call call) {
     Request request = call.request();
-    Fields fields = request.fields().only("version", "new_lot", "opening", "ends_at", "reason");
+    Fields fields = request.fields().only("version", "new_lot", "opening", "ends_at", "carry_bids", "strike", "paddles", "reason");
     var reoffer =
         Reoffer.newBuilder()
             .setLot(request.lot())
             .setVersion(seen(fields))
             .setNewLot(fields.optionalId("new_lot"))
-            .setOpening(fields.optionalMoney("opening"));
+            .setOpening(fields.optionalMoney("opening"))
+            .setCarryBids(fields.flag("carry_bids"))
+            .addAllStrike(fields.counts("strike", MAX_NAMED_BIDS));
+    for (Fields paddle : fields.objects("paddles", MAX_NAMED_BIDS)) {
+      paddle.only("sequence", "paddle");
+      reoffer
+          .addPaddlesBuilder()
+          .setSequence(paddle.number("sequence", 1, Fields.MAX_MONEY))
+          .setPaddle(BidderJson.requiredPaddle(paddle));
+    }
     call.withSale(
         sale -> {
           if (fields.has("ends_at")) {
@@ -96,6 +110,18 @@ final class ClerkRoutes {
             .setReserve(fields.number("reserve", 0, Fields.MAX_MONEY));
     call.command(
         call.request().command(fields).setLowerReserve(lower).build(), LotRoutes::fullEntry);
+  }
+
+  static void lowerMaximum(Call call) {
+    Fields fields = call.request().fields().only("amount", "bidder", "version", "reason");
+    var lower =
+        LowerMaximum.newBuilder()
+            .setLot(call.request().lot())
+            .setAmount(fields.money("amount"))
+            .setBidder(fields.optionalId("bidder"))
+            .setVersion(seen(fields));
+    call.command(
+        call.request().command(fields).setLowerMaximum(lower).build(), LotRoutes::fullEntry);
   }
 
   static void pause(Call call) {

@@ -104,6 +104,11 @@ final class LotRoutes {
         call.request().query(Query.Kind.HISTORY).setLot(call.request().lot()), LotRoutes::events);
   }
 
+  static void bids(Call call) {
+    call.query(
+        call.request().query(Query.Kind.BIDS).setLot(call.request().lot()), LotRoutes::events);
+  }
+
   static FullHttpResponse events(Result result) {
     var page = result.getHistory();
     return Responses.page("events", page.getEventsList(), LotJson::event, page.getNext());

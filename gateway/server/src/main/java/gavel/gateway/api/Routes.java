@@ -40,10 +40,12 @@ final class Routes {
               .withQuery(ImportRoutes.QUERY)
               .withQuery("same_goods"),
           Route.of(GET, LOT + "/history", VIEWER, LotRoutes::history).paged(),
+          Route.of(GET, LOT + "/bids", VIEWER, LotRoutes::bids).paged(),
           Route.of(POST, LOT + "/rostrum", CLERK, ClerkRoutes::rostrum),
           Route.of(POST, LOT + "/withdraw", CLERK, ClerkRoutes::withdraw).conditional(),
           Route.of(POST, LOT + "/reoffer", CLERK, ClerkRoutes::reoffer).conditional(),
           Route.of(POST, LOT + "/reserve", CLERK, ClerkRoutes::lowerReserve).conditional(),
+          Route.of(POST, LOT + "/maximum", CLERK, ClerkRoutes::lowerMaximum).conditional(),
           Route.of(POST, SALE + "/pause", CLERK, ClerkRoutes::pause).conditional(),
           Route.of(POST, SALE + "/resume", CLERK, ClerkRoutes::resume).conditional(),
           Route.of(GET, SALE, ANYONE, SaleRoutes::get),

@@ -64,7 +64,11 @@ public final class BidderJson {
 
   /** The field {@code paddle}, or zero. */
   public static int paddle(Fields fields) {
-    return (int) fields.optionalNumber("paddle", 1, 999_999_999, 0);
+    return fields.has("paddle") ? requiredPaddle(fields) : 0;
+  }
+
+  public static int requiredPaddle(Fields fields) {
+    return (int) fields.number("paddle", 1, 999_999_999);
   }
 
   public static void bid(Json out, MyBid bid) {
@@ -72,6 +76,9 @@ public final class BidderJson {
         .numberIfAny("amount", bid.getAmount())
         .word("kind", bid.getKind())
         .nested("lot", lot -> LotJson.state(lot, bid.getView()));
+    if (bid.hasDropped()) {
+      out.nested("dropped", inner -> LotJson.ownDroppedBid(inner, bid.getDropped()));
+    }
     if (bid.hasCut()) {
       out.numberIfAny("cut_to", bid.getCut().getMaximum()).text("cut_code", bid.getCut().getCode());
     }

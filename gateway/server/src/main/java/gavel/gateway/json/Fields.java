@@ -136,7 +136,10 @@ public final class Fields {
   }
 
   public long number(String name, long least, long most) {
-    JsonNode value = required(name);
+    return number(required(name), name, least, most);
+  }
+
+  private long number(JsonNode value, String name, long least, long most) {
     if (!value.isIntegralNumber()
         || !value.canConvertToLong()
         || value.longValue() < least
@@ -187,6 +190,17 @@ public final class Fields {
       }
     }
     return texts;
+  }
+
+  /** An array of whole numbers from 1 up, that is empty when absent. */
+  public List<Long> counts(String name, int most) {
+    List<Long> counts = new ArrayList<>();
+    if (has(name)) {
+      for (JsonNode item : array(node.get(name), nameOf(name), most)) {
+        counts.add(number(item, name + "[" + counts.size() + "]", 1, MAX_MONEY));
+      }
+    }
+    return counts;
   }
 
   /** A member as the JSON that was sent, to be echoed; {@code null} when absent. */

@@ -2,6 +2,7 @@ package gavel.gateway.json;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import gavel.protocol.auction.DroppedBid;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.LotEntry;
 import gavel.protocol.auction.LotSpec;
@@ -43,7 +44,11 @@ public final class LotJson {
         .timeIfAny("fair_warning_ends_at", view.getFairWarningEndsAt())
         .textIfAny("reoffered_as", view.getReofferedAs())
         .textIfAny("reoffer_of", view.getReofferOf())
+        .textIfAny("number", view.getNumber())
         .numberIfAny("turn", view.getTurn());
+    if (view.getBidsCarried()) {
+      out.flag("bids_carried", true);
+    }
   }
 
   /** The state and the public part of the catalogue entry. */
@@ -73,6 +78,25 @@ public final class LotJson {
     if (entry.hasSettlement()) {
       out.nested("settlement", inner -> MoneyJson.settlement(inner, entry.getSettlement()));
     }
+    if (entry.hasCarried()) {
+      out.nested("carried", inner -> carried(inner, entry.getCarried()));
+    }
+  }
+
+  private static void carried(Json out, LotEntry.Carried carried) {
+    out.number("bids", carried.getBids())
+        .number("dropped", carried.getDropped())
+        .objects("dropped_bids", carried.getDroppedBidsList(), LotJson::droppedBid);
+  }
+
+  private static void droppedBid(Json out, DroppedBid bid) {
+    out.number("sequence", bid.getSequence()).textIfAny("bidder", bid.getBidder());
+    ownDroppedBid(out, bid);
+  }
+
+  /** As its bidder is told of it. */
+  public static void ownDroppedBid(Json out, DroppedBid bid) {
+    out.numberIfAny("amount", bid.getAmount()).word("kind", bid.getKind()).text("code", bid.getCode());
   }
 
   /** Reads a catalogue entry. A {@code lot} among the fields must agree with the one given. */
@@ -116,11 +140,14 @@ public final class LotJson {
         .textIfAny("bidder", event.getBidder())
         .textIfAny("key", event.getKey())
         .numberIfAny("amount", event.getAmount());
-    if (event.getType() == Event.Type.BID_ACCEPTED || event.getType() == Event.Type.BID_REFUSED) {
+    if (event.getType() == Event.Type.BID_ACCEPTED || event.getType() == Event.Type.BID_REFUSED || event.getType() == Event.Type.BID_DROPPED) {
       out.word("kind", event.getKind()).word("source", event.getSource());
     }
     if (event.getType() == Event.Type.BID_ACCEPTED) {
       out.text("standing", event.getLeading() ? "leading" : "outbid");
+    }
+    if (event.getOverride()) {
+      out.flag("override", true);
     }
     if (event.getVersion() != 0) {
       out.number("version", event.getVersion())
@@ -129,6 +156,7 @@ public final class LotJson {
           .time("ends_at", event.getEndsAt());
     }
     out.textIfAny("code", event.getCode())
+        .numberIfAny("carried_from", event.getCarriedFrom())
         .textIfAny("by", event.getBy())
         .textIfAny("reason", event.getReason())
         .numberIfAny("shift_ms", event.getShiftMs());

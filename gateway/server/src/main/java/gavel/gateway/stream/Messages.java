@@ -10,6 +10,7 @@ import gavel.gateway.json.Problem;
 import gavel.gateway.json.SaleJson;
 import gavel.gateway.json.Times;
 import gavel.protocol.auction.Edition;
+import gavel.protocol.auction.DroppedBid;
 import gavel.protocol.auction.LotView;
 import gavel.protocol.wire.Topic;
 import java.nio.charset.StandardCharsets;
@@ -42,6 +43,11 @@ final class Messages {
   static byte[] notice(String type, LotView view, String reason) {
     return Frames.text(
         Json.object(out -> about(out.text("type", type), view).textIfAny("reason", reason)));
+  }
+
+  static byte[] bidDropped(LotView view, DroppedBid bid) {
+    return Frames.text(
+        Json.object(out -> LotJson.ownDroppedBid(about(out.text("type", "bid_dropped"), view), bid)));
   }
 
   static byte[] standing(LotView view, String bidder, Watch.Standing standing) {

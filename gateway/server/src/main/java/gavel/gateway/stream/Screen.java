@@ -2,6 +2,7 @@ package gavel.gateway.stream;
 
 import gavel.gateway.json.Problem;
 import gavel.gateway.stream.Sweeper.Turn;
+import gavel.protocol.auction.DroppedBid;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.LotView;
 import gavel.protocol.auction.Receipt;
@@ -278,6 +279,9 @@ final class Screen {
       if (leads || watch.leading || watch.won) {
         notice(watch, view, leads);
       }
+      if (view.getBidsCarried() && !watch.toldCarried) {
+        followBids(watch, view, leads);
+      }
       if (watch.bidOn && isClosed(view.getStatus()) && !toldLapse) {
         watch.bidOn = false;
       }
@@ -341,6 +345,10 @@ final class Screen {
       watch.forgetBidder();
       return;
     }
+    if (view.getBidsCarried() && !watch.leading && watch.standingVersion > 0) {
+      // Offering a closed lot again gives it a new version, but no new close.
+      return;
+    }
     if (watch.feed.followsSale()) {
       // The lot's own feed will still tell the outcome when the sale has moved on.
       Watch own = follow(Messages.topic(view.getSale(), view.getLot()), view.getVersion());
@@ -362,6 +370,29 @@ final class Screen {
     }
     watch.leading = leads && !closed;
     watch.won = leads && view.getStatus() == LotStatus.SOLD;
+  }
+
+  /** Tells the bidder which of their bids a re-offer dropped, and follows the others to it. */
+  private void followBids(Watch watch, LotView view, boolean led) {
+    if (bidder == null
+        || pass == null
+        || !pass.caller.covers(view.getSale())
+        || !bidder.house().equals(view.getHouse())
+        || hasLapsed(lane.batch::add)) {
+      return;
+    }
+    watch.toldCarried = true;
+    for (DroppedBid bid : view.getDroppedBidsList()) {
+      if (bid.getBidder().equals(bidder.name())) {
+        lane.batch.add(Messages.bidDropped(view, bid));
+      }
+    }
+    Topic reoffer = Messages.topic(view.getSale(), view.getReofferedAs());
+    Watch next = led || watch.bidOn ? follow(reoffer, 0) : null;
+    if (next != null) {
+      next.bidOn = true;
+      wake(next, Turn.IN_ORDER);
+    }
   }
 
   private void tell(Watch watch, String type, LotView view) {

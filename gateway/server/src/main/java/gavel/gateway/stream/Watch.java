@@ -37,8 +37,11 @@ final class Watch {
   /** Whether the client last heard that it has won. */
   boolean won;
 
-  /** Whether a receipt has said that the client leads, and the lot has yet to close. */
+  /** Whether the lot has yet to close, and the client has led it or an earlier offering. */
   boolean bidOn;
+
+  /** Whether the bidder has been told what became of their bids at the lot's re-offer. */
+  boolean toldCarried;
 
   /** The version of the last receipt or notice that gave the client's standing. */
   long standingVersion;
@@ -75,6 +78,7 @@ final class Watch {
     leading = false;
     won = false;
     bidOn = false;
+    toldCarried = false;
     standingVersion = 0;
     standingAdjustments = 0;
   }

@@ -32,7 +32,7 @@ class AccessApiTest extends ApiFixture {
     String body =
         switch (route.segments().getLast()) {
           case "{sale}" -> "{'title':'T','currency':'GBP'}";
-          case "bids" -> "{'amount':90000}";
+          case "bids", "maximum" -> "{'amount':90000}";
           case "rostrum" -> "{'action':'open','version':1}";
           case "reserve" -> "{'reserve':0}";
           case "adjustments" -> "{'hammer':1}";

@@ -1,0 +1,121 @@
+import assert from "node:assert/strict";
+import { fits, press, sees } from "./browser.js";
+import { liveSale } from "./live-sale.js";
+import { advance, until } from "./timing.js";
+
+/** @import { Page } from "playwright-core" */
+/** @import { World } from "./pages.test.js" */
+
+/**
+ * Types on the console as a clerk would: after long enough to have read the screen.
+ * @param {Page} page
+ * @param {string[]} keys
+ */
+async function type(page, ...keys) {
+  await page.locator("dialog").waitFor({ state: "detached" });
+  await advance(page, 1000);
+  for (const key of keys)
+    await (key === "Tab" ? page.keyboard.press(key) : page.keyboard.type(key));
+}
+
+/**
+ * Presses Enter once the dialog has chosen this bid.
+ * @param {Page} page
+ * @param {string} bid
+ */
+async function enterOn(page, bid) {
+  await until(async () => (await page.textContent("dialog option:checked")) === bid);
+  await page.keyboard.press("Enter");
+}
+
+/** Slips in the saleroom. @type {Record<string, (world: World) => Promise<void>>} */
+export const CORRECTIONS = {
+  async "Undo strikes a clerk's slip, and every screen follows under the same number"(world) {
+    const { staff } = world.cluster;
+    const sale = await liveSale(world, "struck");
+    await staff.write("PUT", `${sale.api}/bidders/ben`, { paddle: 102 });
+    await sale.bidUpTo("ada", 1, 300);
+    await sale.rostrum(1, "open");
+    const [ada, ben, clerk] = [
+      await sale.open("ada"),
+      await sale.open("ben"),
+      await sale.console(),
+    ];
+    await ada.evaluate(() => (location.hash = "lot=1"));
+    const room = await world.browser.device();
+    await room.goto(`${sale.home}/room`);
+
+    await type(clerk, "1100", "b");
+    await sees(clerk, "dialog", "The ask is £110, and you typed £1,100");
+    await clerk.keyboard.press("Escape");
+    assert.equal((await sale.state(1)).price, 10_000);
+    await type(clerk, "1100", "Tab", "102", "b");
+    await clerk.keyboard.press("Enter");
+    await sees(ada, ".standing", "You have been outbid");
+    await sees(ben, ".standing", "You are leading");
+    await sees(clerk, ".log", "£1,100, paddle 102");
+    await sees(clerk, ".price", "£1,100");
+
+    await type(clerk, "z");
+    await fits(clerk, "undo");
+    await enterOn(clerk, "£1,100, floor, ben");
+    await sees(ada, ".standing", "You are leading, with a maximum of £300");
+    await sees(ada, ".panel .eyebrow", /^Lot 1$/);
+    await ada.locator(".toasts .note").waitFor({ state: "detached" });
+    await sees(ben, ".toasts", "Lot 1: Your bid of £1,100 no longer stands");
+    await sees(room, ".price", "£100");
+    await sees(room, ".eyebrow", /^Lot 1$/);
+    await sees(clerk, ".block", "Lot 1 · 1 bid");
+
+    await type(clerk, "Tab", "102", "b");
+    await sees(ada, ".panel .price", "£120");
+    assert.equal((await staff.get(`${sale.api}/lots/1-R/entry`)).leader, "ada");
+  },
+
+  async "the console lowers a maximum, takes the room's bid and corrects its paddle"(world) {
+    const { staff } = world.cluster;
+    const sale = await liveSale(world, "overridden");
+    await staff.write("PUT", `${sale.api}/bidders/ben`, { paddle: 102 });
+    await staff.write("PUT", `${sale.api}/bidders/cy`, { paddle: 120 });
+    await sale.bidUpTo("ada", 1, 1000);
+    await sale.rostrum(1, "open");
+    const [ada, clerk] = [await sale.open("ada"), await sale.console()];
+    await sees(ada, ".standing", "You are leading");
+    await sees(clerk, ".leader", "ada");
+
+    await type(clerk, "100", "m");
+    await clerk.getByLabel("Reason").fill("One nought too many");
+    await clerk.keyboard.press("Enter");
+    await type(clerk, "Tab", "102", "o");
+    await sees(clerk, ".leader", "Paddle 102");
+    await sees(clerk, ".log", "Room takes it");
+    await sees(ada, ".standing", "You have been outbid");
+
+    await type(clerk, "Tab", "120", "x");
+    await enterOn(clerk, "£100, floor, ben");
+    await sees(clerk, ".leader", "Paddle 120");
+    await sees(clerk, ".price", "£100");
+  },
+
+  async "a lot that was passed or withdrawn by mistake is offered again"(world) {
+    const { staff, gateways } = world.cluster;
+    const sale = await liveSale(world, "second-offer");
+    await sale.bidUpTo("ada", 2, 300);
+    await staff.write("POST", `${sale.api}/lots/2/withdraw`, {});
+    await sale.rostrum(1, "open");
+    await sale.rostrum(1, "pass");
+    const clerk = await sale.console();
+    await sees(clerk, ".leader", "No bids yet");
+    await type(clerk, "z");
+    await clerk.keyboard.press("Enter");
+    await sees(clerk, ".block header", "On the block");
+
+    const desk = await world.browser.device();
+    await desk.goto(`${gateways[0]}/staff#token=${staff.token}`);
+    await sees(desk, "a", "second-offer");
+    await desk.evaluate(() => (location.hash = "/sales/second-offer/lots/2"));
+    await press(desk, "Offer again");
+    await desk.keyboard.press("Enter");
+    await sees(clerk, ".queue li", /^2Jug 2Book £100$/);
+  },
+};
