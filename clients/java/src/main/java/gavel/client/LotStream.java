@@ -37,7 +37,9 @@ public final class LotStream implements AutoCloseable {
     /** The last state shown may be out of date, until {@link #lot} is called again. */
     default void stale(String sale, String lot) {}
 
-    /** A notice, such as {@code outbid}, {@code won} or {@code bid_dropped}, or an {@code error}. */
+    /**
+     * A notice, such as {@code outbid}, {@code won} or {@code bid_dropped}, or an {@code error}.
+     */
     default void notice(JsonNode message) {}
 
     /**

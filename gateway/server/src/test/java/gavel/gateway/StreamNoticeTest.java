@@ -63,7 +63,8 @@ class StreamNoticeTest extends GatewayFixture {
             .setStatus(LotStatus.VOID)
             .setReofferedAs("2")
             .setBidsCarried(true)
-            .addDroppedBids(DroppedBid.newBuilder().setBidder("b").setAmount(30).setCode("struck")));
+            .addDroppedBids(
+                DroppedBid.newBuilder().setBidder("b").setAmount(30).setCode("struck")));
 
     expect(a, "leading 2 v2");
     expect(b, "void 1 v4");

@@ -81,8 +81,8 @@ final class Bidding {
   }
 
   /**
-   * Places a bid again on the re-offer of its lot, unless it returns why not. The bid was once at or
-   * over the ask, and on the ladder, so only a higher opening price can make it too low.
+   * Places a bid again on the re-offer of its lot, unless it returns why not. The bid was once at
+   * or over the ask, and on the ladder, so only a higher opening price can make it too low.
    */
   Refusal.@Nullable Builder carry(
       Sale sale, Lot lot, @Nullable Bidder bidder, Event.Builder event) {

@@ -23,7 +23,12 @@ final class Corrections {
   private final Views views;
 
   Corrections(
-      Books books, Bidding bidding, Catalogue catalogue, Registry registry, Settlements settlements, Views views) {
+      Books books,
+      Bidding bidding,
+      Catalogue catalogue,
+      Registry registry,
+      Settlements settlements,
+      Views views) {
     this.books = books;
     this.bidding = bidding;
     this.catalogue = catalogue;
@@ -76,8 +81,8 @@ final class Corrections {
   }
 
   /**
-   * No close records that a closed lot was offered again. The fixed id makes two histories that both
-   * did so meet in the books, which take only one charge for it.
+   * No close records that a closed lot was offered again. The fixed id makes two histories that
+   * both did so meet in the books, which take only one charge for it.
    */
   private Refusal.@Nullable Builder checkSecondOffer(Lot lot, Reoffer reoffer) {
     if (!lot.state.getReofferedAs().isEmpty()) {

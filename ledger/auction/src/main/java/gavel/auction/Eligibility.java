@@ -63,7 +63,9 @@ final class Eligibility {
   @Nullable MaximumCut dueCut(Sale sale, Lot lot) {
     long price = lot.state.getPrice();
     long maximum = lot.state.getMaximum();
-    if (maximum == price || lot.state.getLeader().isEmpty() || !books.shard.rules().cutsMaximums()) {
+    if (maximum == price
+        || lot.state.getLeader().isEmpty()
+        || !books.shard.rules().cutsMaximums()) {
       return null;
     }
     Bidder leader = books.bidder(sale, lot.state.getLeader());

@@ -27,7 +27,9 @@ final class Filter {
 
   boolean wants(Lot lot) {
     return (!query.hasClosed() || query.getClosed() == lot.isClosed())
-        && (isIn(lot.state.getTitle()) || fold(lot.id()).equals(words) || fold(lot.state.getNumber()).equals(words));
+        && (isIn(lot.state.getTitle())
+            || fold(lot.id()).equals(words)
+            || fold(lot.state.getNumber()).equals(words));
   }
 
   boolean wants(Bidder bidder) {

@@ -61,7 +61,8 @@ final class LostVoids {
   /** Whether the sale may have re-offered anything. */
   boolean mayHaveReoffers(String saleId) {
     Sale sale = books.findSale(saleId);
-    return kept.any(saleId) != null || (sale != null && (sale.state.getVoided() > 0 || sale.state.getHasSecondOffers()));
+    return kept.any(saleId) != null
+        || (sale != null && (sale.state.getVoided() > 0 || sale.state.getHasSecondOffers()));
   }
 
   /** Whether this is a charge in a sale with such a void that is being sent again. */

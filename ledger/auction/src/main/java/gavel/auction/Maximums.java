@@ -47,7 +47,9 @@ final class Maximums {
 
   /** The key goes too, since a client may have made it from the amount. */
   private static void withhold(Event.Builder event) {
-    if (event.getKind() == BidKind.MAX || event.getType() == Event.Type.MAXIMUM_CUT || event.getType() == Event.Type.MAXIMUM_LOWERED) {
+    if (event.getKind() == BidKind.MAX
+        || event.getType() == Event.Type.MAXIMUM_CUT
+        || event.getType() == Event.Type.MAXIMUM_LOWERED) {
       event.clearAmount().clearKey();
     }
   }

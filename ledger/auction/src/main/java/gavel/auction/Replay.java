@@ -79,7 +79,8 @@ final class Replay {
       if (bidder == null) {
         return Code.noSuchBidder().getRefusal().toBuilder();
       }
-      long held = bidder.id.equals(old.state.getLeader()) && !old.isClosed() ? old.state.getMaximum() : 0;
+      long held =
+          bidder.id.equals(old.state.getLeader()) && !old.isClosed() ? old.state.getMaximum() : 0;
       var barred = new Eligibility(books).check(sale, old, bidder, bid.getAmount() - held);
       if (barred != null) {
         return barred;
@@ -113,7 +114,9 @@ final class Replay {
         .build();
   }
 
-  /** A maximum that was cut or lowered is replayed at what was left of it, so it never bids more. */
+  /**
+   * A maximum that was cut or lowered is replayed at what was left of it, so it never bids more.
+   */
   private boolean gather(Event move, Map<String, Long> ceilings) {
     switch (move.getType()) {
       case MAXIMUM_CUT, MAXIMUM_LOWERED ->

@@ -306,7 +306,8 @@ class StrikeTest {
 
   @Test
   void aLotWithTooManyAcceptedBidsIsLeftAsItWas() {
-    room = Saleroom.of(terms().addIncrements(SaleTerms.Increment.newBuilder().setStep(1)), lot("1"));
+    room =
+        Saleroom.of(terms().addIncrements(SaleTerms.Increment.newBuilder().setStep(1)), lot("1"));
     room.entry(
         IntStream.range(0, Moves.MAX_READ)
             .mapToObj(n -> room.bid("b" + n % 10, "1", pounds(100) + n, BidKind.EXACT))

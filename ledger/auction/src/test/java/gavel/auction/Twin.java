@@ -200,7 +200,8 @@ final class Twin {
       Placed bid = old.placed.get(i);
       if (i != struck && objection(lot, bid.bidder(), bid.amount()).isEmpty()) {
         boolean unopposed = bid.bidder().equals(lot.leader) && lot.placed.size() < i;
-        replay(lot, new Placed(bid.bidder(), bid.amount(), bid.exact() && i < struck && !unopposed));
+        replay(
+            lot, new Placed(bid.bidder(), bid.amount(), bid.exact() && i < struck && !unopposed));
       }
     }
   }

@@ -107,7 +107,9 @@ final class Evidence {
       seen.firstSeenClosed = Math.min(seen.firstSeenClosed, world.time());
       for (Outage outage : outages) {
         Check.TIME_GIVEN_BACK.require(
-            view.getStatus() == LotStatus.VOID || view.getEndsAt() <= outage.from() || view.getEndsAt() >= outage.until(),
+            view.getStatus() == LotStatus.VOID
+                || view.getEndsAt() <= outage.from()
+                || view.getEndsAt() >= outage.until(),
             () -> view + " ran out during " + outage);
       }
     }
@@ -183,7 +185,9 @@ final class Evidence {
     // A new epoch lifts every version, and a passed lot may gain a re-offer. Nothing else changes.
     long lift = Epochs.start(Epochs.of(newer.getVersion()) - Epochs.of(older.getVersion()));
     var allowed = older.toBuilder().setVersion(older.getVersion() + lift);
-    if (older.getStatus() == LotStatus.PASSED && !older.getBidsCarried() && newer.getBidsCarried()) {
+    if (older.getStatus() == LotStatus.PASSED
+        && !older.getBidsCarried()
+        && newer.getBidsCarried()) {
       allowed.setReofferedAs(older.getLot() + "-R").setBidsCarried(true);
       allowed.setVersion(allowed.getVersion() + 1);
     }

@@ -14,7 +14,9 @@ final class Simulation {
   /** Within this time of the last change, every screen must show it. */
   private static final long CURRENT_MILLIS = 5000;
 
-  /** From this seed on, staff also correct {@link Slips}. A void hides a lot's end from the checks. */
+  /**
+   * From this seed on, staff also correct {@link Slips}. A void hides a lot's end from the checks.
+   */
   static final long FIRST_SEED_WITH_SLIPS = 1_000_000_000;
 
   private static final int SLIP_GAP_MILLIS = 600;
@@ -68,7 +70,10 @@ final class Simulation {
   /** Runs a seed, and tells {@code trace} of every message and fault. */
   static Report run(long seed, @Nullable Consumer<String> trace) {
     World world = new World(seed, trace);
-    return run(seed, new Simulation(world, Scenario.draw(world), GatewayTier.draw(world)), it -> it.slipping = seed >= FIRST_SEED_WITH_SLIPS);
+    return run(
+        seed,
+        new Simulation(world, Scenario.draw(world), GatewayTier.draw(world)),
+        it -> it.slipping = seed >= FIRST_SEED_WITH_SLIPS);
   }
 
   /** Forms a cluster of this many ledger nodes, and runs a sale for every two of them. */

@@ -37,7 +37,8 @@ final class ClerkRoutes {
     switch (action) {
       case OPEN -> fields.only("action", "version", "reason", "last_lot", "last_version");
       case BID ->
-          fields.only("action", "version", "reason", "amount", "bidder", "paddle", "source", "override");
+          fields.only(
+              "action", "version", "reason", "amount", "bidder", "paddle", "source", "override");
       case ASK -> fields.only("action", "version", "reason", "amount");
       case HAMMER -> fields.only("action", "version", "reason", "bidder", "paddle");
       default -> fields.only("action", "version", "reason");
@@ -75,7 +76,18 @@ final class ClerkRoutes {
 
   static void reoffer(Call call) {
     Request request = call.request();
-    Fields fields = request.fields().only("version", "new_lot", "opening", "ends_at", "carry_bids", "strike", "paddles", "reason");
+    Fields fields =
+        request
+            .fields()
+            .only(
+                "version",
+                "new_lot",
+                "opening",
+                "ends_at",
+                "carry_bids",
+                "strike",
+                "paddles",
+                "reason");
     var reoffer =
         Reoffer.newBuilder()
             .setLot(request.lot())

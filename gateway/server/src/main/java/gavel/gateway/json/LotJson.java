@@ -96,7 +96,9 @@ public final class LotJson {
 
   /** As its bidder is told of it. */
   public static void ownDroppedBid(Json out, DroppedBid bid) {
-    out.numberIfAny("amount", bid.getAmount()).word("kind", bid.getKind()).text("code", bid.getCode());
+    out.numberIfAny("amount", bid.getAmount())
+        .word("kind", bid.getKind())
+        .text("code", bid.getCode());
   }
 
   /** Reads a catalogue entry. A {@code lot} among the fields must agree with the one given. */
@@ -140,7 +142,9 @@ public final class LotJson {
         .textIfAny("bidder", event.getBidder())
         .textIfAny("key", event.getKey())
         .numberIfAny("amount", event.getAmount());
-    if (event.getType() == Event.Type.BID_ACCEPTED || event.getType() == Event.Type.BID_REFUSED || event.getType() == Event.Type.BID_DROPPED) {
+    if (event.getType() == Event.Type.BID_ACCEPTED
+        || event.getType() == Event.Type.BID_REFUSED
+        || event.getType() == Event.Type.BID_DROPPED) {
       out.word("kind", event.getKind()).word("source", event.getSource());
     }
     if (event.getType() == Event.Type.BID_ACCEPTED) {

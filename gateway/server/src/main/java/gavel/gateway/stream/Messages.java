@@ -9,8 +9,8 @@ import gavel.gateway.json.LotJson;
 import gavel.gateway.json.Problem;
 import gavel.gateway.json.SaleJson;
 import gavel.gateway.json.Times;
-import gavel.protocol.auction.Edition;
 import gavel.protocol.auction.DroppedBid;
+import gavel.protocol.auction.Edition;
 import gavel.protocol.auction.LotView;
 import gavel.protocol.wire.Topic;
 import java.nio.charset.StandardCharsets;
@@ -47,7 +47,8 @@ final class Messages {
 
   static byte[] bidDropped(LotView view, DroppedBid bid) {
     return Frames.text(
-        Json.object(out -> LotJson.ownDroppedBid(about(out.text("type", "bid_dropped"), view), bid)));
+        Json.object(
+            out -> LotJson.ownDroppedBid(about(out.text("type", "bid_dropped"), view), bid)));
   }
 
   static byte[] standing(LotView view, String bidder, Watch.Standing standing) {

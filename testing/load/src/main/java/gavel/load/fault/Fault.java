@@ -28,6 +28,7 @@ public enum Fault {
   KILL_OWNER_SETTLING(500, _ -> SettlementFaults::killOwnerSettling),
   KILL_GATEWAY(0, _ -> CrashFaults::killGateway),
   FLOOD(0, Flood::prepare),
+  SLIP(0, Slip::prepare),
   RESTART(20_000, _ -> CrashFaults::restart);
 
   /** Whatever must be done before the clients connect. */

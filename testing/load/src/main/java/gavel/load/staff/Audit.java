@@ -9,6 +9,7 @@ import gavel.load.check.Books.Booking;
 import gavel.load.check.Books.Event;
 import gavel.load.check.Books.LotBook;
 import gavel.load.check.Books.Settlement;
+import gavel.load.check.StrikeCheck;
 import gavel.load.plan.Lot;
 import gavel.load.plan.PlannedBid;
 import gavel.load.plan.Workload;
@@ -46,6 +47,7 @@ public final class Audit {
     for (Room room : workload.rooms()) {
       bookings.addAll(new Bookings(staff, room.sale().id()).read());
     }
+    bookings.removeIf(it -> it.lot().equals(StrikeCheck.LOT) && it.total() == 0);
     return new Books(lots, bookings, retries);
   }
 
@@ -82,6 +84,11 @@ public final class Audit {
       Thread.sleep(POLL);
       settlement = settlement(path);
     }
+    return new LotBook(history(path), State.of(staff.get(path)), settlement);
+  }
+
+  /** The whole history of the lot at this path. */
+  public List<Event> history(String path) throws IOException, InterruptedException {
     List<Event> events = new ArrayList<>();
     String cursor = "";
     do {
@@ -89,7 +96,7 @@ public final class Audit {
       page.path("events").forEach(event -> events.add(Event.of(event)));
       cursor = page.path("next").asString("");
     } while (!cursor.isEmpty());
-    return new LotBook(events, State.of(staff.get(path)), settlement);
+    return events;
   }
 
   private @Nullable Settlement settlement(String lot) throws IOException, InterruptedException {
