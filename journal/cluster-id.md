@@ -15,7 +15,7 @@ No further exception could mend that, since a wanted restore beside old disks lo
 ## The design
 
 Each founding and each restore draws a random id. It is in every greeting and data folder, and the handshake links only members of one cluster. A node never takes another id, and never sets data aside for one.
-[The rules](../docs/consensus.md#which-cluster) replaced `RestoreDivide`, `RestoredSide`, `FoundersPeers` and the founding half of `Vetting`.
+[The rules](../docs/consensus.md#which-cluster) replaced `RestoreDivide`, `RestoredSide` and the founding half of `Vetting`.
 
 These alternatives were argued, and not built:
 
@@ -44,6 +44,39 @@ Each setting aside makes a new `damaged/N/`. In 0.4.0 a second one deleted the f
 
 Webhooks name their cluster. The plan was that the bundled receiver serves one id until an operator gives it another. That would have added a step to every restore, and stopped those that follow the guide of 0.4.0.
 So [a newcomer takes over](../docs/settlement.md#one-cluster-at-a-time) if the served cluster stays silent for 5 s, and a pin gives the strict rule.
+
+At first a cluster called only once it had settled a lot, so a rehearsal captured the receiver of one that had not. We had thought that ledgers could not introduce themselves, since a house's own receiver expects only settlements.
+Owners now announce their cluster every 2 s, by a request that cannot pass for a webhook: an `OPTIONS` with no body, sent only to the bundled receiver's path, and not repeated to a stranger. Having the receiver ask the ledgers
+would need no such request, but works only with `--ledger`. An announcement displaces nobody, or a cluster that was founded by mistake during an outage would bar the real one for good.
+
+## An empty node beside a restore
+
+`OperationsIT` failed on a busy machine. A backup had been restored onto one node, an old disk put back in another, and the empty third joined the old disk's cluster. It would have waited had it heard both, but the restored node was slower to start.
+
+| Option | Verdict |
+|---|---|
+| Wait for every seed, or for most | A node that replaces one of two lost ledgers also hears just one seed, and must join it |
+| Give silent seeds some seconds | The race would only be rarer |
+| Have a local restore pin the id | A running receiver keeps its old pin through the next restore, and old disks that are put back on purpose would not start |
+| Tell empty nodes the id, by `--join` | Chosen. A restored folder has its id in the file `restored-as`, and a local cluster passes that on. Moving the folder away takes the choice with it |
+
+The test now starts the empty node before the restored one.
+
+## A sole founder
+
+We had deleted 0.4.0's two guards against [a wiped founder](bugs/wiped-founder-founds-again.md), expecting `gavel init` and pins to replace them. But neither is a default for a command line that says `--found`, so that became less safe than before.
+The note of peers is back. Noting the id instead would be simpler, but gives the node nobody to call, ignores the notes that 0.4.0 left, and blocks a new start even when every node has been emptied.
+
+`LoneFounder` holds a node that is alone in its cluster when a ledger of another calls. Version 0.4.0 stopped it instead, but a supervisor would then restart it to serve again. A gateway with the old id only delays a founding, and holds no
+running node: a forgotten gateway would otherwise stop a cluster of one that was begun again on purpose.
+
+These are the cases on real processes, with the other ledger down and the founder wiped:
+
+| What was left | Result |
+|---|---|
+| The note | It waited, and named the other ledger |
+| Only a gateway with the old id | The gateway answered 503 in all three runs. The founder was seen to wait in one. In another, on overloaded cores, it founded, presumably because no call got through in the second for which it listens |
+| Nothing | The lot got 404. The founder was held 0.9 s after the other ledger had started, and the answer became 503 |
 
 ## The hole in the first version
 
@@ -79,10 +112,9 @@ Each was run on real processes, once unless a number is given.
 
 ## What is left
 
-- A process with no pin believes its seeds, even if the only ones that answer are of the wrong cluster. `wiped_founder_serves_nothing` and `restored_on_every_machine` show it. The first is wider than in 0.4.0,
-  whose founder kept a note of its peers beside the secrets, and stopped when one of them called.
-- A rehearsal with the real secrets and an unpinned receiver stops the live cluster's settlements, if that has settled nothing under its id. The receiver has then never heard of it. Ledgers cannot introduce themselves,
-  since a house's own receiver expects only settlements.
+- A process with no pin believes its seeds, even if the only ones that answer are of the wrong cluster. `wiped_founder_serves_nothing` and `restored_on_every_machine` show it.
+  Such a process has exactly the inputs that it would have if that cluster were the right one.
+- A rehearsal with the real secrets takes an unpinned receiver from a cluster that is down, since a real restore makes the same calls. It also does if the books last served an earlier cluster, and the live one has settled nothing.
 - Until an upgrade is complete there is no id, so a restore by 0.4.0 can do what it always could. A gateway of 0.5.0 then also believes old disks from before such a restore, which one of 0.4.0 did not.
 - Copies of one cluster's folders have one id, so [former members on old disks](../testing/known-issues/old_disks_form_a_second_group.py) can still form a group.
 

@@ -62,18 +62,34 @@ It used three ledgers, two gateways and the receiver, on three cores of a busy m
 afterwards. The docs said to restart it, and nothing showed if nobody did. It now makes new links once all its seeds have been silent, and so also writes back what the backup lacked.
 
 **A lone restarted ledger lacked a revocation that was 2 s old.** We guessed that copies are saved only at the log's checkpoints, and were about to add a flush. In fact a changed copy is saved
-every 3 s, and one that was 4.5 s old held. That is within the promised 5 s, and the log still has the revocation, so nothing was changed.
+every 3 s, and one that was 4.5 s old held. At first we let that stand, since the log still has the revocation. But a gateway then took the token for as long as there was no quorum.
+A node now saves its copy when that gains a revocation, at most four times a second. What remains cannot be fixed while a gateway may start from any one copy: that node may have been down when a majority recorded the revocation.
 
-**A gateway that was frozen through a revocation takes the token for 0.7 s after it wakes,** and accepted a bid in four tries of four. That is open. The fix in the gateway would be
-to hold every token while the list is over 4 s old. It was not built: after any outage or overload of that length, every bid would wait for one more round trip, to stop the rare one
-under a token that was revoked during that very fault. It is better stopped by an owner that takes no bids from a lane which has only just come back.
+**A gateway that was frozen through a revocation took the token for 0.7 s after it woke,** and accepted a bid in four tries of four. It now notices that it has stood still for 3 s, and doubts its list until a read that
+began afterwards has been answered, or for 1.8 s. Only the last of these ways was built:
+
+| Option | Verdict |
+|---|---|
+| Hold every token while the list is over 4 s old | In an outage every bid would be refused before it reached the router, which is what gives its time back. No tokens could be issued either |
+| Leave it to owners, which could refuse a lane that has just come back | That stops no read and no new token, and shuts out honest bids |
+| Answer 503 from the token check while in doubt | The same check ranks connections and picks their rate keys, so a saleroom would count as one stranger |
+| **Shut the lanes' turnstiles** | Input already waits there in order, in bounded memory and with its dates. Only a client that has hung up gets past, and its bid waits as one does for a provider's keys |
+
+On busy cores, four bids awaited a gateway that had been frozen for 6 s, twice: two under the revoked token and two under a good one, with one client of each hung up. Before, every revoked bid was accepted.
+Now each got 401 and the good ones were decided, within 0.9 s of the waking, or 4.1 s for a cold gateway's first bids, against 0.15 and 1.6 s.
+
+A gateway that runs but is cut off still trusts its list, and a bid that it read in the cut's last 2.3 s can reach the owner before the next poll is answered. That was read in the code, and not reproduced.
+The router would have to check each queued command's token again before sending it, which has not been tried.
+
+**A receiver with no `--ledger` took revoked tokens for good,** and that is how 0.4.0's guide starts it. Demanding the option would have broken those command lines. It now reads the list from the ledgers that
+[announce themselves](cluster-id.md#the-receiver). If none does within 2.5 s of its start, it answers staff anyway, since they need the bookings in order to restore a lost cluster.
 
 ## Costs and limits
 
-- A bid costs a hash look-up for its bidder, and one for each issuer, of whom there is usually one. Verified signatures stay cached.
+- A bid costs a hash look-up for its bidder, and one for each issuer, of whom there is usually one. Verified signatures stay cached. Noticing a freeze adds two readings of the clock, whose cost in a storm was not measured.
 - Each change makes a lane look up the holder of each of its streams once, at most every 50 ms. Calling the usual check of a stream's
   token instead would have verified thousands of signatures in one turn.
 - Revocations are never dropped, because `gavel token` and providers set no longest life.
 - A provider that sends no `iat` can never sign a revoked person in again.
 
-**Tests.** `RevocationApiTest`, `RevocationFeedTest`, `StreamRevocationTest`, `RevokingTest` and `RevocationIT`. `testing/known-issues/thawed_gateway_takes_revoked_token.py` shows the open case.
+**Tests.** `RevocationApiTest`, `RevocationFeedTest`, `StreamRevocationTest`, `RevokingTest`, `SavedRevocationTest` and `RevocationIT`.

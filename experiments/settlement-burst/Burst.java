@@ -12,7 +12,7 @@ void main(String[] args) throws Exception {
   int count = 20_000, window = Integer.parseInt(args[3]);
   URI url = URI.create(args[1]);
   List<String> keys = List.of(secrets.getProperty("webhook"));
-  SettlementSink sink = args[0].equals("jdk") ? new JdkSink(url, keys) : new WebhookSink(url, keys, List::of, () -> "");
+  SettlementSink sink = args[0].equals("jdk") ? new JdkSink(url, keys) : new WebhookSink(url, keys, List::of, () -> "", "l:1");
   var room = new Semaphore(window);
   var booked = new AtomicInteger();
   var sold =

@@ -56,4 +56,4 @@ Bids for the real cluster's sales get 404 there, and no receipt. Receipts are lo
 **A regression,** found by a separately run test of the note. `gavel up` waited for ever in a folder whose data and `cluster.json` had been deleted. It now forgets the note there.
 Only that test's script shows it.
 
-**In 0.5.0.** `gavel init` and [cluster ids](../cluster-id.md) replaced the note and the founding time. A cluster that is founded by `init`, or pinned, cannot show this. The script shows what is left: `--found` again, with no pin and a restarted gateway.
+**In 0.5.0.** [Cluster ids](../cluster-id.md#a-sole-founder) replaced the founding time, and the node is held where it used to stop. A cluster that is founded by `gavel init`, or pinned, cannot show this.

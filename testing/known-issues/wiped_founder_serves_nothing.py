@@ -5,6 +5,7 @@ whose secrets pin no cluster id. It is started by its first command line, which 
 names no other node.
 """
 
+import shutil
 import time
 
 from kit import Site, main, rfc3339, within
@@ -17,6 +18,7 @@ def check(site: Site) -> str | None:
     site.bid(1, "ann", 10)
     site.reboot("l2", "l3", "g1")
     site.lose("l1")
+    shutil.rmtree(f"{site.secrets}.peers")
     site.start("l1", more=("--found", f"l1={site.address('l1')}"))
     site.start("g1")
     if within(25, lambda: site.call("GET", "/v1/sales/s/lots/1").status == 404):

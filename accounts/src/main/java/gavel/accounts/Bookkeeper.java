@@ -75,11 +75,16 @@ final class Bookkeeper implements AutoCloseable {
         });
   }
 
+  CompletableFuture<Verdict> hear(String cluster) {
+    return submit(() -> served.hears(cluster) ? Verdict.WHOLE : Verdict.OTHER_CLUSTER);
+  }
+
   private CompletableFuture<Verdict> submit(String cluster, Database.Work<Verdict> work) {
-    var job =
-        new Job(
-            () -> served.admits(cluster) ? work.run() : Verdict.OTHER_CLUSTER,
-            new CompletableFuture<>());
+    return submit(() -> served.admits(cluster) ? work.run() : Verdict.OTHER_CLUSTER);
+  }
+
+  private CompletableFuture<Verdict> submit(Database.Work<Verdict> work) {
+    var job = new Job(work, new CompletableFuture<>());
     if (!waiting.offer(job)) {
       job.answer().completeExceptionally(new RejectedExecutionException("too many are waiting"));
     }

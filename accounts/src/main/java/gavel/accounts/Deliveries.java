@@ -77,6 +77,19 @@ final class Deliveries {
     return Map.of("id", request.id);
   }
 
+  /** Returns the address of the served cluster's ledger that has announced itself. */
+  String hear(Request received) {
+    String ledger = received.header(Announcer.HEADER);
+    verify(Announcer.ID, received, Announcer.SIGNATURE, ledger);
+    received.trust().run();
+    String[] clusterAndAddress = ledger.split(" ", 2);
+    if (clusterAndAddress.length < 2) {
+      throw invalid(Announcer.HEADER + " must be a cluster's id and an address");
+    }
+    await(bookkeeper.hear(clusterAndAddress[0]));
+    return clusterAndAddress[1];
+  }
+
   private void check(Signed request) {
     requirePassed(request, List.of(Json.MAPPER.readValue(request.body, Position[].class)));
   }
@@ -130,12 +143,12 @@ final class Deliveries {
   }
 
   private void verify(Request received, String name, String payload) {
+    verify(received.header(Signatures.ID), received, name, payload);
+  }
+
+  private void verify(String id, Request received, String name, String payload) {
     String fault =
-        signatures.fault(
-            received.header(Signatures.ID),
-            received.header(Signatures.TIMESTAMP),
-            received.header(name),
-            payload);
+        signatures.fault(id, received.header(Signatures.TIMESTAMP), received.header(name), payload);
     if (fault != null) {
       throw new Refused(401, "bad_signature", name + ": " + fault);
     }

@@ -43,6 +43,9 @@ public final class Receiver implements AutoCloseable {
      * @throws Refused if it may not
      */
     String house(String token, String sale);
+
+    /** Hears where a ledger of the served cluster is, which knows the revoked tokens. */
+    default void ledgerIsAt(String address) {}
   }
 
   private record Problem(int status, String code, String detail) {}
@@ -89,6 +92,15 @@ public final class Receiver implements AutoCloseable {
   }
 
   private FullHttpResponse handle(Request request) {
+    FullHttpResponse response = answer(request);
+    // Even a refusal says that this is the bundled receiver, so that the ledger calls again.
+    if (request.method().equals("OPTIONS")) {
+      response.headers().set(Announcer.HEADER, "welcome");
+    }
+    return response;
+  }
+
+  private FullHttpResponse answer(Request request) {
     try {
       FullHttpResponse response = response(200, "application/json", route(request));
       // It counts every house's bookings, so only ledgers are told.
@@ -109,6 +121,10 @@ public final class Receiver implements AutoCloseable {
     return switch (route) {
       case "POST /v1/settlements" -> deliveries.receive(request);
       case "PUT /v1/settlements" -> deliveries.put(request);
+      case "OPTIONS /v1/settlements" -> {
+        staff.ledgerIsAt(deliveries.hear(request));
+        yield Map.of("id", Announcer.ID);
+      }
       case "GET /v1/settlements" -> list(request, Listing.SETTLEMENTS);
       case "GET /v1/adjustments" -> list(request, Listing.ADJUSTMENTS);
       case "GET /v1/conflicts" -> list(request, Listing.CONFLICTS);

@@ -4,6 +4,7 @@ import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,7 +21,7 @@ final class ServedCluster {
   static final String TABLE =
       "CREATE TABLE IF NOT EXISTS clusters (id TEXT PRIMARY KEY, served INTEGER NOT NULL) STRICT";
 
-  /** An owner that has had anything booked calls every 2 s. */
+  /** Each owner calls every 2 s. */
   static final long SILENCE_MILLIS = 5000;
 
   /** The most that one call adds, so that a pause of this process does not pass for silence. */
@@ -49,7 +50,7 @@ final class ServedCluster {
     if (!pin.isEmpty() && !pin.equals(id)) {
       return false;
     }
-    String served = database.first("SELECT id FROM clusters WHERE served", row -> row.getString(1));
+    String served = served();
     if (id.isEmpty()) {
       return served == null;
     }
@@ -68,6 +69,16 @@ final class ServedCluster {
     }
     newcomers.clear();
     return true;
+  }
+
+  /** Takes note of an announcement, which keeps the books but takes them from no other cluster. */
+  boolean hears(String id) throws SQLException {
+    String served = served();
+    return (served == null || served.equals(id) || pin.equals(id)) && admits(id);
+  }
+
+  private @Nullable String served() throws SQLException {
+    return database.first("SELECT id FROM clusters WHERE served", row -> row.getString(1));
   }
 
   private boolean isBarred(String id) throws SQLException {

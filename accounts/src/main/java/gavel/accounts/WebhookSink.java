@@ -41,6 +41,7 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
   private final Semaphore room = new Semaphore(MAX_IN_FLIGHT);
   private final EventLoop loop;
   private final Poster poster;
+  private final Announcer announcer;
   private volatile String lastFailure = "too many calls are open";
 
   /** The last call that succeeded gave no position, so the receiver is not one to check. */
@@ -55,8 +56,9 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
       URI url,
       List<String> secrets,
       Supplier<List<X509Certificate>> authorities,
-      Supplier<String> clusterId) {
-    this(url, secrets, authorities, clusterId, TIMEOUT);
+      Supplier<String> clusterId,
+      String ledgerAddress) {
+    this(url, secrets, authorities, clusterId, ledgerAddress, TIMEOUT);
   }
 
   WebhookSink(
@@ -64,6 +66,7 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
       List<String> secrets,
       Supplier<List<X509Certificate>> authorities,
       Supplier<String> clusterId,
+      String ledgerAddress,
       Duration timeout) {
     if (!Set.of("http", "https").contains(String.valueOf(url.getScheme()))
         || url.getHost() == null
@@ -75,6 +78,7 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
     var thread = new DefaultThreadFactory("webhooks", /* daemon= */ true);
     loop = new MultiThreadIoEventLoopGroup(1, thread, NioIoHandler.newFactory()).next();
     poster = new Poster(url, InetAddress::getAllByName, authorities, loop, timeout);
+    announcer = new Announcer(url, poster, signatures, ledgerAddress);
   }
 
   @Override
@@ -124,6 +128,11 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
         () ->
             request(Deliveries.CHECK_ID, positions, new Fence(shard, token), time)
                 .setMethod(HttpMethod.PUT));
+  }
+
+  @Override
+  public void announce(long time) {
+    loop.execute(() -> announcer.announce(clusterId.get(), time));
   }
 
   @Override

@@ -44,7 +44,7 @@ final class Samples {
 
   /** A sink that waits for longer than any test may last. */
   static WebhookSink patientSink(URI url, String... secrets) {
-    return new WebhookSink(url, List.of(secrets), List::of, () -> "", Duration.ofMinutes(5));
+    return new WebhookSink(url, List.of(secrets), List::of, () -> "", "l:1", Duration.ofMinutes(5));
   }
 
   static CompletableFuture<Outcome> deliver(

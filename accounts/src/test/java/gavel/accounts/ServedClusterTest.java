@@ -103,6 +103,42 @@ class ServedClusterTest {
     }
   }
 
+  @Test
+  void aClusterThatHasOnlyAnnouncedItselfKeepsTheBooks(@TempDir Path empty) throws Exception {
+    var heard = new CompletableFuture<String>();
+    var staff =
+        new Receiver.Staff() {
+          @Override
+          public String house(String token, String sale) {
+            return token;
+          }
+
+          @Override
+          public void ledgerIsAt(String address) {
+            heard.complete(address);
+          }
+        };
+    try (var receiver = Receiver.start(ANY_PORT, null, empty, List.of(SECRET), "", staff);
+        var live = sinkOf("live", receiver);
+        var rehearsal = sinkOf("rehearsal", receiver)) {
+      live.announce(System.currentTimeMillis());
+      assertThat(heard.get()).isEqualTo("live:1");
+
+      assertThat(deliver(rehearsal, 1, 99, sold(1)).get()).isEqualTo(Outcome.FAILED);
+    }
+  }
+
+  @Test
+  void anAnnouncementBarsARivalButDisplacesNobody() throws Exception {
+    for (; now < 2 * ServedCluster.SILENCE_MILLIS; now += 500) {
+      assertThat(served.hears("founded by mistake")).isFalse();
+    }
+    served.admits("rehearsal");
+    assertThat(served.hears("live")).isTrue();
+
+    assertThat(keepsAsking("rehearsal")).isFalse();
+  }
+
   private void restart(String pin) {
     served = new ServedCluster(database, pin, () -> now);
   }
@@ -120,6 +156,7 @@ class ServedClusterTest {
         List.of(SECRET),
         List::of,
         () -> cluster,
+        cluster + ":1",
         Duration.ofMinutes(5));
   }
 }

@@ -270,7 +270,7 @@ class WebhookSinkTest {
 
   private static void assertTimesOut(URI url) throws Exception {
     try (var sink =
-        new WebhookSink(url, List.of(SECRET), List::of, () -> "", Duration.ofMillis(300))) {
+        new WebhookSink(url, List.of(SECRET), List::of, () -> "", "l:1", Duration.ofMillis(300))) {
       assertThat(deliver(sink, 1, 1, sold(1)).get()).isEqualTo(Outcome.FAILED);
     }
   }
@@ -304,8 +304,8 @@ class WebhookSinkTest {
     URI url = Samples.url(server.getAddress(), "/");
     assertThatIllegalArgumentException()
         .isThrownBy(
-            () -> new WebhookSink(URI.create("books"), List.of(SECRET), List::of, () -> ""));
+            () -> new WebhookSink(URI.create("books"), List.of(SECRET), List::of, () -> "", "l:1"));
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> new WebhookSink(url, List.of("whsec_!"), List::of, () -> ""));
+        .isThrownBy(() -> new WebhookSink(url, List.of("whsec_!"), List::of, () -> "", "l:1"));
   }
 }

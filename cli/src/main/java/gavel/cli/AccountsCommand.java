@@ -18,7 +18,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -48,7 +47,8 @@ final class AccountsCommand implements Callable<Integer> {
       names = "--ledger",
       split = ",",
       paramLabel = "HOST:PORT",
-      description = "Some ledger nodes, from which to learn of revoked tokens.")
+      description =
+          "Some ledger nodes, from which to learn of revoked tokens; by default, those that call.")
   List<String> ledgers = new ArrayList<>();
 
   @Mixin NodeOptions node;
@@ -65,12 +65,7 @@ final class AccountsCommand implements Callable<Integer> {
         new Tokens(
             secrets.token(), providers.stream().map(IdentityProvider::parse).toList(), clock);
     Ports.requireFree(listen);
-    if (ledgers.isEmpty()) {
-      LoggerFactory.getLogger(AccountsCommand.class)
-          .warn("without --ledger, revoked tokens are taken here until they expire");
-    }
-    var link =
-        ledgers.isEmpty() ? null : new RevocationLink(ledgers, secrets, tokens.revocations());
+    var link = new RevocationLink(ledgers, secrets, tokens.revocations());
     Receiver receiver =
         Receiver.start(
             listen,
@@ -78,11 +73,17 @@ final class AccountsCommand implements Callable<Integer> {
             data,
             secrets.webhook(),
             secrets.pinnedCluster(),
-            (token, sale) -> {
-              if (link != null) {
-                link.awaitFirstRead();
+            new Receiver.Staff() {
+              @Override
+              public String house(String token, String sale) {
+                link.awaitCurrentList();
+                return houseOf(tokens, token, sale);
               }
-              return house(tokens, token, sale);
+
+              @Override
+              public void ledgerIsAt(String address) {
+                link.announced(address);
+              }
             });
     Future<?> review =
         ForkJoinPool.commonPool()
@@ -90,13 +91,11 @@ final class AccountsCommand implements Callable<Integer> {
     return () -> {
       review.cancel(false);
       receiver.close();
-      if (link != null) {
-        link.close();
-      }
+      link.close();
     };
   }
 
-  private static String house(Tokens tokens, String token, String sale) {
+  private static String houseOf(Tokens tokens, String token, String sale) {
     try {
       Caller caller = tokens.verify(token);
       caller.require(Role.VIEWER, sale);

@@ -60,6 +60,12 @@ final class LedgerCommand implements Callable<Integer> {
           "Found a cluster of these nodes, as 'gavel init' does. Give it on their first start only.")
   List<String> founders = new ArrayList<>();
 
+  @Option(
+      names = "--join",
+      paramLabel = "ID",
+      description = "On an empty folder, join only the cluster with this id.")
+  @Nullable String toJoin;
+
   @Mixin NodeOptions node;
 
   @Option(
@@ -108,8 +114,9 @@ final class LedgerCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     LedgerProcess.preload();
     Secrets secrets = node.secrets();
-    var cluster = new OwnCluster(secrets.pinnedCluster());
-    var settings = LedgerSettings.of(place(), electionMillis);
+    var cluster = new OwnCluster(secrets.pinnedCluster(), clusterToJoin(secrets));
+    var peers = new FoundersPeers(node.secretsFile(), name, address());
+    var settings = LedgerSettings.of(place(peers), electionMillis);
     var config = new LedgerConfig(settings, listen, data, witness, secrets.cluster(), cluster);
     Ports.requireFree(listen);
     if (monitor != null) {
@@ -119,7 +126,12 @@ final class LedgerCommand implements Callable<Integer> {
         LedgerProcess.start(
             config,
             new WebhookSink(
-                accounts, secrets.webhook(), secrets::authorities, () -> cluster.get().getId()));
+                accounts,
+                secrets.webhook(),
+                secrets::authorities,
+                () -> cluster.get().getId(),
+                address()));
+    peers.follow(() -> ledger.ask(it -> it.agent().nodes()).join());
     if (monitor != null) {
       // It answers until the process ends, through the hand-over too.
       var _ =
@@ -145,7 +157,20 @@ final class LedgerCommand implements Callable<Integer> {
     return address;
   }
 
-  private Settings place() {
+  private String clusterToJoin(Secrets secrets) {
+    if (toJoin == null) {
+      return "";
+    }
+    if (!toJoin.matches(Secrets.CLUSTER_ID) || !founders.isEmpty()) {
+      throw new Failure("--join takes an id as 'gavel status' prints one, and excludes --found");
+    }
+    if (!List.of("", toJoin).contains(secrets.pinnedCluster())) {
+      throw new Failure("--join names another cluster than cluster_id in the secrets file");
+    }
+    return toJoin;
+  }
+
+  private Settings place(FoundersPeers peers) throws IOException {
     List<Node> founding = nodes(founders);
     if (founding.stream().anyMatch(founder -> founder.getName().isEmpty())) {
       throw new Failure("--found takes NAME=HOST:PORT for each node");
@@ -157,11 +182,15 @@ final class LedgerCommand implements Callable<Integer> {
       throw new Failure(
           "give --seed to join a cluster or to wait for 'gavel init', or --found to start a new one");
     }
+    List<Node> known = new ArrayList<>(seeds.isEmpty() ? founding : nodes(seeds));
+    if (founding.size() == 1) {
+      known.addAll(nodes(peers.recall()));
+    }
     return new Settings(
         name,
         address(),
         zone == null ? "" : zone,
-        seeds.isEmpty() ? founding : nodes(seeds),
+        known,
         founding,
         replicas,
         shardsPerNode,

@@ -2,6 +2,7 @@ package gavel.cli;
 
 import gavel.cli.ClusterFile.Node;
 import gavel.cli.ClusterFile.Role;
+import gavel.storage.RestoredFolder;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -73,15 +74,13 @@ public final class LocalCluster {
     } catch (IllegalStateException shuttingDown) {
       throw new Failure("interrupted");
     }
-    // Founding stays out of the options file: a ledger that later loses its disk must not do it.
-    List<String> founding =
-        file.formed() ? List.of() : List.of("--found", NodeConfig.named(file.nodes(Role.LEDGER)));
+    List<String> ifEmpty = optionsForAnEmptyLedger();
     folder.write(file);
     try {
       for (Node node : nodes) {
         Node here = node.in(folder);
         NodeConfig.write(folder, file, here);
-        long pid = processes.launch(here, node.role() == Role.LEDGER ? founding : List.of());
+        long pid = processes.launch(here, node.role() == Role.LEDGER ? ifEmpty : List.of());
         launched.removeIf(earlier -> earlier.name().equals(node.name()));
         launched.add(here.withPid(pid));
         var all = new ArrayList<>(file.nodes());
@@ -92,6 +91,17 @@ public final class LocalCluster {
       folder.write(file);
     }
     return launched();
+  }
+
+  /** They stay out of the options file, since they hold only for this start. */
+  private List<String> optionsForAnEmptyLedger() throws IOException {
+    List<Node> ledgers = file.nodes(Role.LEDGER);
+    if (!file.formed()) {
+      return List.of("--found", NodeConfig.named(ledgers));
+    }
+    return RestoredFolder.restoredAs(folder.dataDir(ledgers.getFirst().name()))
+        .map(id -> List.of("--join", id))
+        .orElse(List.of());
   }
 
   /** The nodes that were launched, once any launch that is under way has ended. */

@@ -21,6 +21,10 @@ final class NodeOptions {
       description = "The cluster's secrets, as written by 'gavel secrets'.")
   private Path secrets;
 
+  Path secretsFile() {
+    return secrets;
+  }
+
   Secrets secrets() throws IOException {
     return Secrets.read(secrets);
   }

@@ -18,6 +18,8 @@ import java.util.Properties;
  * list: the first value is used and the others are still accepted, which allows rotation.
  */
 public final class Secrets {
+  static final String CLUSTER_ID = "[0-9a-f]{16}";
+
   private static final int SECRET_BYTES = 32;
 
   private final Path file;
@@ -68,6 +70,11 @@ public final class Secrets {
     return secrets;
   }
 
+  /** A receiver's copy may leave that secret out. */
+  public boolean hasCluster() {
+    return entries.containsKey("cluster");
+  }
+
   /** What vouches for the certificates that nodes issue to themselves: one for each secret. */
   List<X509Certificate> authorities() {
     return cluster().stream().map(secret -> Authority.of(secret).certificate()).toList();
@@ -84,7 +91,7 @@ public final class Secrets {
   /** The only cluster that processes with this file may belong to, or "" for any. */
   public String pinnedCluster() {
     String id = entries.getProperty("cluster_id", "").strip();
-    if (!id.matches("([0-9a-f]{16})?")) {
+    if (!id.isEmpty() && !id.matches(CLUSTER_ID)) {
       throw new Failure(file + " has a cluster_id that is not an id, as 'gavel status' prints one");
     }
     return id;

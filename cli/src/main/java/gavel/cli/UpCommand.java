@@ -75,6 +75,9 @@ final class UpCommand implements Callable<Integer> {
           "the running gateways would go on signing guests in; before --no-demo, run: "
               + folder.command("down"));
     }
+    if (existing == null && !Files.exists(folder.dataDir("ledger-1").getParent())) {
+      FoundersPeers.forget(folder.secretsFile());
+    }
     if (existing == null && !Files.exists(folder.secretsFile())) {
       Secrets.generate(folder.secretsFile());
     }

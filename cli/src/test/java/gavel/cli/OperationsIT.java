@@ -110,6 +110,9 @@ class OperationsIT {
     Files.move(temp.resolve("ledger-3"), folder.dataDir("ledger-3"));
     gavel("start", "ledger-3", "--dir", dir).succeeded();
     await(survey -> survey.statuses().containsKey("ledger-3"));
+    // The empty node hears the old disk before the restored node has started.
+    gavel("start", "ledger-2", "--dir", dir).succeeded();
+    await(survey -> survey.waiting("ledger-2").orElse("").contains("which it is to join"));
     gavel("up", "--dir", dir, "--detach").failedWithOneLine("is held because ledger-3");
     gavel("down", "--dir", dir).succeeded();
     assertThat(folder.dataDir("ledger-3").resolve("damaged")).doesNotExist();

@@ -68,6 +68,27 @@ class RevocationIT {
     }
   }
 
+  @Test
+  void aReceiverThatIsToldOfNoLedgerHearsThemToo() throws Exception {
+    String token = revokedToken("ann");
+    LocalCluster.stop(folder, "accounts");
+    Process receiver =
+        Run.command(
+                Run.GAVEL,
+                "accounts",
+                "--listen=" + cluster.node("accounts").address(),
+                "--data=" + folder.dataDir("accounts"),
+                "--secrets=" + folder.secretsFile())
+            .redirectErrorStream(true)
+            .redirectOutput(temp.resolve("receiver.log").toFile())
+            .start();
+    try {
+      awaitRefusal(token);
+    } finally {
+      receiver.destroyForcibly().waitFor();
+    }
+  }
+
   private String revokedToken(String name) throws Exception {
     var staff = new PatientApi(cluster.gateways().getFirst(), cluster.staffToken());
     var issued = staff.sendJson("POST", "/v1/tokens", Map.of("staff", name, "role", "viewer"));

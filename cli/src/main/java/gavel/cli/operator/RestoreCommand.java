@@ -157,8 +157,8 @@ public final class RestoreCommand implements Callable<Integer> {
               + "Start the nodes and the receiver, wait until 'gavel status' says healthy, then resume each paused sale.%n",
           backup.takenAt, node, epoch, booked.size() - unknown);
       out.printf(
-          "It is a new cluster, %s, so restart any gateway that is running.%n%s%n",
-          disk.clusterId(), Secrets.howToPin(disk.clusterId()));
+          "It is a new cluster, %s, so restart any gateway that is running. Empty ledgers wait for it if given: --join %s%n%s%n",
+          disk.clusterId(), disk.clusterId(), Secrets.howToPin(disk.clusterId()));
       if (byMark) {
         out.println(
             "Sales are held at first. Once the status says that the lost owners are shut out, export"

@@ -12,8 +12,11 @@ import io.netty.channel.EventLoopGroup;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * Brings revocations to a process that is no gateway. It links as a command does, since owners
@@ -21,25 +24,63 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RevocationLink implements AutoCloseable {
   private static final long PATIENCE_MILLIS = 2_500;
+  private static final int MOST_LEARNT_SEEDS = 3;
 
   private final EventLoopGroup thread = Sockets.loops("revocations", 1);
   private final NettyLoop loop = new NettyLoop(thread.next());
-  private final List<String> seeds;
+  private final boolean learnsSeeds;
+  private final Revocations list;
   private final Secrets secrets;
-  private final CompletableFuture<Void> firstRead;
+  private final CompletableFuture<Void> seeded = new CompletableFuture<>();
+  private volatile CompletableFuture<Void> firstRead = CompletableFuture.completedFuture(null);
+  private volatile List<String> seeds;
   private @Nullable Ledgers ledgers;
   private int turn;
   private int unanswered;
 
+  /** With no seeds, it asks the ledgers that announce themselves. */
   public RevocationLink(List<String> seeds, Secrets secrets, Revocations list) {
     this.seeds = seeds;
     this.secrets = secrets;
-    firstRead = list.follow(this::ask, loop);
+    this.list = list;
+    learnsSeeds = seeds.isEmpty() && secrets.hasCluster();
+    if (!seeds.isEmpty()) {
+      follow();
+    } else if (learnsSeeds) {
+      // By then a ledger that is at work has called.
+      var _ = seeded.completeOnTimeout(null, PATIENCE_MILLIS, TimeUnit.MILLISECONDS);
+    } else {
+      LoggerFactory.getLogger(RevocationLink.class)
+          .warn("without the cluster secret, revoked tokens are taken here until they expire");
+      seeded.complete(null);
+    }
   }
 
-  /** Waits a little, so that a request that comes just after a start need not be refused. */
-  public void awaitFirstRead() {
+  /** Any thread may call it. */
+  public synchronized void announced(String address) {
+    if (learnsSeeds && !seeds.contains(address)) {
+      boolean isFirst = seeds.isEmpty();
+      seeds = Stream.concat(Stream.of(address), seeds.stream()).limit(MOST_LEARNT_SEEDS).toList();
+      if (isFirst) {
+        follow();
+      }
+    }
+  }
+
+  private void follow() {
+    firstRead = list.follow(this::ask, loop);
+    seeded.complete(null);
+  }
+
+  /**
+   * Waits a little, so that a request that comes just after a start or a stall is judged rightly.
+   */
+  public void awaitCurrentList() {
+    seeded.join();
     firstRead.copy().completeOnTimeout(null, PATIENCE_MILLIS, TimeUnit.MILLISECONDS).join();
+    while (list.isInDoubt()) {
+      LockSupport.parkNanos(10_000_000);
+    }
   }
 
   private void ask(Ask ask, Consumer<Outcome<Answer>> done) {
@@ -65,7 +106,8 @@ public final class RevocationLink implements AutoCloseable {
       if (ledgers == null) {
         ledgers = Ledgers.of(seeds, secrets);
       }
-      return ledgers.ask(seeds.get(Math.floorMod(turn++, seeds.size())), ask);
+      List<String> known = seeds;
+      return ledgers.ask(known.get(Math.floorMod(turn++, known.size())), ask);
     } catch (gavel.cli.Failure seedsAreDivided) {
       return CompletableFuture.completedFuture(Ledgers.SILENCE);
     }

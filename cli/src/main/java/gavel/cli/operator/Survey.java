@@ -104,7 +104,7 @@ public final class Survey {
   }
 
   /** Why a node does not go on, in its own words. */
-  Optional<String> waiting(String node) {
+  public Optional<String> waiting(String node) {
     return Optional.ofNullable(statuses.get(node))
         .map(NodeStatus::getWaiting)
         .filter(why -> !why.isEmpty());

@@ -5,6 +5,7 @@ import gavel.protocol.cluster.Affiliation;
 /** What this process says of its cluster on every link. One thread sets it, and any may read it. */
 public final class OwnCluster {
   private final String pin;
+  private final String toJoin;
   private volatile Affiliation affiliation = Affiliations.NONE;
 
   /**
@@ -13,7 +14,13 @@ public final class OwnCluster {
    * @param pin the only id that an operator allows it, or "" for any
    */
   public OwnCluster(String pin) {
+    this(pin, "");
+  }
+
+  /** Of a ledger that, if its folder is empty and it has no pin, joins only {@code toJoin}. */
+  public OwnCluster(String pin, String toJoin) {
     this.pin = pin;
+    this.toJoin = pin.isEmpty() ? toJoin : pin;
   }
 
   public static OwnCluster of(Affiliation affiliation) {
@@ -24,6 +31,11 @@ public final class OwnCluster {
 
   public String pin() {
     return pin;
+  }
+
+  /** The only id that an empty ledger may take, or "" for any. */
+  public String toJoin() {
+    return toJoin;
   }
 
   public Affiliation get() {

@@ -76,6 +76,9 @@ public interface SettlementSink {
     done.accept(Outcome.FAILED);
   }
 
+  /** Tells the bundled receiver that this cluster is at work. It does not block. */
+  default void announce(long time) {}
+
   /** Called within a {@code done}: the position in that answer, if the receiver gave one. */
   default @Nullable Position position() {
     return null;

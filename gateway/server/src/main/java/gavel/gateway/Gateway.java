@@ -102,6 +102,7 @@ public final class Gateway implements AutoCloseable {
                 var router =
                     new Router(requests, new NettyNetwork(loop, self), config.ledgers(), id);
                 var turnstile = new Turnstile(timing.forInput(loop), router.intake());
+                turnstile.shutWhile(tokens.revocations()::isInDoubt);
                 var streams =
                     new Streams(
                         timing.forStreams(loop),

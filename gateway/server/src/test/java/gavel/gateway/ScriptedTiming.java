@@ -40,6 +40,7 @@ final class ScriptedTiming implements Timing {
   private final Queue<Timer> streamTimers =
       new PriorityBlockingQueue<>(1, Comparator.comparingLong(Timer::due));
   private final AtomicLong inputNanos = new AtomicLong();
+  private final AtomicLong suspendedMillis = new AtomicLong();
   private volatile CompletableFuture<Boolean> turnstileOpen =
       CompletableFuture.completedFuture(true);
 
@@ -74,6 +75,11 @@ final class ScriptedTiming implements Timing {
     sockets.advance(time.toNanos(), NANOSECONDS);
   }
 
+  /** Moves only the requests' wall clock, as a suspend of the machine does. */
+  void suspend(Duration time) {
+    suspendedMillis.addAndGet(time.toMillis());
+  }
+
   Instant now() {
     return start.plusNanos(streams.nanoTime());
   }
@@ -89,6 +95,11 @@ final class ScriptedTiming implements Timing {
       @Override
       public long nanos() {
         return requests.nanoTime();
+      }
+
+      @Override
+      public long wallMillis() {
+        return super.wallMillis() + suspendedMillis.get();
       }
 
       @Override
@@ -109,6 +120,11 @@ final class ScriptedTiming implements Timing {
       @Override
       public void execute(Runnable task) {
         var _ = turnstileOpen.thenRun(() -> lane.execute(task));
+      }
+
+      @Override
+      public void schedule(long delayNanos, Runnable task) {
+        inRealTime(lane, delayNanos, task);
       }
     };
   }

@@ -1,9 +1,13 @@
 package gavel.gateway;
 
 import static gavel.gateway.ScriptedOwner.lot;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.gateway.auth.Role;
 import gavel.protocol.directory.Answer;
 import java.io.IOException;
+import java.net.Socket;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -16,10 +20,7 @@ class StreamRevocationTest extends GatewayFixture {
     BlockingStream other = bidder("b");
     expectNothing(other);
 
-    var news = Answer.newBuilder();
-    var revocation = news.getFactsBuilder().addFactsBuilder().getRevocationBuilder();
-    revocation.setHouse("h").setName("a").setAt(Long.MAX_VALUE);
-    owner.revocations = news.build();
+    revoke("a");
     while (signsIn("a")) {
       Thread.sleep(20);
     }
@@ -31,6 +32,39 @@ class StreamRevocationTest extends GatewayFixture {
     owner.change(lot("1", 3).setLeader("c"));
     expectNothing(revoked);
     expectNothing(other);
+  }
+
+  @Test
+  void afterASuspendInputWaitsUntilTheListHasBeenReadAgain() throws Exception {
+    BlockingStream revoked = bidder("a");
+    BlockingStream other = bidder("b");
+    expectNothing(revoked);
+    expectNothing(other);
+    var endless = Answer.newBuilder();
+    endless.getFactsBuilder().setMore(true);
+    owner.revocations = endless.build();
+
+    time.suspend(Duration.ofSeconds(6));
+    revoked.send(bid("1", 20));
+    other.send(bid("2", 20));
+    Socket http = socket();
+    String token = TOKENS.issue("h", "a", Role.BIDDER, Duration.ofHours(1));
+    String request =
+        "GET /v1/me HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer " + token + "\r\n\r\n";
+    http.getOutputStream().write(request.getBytes(UTF_8));
+    Thread.sleep(300);
+    revoke("a");
+
+    expect(revoked, "token_revoked 1");
+    expect(other, "receipt 2 v2");
+    assertThat(new String(http.getInputStream().readNBytes(12), UTF_8)).isEqualTo("HTTP/1.1 401");
+  }
+
+  private void revoke(String name) {
+    var news = Answer.newBuilder();
+    var revocation = news.getFactsBuilder().addFactsBuilder().getRevocationBuilder();
+    revocation.setHouse("h").setName(name).setAt(Long.MAX_VALUE);
+    owner.revocations = news.build();
   }
 
   private boolean signsIn(String name) throws IOException {

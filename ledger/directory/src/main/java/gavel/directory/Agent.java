@@ -9,6 +9,7 @@ import gavel.protocol.cluster.Founding;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Control;
+import gavel.protocol.directory.Facts;
 import gavel.protocol.directory.FindSale;
 import gavel.protocol.directory.Inspect;
 import gavel.protocol.directory.NodeRecord;
@@ -330,6 +331,11 @@ public final class Agent {
 
   public @Nullable Node node(String name) {
     return book.node(name);
+  }
+
+  /** One page of the revocations that this node's copy has after a revision. */
+  public Facts revocationsSince(long revision) {
+    return copy.revocationsSince(revision);
   }
 
   /** Null until this node has a copy of the directory. */

@@ -92,6 +92,7 @@ public final class BooksWatch {
     if (services.loop().millis() < restsUntil) {
       return;
     }
+    services.accounts().announce(wallTime.getAsLong());
     List<BooksPosition> asked = clearance.booksPositions();
     if (asked.isEmpty()) {
       answered(asked, Outcome.BOOKED);

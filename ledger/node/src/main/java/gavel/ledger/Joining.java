@@ -70,6 +70,11 @@ final class Joining {
   /** The link of the {@code gavel init} that named the founders. Its word ends with it. */
   private @Nullable Link init;
 
+  /** The last gateway of some cluster to dial this node, and when. */
+  private String gateway = "";
+
+  private long gatewayCalledAt;
+
   private String waiting = "";
   private boolean held;
   private String logged = "";
@@ -84,7 +89,7 @@ final class Joining {
     this.own = own;
     this.joined = joined;
     founders = place.founders();
-    chosen = own.pin().isEmpty() ? null : own.pin();
+    chosen = own.toJoin().isEmpty() ? null : own.toJoin();
     startedAt = loop.millis();
   }
 
@@ -126,6 +131,9 @@ final class Joining {
   void greeted(Link link, Affiliation theirs) {
     if (link.peerRole() == Link.Role.LEDGER && Affiliations.isMember(theirs)) {
       callers.put(link.peer(), new Canvass.Reply(link.peer(), link.peerAddress(), theirs));
+    } else if (link.peerRole() == Link.Role.GATEWAY && !theirs.getId().isEmpty()) {
+      gateway = link.peer() + ", which " + Affiliations.describe(theirs);
+      gatewayCalledAt = loop.millis();
     } else if (link.peerRole() == Link.Role.TOOL) {
       commands.put(link, theirs);
     }
@@ -183,9 +191,11 @@ final class Joining {
       await(
           "no node of cluster %s, which the secrets file pins, has answered; to found a new cluster, take cluster_id out of that file"
               .formatted(own.pin()));
+    } else if (chosen != null) {
+      await("no node of cluster %s, which it is to join, has answered".formatted(chosen));
     } else if (!canvass.claims().isEmpty()) {
       await("not joining until the seeds are members of one cluster: " + canvass.claims());
-    } else if (founders.isEmpty() || chosen != null) {
+    } else if (founders.isEmpty()) {
       await(
           "no seed that answers is in a cluster; to join one, give --seed a node of it or pin its id, or to found one, run gavel init");
     } else {
@@ -232,6 +242,10 @@ final class Joining {
       await("waiting for " + voters.getFirst().getName() + " to found the cluster");
     } else if (sole && place.replicas() > 1 && waited < LISTEN_MILLIS) {
       await("listening for the members of a cluster before it founds one");
+    } else if (sole && !gateway.isEmpty() && loop.millis() - gatewayCalledAt < PATIENCE_MILLIS) {
+      await(
+          "not founding a cluster while it is called by gateway %s; start that cluster's other ledgers, or stop its gateways"
+              .formatted(gateway));
     } else {
       join(newCluster(voters));
     }
@@ -264,6 +278,14 @@ final class Joining {
     own.set(cluster);
     commands.keySet().forEach(Link::close);
     joined.run();
+  }
+
+  /** Takes a member out of its cluster until the process is restarted. Its disk is unchanged. */
+  void hold(String why) {
+    LOG.error(why);
+    waiting = why;
+    held = true;
+    own.set(own.get().toBuilder().setStage(Stage.HELD).build());
   }
 
   private void await(String why) {

@@ -65,6 +65,7 @@ public final class LedgerNode implements Link.Listener {
   private final Namesakes namesakes;
   private final Origins origins;
   private final Joining joining;
+  private final LoneFounder loneFounder;
   private final OwnCluster cluster;
   private final Journal journal;
 
@@ -146,12 +147,14 @@ public final class LedgerNode implements Link.Listener {
     cluster.set(predatesIds ? Affiliations.WITHOUT_ID : recovered.affiliation());
     origins = new Origins(cluster, agent, replicas.all().stream().map(Replica::raft).toList());
     joining = new Joining(services, network, cluster, () -> run(spaces));
+    loneFounder = new LoneFounder(cluster, agent, joining);
     joining.start();
   }
 
   private void run(Spaces spaces) {
     LOG.info("this node {}", Affiliations.describe(cluster.get()));
     agent.start();
+    RevocationSaver.start(loop, agent, spaces);
     replicas.start(this::ticked);
     loop.every(PULSE_MILLIS, this::pulse);
     publisher.name(agent.nodes());
@@ -225,12 +228,15 @@ public final class LedgerNode implements Link.Listener {
   public void greeted(Link link, Affiliation theirs) {
     if (!cluster.isMember()) {
       joining.greeted(link, theirs);
+    } else {
+      loneFounder.greeted(link, theirs);
     }
   }
 
   @Override
   public void opened(Link link) {
     peerReleases.opened(link);
+    loneFounder.opened(link);
     switch (link.peerRole()) {
       case LEDGER -> {
         link.send(pulseMessage(link.peer()));
@@ -365,6 +371,7 @@ public final class LedgerNode implements Link.Listener {
     namesakes.closed(link);
     origins.closed(link);
     joining.closed(link);
+    loneFounder.closed(link);
     if (peers.closed(link)) {
       wallClocks.forget(link.peer());
       replicas.all().forEach(replica -> replica.drive(raft -> raft.peerLost(link.peer())));
@@ -388,7 +395,7 @@ public final class LedgerNode implements Link.Listener {
   /** The directory's policy ends a founding, and brings its id to a cluster that had none. */
   private void followPolicy() {
     Policy policy = agent.policy();
-    if (policy == null) {
+    if (policy == null || !cluster.isMember()) {
       return;
     }
     Affiliation.Builder next = cluster.get().toBuilder().clearFounding();

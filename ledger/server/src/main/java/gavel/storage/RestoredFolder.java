@@ -1,5 +1,6 @@
 package gavel.storage;
 
+import gavel.files.Draft;
 import gavel.ledger.Lives;
 import gavel.ledger.Restore;
 import gavel.ledger.disk.Spaces;
@@ -12,12 +13,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 
 /** Runs a {@link Restore} into an empty data folder, on the calling thread. */
 public final class RestoredFolder implements AutoCloseable {
+  private static final String ID_FILE = "restored-as";
+
   private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
   private final Path root;
   private final String node;
@@ -48,6 +52,14 @@ public final class RestoredFolder implements AutoCloseable {
     return !Files.exists(root.resolve("log")) && !Files.exists(root.resolve("state"));
   }
 
+  /** The id that a restore gave this folder, if one made it. A node may be running on it. */
+  public static Optional<String> restoredAs(Path root) throws IOException {
+    Path file = root.resolve(ID_FILE);
+    return isEmpty(root) || !Files.exists(file)
+        ? Optional.empty()
+        : Optional.of(Files.readString(file).strip());
+  }
+
   public String clusterId() {
     return clusterId;
   }
@@ -66,6 +78,10 @@ public final class RestoredFolder implements AutoCloseable {
   /** Makes the folder one that a ledger node can start on. */
   public void finish() throws IOException {
     await(spaces::makeDurable);
+    try (var draft = new Draft(root.resolve(ID_FILE))) {
+      Files.writeString(draft.path(), clusterId + "\n");
+      draft.replace();
+    }
     WalBatch first =
         restore.finish(new SecureRandom().nextLong() | 1).toBuilder()
             .putLives(node, Lives.firstAt(System.currentTimeMillis()))

@@ -120,6 +120,49 @@ class FoundingTest {
     assertThat(awaitOneCluster()).isEqualTo(id);
   }
 
+  @Test
+  void aSoleFounderThatHasFoundedAgainIsHeldOnceItsClusterReturns() {
+    String id = loseTheSoleFounderInAPowerCut();
+    cluster.gateways.forEach(gateway -> gateway.process.kill(true));
+    first.start();
+    Gateway gateway = cluster.newGateway("restarted");
+    world.run(A_WHILE_MILLIS);
+    assertThat(gateway.process.links).isNotEmpty();
+
+    all.forEach(Machine::start);
+    world.run(A_WHILE_MILLIS);
+    assertThat(operator.waitingOf(first.name)).contains("is held", id);
+    assertThat(world.poll(gateway.process.links::isEmpty, A_WHILE_MILLIS)).isTrue();
+
+    wipe(first);
+    first.stopFounding();
+    first.start();
+    assertThat(awaitOneCluster()).isEqualTo(id);
+  }
+
+  @Test
+  void aWipedSoleFounderFoundsNothingWhileAGatewayOfItsClusterCalls() {
+    String id = loseTheSoleFounderInAPowerCut();
+    first.start();
+    world.run(A_WHILE_MILLIS);
+    assertThat(operator.waitingOf(first.name)).contains("called by gateway", id);
+
+    all.forEach(Machine::start);
+    assertThat(awaitOneCluster()).isEqualTo(id);
+  }
+
+  /** Leaves it with {@code --found} and no other seed, and returns the cluster's id. */
+  private String loseTheSoleFounderInAPowerCut() {
+    first.seeds = List.of(first.name);
+    init(List.of(first));
+    world.run(3 * A_WHILE_MILLIS);
+    String id = awaitOneCluster();
+    all.forEach(machine -> machine.stop(false));
+    wipe(first);
+    first.founders = first.seeds;
+    return id;
+  }
+
   private static void wipe(Machine machine) {
     machine.stop(false);
     machine.disk.wipe();

@@ -66,11 +66,15 @@ class SecondHistoryTest {
     var house = new House(seed, 3).foundedByOne().grow().bid();
     house.cluster.machines.forEach(machine -> machine.stop(false));
     house.a.disk.wipe();
+    List<String> gateways = house.cluster.gateways.stream().map(it -> it.process.name).toList();
+    var cut = new SimNetwork.Cut(gateways, List.of(house.a.name));
+    house.cluster.network.cut(cut);
     for (int start = 0; start < 3; start++) {
       house.a.stop(true);
       house.a.start();
       house.world.run(4000);
     }
+    house.cluster.network.mend(cut);
 
     List.of(house.b, house.c).forEach(Machine::start);
 

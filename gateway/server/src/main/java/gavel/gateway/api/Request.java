@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import gavel.catalogue.Hints;
 import gavel.gateway.auth.Caller;
+import gavel.gateway.auth.KeyWait;
 import gavel.gateway.auth.Role;
 import gavel.gateway.auth.Tokens;
 import gavel.gateway.json.BidderJson;
@@ -82,6 +83,9 @@ final class Request {
     String token = Tokens.bearer(headers.get(HttpHeaderNames.AUTHORIZATION));
     if (token == null) {
       throw Problem.unauthorized("send a token as Authorization: Bearer TOKEN");
+    }
+    if (tokens.revocations().isInDoubt()) {
+      throw KeyWait.problem("the list of revoked tokens is being read again");
     }
     return tokens.verify(token);
   }

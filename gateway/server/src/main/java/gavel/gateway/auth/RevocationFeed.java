@@ -28,6 +28,7 @@ final class RevocationFeed {
   private static final long PATIENCE_NANOS = 1_000_000_000;
 
   final CompletableFuture<Void> firstRead = new CompletableFuture<>();
+  final Doubt doubt;
 
   private final Revocations list;
   private final Directory directory;
@@ -47,6 +48,7 @@ final class RevocationFeed {
     this.list = list;
     this.directory = directory;
     this.loop = loop;
+    doubt = new Doubt(loop);
   }
 
   /** Asks the directory's owner. Any thread may call it. */
@@ -99,6 +101,7 @@ final class RevocationFeed {
 
   /** Reads every new page, and tells whether it reached the last. */
   private void read(boolean confirmed, Consumer<Boolean> done) {
+    Runnable endDoubt = doubt.endedByNextRead();
     var news = ListRevocations.newBuilder().setSince(revision).setConfirmed(confirmed);
     directory.ask(
         Ask.newBuilder().setListRevocations(news).build(),
@@ -112,6 +115,7 @@ final class RevocationFeed {
           if (answer.getFacts().getMore()) {
             read(confirmed, done);
           } else {
+            endDoubt.run();
             done.accept(true);
           }
         });

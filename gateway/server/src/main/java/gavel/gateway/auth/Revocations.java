@@ -43,6 +43,12 @@ public final class Revocations {
     }
   }
 
+  /** Whether the process has just stood still, so that requests should wait for the next read. */
+  public boolean isInDoubt() {
+    RevocationFeed followed = feed;
+    return followed != null && followed.doubt.lasts();
+  }
+
   /** Refuses with 503 until the list has been read. */
   public void requireRead() {
     RevocationFeed followed = feed;

@@ -7,6 +7,7 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 
 /**
  * Bounds the time that clients' input takes in each turn of a lane. Between turns the lane reads
@@ -36,6 +37,8 @@ public final class Turnstile {
   /** One poll reports at least 4,096 sockets, and each that is full doubles the next. */
   private static final int TURNS_TO_READ_ALL = 3;
 
+  private static final long SHUT_TURN_NANOS = 5_000_000;
+
   private record Waiter(Inlet inlet, long since, long serial) implements Comparable<Waiter> {
     @Override
     public int compareTo(Waiter other) {
@@ -58,6 +61,7 @@ public final class Turnstile {
   private final Map<Rank, Line> lines = new EnumMap<>(Rank.class);
   private final Queue<Reminder> reminders = new ArrayDeque<>();
   private final Runnable endOfTurn = this::endTurn;
+  private BooleanSupplier shut = () -> false;
   private long turns;
   private long serials;
   private long lowerRanksNanos;
@@ -68,6 +72,11 @@ public final class Turnstile {
     this.intake = intake;
   }
 
+  /** Makes all input wait while the condition holds, which it must not do for long. */
+  public void shutWhile(BooleanSupplier condition) {
+    shut = condition;
+  }
+
   /** All the time so far taken by the ranks below bidders, which the sweep outranks. */
   public long lowerRanksNanos() {
     return lowerRanksNanos;
@@ -76,7 +85,7 @@ public final class Turnstile {
   /** Whether input of this rank may be handled as it is read. */
   boolean isOpen(Rank rank) {
     Line line = line(rank);
-    return line.spentNanos < rank.nanosATurn && line.waiting.isEmpty();
+    return line.spentNanos < rank.nanosATurn && line.waiting.isEmpty() && !shut.getAsBoolean();
   }
 
   void spend(Rank rank, long nanos) {
@@ -113,13 +122,16 @@ public final class Turnstile {
     while (!reminders.isEmpty() && reminders.element().turn() <= turns) {
       reminders.remove().task().run();
     }
-    lines.forEach(this::serve);
+    boolean isShut = shut.getAsBoolean();
+    if (!isShut) {
+      lines.forEach(this::serve);
+    }
     planned = !reminders.isEmpty();
     for (Line line : lines.values()) {
       planned |= !line.waiting.isEmpty();
     }
     if (planned) {
-      loop.schedule(0, endOfTurn);
+      loop.schedule(isShut ? SHUT_TURN_NANOS : 0, endOfTurn);
     }
   }
 

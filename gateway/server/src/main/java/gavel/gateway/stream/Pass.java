@@ -12,9 +12,9 @@ final class Pass {
   private static final long TRUSTED_MILLIS = 1_000;
 
   final Caller caller;
+  final String token;
 
   private final Streams lane;
-  private final String token;
   private long verifiedAt;
 
   /** Throws the problem if the token is not good. */

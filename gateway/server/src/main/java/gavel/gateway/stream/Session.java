@@ -217,6 +217,8 @@ final class Session {
       awaitKeys(unchecked, json);
     } else if (pass == null) {
       throw Problem.unauthorized("send auth with a bidder's token before bidding");
+    } else if (lane.tokens.revocations().isInDoubt()) {
+      awaitKeys(pass.token, json);
     } else {
       place(pass, bidder, message);
     }

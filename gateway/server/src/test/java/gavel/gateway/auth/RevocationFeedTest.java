@@ -3,6 +3,7 @@ package gavel.gateway.auth;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.gateway.json.Problem;
+import gavel.ports.Deadlines;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Revocation;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -77,6 +78,36 @@ class RevocationFeedTest {
         .containsExactlyInAnyOrder(7L, 8L);
     assertThat(code(running, "cleo")).isEqualTo("token_revoked");
     assertThat(code(started(), "cleo")).isEqualTo("token_revoked");
+  }
+
+  @Test
+  void afterAFreezeTheListIsInDoubtUntilItIsReadAgain() {
+    Revocations list = started();
+    for (int asked = directory.asks.size(); directory.asks.size() == asked; ) {
+      directory.pass(1);
+    }
+    directory.revoke("alice", 5);
+    directory.freeze(6_000);
+    assertThat(list.isInDoubt()).isTrue();
+    directory.pass(10);
+    assertThat(list.isInDoubt()).as("after an answer from before the freeze").isTrue();
+
+    directory.pass(300);
+    assertThat(list.isInDoubt()).isFalse();
+    assertThat(code(list, "alice")).isEqualTo("token_revoked");
+  }
+
+  @Test
+  void withNoLedgerTheDoubtEndsWhileAWaitingBidStillHasItsDate() {
+    Revocations list = started();
+    directory.reachable = false;
+    directory.pass(60_000);
+    assertThat(list.isInDoubt()).isFalse();
+
+    directory.freeze(6_000);
+    assertThat(list.isInDoubt()).isTrue();
+    directory.pass(Deadlines.CALL - 200);
+    assertThat(list.isInDoubt()).isFalse();
   }
 
   private Revocations started() {

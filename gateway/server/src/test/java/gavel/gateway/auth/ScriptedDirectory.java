@@ -74,11 +74,16 @@ final class ScriptedDirectory implements Loop {
         .setFacts(page.setThrough(start + next).setMore(next < revocations.size()));
   }
 
+  /** Time passes, and nothing runs. */
+  void freeze(long millis) {
+    now += millis * 1_000_000;
+  }
+
   void pass(long millis) {
     long until = now + millis * 1_000_000;
     while (!tasks.isEmpty() && tasks.element().at() <= until) {
       Task task = tasks.remove();
-      now = task.at();
+      now = Math.max(now, task.at());
       task.body().run();
     }
     now = until;

@@ -1,0 +1,59 @@
+package gavel.gateway.auth;
+
+import gavel.ports.Deadlines;
+import gavel.ports.Loop;
+
+/**
+ * Says when a list of revocations may have missed some, because its process has stood still. That
+ * lasts until the list has been read again, but never so long that a waiting bid would miss its
+ * answer. Any thread may ask.
+ */
+final class Doubt {
+  /** A shorter stall leaves time for a poll within the 5 s in which a revocation must hold. */
+  private static final long STALL_MILLIS = 3000;
+
+  private static final long TICK_MILLIS = 250;
+
+  private final Loop loop;
+
+  /** By the wall clock, which also runs while the machine is suspended. */
+  private volatile long awakeAt;
+
+  private volatile long until = Long.MIN_VALUE;
+  private long stalls;
+
+  Doubt(Loop loop) {
+    this.loop = loop;
+    awakeAt = loop.wallMillis();
+    loop.execute(() -> loop.every(TICK_MILLIS, this::noticeAnyStall));
+  }
+
+  boolean lasts() {
+    if (loop.wallMillis() - awakeAt >= STALL_MILLIS) {
+      noticeAnyStall();
+    }
+    return until != Long.MIN_VALUE && loop.millis() < until;
+  }
+
+  /** Call it before a read, and run the result if that succeeds. */
+  synchronized Runnable endedByNextRead() {
+    noticeAnyStall();
+    long before = stalls;
+    return () -> end(before);
+  }
+
+  private synchronized void end(long stallsBeforeTheRead) {
+    if (stalls == stallsBeforeTheRead) {
+      until = Long.MIN_VALUE;
+    }
+  }
+
+  private synchronized void noticeAnyStall() {
+    long now = loop.wallMillis();
+    if (now - awakeAt >= STALL_MILLIS) {
+      stalls++;
+      until = loop.millis() + Deadlines.UNDECIDED;
+    }
+    awakeAt = now;
+  }
+}

@@ -1,0 +1,35 @@
+package gavel.ledger;
+
+import gavel.directory.Agent;
+import gavel.ledger.disk.Spaces;
+import gavel.ports.Loop;
+import gavel.protocol.directory.Facts;
+
+/**
+ * Saves this node's copy of the directory as soon as it has gained a revocation. After a crash,
+ * gateways read that copy before any quorum can bring it up to date.
+ */
+final class RevocationSaver {
+  /** Each save flushes the database, so a run of revocations shares a few. */
+  private static final long REST_NANOS = 250_000_000;
+
+  private RevocationSaver() {}
+
+  static void start(Loop loop, Agent agent, Spaces spaces) {
+    watch(loop, agent, spaces, agent.status().getRevision());
+  }
+
+  private static void watch(Loop loop, Agent agent, Spaces spaces, long savedThrough) {
+    loop.schedule(
+        REST_NANOS,
+        () -> {
+          Facts news = agent.revocationsSince(savedThrough);
+          Runnable again = () -> watch(loop, agent, spaces, news.getThrough());
+          if (news.getFactsCount() == 0) {
+            again.run();
+          } else {
+            spaces.makeDurable(again);
+          }
+        });
+  }
+}
