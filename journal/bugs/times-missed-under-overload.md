@@ -1,6 +1,7 @@
 # Under overload, errors, failovers and prices come late
 
-**Found by** `bench/outages --unbounded-retries`, once it asserted anything, and by the drills. **Still open.**
+**Found by** `bench/outages --unbounded-retries`, once it asserted anything, and by the drills. **Mended for errors and prices** by
+[flow control](../flow-control.md), which also lists what remains. **Still open** on a starved machine. The rest of this page describes 0.4.0.
 
 **How it shows.** Two gateways of two cores each are sent 6,667 new requests a second through outages of 13 s, and every failed bid is retried on its own timer.
 That made 4.1 million errors in 140 s, and the slowest took 7.7 s, while the tool itself stalled for 2.7 s. No bid went unanswered. On starved machines a failover
@@ -25,4 +26,5 @@ unread comes back as a new connection. The bundled clients keep one retry in fli
 
 **Tests.** In `testing/known-issues/`, `errors_late_under_overload.py` and `prices_late_under_overload.py` keep 2,000 streams of one lane full of retries, and time a bystander.
 `failover_late_under_overload.py` makes the ledgers share a core with 40 busy programs. Each passes without its crowd. The first used to run `bench/outages`,
-which passed with one outage and ran out of time with two.
+which passed with one outage and ran out of time with two. The first two have since held, and have been replaced by `TurnstileTest` and `ScreenTest`,
+which run on clocks of their own.

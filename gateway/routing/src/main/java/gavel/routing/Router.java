@@ -107,6 +107,12 @@ public final class Router {
     calls.turnedAway(sale, shards.holding(sale));
   }
 
+  /** What to say of a bid that the lane has no time for. In an outage its retries are the load. */
+  public Failure whyNoTime(String sale) {
+    Shard shard = shards.holding(sale);
+    return shard != null && shard.stale ? Failure.NO_QUORUM : Failure.OVERLOADED;
+  }
+
   /** When the request in hand was read, on the loop's clock. */
   public long cameAt() {
     return watermarks.intake.cameAt();

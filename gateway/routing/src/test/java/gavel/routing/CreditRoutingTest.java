@@ -107,6 +107,17 @@ class CreditRoutingTest extends RouterFixture {
   }
 
   @Test
+  void aLaneWithNoTimeSaysNoQuorumOnlyOnceTheOwnerHasBeenGoneForLongerThanAFailover() {
+    a.silent = true;
+    cluster.pass(Shards.STALE_MILLIS);
+    assertThat(router.whyNoTime("hot")).isEqualTo(Failure.OVERLOADED);
+    cluster.pass(100);
+    assertThat(router.whyNoTime("hot")).isEqualTo(Failure.NO_QUORUM);
+    b.own(2);
+    assertThat(router.whyNoTime("hot")).isEqualTo(Failure.OVERLOADED);
+  }
+
+  @Test
   void aDeadlineCountsTheTimeThatTheSocketWentUnread() {
     Intake.Deferral unread = router.intake().defer(null);
     cluster.pass(1000);

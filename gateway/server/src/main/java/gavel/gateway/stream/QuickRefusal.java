@@ -11,16 +11,17 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * Refuses bids as overloaded without decoding them. At ten times its capacity a lane refuses nine
+ * Refuses bids without decoding them. At ten times its capacity a lane refuses nine
  * bids for each that it takes, so a refusal must cost a small part of a bid. It knows only the form
  * that clients usually write, one frame with a flat object and no escapes, and leaves any other
  * alone.
  */
 final class QuickRefusal {
-  private static final byte[] ERROR = Answer.of(Problem.of(Failure.OVERLOADED)).message();
   private static final String[] NAMES = {"sale", "lot", "key", "type"};
   private static final int SALE = 0;
   private static final int LOT = 1;
@@ -46,8 +47,10 @@ final class QuickRefusal {
 
   private final byte[] json = new byte[LONGEST_BID];
 
-  /** A refusal is under five times as long as the shortest bid. */
-  private final byte[] refusals = new byte[5 * frames.length];
+  /** A refusal is under eight times as long as the shortest bid. */
+  private final byte[] refusals = new byte[8 * frames.length];
+
+  private final Map<Failure, byte[]> errors = new EnumMap<>(Failure.class);
 
   private int length;
   private int written;
@@ -61,7 +64,8 @@ final class QuickRefusal {
    *
    * @param send gets the frames that refuse them
    */
-  int refuse(ByteBuf input, String sale, Consumer<byte[]> send) {
+  int refuse(ByteBuf input, String sale, Failure why, Consumer<byte[]> send) {
+    byte[] error = errors.computeIfAbsent(why, it -> Answer.of(Problem.of(it)).message());
     int count = 0;
     while (true) {
       int end = Math.min(FRAMES_BYTES, input.readableBytes());
@@ -69,7 +73,7 @@ final class QuickRefusal {
       written = 0;
       int at = 0;
       for (int next; (next = unmask(at, end)) > 0 && isBidIn(sale); at = next) {
-        writeRefusal();
+        writeRefusal(error);
         count++;
       }
       if (at == 0) {
@@ -113,10 +117,10 @@ final class QuickRefusal {
   }
 
   /** Its length always needs two bytes. */
-  private void writeRefusal() {
+  private void writeRefusal(byte[] error) {
     int head = written;
     written += 4;
-    write(ERROR, 0, ERROR.length - 1);
+    write(error, 0, error.length - 1);
     for (int i = 0; i < LEADS.length; i++) {
       write(LEADS[i], 0, LEADS[i].length);
       write(json, starts[i], ends[i]);

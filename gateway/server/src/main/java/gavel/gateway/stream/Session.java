@@ -93,7 +93,8 @@ final class Session {
   /** Once the stream has had its share, refuses the bids like its last without decoding them. */
   void turnAwayMore(ByteBuf frames) {
     if (pass != null && !socket.inlet.admitsBid()) {
-      int refused = lane.quickRefusal.refuse(frames, lastSale, socket::send);
+      Failure why = lane.router.whyNoTime(lastSale);
+      int refused = lane.quickRefusal.refuse(frames, lastSale, why, socket::send);
       if (refused > 0) {
         socket.throttle(lane.bidRates.chargeRefused(pass.caller, refused));
         socket.charge(refused);
@@ -272,7 +273,7 @@ final class Session {
     lastSale = lot.getSale();
     if (!socket.inlet.admitsBid()) {
       turnedAway(1);
-      socket.send(Messages.error(Problem.of(Failure.OVERLOADED), message));
+      socket.send(Messages.error(Problem.of(lane.router.whyNoTime(lastSale)), message));
       return;
     }
     socket.inlet.countBid();

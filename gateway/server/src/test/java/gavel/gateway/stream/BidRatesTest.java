@@ -36,6 +36,12 @@ class BidRatesTest {
     assertThatThrownBy(() -> rates.admit(DEALER)).isInstanceOf(Problem.class);
   }
 
+  @Test
+  void bidsRefusedUnreadArePaidForByAPauseHoweverManyAreOwed() {
+    assertThat(rates.chargeRefused(DEALER, 2000)).isEqualTo(5 * SECOND);
+    assertThat(rates.chargeRefused(DEALER, 200)).isEqualTo(6 * SECOND);
+  }
+
   private static int admitted(Runnable bid) {
     for (int count = 0; count < 10_000; count++) {
       try {

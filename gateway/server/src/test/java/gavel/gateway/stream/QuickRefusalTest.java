@@ -31,15 +31,15 @@ class QuickRefusalTest {
       })
   void itSaysWhatTheParserWouldOrLeavesTheMessageAlone(String usual) {
     byte[] bid = usual.replace('\'', '"').getBytes(UTF_8);
-    assertThat(quick.refuse(frame(bid), "s", _ -> {})).isOne();
-    assertThat(quick.refuse(frame(bid), "t", _ -> {})).isZero();
+    assertThat(quick.refuse(frame(bid), "s", Failure.OVERLOADED, _ -> {})).isOne();
+    assertThat(quick.refuse(frame(bid), "t", Failure.OVERLOADED, _ -> {})).isZero();
     var random = new Random(1);
     for (int i = 0; i < 20_000; i++) {
       byte[] json = bid.clone();
       for (int changes = random.nextInt(3); changes > 0; changes--) {
         json[random.nextInt(json.length)] = NOISE[random.nextInt(NOISE.length)];
       }
-      quick.refuse(frame(json), "s", refusal -> checkAgainstParser(json, refusal));
+      quick.refuse(frame(json), "s", Failure.OVERLOADED, refusal -> checkAgainstParser(json, refusal));
     }
   }
 
@@ -56,7 +56,7 @@ class QuickRefusalTest {
     }
     input.writeBytes(frame(bid), 40);
     var sent = new ByteArrayOutputStream();
-    assertThat(quick.refuse(input, "s", sent::writeBytes)).isEqualTo(500);
+    assertThat(quick.refuse(input, "s", Failure.OVERLOADED, sent::writeBytes)).isEqualTo(500);
     assertThat(sent.toByteArray()).isEqualTo(expected.toByteArray());
     assertThat(input.readableBytes()).isEqualTo(40);
   }
