@@ -4,9 +4,12 @@ import contextlib
 import socket
 
 from kit import Site, main, need
-from streams import UPGRADE
 
 MOST = 50
+UPGRADE = (
+    b"GET /v1/stream HTTP/1.1\r\nHost: gavel\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n"
+    b"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n"
+)
 
 
 def opens(site: Site, kept: contextlib.ExitStack) -> bool:

@@ -16,10 +16,9 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * Refuses bids without decoding them. At ten times its capacity a lane refuses nine
- * bids for each that it takes, so a refusal must cost a small part of a bid. It knows only the form
- * that clients usually write, one frame with a flat object and no escapes, and leaves any other
- * alone.
+ * Refuses bids without decoding them. At ten times its capacity a lane refuses nine bids for each
+ * that it takes, so a refusal must cost a small part of a bid. It knows only the form that clients
+ * usually write, one frame with a flat object and no escapes, and leaves any other alone.
  */
 final class QuickRefusal {
   private static final String[] NAMES = {"sale", "lot", "key", "type"};

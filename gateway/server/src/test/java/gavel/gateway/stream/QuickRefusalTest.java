@@ -39,7 +39,8 @@ class QuickRefusalTest {
       for (int changes = random.nextInt(3); changes > 0; changes--) {
         json[random.nextInt(json.length)] = NOISE[random.nextInt(NOISE.length)];
       }
-      quick.refuse(frame(json), "s", Failure.OVERLOADED, refusal -> checkAgainstParser(json, refusal));
+      quick.refuse(
+          frame(json), "s", Failure.OVERLOADED, refusal -> checkAgainstParser(json, refusal));
     }
   }
 
