@@ -155,6 +155,8 @@ export class News {
         return `Bids go in set steps: try ${rungs.join(" or ")}.`;
       }
       case "closed":
+        if (this.#room.stream.board.state(problem.body.lot)?.bids_carried)
+          return "The auction house had just corrected the bidding. Check the price, and bid again.";
         return ends_at && at >= ends_at
           ? `It arrived at ${instant(at, sale.time_zone)}, and bidding ended at ${instant(ends_at, sale.time_zone)}.`
           : "The lot had closed.";

@@ -5,16 +5,16 @@ import { explain, fill, h } from "./dom.js";
 /** @import { LotState } from "../client/types.js" */
 /** @import { Money } from "./money.js" */
 
-/** @typedef {{sequence: number, amount?: number, kind: string, source: string, bidder?: string}} Accepted */
+/** @typedef {{sequence: number, amount?: number, kind?: string, source?: string, bidder?: string}} Accepted An ask has no source. */
 
 const MOST_LISTED = 1000;
 
 /** @param {Accepted} bid */
-const isFromTheRostrum = ({ source }) => source !== "internet";
+const isFromTheRostrum = ({ source }) => source === "floor" || source === "telephone";
 
 /**
- * A list of a lot's latest bids, which has no value until it is read. The rostrum's last bid is then
- * chosen. One from the internet never is, since it cannot be a clerk's slip.
+ * A list of a lot's latest bids and asks, which has no value until it is read. The rostrum's last bid
+ * is then chosen. One from the internet never is, since it cannot be a clerk's slip.
  * @param {Http} http
  * @param {Money} money
  * @param {LotState} lot
@@ -26,7 +26,8 @@ export function bidChooser(http, money, { sale, lot }, { rostrumOnly }) {
   /** @param {Accepted} bid */
   const option = ({ sequence, amount, kind, source, bidder }) => {
     const figure = (kind === "max" ? "Maximum " : "") + (amount ? money.short(amount) : "");
-    return h("option", { value: `${sequence}` }, `${figure}, ${source}, ${bidder ?? "no paddle"}`);
+    const words = source ? `${figure}, ${source}, ${bidder ?? "no paddle"}` : `The ask of ${figure}`;
+    return h("option", { value: `${sequence}` }, words);
   };
   /** @param {{events: Accepted[]}} page */
   const list = ({ events }) => {

@@ -86,7 +86,16 @@ final class Bidding {
    */
   Refusal.@Nullable Builder carry(
       Sale sale, Lot lot, @Nullable Bidder bidder, Event.Builder event) {
-    long more = event.getAmount() - (leads(bidder, lot) ? lot.state.getMaximum() : 0);
+    long left = event.getAmount();
+    long held = leads(bidder, lot) ? lot.state.getMaximum() : 0;
+    if (bidder != null && event.getKind() == BidKind.MAX) {
+      long room = bidder.limit(sale) - (bidder.state.getCommitted() - held);
+      long affordable = sale.increments().floor(room);
+      if (room < left && affordable >= lot.ask(sale) && affordable > held) {
+        event.setAmount(affordable).setCode(Code.OVER_LIMIT.word());
+      }
+    }
+    long more = event.getAmount() - held;
     var refusal = bidder == null ? null : eligibility.check(sale, lot, bidder, more);
     if (refusal != null) {
       return refusal;
@@ -100,6 +109,10 @@ final class Bidding {
     accept(sale, lot, bidder, event);
     if (bidder != null) {
       OwnBids.remember(books.records, sale, lot, bidder, event);
+      if (event.getAmount() < left) {
+        var cut = MaximumCut.newBuilder().setMaximum(event.getAmount()).setCode(event.getCode());
+        OwnBids.amend(books.records, sale, lot, bidder, own -> own.setAmount(left).setCut(cut));
+      }
     }
     books.history.add(sale, lot, event);
     return null;
@@ -115,7 +128,11 @@ final class Bidding {
     if (sale.isTimed()) {
       end = Math.min(end, lot.state.getEndsAt());
     }
-    return Code.CLOSED.refusal("this arrived at " + time(now) + "; the lot ended at " + time(end));
+    String detail = "this arrived at " + time(now) + "; the lot ended at " + time(end);
+    if (lot.state.getBidsCarried()) {
+      detail += ", and its bidding goes on as lot " + Limits.quote(lot.state.getReofferedAs());
+    }
+    return Code.CLOSED.refusal(detail);
   }
 
   /** Runs the last step of a bid again, for a reserve that has been lowered. */

@@ -89,6 +89,10 @@ final class Corrections {
       return Code.CLOSED.refusal(
           "the lot has been offered again as lot " + Limits.quote(lot.state.getReofferedAs()));
     }
+    // A booking does not say why its lot was withdrawn.
+    if (lot.state.getDuplicate() || (lot.isRecovered() && lot.is(LotStatus.WITHDRAWN))) {
+      return Code.CLOSED.refusal("since a recovery, another lot may have these goods");
+    }
     String id = reoffer.getNewLot();
     if (!id.isEmpty() && !id.equals(Reoffers.usualId(lot.id()))) {
       return Code.INVALID.refusal("new_lot cannot be chosen once the lot has closed");

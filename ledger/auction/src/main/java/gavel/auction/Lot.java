@@ -107,9 +107,11 @@ final class Lot extends Cached {
   }
 
   long ask(Sale sale) {
-    if (state.getClerkAsk() > 0) {
-      return state.getClerkAsk();
-    }
+    return state.getClerkAsk() > 0 ? state.getClerkAsk() : usualAsk(sale);
+  }
+
+  /** The ask, unless the clerk has set another. */
+  long usualAsk(Sale sale) {
     return hasBids() ? sale.increments().next(state.getPrice()) : state.getOpening();
   }
 

@@ -216,7 +216,7 @@ final class Queries {
     var page = new Page<Event>(query);
     Predicate<Event> add =
         move ->
-            move.getType() != Event.Type.BID_ACCEPTED
+            (move.getType() != Event.Type.BID_ACCEPTED && move.getType() != Event.Type.ASK_SET)
                 || (before != 0 && move.getSequence() >= before)
                 || page.add(Long.toString(move.getSequence()), move);
     if (!Moves.walk(records, sale, lot, add)) {

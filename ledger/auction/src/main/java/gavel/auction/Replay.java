@@ -6,6 +6,7 @@ import gavel.protocol.auction.Command;
 import gavel.protocol.auction.DroppedBid;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.LotEntry;
+import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.Refusal;
 import gavel.protocol.auction.Reoffer;
 import java.util.ArrayList;
@@ -27,6 +28,7 @@ final class Replay {
   private final Sale sale;
   private final Lot old;
   private final Command command;
+  private final boolean wasHammered;
 
   /** The old lot's bids and asks, newest first. */
   private final List<Event> moves = new ArrayList<>();
@@ -36,6 +38,7 @@ final class Replay {
   private final List<DroppedBid> dropped = new ArrayList<>();
   private Event.@Nullable Builder leadingBid;
   private boolean pastAStrike;
+  private boolean askIsUsedUp;
   private int carried;
 
   Replay(Books books, Bidding bidding, Sale sale, Lot old, Command command) {
@@ -44,6 +47,7 @@ final class Replay {
     this.sale = sale;
     this.old = old;
     this.command = command;
+    wasHammered = old.is(LotStatus.HAMMERED);
   }
 
   /** Reads the bids and checks what the command says of them. It changes nothing in the sale. */
@@ -59,19 +63,17 @@ final class Replay {
       return Code.TOO_LARGE.refusal(
           "the lot has over " + Moves.MAX_READ + " bids to go through; re-offer it without them");
     }
-    Map<Long, Event> bids = new HashMap<>();
-    moves.stream()
-        .filter(move -> move.getType() == Event.Type.BID_ACCEPTED)
-        .forEach(bid -> bids.put(bid.getSequence(), bid));
+    Map<Long, Event> bySequence = new HashMap<>();
+    moves.forEach(move -> bySequence.put(move.getSequence(), move));
     for (long sequence : reoffer.getStrikeList()) {
-      if (!bids.containsKey(sequence)) {
-        return badSequence(sequence, "is not an accepted bid of this lot");
+      if (!bySequence.containsKey(sequence)) {
+        return badSequence(sequence, "is not an accepted bid or an ask of this lot");
       }
       struck.add(sequence);
     }
     for (Reoffer.Paddle paddle : reoffer.getPaddlesList()) {
       long sequence = paddle.getSequence();
-      Event bid = bids.get(sequence);
+      Event bid = bySequence.get(sequence);
       if (bid == null || bid.getSource() == BidSource.INTERNET) {
         return badSequence(sequence, "is not a bid that the rostrum took on this lot");
       }
@@ -95,7 +97,7 @@ final class Replay {
   LotEntry.Carried onto(Lot lot) {
     for (Event move : moves.reversed()) {
       // The key belongs to the request that was answered on the old lot.
-      var again = move.toBuilder().clearKey().setCarriedFrom(move.getSequence());
+      var again = move.toBuilder().clearKey().clearCode().setCarriedFrom(move.getSequence());
       if (move.getType() == Event.Type.ASK_SET) {
         ask(lot, again);
       } else {
@@ -105,6 +107,7 @@ final class Replay {
     if (leadingBid != null) {
       new Charges(books).carry(sale, lot, leadingBid);
     }
+    keepHammer(lot);
     var listed = dropped.subList(Math.max(0, dropped.size() - MAX_LISTED), dropped.size());
     old.state.setBidsCarried(true).addAllDroppedBids(listed);
     return LotEntry.Carried.newBuilder()
@@ -133,10 +136,15 @@ final class Replay {
 
   /** An ask that was set over a price which no longer stands may not bring that price back. */
   private void ask(Lot lot, Event.Builder ask) {
+    if (struck.contains(ask.getCarriedFrom())) {
+      pastAStrike = true;
+      return;
+    }
     long price = lot.state.getPrice();
     boolean holds = ask.getPrice() <= price || ask.getAmount() < lot.ask(sale);
     boolean newOpening = !lot.hasBids() && lot.state.getOpening() != old.state.getOpening();
     if (holds && !newOpening && ask.getAmount() > price) {
+      askIsUsedUp = false;
       lot.setAsk(sale, ask.getAmount());
       books.history.add(sale, lot, ask);
     }
@@ -145,8 +153,12 @@ final class Replay {
   private void bid(Lot lot, Event.Builder bid) {
     if (struck.contains(bid.getCarriedFrom())) {
       pastAStrike = true;
+      askIsUsedUp |= bid.getPrice() >= lot.ask(sale);
       drop(lot, bid, STRUCK);
       return;
+    }
+    if (askIsUsedUp && lot.state.getClerkAsk() > lot.usualAsk(sale)) {
+      lot.state.clearClerkAsk();
     }
     String first = bid.getBidder();
     Bidder bidder = rightBidders.get(bid.getCarriedFrom());
@@ -169,6 +181,19 @@ final class Replay {
       drop(lot, bid, refusal.getCode());
     } else {
       list(lot, bid.setBidder(placed.getBidder()), refusal.getCode());
+    }
+  }
+
+  /** A lot that has been knocked down is not put up again only because its paddle was wrong. */
+  private void keepHammer(Lot lot) {
+    boolean onlyPaddles = struck.isEmpty() && !rightBidders.isEmpty()
+        && dropped.stream().allMatch(bid -> bid.getCode().equals(WRONG_PADDLE));
+    boolean sameSale = lot.state.getPrice() == old.state.getPrice() && !lot.state.getLeader().isEmpty();
+    if (wasHammered && onlyPaddles && sameSale) {
+      lot.state.setStatus(LotStatus.HAMMERED);
+      lot.newVersion();
+      var hammer = History.byStaff(Event.Type.HAMMERED, command);
+      books.history.add(sale, lot, hammer.setBidder(lot.state.getLeader()));
     }
   }
 

@@ -137,6 +137,11 @@ record Rules(int format, boolean overrulesFully, boolean followsLostLots, boolea
     return format >= 4;
   }
 
+  /** A lot that a recovery withdraws is marked, so that staff cannot offer it again. */
+  boolean marksDuplicates() {
+    return format >= 4;
+  }
+
   /** The rostrum opens a lot only if the clerk has seen how the last one ended. */
   boolean checksLastLot() {
     return format >= 3;

@@ -55,6 +55,10 @@ final class Withdrawals {
       return;
     }
     Sale sale = books.saleToChange(saleId);
+    if (books.shard.rules().marksDuplicates()) {
+      lot.state.setDuplicate(true);
+      sale.changed(lot);
+    }
     if (lot.is(LotStatus.SOLD) && books.shard.rules().followsLostLots() && outbox.hasCloseOf(lot)) {
       outbox.drop(saleId, id, 0);
       settlements.takeBack(sale, lot);

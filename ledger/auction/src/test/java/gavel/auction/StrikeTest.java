@@ -21,6 +21,7 @@ import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.DroppedBid;
+import gavel.protocol.auction.Event;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.LotView;
 import gavel.protocol.auction.LowerMaximum;
@@ -66,6 +67,7 @@ class StrikeTest {
     var reoffer = Reoffer.newBuilder().setLot(lot).setCarryBids(true);
     for (long amount : pounds) {
       room.ask(query(Query.Kind.BIDS).setLot(lot)).getHistory().getEventsList().stream()
+          .filter(bid -> bid.getType() == Event.Type.BID_ACCEPTED)
           .filter(bid -> bid.getAmount() == pounds(amount))
           .forEach(bid -> reoffer.addStrike(bid.getSequence()));
     }
@@ -143,6 +145,49 @@ class StrikeTest {
 
     assertThat(lead(again)).isEqualTo("A at 100");
     assertThat(dropped(again)).containsExactly("B over_limit", "C not_approved", "D struck");
+  }
+
+  @Test
+  void aMaximumThatPartlyFitsItsLimitIsCut() {
+    room.max("A", "1", 300);
+    room.exact("B", "1", 110);
+    room.exact("C", "1", 900);
+    room.put(BidderSpec.newBuilder().setBidder("A").setLimit(pounds(290)));
+    assertThat(lead(send(without("1", 900)))).isEqualTo("A at 120");
+    var mine = room.ask(query(Query.Kind.MY_BIDS).setBidder("A")).getMyBids().getBids(1);
+    assertThat(mine.getCut().getMaximum()).isEqualTo(pounds(280));
+    assertThat(room.max("D", "1", 950).getRefusal().getDetail()).contains("as lot \"1-R\"");
+  }
+
+  @Test
+  void aStruckBidTakesItsAskWithItIfAnotherBidFollows() {
+    goLive(0);
+    room.max("A", "1", 300);
+    clerk("1", ASK, 1100);
+    clerk("1", BID, 1100);
+    room.exact("B", "1", 1200);
+    assertThat(lead(send(without("1", 1100)))).isEqualTo("B at 320");
+  }
+
+  @Test
+  void anAskCanBeStruck() {
+    goLive(0);
+    room.max("A", "1", 300);
+    clerk("1", ASK, 1100);
+    long ask = room.history("1").getLast().getSequence();
+    room.max("B", "1", 2000);
+    assertThat(lead(send(without("1").addStrike(ask)))).isEqualTo("B at 320");
+  }
+
+  @Test
+  void correctingAPaddleLeavesTheHammerDown() {
+    goLive(0);
+    room.put(BidderSpec.newBuilder().setBidder("right").setPaddle(77));
+    clerk("1", Rostrum.newBuilder().setAction(BID).setAmount(pounds(100)).setBidder("room"));
+    var paddle = Reoffer.Paddle.newBuilder().setSequence(room.history("1").getLast().getSequence());
+    clerk("1", HAMMER, 0);
+    assertThat(lead(send(without("1").addPaddles(paddle.setPaddle(77))))).isEqualTo("right at 100");
+    assertThat(code(room.exact("A", "1-R", 110))).isEqualTo("hammered");
   }
 
   @Test
@@ -270,6 +315,20 @@ class StrikeTest {
 
     assertThat(room.view("1-R").getStatus()).isEqualTo(LotStatus.SOLD);
     assertThat(room.machine.pendingSettlements(0, 10)).isEmpty();
+  }
+
+  @Test
+  void aReofferThatTheBooksOverruledIsNotOfferedAgain() {
+    Saleroom lost = Saleroom.of(premium(10), lot("1"));
+    lost.exact("B", "1", 900);
+    lost.runUntil(at("20:00:00"));
+    room.max("A", "1", 300);
+    accepted(send(without("1")));
+    room.now = lost.now;
+    room.entry(AuctionMachine.booked(lost.settlement("1").getSettlement()));
+    assertThat(room.view("1-R").getStatus()).isEqualTo(LotStatus.WITHDRAWN);
+
+    assertThat(code(send(without("1-R")))).isEqualTo("closed");
   }
 
   @Test

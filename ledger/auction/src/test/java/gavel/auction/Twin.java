@@ -198,10 +198,16 @@ final class Twin {
     lot.number = old.number.isEmpty() ? id : old.number;
     for (int i = 0; i < old.placed.size(); i++) {
       Placed bid = old.placed.get(i);
-      if (i != struck && objection(lot, bid.bidder(), bid.amount()).isEmpty()) {
-        boolean unopposed = bid.bidder().equals(lot.leader) && lot.placed.size() < i;
-        replay(
-            lot, new Placed(bid.bidder(), bid.amount(), bid.exact() && i < struck && !unopposed));
+      boolean leads = bid.bidder().equals(lot.leader);
+      boolean exact = bid.exact() && i < struck && !(leads && lot.placed.size() < i);
+      long least = exact ? bid.amount() : Math.max(ask(lot), leads ? lot.maximum + 1 : 0);
+      long amount = bid.amount();
+      while (amount > least && objection(lot, bid.bidder(), amount).equals("over_limit")) {
+        amount = step > 0 ? amount - 1 : Objects.requireNonNull(LADDER.lower(amount));
+      }
+      boolean useful = amount == bid.amount() || amount >= least;
+      if (i != struck && useful && objection(lot, bid.bidder(), amount).isEmpty()) {
+        replay(lot, new Placed(bid.bidder(), amount, exact));
       }
     }
   }
