@@ -13,12 +13,13 @@ from .in_time import Frozen
 from .judge import judge
 from .owners import takeovers_under
 from .record import Clock, Recorder
+from .slips import correct_slips
 from .staff import Options, collect, prepare
 from .stream import LOTS_IN_PLAY
 from .tap import Tap
 
 
-async def record(options: Options) -> None:
+async def record(options: Options, slips: bool) -> None:
     plan = await prepare(options)
     print(f"seed {options.seed}; bids start at {plan.start:.1f}", flush=True)
     recorder = Recorder(options.out, "staff")
@@ -30,6 +31,7 @@ async def record(options: Options) -> None:
         await asyncio.gather(
             *(loop.run_in_executor(pool, run_bidders, plan, i) for i in range(options.workers)),
             *(conduct(plan, sale, recorder) for sale in plan.sales if sale.terms["kind"] == "live"),
+            *([correct_slips(plan)] if slips else []),
         )
     owners.cancel()
     await asyncio.gather(owners, return_exceptions=True)
@@ -50,6 +52,7 @@ def _arguments() -> argparse.Namespace:
     )
     run.add_argument("--rate", type=float, default=3000, help="new bids a second")
     run.add_argument("--sales", type=int, default=12)
+    run.add_argument("--slips", action="store_true", help="add a sale whose clerk strikes bids")
     run.add_argument("--seed", type=int, default=random.randrange(10**9))
     run.add_argument("--start", type=float, help="Unix time of the first bid")
     run.add_argument("--one-end", action="store_true", help="one lot a sale, due after --seconds")
@@ -106,7 +109,7 @@ def main() -> int:
         start=given.start,
         one_end=given.one_end,
     )
-    asyncio.run(record(options))
+    asyncio.run(record(options, given.slips))
     return 0
 
 

@@ -26,6 +26,8 @@ from .owners import (
     without_hand_overs,
 )
 from .record import Delivery, Json, SaleRecord, Window
+from .slips import FILE as SLIPS
+from .slips import corrections_follow_the_rules
 
 EXAMPLES = 3
 
@@ -162,6 +164,9 @@ def judge(
     if deliveries := Delivery.load(out):
         print(fencing.summary(deliveries))
         verdict |= violations_on_the_wire(deliveries)
+    if (out / SLIPS).exists():
+        lots = json.loads((out / SLIPS).read_text())
+        verdict["6 corrections follow the rules"] = list(corrections_follow_the_rules(lots))
     for name, sentences in sorted(verdict.items()):
         print(f"{len(sentences):6} violations of: {name}")
         for sentence in sentences[:EXAMPLES]:

@@ -26,7 +26,9 @@ export function bidChooser(http, money, { sale, lot }, { rostrumOnly }) {
   /** @param {Accepted} bid */
   const option = ({ sequence, amount, kind, source, bidder }) => {
     const figure = (kind === "max" ? "Maximum " : "") + (amount ? money.short(amount) : "");
-    const words = source ? `${figure}, ${source}, ${bidder ?? "no paddle"}` : `The ask of ${figure}`;
+    const words = source
+      ? `${figure}, ${source}, ${bidder ?? "no paddle"}`
+      : `The ask of ${figure}`;
     return h("option", { value: `${sequence}` }, words);
   };
   /** @param {{events: Accepted[]}} page */

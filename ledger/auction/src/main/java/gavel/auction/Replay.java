@@ -186,9 +186,12 @@ final class Replay {
 
   /** A lot that has been knocked down is not put up again only because its paddle was wrong. */
   private void keepHammer(Lot lot) {
-    boolean onlyPaddles = struck.isEmpty() && !rightBidders.isEmpty()
-        && dropped.stream().allMatch(bid -> bid.getCode().equals(WRONG_PADDLE));
-    boolean sameSale = lot.state.getPrice() == old.state.getPrice() && !lot.state.getLeader().isEmpty();
+    boolean onlyPaddles =
+        struck.isEmpty()
+            && !rightBidders.isEmpty()
+            && dropped.stream().allMatch(bid -> bid.getCode().equals(WRONG_PADDLE));
+    boolean sameSale =
+        lot.state.getPrice() == old.state.getPrice() && !lot.state.getLeader().isEmpty();
     if (wasHammered && onlyPaddles && sameSale) {
       lot.state.setStatus(LotStatus.HAMMERED);
       lot.newVersion();

@@ -143,7 +143,9 @@ public final class Catalogue {
             .toList());
   }
 
-  /** Adds a lot to an existing sale. It ends after the others, so it never becomes the current one. */
+  /**
+   * Adds a lot to an existing sale. It ends after the others, so it never becomes the current one.
+   */
   public void createSideLot(Lot lot) throws IOException, InterruptedException {
     Instant endsAt = Instant.now().plus(Duration.ofDays(400)).truncatedTo(ChronoUnit.SECONDS);
     staff.call("POST", path(lot.sale().id()) + "/lots", List.of(entry(lot, endsAt)));

@@ -1,0 +1,147 @@
+"""A live sale whose clerk keeps correcting slips, judged by "Corrections" in docs/rules.md.
+
+One client does everything in turn, and sends each request until two gateways have answered it. So
+the record alone says what the sale was asked, in what order, whatever faults came between.
+"""
+
+import asyncio
+import itertools
+import json
+import random
+from collections.abc import Iterator
+from dataclasses import dataclass, field, replace
+
+from .net import Http
+from .record import NO_ANSWER, Json
+from .staff import COMMON_TERMS, Plan, Staff
+
+FILE = "slips.json"
+OPENING, STEP = 100, 10
+BIDDERS = ["b0", "b1", "b2"]
+STEPS_A_LOT = 25
+
+
+class _Clerk:
+    def __init__(self, plan: Plan) -> None:
+        self.plan = plan
+        self.sale = f"/v1/sales/check-{plan.options.seed}-slips"
+        self.staff = Staff(plan.options.gateways, plan.options)
+        self.chance = random.Random(f"{plan.options.seed}/slips")
+        self.gateways = itertools.cycle([Http(url) for url in plan.options.gateways])
+
+    async def offer(self, lot: str) -> list[Json]:
+        spec = {"title": f"Lot {lot}", "opening": OPENING}
+        state = await self.staff.call("PUT", f"{self.sale}/lots/{lot}", spec)
+        steps = [await self.send(lot, "rostrum", {"action": "open", "version": state["version"]})]
+        for _ in range(STEPS_A_LOT):
+            steps.append(await self.act(steps[-1]["after"]))
+            await asyncio.sleep(0.05)
+        if (last := steps[-1]["after"])["status"] != "withdrawn":
+            steps.append(await self.send(last["lot"], "withdraw", {}))
+        return steps
+
+    async def act(self, state: Json) -> Json:
+        lot, bidder, roll = state["lot"], self.chance.choice(BIDDERS), self.chance.random()
+        if state["status"] == "withdrawn" or (state["price"] and roll < 0.15):
+            bids = await self.staff.pages(f"{self.sale}/lots/{lot}/bids?limit=1000", "events")
+            place = self.chance.randrange(len(bids))
+            body = {"carry_bids": True, "strike": [bids[::-1][place]["sequence"]]}
+            return await self.send(lot, "reoffer", body) | {"struck": place}
+        if not state["price"] or roll < 0.7:
+            amount = state["ask"] + STEP * self.chance.randrange(4)
+            bid = {"amount": amount, "kind": self.chance.choice(["exact", "max"])}
+            return await self.send(lot, "bids", bid, bidder)
+        if roll < 0.8:
+            return await self.send(lot, "maximum", {"amount": state["price"]})
+        if roll < 0.85:
+            return await self.send(lot, "withdraw", {})
+        hand = {"action": "bid", "override": True, "bidder": bidder, "version": state["version"]}
+        return await self.send(lot, "rostrum", hand)
+
+    async def send(self, lot: str, route: str, body: Json, bidder: str = "") -> Json:
+        options, path = self.plan.options, f"{self.sale}/lots/{lot}"
+        token = self.plan.tokens[bidder] if bidder else options.token
+        key = f"slip-{self.chance.getrandbits(64)}"
+        answers: list[tuple[int, str]] = []
+        while len(answers) < 2:
+            answer = await next(self.gateways).call("POST", f"{path}/{route}", token, body, key)
+            if answer[0] not in (NO_ANSWER, 429, 503):
+                answers.append(answer)
+            elif options.clock.now() > self.plan.deadline:
+                raise RuntimeError(f"POST {path}/{route}: {answer}")
+            else:
+                await asyncio.sleep(0.1)
+        moved = "-R" if route == "reoffer" and answers[0][0] == 200 else ""
+        after = await self.staff.call("GET", f"{path}{moved}/entry")
+        return {"route": route, "body": body, "bidder": bidder, "answers": answers, "after": after}
+
+
+async def correct_slips(plan: Plan) -> None:
+    options, clerk = plan.options, _Clerk(plan)
+    terms = COMMON_TERMS | {"kind": "live", "increments": [{"from": 0, "step": STEP}]}
+    await clerk.staff.call("PUT", clerk.sale, terms)
+    await clerk.staff.call("POST", f"{clerk.sale}/bidders", [{"bidder": b} for b in BIDDERS])
+    await asyncio.sleep(plan.start - options.clock.now())
+    lots: list[list[Json]] = []
+    while options.clock.now() < plan.start + options.seconds:
+        lots.append(await clerk.offer(str(len(lots) + 1)))
+    (options.out / FILE).write_text(json.dumps(lots))
+
+
+@dataclass
+class _Bid:
+    bidder: str
+    amount: int
+    exact: bool
+    wins_tie: bool = False
+
+
+@dataclass
+class _Bidding:
+    bids: list[_Bid] = field(default_factory=list)
+
+    def standing(self) -> tuple[str | None, int | None, int]:
+        """The leader, the price and the leader's maximum."""
+        leader, price, maximum = None, None, 0
+        for bid in self.bids:
+            if bid.bidder == leader:
+                maximum = bid.amount
+            elif bid.amount + bid.wins_tie > maximum:
+                enough = min(bid.amount, maximum + STEP) if leader else OPENING
+                leader, price, maximum = bid.bidder, bid.amount if bid.exact else enough, bid.amount
+            else:
+                price = max(price or 0, min(maximum, bid.amount + STEP))
+        return leader, price, maximum
+
+    def take(self, step: Json) -> bool:
+        """Follows one request, and returns whether it must be accepted."""
+        (leader, price, maximum), body = self.standing(), step["body"]
+        if step["route"] == "bids":
+            if step["bidder"] == leader and (body["kind"] == "exact" or body["amount"] <= maximum):
+                return False
+            self.bids.append(_Bid(step["bidder"], body["amount"], body["kind"] == "exact"))
+        elif body.get("override"):
+            if body["bidder"] == leader or maximum != price:
+                return False
+            self.bids.append(_Bid(body["bidder"], maximum, exact=True, wins_tie=True))
+        elif step["route"] == "maximum":
+            for bid in self.bids:
+                if bid.bidder == leader:
+                    bid.amount = min(bid.amount, body["amount"])
+        elif step["route"] == "reoffer":
+            later = [replace(bid, exact=False) for bid in self.bids[step["struck"] + 1 :]]
+            self.bids[step["struck"] :] = later
+        return True
+
+
+def corrections_follow_the_rules(lots: list[list[Json]]) -> Iterator[str]:
+    for steps in lots:
+        bidding = _Bidding()
+        for step in steps:
+            (first, second), after = step["answers"], step["after"]
+            due = (bidding.take(step), *bidding.standing()[:2])
+            if first != second:
+                yield f"a retry got another answer: {step}"
+            if due != (first[0] < 300, after.get("leader"), after["price"]):
+                yield f"acceptance, leader and price should be {due}: {step}"
+                break
