@@ -1,5 +1,7 @@
 # Evidence for an end: no count or timeout closes a lot
 
+The roll and standing down were later replaced by [leases](leases.md).
+
 [Closing on time](closing-on-time.md) made an owner wait for its gateways, and then bounded the wait in six ways: three
 short gaps, ten pieces, 10 s behind, five minutes unheard, no link yet, and an empty roll. Each bound was there so that
 something could not hold a lot open. Separately run tests showed each of them selling a lot to the wrong bidder.

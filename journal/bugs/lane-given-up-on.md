@@ -13,6 +13,8 @@ blamed while the owner is full or slow to commit, and at least half stay.
 
 **Cost.** A lagging lane makes every close as late as it is. A lane of 0.3.0 does not stand down.
 
-**Test.** `FinalEndTest.aLaneThatIsFarBehindIsStillWaitedFor`,
-`InTimeTest.aLaneThatAlwaysTurnsBidsAwayIsToldToStandDownAndTheLotThenCloses`,
-`GatewayTest.aLaneThatMustStandDownSendsItsClientsAwayForAMinute`.
+**Since then,** [leases](../leases.md) have replaced standing down.
+
+**Test.** `LostLeaseTest.theBiddersOfALaggingLaneLoseNothing`,
+`InTimeTest.aLaneThatAlwaysTurnsBidsAwayLosesItsLeaseAndTheLotThenCloses`,
+`GatewayTest.aLaneThatLosesItsLeaseSendsItsBiddersAwayUntilItRegainsIt`.

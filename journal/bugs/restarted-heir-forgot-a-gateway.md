@@ -22,4 +22,6 @@ the old owner would have logged a gap. It closed a lot 0.3 s later, and the gate
 **Cause.** The lanes that an owner waited for were those that its node had heard since it started, and a planned hand-over logs no gap.
 [An earlier fix](hand-over-forgets-gateway.md) covered an heir that remembered the lane. In a rolling restart, the heir has often just started.
 
-**Still open.** The lanes that a shard waits for must be in its log, so that every owner knows them.
+**Fix.** The lanes that a shard waits for are leases in its log, so every owner knows them.
+
+**Test.** `RestartedHeirTest`. Before the fix it failed, and passed with either the restart or the hand-over left out.

@@ -94,8 +94,22 @@ def _troubles(record: SaleRecord) -> list[Silence]:
     return spans
 
 
+def _was_first_in_a_short_gap(move: Move) -> bool:
+    return move.since <= move.new - LONG_MS <= move.until + STAMP_MS
+
+
+def _kept_its_place(move: Move, moved: list[Move]) -> bool:
+    """A short gap moves a sale's later lots as far as its first."""
+    return move.new - move.unaided <= sum(
+        first.new - first.old
+        for first in moved
+        if _was_first_in_a_short_gap(first)
+        and move.since <= first.new - LONG_MS <= move.until + STAMP_MS
+    )
+
+
 def _explained(move: Move, quiet: list[Silence], troubles: list[Silence]) -> bool:
-    if move.since <= move.new - LONG_MS <= move.until + STAMP_MS:
+    if _was_first_in_a_short_gap(move):
         return True
     if any(gap.length >= LONG_MS and move.since <= gap.began < move.until for gap in quiet):
         return True
@@ -211,6 +225,7 @@ def lost_time_is_given_back(record: SaleRecord) -> Iterator[str]:
             yield from _long_gap(silence, near, single, earliest, widest)
         elif owners and not before and not followed:
             yield from _short_gap(shard, silence, near)
-    for move in moves:
-        if move.new > move.unaided and not _explained(move, quiet, troubles):
+    moved = extensions(record)
+    for move in moved:
+        if not _explained(move, quiet, troubles) and not _kept_its_place(move, moved):
             yield f"no gap explains {move}"

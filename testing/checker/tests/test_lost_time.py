@@ -96,6 +96,10 @@ class LostTime(unittest.TestCase):
         self.assertIn("less than 2 s left", found(11, 11.5, 13.5, due=11.5))
         self.assertIn("no gap explains", found(11, 13.5, 14))
 
+    def test_a_short_gap_moves_later_lots_no_further_than_the_first(self) -> None:
+        self.assertEqual("", found(11, 13, 15))
+        self.assertIn("no gap explains", found(11, 13, 15.1))
+
     def test_no_time_is_given_without_a_gap(self) -> None:
         self.assertIn("no gap explains", found(10.01, 13, 14, tokens=0))
 

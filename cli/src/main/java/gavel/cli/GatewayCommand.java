@@ -9,6 +9,7 @@ import gavel.gateway.auth.IdentityProvider;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,10 +28,14 @@ import picocli.CommandLine.Option;
     footer = NodeOptions.FOOTER)
 final class GatewayCommand implements Callable<Integer> {
   /** Leaves time to shed clients within the minute that a stop may take. */
+  private static final Path HOST_NAME = Path.of("/proc/sys/kernel/hostname");
+
   private static final int MAX_DRAIN_SECONDS = 30;
 
-  @Option(names = "--name", description = "Its name in logs and metrics.")
-  String name = "gateway";
+  @Option(
+      names = "--name",
+      description = "A name of its own, for leases, logs and metrics. Default: HOST:PORT.")
+  @Nullable String givenName;
 
   @Option(
       names = "--listen",
@@ -136,6 +141,10 @@ final class GatewayCommand implements Callable<Integer> {
     if (drainSeconds < 0 || drainSeconds > MAX_DRAIN_SECONDS) {
       throw new Failure("--drain-seconds must be from 0 to " + MAX_DRAIN_SECONDS);
     }
+    String name =
+        givenName != null
+            ? givenName
+            : Files.readString(HOST_NAME).strip() + ":" + listen.getPort();
     Secrets secrets = node.secrets();
     var config =
         new GatewayConfig(

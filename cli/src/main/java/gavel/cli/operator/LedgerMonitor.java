@@ -6,6 +6,7 @@ import gavel.gateway.auth.MetricsToken;
 import gavel.ledger.BooksWatch;
 import gavel.protocol.directory.NodeStatus;
 import gavel.protocol.directory.ReplicaStatus;
+import gavel.protocol.directory.SickGateway;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -99,6 +100,7 @@ public final class LedgerMonitor implements AutoCloseable {
     }
     return MetricSnapshots.of(
         commands.build(),
+        sickGateways(owned),
         gauge("ledger_ready", "Whether /readyz succeeds", sample.ready ? 1 : 0),
         gauge("directory_revision", "Of this node's copy", sample.status.getRevision()),
         gauge("owner", "Whether this node owns the shard", all, r -> r.getOwner() ? 1 : 0),
@@ -127,6 +129,24 @@ public final class LedgerMonitor implements AutoCloseable {
             "Members that are silent or unproven",
             owned,
             r -> r.getPeersList().stream().filter(p -> !p.getActive() || !p.getProven()).count()));
+  }
+
+  private static GaugeSnapshot sickGateways(List<ReplicaStatus> owned) {
+    var gauge =
+        GaugeSnapshot.builder()
+            .name("gavel_shard_sick_gateway")
+            .help("A gateway that holds up closes, or has lost its lease");
+    for (ReplicaStatus replica : owned) {
+      for (SickGateway sick : replica.getSickGatewaysList()) {
+        Labels labels =
+            shard(replica)
+                .add("gateway", sick.getGateway())
+                .add("symptom", sick.getSymptom())
+                .add("state", sick.getHoldsCloses() ? "holds_closes" : "lease_lost");
+        gauge.dataPoint(GaugeDataPointSnapshot.builder().labels(labels).value(1).build());
+      }
+    }
+    return gauge.build();
   }
 
   private static GaugeSnapshot gauge(String name, String help, long value) {

@@ -16,6 +16,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -75,7 +76,10 @@ public final class StatusCommand implements Callable<Integer> {
       @Nullable String settlementTrouble,
       @Nullable String clockTrouble,
       boolean booksLost,
-      List<HeldCharges> heldCharges) {}
+      List<HeldCharges> heldCharges,
+      List<SickGateway> sickGateways) {}
+
+  record SickGateway(String gateway, String symptom, boolean holdsCloses) {}
 
   record Status(
       @Nullable String clusterId,
@@ -198,7 +202,28 @@ public final class StatusCommand implements Callable<Integer> {
         view.getSettlementTrouble().isEmpty() ? null : view.getSettlementTrouble(),
         view.getClockTrouble().isEmpty() ? null : view.getClockTrouble(),
         view.getSettlementTrouble().startsWith(BooksWatch.LOST),
-        view.getDisputesList().stream().map(HeldCharges::of).toList());
+        view.getDisputesList().stream().map(HeldCharges::of).toList(),
+        view.getSickGatewaysList().stream()
+            .map(
+                each ->
+                    new SickGateway(each.getGateway(), each.getSymptom(), each.getHoldsCloses()))
+            .toList());
+  }
+
+  private static void printSickGateways(Status status, PrintWriter out) {
+    Map<SickGateway, List<Integer>> shards = new LinkedHashMap<>();
+    for (Shard shard : status.shards) {
+      shard.sickGateways.forEach(
+          sick -> shards.computeIfAbsent(sick, _ -> new ArrayList<>()).add(shard.shard));
+    }
+    shards.forEach(
+        (sick, where) ->
+            out.printf(
+                "Gateway %s is %s, and %s in shards %s.%n",
+                sick.gateway,
+                sick.symptom,
+                sick.holdsCloses ? "holds up closes" : "has lost its lease",
+                where));
   }
 
   private static void print(Status status, PrintWriter out) {
@@ -228,6 +253,7 @@ public final class StatusCommand implements Callable<Integer> {
                   members(s)));
     }
     out.println();
+    printSickGateways(status, out);
     for (Shard shard : status.shards) {
       if (shard.settlementTrouble != null) {
         out.printf("Shard %d is not settling: %s.%n", shard.shard, shard.settlementTrouble);

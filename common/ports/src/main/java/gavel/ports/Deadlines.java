@@ -3,7 +3,7 @@ package gavel.ports;
 /**
  * How long each stage may keep a request, in milliseconds. A client is promised an answer within
  * {@link #ANSWER}. Each stage gives up before the one that waits for it does, so that a refusal
- * comes from the stage that knows why.
+ * comes from the stage that knows why. The times of leases follow from the same few.
  */
 public final class Deadlines {
   public static final long ANSWER = 3000;
@@ -35,8 +35,41 @@ public final class Deadlines {
   /** A stream's bids or a read that have waited this long for their turn are refused. */
   public static final long TURN = ANSWER - FAILOVER;
 
+  /** A lane whose round trip takes longer than this is lagging. */
+  public static final long LAG = STEP / 2;
+
+  /** A lane that has said nothing for this long has missed a beat. */
+  public static final long QUIET = STEP;
+
+  /** A lane counts as sick for this long after each symptom. */
+  public static final long SYMPTOM = 2 * STEP;
+
+  /** A lane whose lease is revoked is waited for this long more, while its bidders move. */
+  public static final long NOTICE = GAP;
+
+  /** A revoked lease that is still not released expires. */
+  public static final long REVOKE = NOTICE + SILENCE + STEP;
+
+  /** So much lagging has a lease revoked. Turning bids away counts half. */
+  public static final long SICKNESS = 5 * SYMPTOM;
+
+  /** The spell of health after which a gateway regains a lease that it has lost once. */
+  public static final long FIRST_SPELL = 2 * SYMPTOM;
+
+  public static final long SECOND_SPELL = 10 * FIRST_SPELL;
+
+  /** Losing a lease that was held for this long is no relapse. */
+  public static final long FORGIVEN = 3 * SECOND_SPELL;
+
+  public static final long LAST_SPELL = 5 * FORGIVEN;
+
+  /** A gateway on probation is forgotten if it is gone this long after its last strike. */
+  public static final long FORGOTTEN = 2 * LAST_SPELL;
+
   static {
     requireRising(TURN, QUEUE, SILENCE, UNDECIDED, FAILOVER, CALL, ANSWER);
+    requireRising(BEAT, LAG, QUIET, SYMPTOM, SILENCE, NOTICE, CALL, REVOKE, SICKNESS);
+    requireRising(SILENCE, FIRST_SPELL, SECOND_SPELL, FORGIVEN, LAST_SPELL, FORGOTTEN);
   }
 
   private Deadlines() {}

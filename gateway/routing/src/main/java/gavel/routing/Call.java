@@ -22,7 +22,7 @@ final class Call {
 
   final Kind kind;
   final String sale;
-  private final Ending ending;
+  private Ending ending;
   private final ByteString bytes;
   private final Topic topic;
 
@@ -80,8 +80,11 @@ final class Call {
     this.ending = ending;
   }
 
+  /** Only the first outcome is heard: a bid can go on after its bidder has been sent elsewhere. */
   void end(Outcome<ByteString> outcome) {
-    ending.ended(this, outcome);
+    Ending once = ending;
+    ending = (_, _) -> {};
+    once.ended(this, outcome);
   }
 
   int size() {

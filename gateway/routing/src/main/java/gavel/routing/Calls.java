@@ -128,6 +128,18 @@ final class Calls implements Locator.Listener {
     unsent.forEach(call -> offer(call, shard));
   }
 
+  /** Tells those whose bids have no answer yet, since the time given back is already running. */
+  void leaseLost(Shard shard) {
+    bySerial.values().stream()
+        .filter(call -> call.isBid && shard.equals(call.shard))
+        .forEach(this::sendElsewhere);
+  }
+
+  /** The bid goes on. No end waits for it, but it may arrive before its bidder's retry can. */
+  private void sendElsewhere(Call bid) {
+    loop.execute(() -> bid.end(new Outcome.Failed<>(Failure.NO_LEASE)));
+  }
+
   void granted(Link link, Credit credit) {
     Shard shard = shards.get(credit.getShard());
     if (shards.admit(shard, link, credit.getToken())
@@ -255,6 +267,9 @@ final class Calls implements Locator.Listener {
     shard.commands += call.kind == Call.Kind.COMMAND ? 1 : 0;
     if (call.isBid) {
       shard.bids.add(call);
+      if (shard.lease.isLost()) {
+        sendElsewhere(call);
+      }
     } else if (call.isBulk()) {
       bulk.entered(call);
     }
@@ -327,9 +342,9 @@ final class Calls implements Locator.Listener {
   /** Has the sale's owner told that a bid got no answer but "try again". */
   void turnedAway(String sale, @Nullable Shard shard) {
     if (shard != null) {
-      shard.turnedAwayAt = loop.millis();
+      shard.turnedAway.add(sale, loop.millis());
     } else {
-      watermarks.turnedAway(sale);
+      watermarks.unlocated.add(sale, loop.millis());
     }
   }
 

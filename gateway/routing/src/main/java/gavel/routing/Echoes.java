@@ -22,6 +22,10 @@ final class Echoes {
     }
   }
 
+  long missingSince() {
+    return missingSince;
+  }
+
   boolean areMissingSince(long time) {
     return missingSince <= time;
   }

@@ -1,6 +1,6 @@
 package gavel.routing;
 
-/** Why a request has no answer. Only {@link #OUTCOME_UNKNOWN} may have changed anything. */
+/** Why a request has no answer. Only the last two may have changed anything. */
 public enum Failure {
   /** The directory's quorum confirmed that the sale does not exist. */
   NO_SUCH_SALE,
@@ -11,5 +11,10 @@ public enum Failure {
   /** A recovery withholds the lot. Only a read or a watch of one lot ends this way. */
   RECOVERING,
   /** The command may be in the log, and may yet commit. Reads never end this way. */
-  OUTCOME_UNKNOWN
+  OUTCOME_UNKNOWN,
+  /**
+   * The lane has lost its lease on the bid's shard, so the bidder must use another gateway. The bid
+   * is passed on all the same, and may commit.
+   */
+  NO_LEASE
 }

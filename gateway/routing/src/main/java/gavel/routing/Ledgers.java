@@ -350,7 +350,10 @@ final class Ledgers {
         return;
       }
       closeDetours();
-      relayDueAt = now + RELAY_MILLIS;
+      // An echo is missed only two beats after the node last heard the lane, whose lease is running
+      // out.
+      relayDueAt =
+          echoes.areMissingSince(now) ? echoes.missingSince() + QUIET_MILLIS : now + RELAY_MILLIS;
       // A link that is relayed gives way to a direct one as soon as that can be had.
       if (!(from instanceof RelayedLink)) {
         closeSecond();

@@ -21,19 +21,17 @@ public final class Router {
   private static final long TICK_MILLIS = 50;
   private static final long SWEEP_MILLIS = 500;
 
-  /** Long enough for the lots that a lane has held open to close. */
-  private static final long STAND_DOWN_MILLIS = 60_000;
-
   private final Loop loop;
   private final Ledgers ledgers;
   private final Shards shards;
   private final Watermarks watermarks;
   private final Calls calls;
+  private final Leases leases;
   private final Subscriptions subscriptions;
   private final Questions questions;
   private final ServerClock clock;
-  private Runnable onStandDown = () -> {};
   private long tickedAt;
+  private Runnable onLeaseLost = () -> {};
 
   /** The router of a gateway's only lane. */
   public Router(Loop loop, Network network, List<String> seeds) {
@@ -53,6 +51,7 @@ public final class Router {
     shards = new Shards(loop, ledgers, new Ownership());
     watermarks = new Watermarks(loop, lane, gateway, shards::get);
     calls = new Calls(loop, ledgers, shards, watermarks);
+    leases = new Leases(loop, shards::get, this::leaseLost);
     subscriptions = new Subscriptions(loop, shards, calls);
     questions = new Questions(loop, ledgers);
     clock = new ServerClock(loop);
@@ -135,19 +134,35 @@ public final class Router {
 
   /** Tells owners that this lane takes no more clients, so that it is no way in for bidders. */
   public void leaving() {
-    watermarks.leaving(Long.MAX_VALUE);
+    watermarks.leaving();
   }
 
-  /** Whether the lane must take no new client, because it is leaving or has had to stand down. */
+  /** Whether the lane must take no new client. */
   public boolean isLeaving() {
     return watermarks.isLeaving();
   }
 
   /**
-   * Sets what sends the lane's clients away, when an owner finds that it alone fails their bids.
+   * Says that the gateway does not listen yet, so that the lane wants no lease; or that it will.
    */
-  public void onStandDown(Runnable sendAway) {
-    onStandDown = sendAway;
+  public void setStarting(boolean starting) {
+    watermarks.setStarting(starting);
+  }
+
+  /** What owners have said of this lane's leases. */
+  public Leases leases() {
+    return leases;
+  }
+
+  /** Whether the sale's bids get {@link Failure#NO_LEASE}. */
+  public boolean hasLostLease(String sale) {
+    Shard shard = shards.holding(sale);
+    return shard != null && shard.lease.isLost();
+  }
+
+  /** Sets what sends a shard's bidders away. */
+  public void onLeaseLost(Runnable sendAway) {
+    onLeaseLost = sendAway;
   }
 
   /** Tells owners that this lane is about to stop, so that they do not take that for a fault. */
@@ -257,26 +272,22 @@ public final class Router {
       case BEAT -> {
         clock.heard(link.peer(), message.getBeat().getTime());
         link.pace(message.getBeat().getWriteGapMicros());
+        leases.heard(message.getBeat());
         watermarks.answer(link, message.getBeat());
         shards.beat(link, message.getBeat());
         questions.tick();
       }
       case CREDIT -> calls.granted(link, message.getCredit());
       case ECHO -> watermarks.echoed(link, message.getEcho());
-      case STAND_DOWN -> standDown(message.getStandDown());
       default -> {
         // A newer ledger node may say things that this gateway has no use for.
       }
     }
   }
 
-  private void standDown(boolean down) {
-    if (!down) {
-      watermarks.recalled();
-    } else if (!isLeaving()) {
-      watermarks.leaving(loop.millis() + STAND_DOWN_MILLIS);
-      onStandDown.run();
-    }
+  private void leaseLost(Shard shard) {
+    calls.leaseLost(shard);
+    onLeaseLost.run();
   }
 
   private void closed(Link link) {
@@ -308,6 +319,7 @@ public final class Router {
     shards.sweep(calls.locator());
     subscriptions.sweep();
     ledgers.prune();
+    leases.sweep();
   }
 
   private final class Ownership implements Shards.Listener {

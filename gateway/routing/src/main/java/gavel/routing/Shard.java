@@ -12,6 +12,8 @@ final class Shard {
   final int id;
   final Window window = new Window();
   final OpenBids bids = new OpenBids();
+  final TurnedAway turnedAway = new TurnedAway();
+  final Lease lease = new Lease();
   final Set<Subscription> subscriptions = new LinkedHashSet<>();
 
   /** The highest fencing token seen. Whatever bears a lower one is refused. */
@@ -44,9 +46,6 @@ final class Shard {
   @Nullable String sale;
 
   long usedAt;
-
-  /** When a bid last failed, so that its bidder had to try again. */
-  long turnedAwayAt = Long.MIN_VALUE;
 
   Shard(int id) {
     this.id = id;

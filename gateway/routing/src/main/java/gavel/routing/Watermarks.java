@@ -9,7 +9,7 @@ import gavel.protocol.wire.Request;
 import gavel.protocol.wire.Watermark;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.SequencedMap;
+import java.util.OptionalLong;
 import java.util.function.IntFunction;
 
 /**
@@ -17,12 +17,8 @@ import java.util.function.IntFunction;
  * lot closes on a bid that is still on its way.
  */
 final class Watermarks {
-  private static final long REPORT_MILLIS = 10_000;
-
   /** A date that is known this well is given in the bidder's favour, and a vaguer one as a span. */
   private static final long DOUBT_MILLIS = 100;
-
-  private static final int MAX_UNLOCATED_SALES = 64;
 
   private static final class Listener {
     final NodeClock clock;
@@ -36,19 +32,20 @@ final class Watermarks {
   /** The bids whose shard is not known yet. */
   final OpenBids locating = new OpenBids();
 
+  /** The bids that were turned away before their shard was known. */
+  final TurnedAway unlocated = new TurnedAway();
+
   final Intake intake;
 
   private final Loop loop;
   private final IntFunction<Shard> shards;
   private final Map<Link, Listener> nodes = new LinkedHashMap<>();
 
-  /** When a bid was last turned away, for sales whose shard was not known. The oldest is first. */
-  private final SequencedMap<String, Long> unlocated = new LinkedHashMap<>();
-
   private final long lane;
   private final long gateway;
-  private long leavingUntil = Long.MIN_VALUE;
+  private boolean starting;
   private boolean wayIn = true;
+  private boolean leaving;
   private boolean stopping;
 
   Watermarks(Loop loop, long lane, long gateway, IntFunction<Shard> shards) {
@@ -88,25 +85,24 @@ final class Watermarks {
     if (waiting != Long.MAX_VALUE) {
       mark.setLocating(clock.earliest(waiting));
     }
-    unlocated.values().removeIf(at -> at <= now - REPORT_MILLIS);
-    unlocated.forEach(
-        (sale, at) -> mark.addSalesBuilder().setSale(sale).setTurnedAwayAt(clock.earliest(at)));
+    unlocated.report(mark, clock, now);
     for (Beat.Owned owned : node.beat.getOwnedList()) {
-      Shard shard = shards.apply(owned.getShard());
-      Call oldest = shard.bids.oldest(_ -> false);
-      boolean turnedAway = shard.turnedAwayAt > now - REPORT_MILLIS;
-      if (oldest != null || turnedAway) {
-        Watermark.Shard.Builder report = mark.addShardsBuilder().setShard(shard.id);
-        if (oldest != null) {
-          report.setOldest(clock.earliest(oldest.reading.from()));
-        }
-        if (turnedAway) {
-          report.setTurnedAwayAt(clock.earliest(shard.turnedAwayAt));
-        }
-      }
+      report(mark, shards.apply(owned.getShard()), clock, now);
     }
-    mark.setLeaving(!wayIn || isLeaving()).setStopping(stopping);
+    mark.setStarting(starting).setLeaving(starting || !wayIn || leaving).setStopping(stopping);
     link.send(Message.newBuilder().setWatermark(mark).build());
+  }
+
+  private static void report(Watermark.Builder mark, Shard shard, NodeClock clock, long now) {
+    Call oldest = shard.bids.oldest(_ -> false);
+    OptionalLong unlisted = shard.turnedAway.report(mark, clock, now);
+    if (oldest != null || unlisted.isPresent() || shard.lease.isLost()) {
+      var report = mark.addShardsBuilder().setShard(shard.id).setLeaseLost(shard.lease.isLost());
+      if (oldest != null) {
+        report.setOldest(clock.earliest(oldest.reading.from()));
+      }
+      unlisted.ifPresent(at -> report.setTurnedAwayAt(clock.earliest(at)));
+    }
   }
 
   /** Says in a bid's request when it was read. */
@@ -124,30 +120,18 @@ final class Watermarks {
     }
   }
 
-  /** Notes that a bid was turned away before its sale's shard was known. */
-  void turnedAway(String sale) {
-    unlocated.putLast(sale, loop.millis());
-    if (unlocated.size() > MAX_UNLOCATED_SALES) {
-      unlocated.pollFirstEntry();
-    }
-  }
-
   boolean isLeaving() {
-    return loop.millis() < leavingUntil;
+    return leaving;
   }
 
-  /** Says that the lane takes no new clients before this time. */
-  void leaving(long until) {
-    leavingUntil = Math.max(leavingUntil, until);
+  void leaving() {
+    leaving = true;
     announce();
   }
 
-  /** Takes clients again at once, unless the lane is leaving for good. */
-  void recalled() {
-    if (isLeaving() && leavingUntil != Long.MAX_VALUE) {
-      leavingUntil = Long.MIN_VALUE;
-      announce();
-    }
+  void setStarting(boolean starting) {
+    this.starting = starting;
+    announce();
   }
 
   void setWayIn(boolean wayIn) {
@@ -165,7 +149,7 @@ final class Watermarks {
 
   void stopping() {
     stopping = true;
-    leaving(Long.MAX_VALUE);
+    leaving();
   }
 
   void closed(Link link) {

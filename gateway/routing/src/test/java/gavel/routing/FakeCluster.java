@@ -110,6 +110,7 @@ final class FakeCluster implements Loop, Network {
     final String name;
     final List<Message> inbox = new ArrayList<>();
     @Nullable Wire wire;
+    Beat.Lease lease = Beat.Lease.HELD;
     long token;
     long clockError;
     long beatDelay;
@@ -145,6 +146,7 @@ final class FakeCluster implements Loop, Network {
         beat.addOwnedBuilder()
             .setShard(SHARD)
             .setToken(token)
+            .setLease(lease)
             .setTime(beat.getTime())
             .addAllReplicas(replicaNodes());
       }

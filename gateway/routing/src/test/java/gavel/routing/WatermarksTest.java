@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import gavel.ports.Deadlines;
+import gavel.protocol.wire.Beat;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Reply;
 import gavel.protocol.wire.Request;
@@ -70,13 +71,13 @@ class WatermarksTest extends RouterFixture {
   @Test
   void aBidThatIsRefusedOrTimesOutIsReportedAsTurnedAway() {
     a.reply(bid(), Reply.newBuilder().setStatus(Reply.Status.OVERLOADED));
-    assertThat(watermark().getShards(0).getTurnedAwayAt()).isEqualTo(6000);
+    assertThat(watermark().getSales(0).getTurnedAwayAt()).isEqualTo(6000);
 
     cluster.pass(100);
     bid();
     cluster.pass(3000);
-    assertThat(watermark().getShards(0).getTurnedAwayAt()).isEqualTo(6100 + Deadlines.CALL);
-    assertThat(watermark().getShards(0).hasOldest()).isFalse();
+    assertThat(watermark().getSales(0).getTurnedAwayAt()).isEqualTo(6100 + Deadlines.CALL);
+    assertThat(watermark().getShardsList()).isEmpty();
   }
 
   @Test
@@ -188,15 +189,49 @@ class WatermarksTest extends RouterFixture {
   }
 
   @Test
-  void aLaneIsCalledBackFromStandingDownButNotFromLeaving() {
-    a.say(Message.newBuilder().setStandDown(true));
-    assertThat(router.isLeaving()).isTrue();
-    a.say(Message.newBuilder().setStandDown(false));
-    assertThat(router.isLeaving()).isFalse();
+  void refusalsInMoreSalesThanCanBeListedAreReportedForTheWholeShard() {
+    for (int sale = 0; sale <= TurnedAway.MAX_SALES; sale++) {
+      router.bid("sale" + sale, BID, this::hear);
+      a.reply(theRequestAt(a), Reply.newBuilder().setStatus(Reply.Status.OVERLOADED));
+    }
+    assertThat(watermark().getSalesCount()).isEqualTo(TurnedAway.MAX_SALES);
+    assertThat(watermark().getShards(0).getTurnedAwayAt()).isEqualTo(6000);
+  }
 
-    router.leaving();
-    a.say(Message.newBuilder().setStandDown(false));
-    assertThat(watermark().getLeaving()).isTrue();
+  @Test
+  void aLaneThatHasLostItsLeaseAnswersAtOnceAndStillPassesBidsOn() {
+    Request before = bid();
+    a.lease = Beat.Lease.LOST;
+    a.beat();
+    cluster.pass(30);
+    Request after = bid();
+    cluster.pass(0);
+    assertThat(heard).containsExactly("NO_LEASE", "NO_LEASE");
+    assertThat(watermark().getShards(0).getLeaseLost()).isTrue();
+    assertThat(watermark().getShards(0).getOldest()).isEqualTo(6000);
+
+    a.answer(before, "receipt");
+    a.answer(after, "receipt");
+    assertThat(heard).hasSize(2);
+    assertThat(watermark().getShards(0).hasOldest()).isFalse();
+    assertThat(watermark().getSalesList()).isEmpty();
+  }
+
+  @Test
+  void onlyALaterWordRestoresALease() {
+    a.lease = Beat.Lease.LOST;
+    a.beat();
+    a.lease = Beat.Lease.PENDING;
+    a.beat();
+    a.lease = Beat.Lease.HELD;
+    a.uptime = 4999L;
+    a.beat();
+    assertThat(router.leases().areMostLost()).isTrue();
+
+    a.uptime = 5001L;
+    a.beat();
+    assertThat(router.leases().areAllHeld()).isTrue();
+    assertThat(router.leases().isAnyLost()).isFalse();
   }
 
   @Test

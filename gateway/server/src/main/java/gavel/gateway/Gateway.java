@@ -42,6 +42,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -103,6 +105,7 @@ public final class Gateway implements AutoCloseable {
                     new Router(requests, new NettyNetwork(loop, self), config.ledgers(), id);
                 var turnstile = new Turnstile(timing.forInput(loop), router.intake());
                 turnstile.shutWhile(tokens.revocations()::isInDoubt);
+                router.setStarting(true);
                 var streams =
                     new Streams(
                         timing.forStreams(loop),
@@ -128,11 +131,15 @@ public final class Gateway implements AutoCloseable {
       }
       lanes.put(executor, lane.getNow());
     }
-    awaitLinks(timing.longestLinking());
+    awaitLanes(Router::isLinking, timing.longestLinking());
     readAccess(tokens);
+    // An owner waits only for lanes that hold its lease, so no bid is read before they do.
+    tellLanes(router -> router.setStarting(false));
+    awaitLanes(router -> !router.leases().areAllHeld(), timing.longestLinking());
     var admissions = new Admissions(tls != null, System::nanoTime);
     ChannelFuture bound = bootstrap(admissions).bind(config.listen()).awaitUninterruptibly();
     if (!bound.isSuccess()) {
+      tellLanes(Router::stopping);
       release();
       throw new IOException(
           "cannot listen on " + config.listen() + ": " + bound.cause().getMessage(), bound.cause());
@@ -204,23 +211,32 @@ public final class Gateway implements AutoCloseable {
     return gateway;
   }
 
-  /** An owner waits only for lanes that it knows of, so no bid is read before they have met. */
-  private void awaitLinks(Duration longest) {
+  private void awaitLanes(Predicate<Router> isWaiting, Duration longest) {
     long deadline = System.nanoTime() + longest.toNanos();
     lanes.forEach(
         (executor, lane) -> {
-          var linked = new CompletableFuture<Void>();
-          executor.execute(() -> whenLinked(lane.api(), deadline, linked));
-          linked.join();
+          var done = new CompletableFuture<Void>();
+          executor.execute(() -> poll(lane.api(), isWaiting, deadline, done));
+          done.join();
         });
   }
 
-  private static void whenLinked(Api.Lane lane, long deadline, CompletableFuture<Void> linked) {
-    if (lane.router().isLinking() && System.nanoTime() - deadline < 0) {
-      lane.loop().schedule(5_000_000, () -> whenLinked(lane, deadline, linked));
+  private static void poll(
+      Api.Lane lane, Predicate<Router> isWaiting, long deadline, CompletableFuture<Void> done) {
+    if (isWaiting.test(lane.router()) && System.nanoTime() - deadline < 0) {
+      lane.loop().schedule(5_000_000, () -> poll(lane, isWaiting, deadline, done));
     } else {
-      linked.complete(null);
+      done.complete(null);
     }
+  }
+
+  /** It waits, because a loop that is shutting down closes its links before it runs its queue. */
+  private void tellLanes(Consumer<Router> notice) {
+    lanes.forEach(
+        (executor, lane) ->
+            executor
+                .submit(() -> notice.accept(lane.api().router()))
+                .awaitUninterruptibly(1, TimeUnit.SECONDS));
   }
 
   private void warmUp() {
@@ -260,12 +276,7 @@ public final class Gateway implements AutoCloseable {
     while (connections.get() > 0 && System.nanoTime() - deadline < 0) {
       LockSupport.parkNanos(5_000_000);
     }
-    // A loop that is shutting down closes its links before it runs what is queued.
-    lanes.forEach(
-        (executor, lane) ->
-            executor
-                .submit(lane.api().router()::stopping)
-                .awaitUninterruptibly(1, TimeUnit.SECONDS));
+    tellLanes(Router::stopping);
     release();
   }
 
@@ -305,10 +316,6 @@ public final class Gateway implements AutoCloseable {
 
   private void admit(SocketChannel channel) {
     Lane lane = Objects.requireNonNull(lanes.get(channel.eventLoop()));
-    if (lane.isStandingDown()) {
-      channel.close();
-      return;
-    }
     connections.incrementAndGet();
     Places.Place place =
         places.enter(

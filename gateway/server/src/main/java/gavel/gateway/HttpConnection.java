@@ -381,6 +381,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
     current = null;
     overtakable = true;
     failing |= response.status().equals(HttpResponseStatus.SERVICE_UNAVAILABLE);
+    if (failing && lane.api().router().leases().isAnyLost()) {
+      // The retry then needs a new connection, which a balancer can send elsewhere.
+      finish();
+    }
     failing &= !early.isEmpty();
     if (!fits && isRead) {
       response.release();

@@ -49,7 +49,7 @@ final class Lane {
     this.wayIn = wayIn;
     wayIn.add(api);
     rates = new RequestRates(limits.requestsPerSecond(), api.tokens());
-    api.router().onStandDown(() -> sendAway(0));
+    api.router().onLeaseLost(streams::leaseLost);
   }
 
   Api.Lane api() {
@@ -102,7 +102,7 @@ final class Lane {
     }
     switch (path) {
       case Streams.PATH -> {
-        if (api.router().isLeaving()) {
+        if (api.router().isLeaving() || api.router().leases().areMostLost()) {
           throw new Problem(503, "overloaded", "this gateway takes no new streams; use another");
         }
         streams.upgrade(channel, place, request);
@@ -145,15 +145,6 @@ final class Lane {
   void shed(long overNanos) {
     stopping = true;
     api.router().leaving();
-    sendAway(overNanos);
-  }
-
-  /** Whether it must close new connections unread, so that their clients try another lane. */
-  boolean isStandingDown() {
-    return !stopping && api.router().isLeaving();
-  }
-
-  private void sendAway(long overNanos) {
     List.copyOf(connections).forEach(HttpConnection::finish);
     streams.shed(overNanos);
   }

@@ -107,9 +107,18 @@ class StandInOwner implements Link.Listener, AutoCloseable {
   }
 
   void beat(Link link) {
+    beat(link, Beat.Lease.HELD);
+  }
+
+  void beat(Link link, Beat.Lease lease) {
     long now = loop.wallMillis();
     var owned = Beat.Owned.newBuilder().setShard(1).setToken(1).setTime(now).addReplicas(node);
-    var beat = Beat.newBuilder().setNode(NAME).setTime(now).setClock(loop.millis()).addOwned(owned);
+    var beat =
+        Beat.newBuilder()
+            .setNode(NAME)
+            .setTime(now)
+            .setClock(loop.millis())
+            .addOwned(owned.setLease(lease));
     link.send(Message.newBuilder().setBeat(beat).build());
   }
 

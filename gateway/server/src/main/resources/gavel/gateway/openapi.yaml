@@ -890,7 +890,7 @@ paths:
     get:
       operationId: getReadiness
       tags: [Cluster]
-      summary: Whether this gateway is not stopping, and hears from an owner, or from most of the ledger nodes
+      summary: Whether this gateway is not stopping, has not lost most of its leases, and hears from an owner, or from most of the ledger nodes
       security: []
       responses:
         "200":

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.gateway.auth.Role;
+import gavel.protocol.wire.Beat;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
@@ -137,13 +138,16 @@ class BidDatesTest extends GatewayFixture {
     Socket socket = socket();
     socket.getOutputStream().write(bidBy("a").getBytes(UTF_8));
     owner.heldRequests.acquire();
-    owner.standDown();
+    Thread stopping = Thread.ofVirtual().start(gateway::close);
     expect(watcher, "close 1012");
     socket.getOutputStream().write(bidBy("b").getBytes(UTF_8));
     owner.heldRequests.acquire();
     owner.resume();
     assertThat(statusesOn(socket)).startsWith("201");
     assertThat(owner.readTimes).hasSize(2);
+    watcher.close();
+    socket.close();
+    stopping.join();
   }
 
   @Test
@@ -153,12 +157,23 @@ class BidDatesTest extends GatewayFixture {
     Socket socket = socket();
     socket.getOutputStream().write((bidBy("a") + bidBy("b")).getBytes(UTF_8));
     owner.heldRequests.acquire();
-    owner.standDown();
+    Thread stopping = Thread.ofVirtual().start(gateway::close);
     expect(watcher, "close 1012");
     owner.resume();
 
     assertThat(statusesOn(socket)).isEqualTo("201 409");
     assertThat(owner.readTimes).hasSize(2);
+    watcher.close();
+    socket.close();
+    stopping.join();
+  }
+
+  @Test
+  void aLaneWithNoLeaseAnswersEveryBidThatItHasReadAndThenHangsUp() throws Exception {
+    owner.state(Beat.Lease.LOST);
+    Socket socket = socket();
+    socket.getOutputStream().write((bidBy("a") + bidBy("b")).getBytes(UTF_8));
+    assertThat(statusesOn(socket)).isEqualTo("503 503");
   }
 
   private static String statusesOn(Socket socket) throws IOException {

@@ -52,7 +52,7 @@ class BusyLaneTest extends GatewayFixture {
         .isEqualTo(
             "k1 too_low, k2 too_low, k3 too_low, k4 overloaded, "
                 + "k5 overloaded, k6 overloaded, k7 overloaded");
-    assertThat(owner.watermark().getShards(0).hasTurnedAwayAt()).isTrue();
+    assertThat(owner.watermark().getSales(0).getSale()).isEqualTo("s");
 
     ann.send(bid("2", 5));
     expect(ann, "too_low 2 v1");

@@ -18,6 +18,8 @@ import gavel.gateway.auth.Role;
 import gavel.protocol.auction.LotEntry;
 import gavel.protocol.auction.Result;
 import gavel.protocol.directory.Answer;
+import gavel.protocol.wire.Beat;
+import gavel.protocol.wire.Watermark;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -380,25 +382,37 @@ class GatewayTest extends GatewayFixture {
   }
 
   @Test
-  void aLaneThatMustStandDownSendsItsClientsAwayForAMinute() throws IOException {
+  void aLaneThatLosesItsLeaseSendsItsBiddersAwayUntilItRegainsIt() throws Exception {
     BlockingStream watcher = watching(stream(), "1");
-    owner.standDown();
-    expect(watcher, "close 1012");
-    assertThat(socket().getInputStream().read()).isEqualTo(-1);
+    BlockingStream bidder = watching(bidder("a"), "2");
+    BlockingStream unwatching = bidder("b");
+    String ready = "GET /readyz HTTP/1.1\r\nConnection: close\r\n\r\n";
+    owner.state(Beat.Lease.LOST);
+    expect(bidder, "reconnect");
+    assertThat(statuses(exchange(ready))).containsExactly("503");
 
-    time.passForRequests(Duration.ofMinutes(1));
-    assertThat(statuses(exchange(LAST))).containsExactly("200");
+    unwatching.send(bid("1", 20));
+    expect(unwatching, "reconnect", "outcome_unknown 1");
+    expect(watcher, "lot 1 v2");
+
+    owner.state(Beat.Lease.HELD);
+    assertThat(statuses(exchange(ready))).containsExactly("200");
   }
 
   @Test
-  void aGatewayWhoseProvidersIdsHaveChangedDoesNotStart() throws IOException {
+  void aGatewayWhoseProvidersIdsHaveChangedDoesNotStart() throws Exception {
     var silent = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"));
     opened.add(silent);
+    long running = owner.watermark().getLane();
     owner.idsAnswer = Answer.newBuilder().setIdsConflict("the ids differ").build();
     var provider = IdentityProvider.parse("h,i,a,http://127.0.0.1:" + silent.getLocalPort());
     assertThatThrownBy(() -> Gateway.start(config(ANY_PORT, null, false, provider)))
         .isInstanceOf(IOException.class)
         .hasMessage("the ids differ");
+    assertThat(owner.watermarks)
+        .filteredOn(mark -> mark.getLane() != running)
+        .isNotEmpty()
+        .allMatch(Watermark::getStarting);
   }
 
   @Test

@@ -134,9 +134,14 @@ final class ScriptedOwner extends StandInOwner {
     return !answer.getLeaving();
   }
 
-  void standDown() {
-    var order = Message.newBuilder().setStandDown(true).build();
-    run(() -> Objects.requireNonNull(lastHeard).send(order));
+  /** Tells the one lane of its lease, and returns once it has heard. */
+  void state(Beat.Lease lease) throws InterruptedException {
+    run(() -> beat(Objects.requireNonNull(lastHeard), lease));
+    Watermark answer;
+    do {
+      answer = watermarks.take();
+    } while (answer.getShardsList().stream().anyMatch(Watermark.Shard::getLeaseLost)
+        != (lease == Beat.Lease.LOST));
   }
 
   /** Beats, and returns the one lane's answer. */

@@ -6,6 +6,7 @@ import gavel.ports.StateMachine;
 import gavel.ports.Store;
 import gavel.protocol.auction.BooksGiven;
 import gavel.protocol.auction.Command;
+import gavel.protocol.auction.LeaseTable;
 import gavel.protocol.auction.OwnerCommand;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Result;
@@ -111,18 +112,6 @@ public final class AuctionMachine implements StateMachine {
     return command(OwnerCommand.newBuilder().setTakeOver(planned).setListReserves(inThirdFormat));
   }
 
-  /**
-   * Gives back the time up to this entry's stamp.
-   *
-   * @param from no earlier than any entry has claimed to have heard
-   * @param since when the trouble began, which decides whether the gap is a long one
-   * @param unlimited whether it extends even a lot that has had its three short gaps
-   */
-  public static ByteString gap(long from, long since, boolean unlimited) {
-    var gap = OwnerCommand.Gap.newBuilder().setFrom(from).setSince(since).setUnlimited(unlimited);
-    return command(OwnerCommand.newBuilder().setGap(gap));
-  }
-
   /** Applies later entries by the rules of {@link #FORMAT}. Every replica must know them. */
   public static ByteString upgrade() {
     return upgrade(FORMAT);
@@ -219,7 +208,7 @@ public final class AuctionMachine implements StateMachine {
   public List<ByteString> apply(long token, Batch batch) {
     long stamp = batch.getStamp();
     List<ByteString> entry = batch.getCommandsList();
-    long outages = shard.state.getOutages();
+    shard.salesWithOutages.clear();
     long closes = shard.state.getSettlements();
     boolean newEpoch = shard.followToken(token);
     long heard = stamp - batch.getUnheardMs();
@@ -237,8 +226,10 @@ public final class AuctionMachine implements StateMachine {
     shard.endEntry();
     books.trim();
     news.forEach(Runnable::run);
-    if (newEpoch || shard.state.getOutages() != outages) {
+    if (newEpoch || shard.salesWithOutages.contains("")) {
       listener.everythingChanged();
+    } else {
+      shard.salesWithOutages.forEach(listener::saleChanged);
     }
     if (shard.state.getSettlements() != closes) {
       listener.settlementCreated();
@@ -379,6 +370,27 @@ public final class AuctionMachine implements StateMachine {
     return shard.heard();
   }
 
+  /** False before format 4, whose leases are only in their owner's memory. */
+  public boolean keepsLeases() {
+    return shard.rules().keepsLeases();
+  }
+
+  /** Null until an owner has logged one. */
+  public @Nullable LeaseTable leases() {
+    return shard.leases();
+  }
+
+  /** When an owner last gave time back, or 0. */
+  public long givenBackAt() {
+    return shard.state.getGivenBackAt();
+  }
+
+  public boolean hasSale(String id) {
+    boolean found = books.findSale(id) != null;
+    books.trim();
+    return found;
+  }
+
   /** How many gaps there have been. */
   public long gaps() {
     return shard.state.getOutages();
@@ -450,6 +462,7 @@ public final class AuctionMachine implements StateMachine {
             : reconciliation.booked(command.getBooked(), installer);
       }
       case GAP -> shard.recordGap(command.getGap());
+      case LEASES -> shard.setLeases(command.getLeases());
       case RECONCILED -> reconciliation.reconciled(command.getReconciled());
       case RESEND -> {
         return new Resending(books, outbox).step(command.getResend());

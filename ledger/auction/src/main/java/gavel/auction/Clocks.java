@@ -106,9 +106,13 @@ final class Clocks {
     long from = outage.getFrom();
     long to = outage.getTo();
     long length = to - outage.getSince();
+    boolean isShort = length < Shard.LONG_GAP_MS;
+    if (!outage.getSale().isEmpty() && !outage.getSale().equals(sale.id)) {
+      return;
+    }
     if (outage.getRestore()) {
       pause(sale, Shard.pausesAt(outage));
-    } else if (length < Shard.LONG_GAP_MS) {
+    } else if (isShort && !outage.getKeepsSpacing()) {
       long until = to + Shard.LONG_GAP_MS;
       if (Ends.earliest(sale) < until) {
         var kind = outage.getUnlimited() ? ClockChange.Kind.UNLIMITED_HOLD : ClockChange.Kind.HOLD;
@@ -116,16 +120,17 @@ final class Clocks {
         sale.clockChanges.add(kind, from, until);
       }
     } else {
-      long grace = Math.min(length, MAX_GRACE_MS);
+      long grace = Math.clamp(length, Shard.LONG_GAP_MS, MAX_GRACE_MS);
       // A read may have folded it already, so the rules are those of when it was recorded.
       boolean firstRules =
           !shard.rules().tracksExtensions() || number <= shard.state.getFirstRulesOutages();
       long until = to + grace;
       Ends.First first = ends.first(sale, from, until + 1, firstRules);
-      if (first.end() > until) {
+      // The first lot gets its grace, and a long gap is given back whole.
+      long amount = Math.max(until - first.end(), isShort ? 0 : to - from);
+      if (first.end() > until || (isShort && amount == 0)) {
         return;
       }
-      long amount = to - from + Math.max(0, grace - (first.end() - from));
       if (!outage.getThirdRules()
           || first.isSeen()
           || ends.seesEndPastBacklog(sale, from, until + 1)) {

@@ -30,6 +30,11 @@ final class Keys {
     return new Keys('A');
   }
 
+  /** The LeaseTable. */
+  static Keys leases() {
+    return new Keys('l');
+  }
+
   /** An Outage. */
   static Keys outage(long number) {
     return new Keys('O').number(number);

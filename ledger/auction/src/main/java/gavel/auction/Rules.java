@@ -197,6 +197,16 @@ record Rules(int format, boolean overrulesFully, boolean followsLostLots, boolea
     return format >= 3;
   }
 
+  /** The log says which gateway lanes the shard's ends wait for, and a gap may concern one sale. */
+  boolean keepsLeases() {
+    return format >= 4;
+  }
+
+  /** Even a short gap shifts all of a sale's lots equally. */
+  boolean keepsSpacing() {
+    return format >= 4;
+  }
+
   /** Registering again cannot change a bidder's name or address, and staff can clear them. */
   boolean guardsBiddersDetails() {
     return format >= 3;

@@ -1,10 +1,14 @@
 package gavel.auction;
 
 import gavel.protocol.auction.BooksGiven;
+import gavel.protocol.auction.LeaseTable;
 import gavel.protocol.auction.OwnerCommand;
 import gavel.protocol.auction.store.Outage;
 import gavel.protocol.auction.store.ShardRecord;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** What all of a shard's sales share: its time, its outages and its epoch. */
 final class Shard {
@@ -21,6 +25,10 @@ final class Shard {
   private static final long FLEETING_OWNER_MS = 100;
 
   final ShardRecord.Builder state;
+
+  /** The sales that the entry's outages concern. "" stands for all. */
+  final Set<String> salesWithOutages = new TreeSet<>();
+
   private final Records records;
   private long previousStamp;
   private long previousHeard;
@@ -148,6 +156,9 @@ final class Shard {
 
   /** Records a gap that the owner saw for itself. */
   void recordGap(OwnerCommand.Gap gap) {
+    if (rules().keepsLeases()) {
+      state.setGivenBackAt(now());
+    }
     if (state.getOpenTimedLots() > 0) {
       recordGap(
           Outage.newBuilder()
@@ -155,6 +166,7 @@ final class Shard {
               .setTo(now())
               .setSince(Math.clamp(gap.getSince(), 0, now()))
               .setUnlimited(gap.getUnlimited())
+              .setSale(rules().keepsLeases() ? gap.getSale() : "")
               .build());
     }
   }
@@ -162,8 +174,19 @@ final class Shard {
   private void recordGap(Outage gap) {
     record(gap);
     if (rules().waitsForWatermarks()
+        && gap.getSale().isEmpty()
         && (gap.getUnlimited() || gap.getTo() - gap.getSince() >= LONG_GAP_MS)) {
       state.setMovedThrough(now()).clearUnheardMs();
+    }
+  }
+
+  @Nullable LeaseTable leases() {
+    return records.find(Keys.leases(), LeaseTable.parser());
+  }
+
+  void setLeases(LeaseTable table) {
+    if (rules().keepsLeases()) {
+      records.put(Keys.leases(), table);
     }
   }
 
@@ -271,9 +294,13 @@ final class Shard {
   }
 
   private void record(Outage outage) {
+    salesWithOutages.add(outage.getSale());
     state.setOutages(state.getOutages() + 1);
     records.put(
         Keys.outage(state.getOutages()),
-        outage.toBuilder().setThirdRules(rules().shiftsOnlyForKnownEnds()).build());
+        outage.toBuilder()
+            .setThirdRules(rules().shiftsOnlyForKnownEnds())
+            .setKeepsSpacing(rules().keepsSpacing())
+            .build());
   }
 }

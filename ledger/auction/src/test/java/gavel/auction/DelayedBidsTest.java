@@ -14,6 +14,7 @@ import com.google.protobuf.ByteString;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.LowerReserve;
+import gavel.protocol.auction.OwnerCommand;
 import gavel.protocol.auction.Pause;
 import gavel.protocol.auction.Result;
 import gavel.protocol.disk.Batch;
@@ -111,13 +112,15 @@ class DelayedBidsTest {
 
   @Test
   void aLimitedGapThatAnEarlierReleaseLoggedExtendsALotOnlyThreeTimes() {
+    Saleroom room = Saleroom.inFormat(3).open(terms(), lot("1"));
     for (int gap = 0; gap < 4; gap++) {
       room.tickUntil(room.end("1") - 500);
-      room.entry(AuctionMachine.gap(room.now, room.now, false));
+      var limited = OwnerCommand.Gap.newBuilder().setFrom(room.now).setSince(room.now);
+      room.entry(AuctionMachine.command(OwnerCommand.newBuilder().setGap(limited)));
     }
     assertThat(room.end("1")).isEqualTo(room.now + 500);
 
-    room.entry(AuctionMachine.gap(room.now, room.now, true));
+    room.entry(LeaseCommands.gap("", room.now, room.now));
     assertThat(room.end("1")).isEqualTo(room.now + 2 * SECOND);
   }
 
@@ -145,7 +148,7 @@ class DelayedBidsTest {
     long from = room.now;
     apply(from + 60 * SECOND, from, AuctionMachine.takeOver(false), from);
     long end = room.end("1");
-    apply(from + 61 * SECOND, from, AuctionMachine.gap(from, from, true), from);
+    apply(from + 61 * SECOND, from, LeaseCommands.gap("", from, from), from);
 
     assertThat(room.end("1")).isBetween(end + SECOND, end + 2 * SECOND);
   }

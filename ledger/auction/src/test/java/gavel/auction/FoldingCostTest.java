@@ -12,7 +12,10 @@ import gavel.protocol.auction.LotView;
 import gavel.protocol.auction.Rostrum;
 import gavel.protocol.auction.SaleTerms;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
 
 /**
  * A sale or a lot that nobody has used through thousands of gaps or pauses, and is not in memory.
@@ -21,7 +24,14 @@ class FoldingCostTest {
   private static final int MANY = 3_000;
 
   private final CountingStore store = new CountingStore();
-  private final Saleroom room = new Saleroom(store, new Cache(0)).upgrade();
+  private final Saleroom room = new Saleroom(store, new Cache(0));
+
+  /** Only before format 4 does a gap hold one lot and leave the next. */
+  @BeforeEach
+  void upgrade(TestInfo test) {
+    int format = test.getTags().contains("format-3") ? 3 : AuctionMachine.FORMAT;
+    room.machine.apply(1, 0, List.of(AuctionMachine.upgrade(format)));
+  }
 
   private void loseTimeOften() {
     for (int gap = 0; gap < MANY; gap++) {
@@ -30,7 +40,7 @@ class FoldingCostTest {
         room.failOver(100);
       } else {
         room.now += 100;
-        room.entry(AuctionMachine.gap(room.now - 100, room.now - 100, /* unlimited= */ true));
+        room.entry(LeaseCommands.gap("", room.now - 100, room.now - 100));
       }
     }
   }
@@ -99,6 +109,17 @@ class FoldingCostTest {
   }
 
   @Test
+  void aLotTakesAllTheGapsThatShiftedItsSaleAtOnce() {
+    long first = room.now + SECOND;
+    room.open(terms(), lot("1").setEndsAt(first), lot("2"));
+    loseTimeOften();
+    room.pause();
+
+    assertThat(viewWithin(30, "2").getEndsAt() - room.end("1")).isEqualTo(at("20:00:00") - first);
+  }
+
+  @Test
+  @Tag("format-3")
   void aLotStepsOverTheGapsThatHeldOthers() {
     room.open(terms(), lot("1").setEndsAt(room.now + SECOND), lot("2"));
     loseTimeOften();

@@ -74,10 +74,10 @@ class LostTimeTest {
 
   @ParameterizedTest(name = "a gap of {1} ms from {0}")
   @CsvSource({
-    "19:59:59.800,    500, 20:00:02.300, 20:10:00",
-    "19:59:58.000,    500, 20:00:00.500, 20:10:00",
+    "19:59:59.800,    500, 20:00:02.300, 20:10:02.300",
+    "19:59:58.000,    500, 20:00:00.500, 20:10:00.500",
     "19:59:57.000,    500, 20:00:00,     20:10:00",
-    "19:59:59.000,   1999, 20:00:02.999, 20:10:00",
+    "19:59:59.000,   1999, 20:00:02.999, 20:10:02.999",
     // From 2 s a gap is a pause, for a sale that had a lot due in it or in the grace after it.
     "19:59:59.000,   2000, 20:00:03,     20:10:03",
     "19:59:45.000,  10000, 20:00:10,     20:10:10",
@@ -93,6 +93,34 @@ class LostTimeTest {
     assertThat(room.end("2")).isEqualTo(at(second));
     assertThat(room.view("1").getVersion()).isEqualTo(first.equals("20:00:00") ? 1 : 2);
     accepted(room.max("A", "1", 200));
+  }
+
+  @ParameterizedTest(name = "a gap of {1} ms from {0}")
+  @CsvSource({
+    "19:59:59.800,  500, 20:00:02.300",
+    "19:59:58.000,  500, 20:00:00.500",
+    "19:59:59.000, 1999, 20:00:02.999",
+  })
+  void inFormat3AShortGapMovesOnlyTheLotsThatWereDue(String from, long gap, String first) {
+    Saleroom old = Saleroom.inFormat(3).open(terms(), lot("1"), lot("2").setEndsAt(at("20:10:00")));
+    old.tickUntil(at(from));
+    old.failOver(gap);
+
+    assertThat(old.end("1")).isEqualTo(at(first));
+    assertThat(old.view("1").getVersion()).isEqualTo(2);
+    assertThat(old.end("2")).isEqualTo(at("20:10:00"));
+  }
+
+  @Test
+  void aGapForOneSaleMovesNoOtherAndMakesNoEndFinal() {
+    room.tickUntil(at("19:59:59"));
+    room.entry(LeaseCommands.gap("another", room.now, room.now));
+    assertThat(room.end("1")).isEqualTo(at("20:00:00"));
+
+    room.entry(LeaseCommands.gap(room.view("1").getSale(), room.now, room.now));
+    assertThat(room.end("1")).isEqualTo(at("20:00:01"));
+    assertThat(room.end("2")).isEqualTo(at("20:10:01"));
+    assertThat(room.machine.movedThrough()).isZero();
   }
 
   @Test

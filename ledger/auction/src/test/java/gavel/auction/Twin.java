@@ -301,9 +301,10 @@ final class Twin {
     }
     long grace = Math.min(length, 120_000);
     if (length < 2_000) {
+      long first = runningAt(from).stream().mapToLong(lot -> lot.end).min().orElse(Long.MAX_VALUE);
       for (Item lot : runningAt(from)) {
-        if (lot.end < to + 2_000) {
-          lot.end = to + 2_000;
+        if (first < to + 2_000) {
+          lot.end += to + 2_000 - first;
           lot.version++;
         }
       }

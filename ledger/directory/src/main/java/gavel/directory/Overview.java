@@ -116,6 +116,7 @@ public final class Overview {
         .setAwaitsBooks(owner.getAwaitsBooks())
         .setSettlementTrouble(owner.getSettlementTrouble())
         .setClockTrouble(owner.getClockTrouble())
+        .addAllSickGateways(owner.getSickGatewaysList())
         .addAllDisputes(owner.getDisputesList())
         .build();
   }

@@ -30,10 +30,15 @@ final class Backlog {
    * Where a command came from.
    *
    * @param mayQueue for how many milliseconds it is worth keeping
+   * @param barred whether its lane has lost the lease, so that its delays earn no gap
    */
-  record Sender(Credits.@Nullable Account account, long mayQueue) {
+  record Sender(Credits.@Nullable Account account, long mayQueue, boolean barred) {
     static final Sender UNKNOWN = new Sender(null, Deadlines.QUEUE);
     static final Sender OWNER = new Sender(null, Long.MAX_VALUE);
+
+    Sender(Credits.@Nullable Account account, long mayQueue) {
+      this(account, mayQueue, false);
+    }
   }
 
   /**

@@ -1,6 +1,7 @@
 package gavel.ledger;
 
 import gavel.auction.AuctionMachine;
+import gavel.ledger.leases.Leases;
 import gavel.ports.Loop;
 
 /**
@@ -17,15 +18,15 @@ final class Closer {
   private static final long TICK_ENTRY_MILLIS = 1000;
 
   private final AuctionMachine auction;
-  private final Hearing hearing;
+  private final Finality finality;
   private final Replica replica;
   private final Loop loop;
   private int closing;
   private boolean backlog;
   private boolean alarmSet;
 
-  Closer(AuctionMachine auction, Hearing hearing, Replica replica, Loop loop) {
-    this.hearing = hearing;
+  Closer(AuctionMachine auction, Finality finality, Replica replica, Loop loop) {
+    this.finality = finality;
     this.auction = auction;
     this.replica = replica;
     this.loop = loop;
@@ -45,11 +46,11 @@ final class Closer {
         closing++;
         owner.enqueue(AuctionMachine.closeDue(CLOSES_PER_ENTRY), (_, _) -> closed());
       }
-    } else if (deadline <= Math.min(now, hearing.through())) {
+    } else if (deadline <= Math.min(now, finality.through())) {
       return lastHeard < deadline;
     } else {
       // The watermarks are asked for first, and the close follows on time.
-      long ask = deadline - Hearing.SLACK_MILLIS;
+      long ask = deadline - Leases.SLACK_MILLIS;
       wakeIn((ask > now ? ask : deadline) - now);
     }
     return auction.needsTicks() && now - lastStamp >= TICK_ENTRY_MILLIS;

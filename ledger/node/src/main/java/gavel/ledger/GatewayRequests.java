@@ -40,14 +40,18 @@ final class GatewayRequests {
   private final Loop loop;
   private final Replicas replicas;
   private final Peers peers;
-  private final Roll roll;
+  private final LaneLinks lanes;
   private final Supplier<@Nullable Policy> policy;
 
   GatewayRequests(
-      Loop loop, Replicas replicas, Peers peers, Roll roll, Supplier<@Nullable Policy> policy) {
+      Loop loop,
+      Replicas replicas,
+      Peers peers,
+      LaneLinks lanes,
+      Supplier<@Nullable Policy> policy) {
     this.loop = loop;
     this.policy = policy;
-    this.roll = roll;
+    this.lanes = lanes;
     this.replicas = replicas;
     this.peers = peers;
   }
@@ -104,7 +108,8 @@ final class GatewayRequests {
     owner.submit(
         request.getCommand(),
         request.hasReadAt() ? request.getReadAt() + doubt : Long.MAX_VALUE,
-        new Backlog.Sender(account, Deadlines.queueing(patience)),
+        new Backlog.Sender(
+            account, Deadlines.queueing(patience), owner.isBarred(gateway.lane.id())),
         request.hasPerhapsFrom() ? new Undecided.Vague(answer, request.getPerhapsFrom()) : answer);
   }
 
@@ -165,7 +170,7 @@ final class GatewayRequests {
 
   void handle(Publisher.Gateway gateway, Watermark watermark) {
     gateway.roundTripMillis = loop.millis() - watermark.getBeat();
-    roll.reported(gateway.lane, watermark);
+    lanes.reported(gateway.lane, watermark);
     for (Replica replica : replicas.all()) {
       Owner owner = replica.owner();
       if (owner != null && owner.awaitsWatermarks()) {

@@ -106,7 +106,7 @@ public final class LedgerNode implements Link.Listener {
     crowding = new Crowding(name, peers::lastPulse);
     hunger = new Hunger(loop);
     patience = new Patience(loop, settings.electionMillis());
-    publisher = new Publisher(loop, this::beat);
+    publisher = new Publisher(loop, this::beat, this::leaseOf);
     var services =
         new Services(
             settings,
@@ -129,7 +129,8 @@ public final class LedgerNode implements Link.Listener {
             () -> agent().restoredByMark(),
             accounts);
     replicas = new Replicas(services, recovered);
-    requests = new GatewayRequests(loop, replicas, peers, publisher.roll(), () -> agent().policy());
+    requests =
+        new GatewayRequests(loop, replicas, peers, publisher.lanes(), () -> agent().policy());
     largeEntries = new LargeEntries(name, replicas, peers);
     exports = new Exports(replicas, settings.snapshotChunkBytes());
     peerReleases = new PeerReleases(loop);
@@ -163,7 +164,7 @@ public final class LedgerNode implements Link.Listener {
     loop.every(Pace.PERIOD_MILLIS, publisher::reviewPace);
     loop.every(HOUSEKEEPING_MILLIS, spaces::makeDurableIfWorthwhile);
     loop.every(HOUSEKEEPING_MILLIS, peers::closeIdle);
-    loop.every(HOUSEKEEPING_MILLIS, publisher.roll()::tidy);
+    loop.every(HOUSEKEEPING_MILLIS, publisher.lanes()::tidy);
     loop.every(HOUSEKEEPING_MILLIS, relays::closeSilent);
   }
 
@@ -258,7 +259,7 @@ public final class LedgerNode implements Link.Listener {
     }
     Publisher.Gateway gateway = publisher.gateway(link);
     if (gateway != null) {
-      publisher.roll().heard(gateway.lane);
+      gateway.lane.heardAt = loop.millis();
     }
     if (gateway != null && message.hasRequest()) {
       expectEntry(message.getRequest().getCommand().size());
@@ -460,6 +461,12 @@ public final class LedgerNode implements Link.Listener {
     vetting.describe(pulse, others);
     origins.describe(pulse);
     return pulse;
+  }
+
+  private Beat.Lease leaseOf(int shard, long lane) {
+    Replica replica = replicas.get(shard);
+    Owner owner = replica == null ? null : replica.owner();
+    return owner == null ? Beat.Lease.PENDING : owner.leaseOf(lane);
   }
 
   private Beat.Builder beat() {

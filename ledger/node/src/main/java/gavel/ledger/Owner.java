@@ -7,11 +7,14 @@ import gavel.auction.SettlementCommands;
 import gavel.consensus.Raft;
 import gavel.consensus.Role;
 import gavel.ports.Release;
+import gavel.protocol.directory.SickGateway;
 import gavel.protocol.disk.Batch;
 import gavel.protocol.raft.Entry;
 import gavel.protocol.raft.Membership;
+import gavel.protocol.wire.Beat;
 import gavel.protocol.wire.Reply.Status;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Supplier;
@@ -43,10 +46,10 @@ final class Owner {
   private final Deque<Proposal> inFlight = new ArrayDeque<>();
   private final @Nullable Closer closer;
   private final @Nullable Settler settler;
-  private final @Nullable Hearing hearing;
+  private final @Nullable Finality finality;
   private final @Nullable Undecided undecided;
   private final @Nullable SlowNews slowNews;
-  private final @Nullable Hammers hammers;
+  private final @Nullable HammerQueue hammers;
   private long lastStamp;
   private long lastHeard;
   private int batchesInFlight;
@@ -69,11 +72,11 @@ final class Owner {
     waiting = new Backlog(services.loop(), services.queueRoom());
     credits = new Credits(services.loop());
     if (state.machine() instanceof AuctionMachine auction) {
-      hearing = new Hearing(auction, replica, services);
-      undecided = new Undecided(auction, hearing, waiting, replica.clock(), services.loop());
-      slowNews = new SlowNews(hearing, replica.clock());
-      hammers = new Hammers(auction, replica.shard(), waiting, services);
-      closer = new Closer(auction, hearing, replica, services.loop());
+      finality = new Finality(this, auction, replica, services);
+      undecided = new Undecided(auction, finality, waiting, replica.clock(), services.loop());
+      slowNews = new SlowNews(finality, replica.clock());
+      hammers = new HammerQueue(finality, waiting, services.loop());
+      closer = new Closer(auction, finality, replica, services.loop());
       settler = new Settler(auction, replica, services);
       replica.watches().serve(auction, token, settler::created);
       enqueue(
@@ -90,7 +93,7 @@ final class Owner {
       doubtedFence = auction.clearance().lastDoubt();
       doubtFence();
     } else {
-      hearing = null;
+      finality = null;
       undecided = null;
       slowNews = null;
       hammers = null;
@@ -138,11 +141,19 @@ final class Owner {
   }
 
   boolean awaitsWatermarks() {
-    return (hearing != null && hearing.isUrgent()) || (hammers != null && hammers.isHolding());
+    return (finality != null && finality.isUrgent()) || (hammers != null && hammers.isHolding());
   }
 
-  boolean isStrained() {
-    return hearing != null && hearing.isStrained(this);
+  Beat.Lease leaseOf(long lane) {
+    return finality == null ? Beat.Lease.UNSTATED : finality.leaseOf(lane);
+  }
+
+  boolean isBarred(long lane) {
+    return finality != null && finality.isBarred(lane);
+  }
+
+  Collection<SickGateway> sickGateways() {
+    return finality == null ? List.of() : finality.sickGateways();
   }
 
   /** Whether it has more commands than it can log. */
@@ -164,8 +175,7 @@ final class Owner {
       answer.fail(deposed ? Status.NOT_OWNER : Status.OVERLOADED);
     } else if (format < AuctionMachine.FORMAT && Formats.neededBy(command) > format) {
       answer.give(Status.OK, Formats.TOO_NEW);
-    } else if (hammers != null && readAt == Long.MAX_VALUE && Hammers.endsALot(command)) {
-      hammers.add(command, answer);
+    } else if (hammers != null && readAt == Long.MAX_VALUE && hammers.offer(command, answer)) {
       replica.wake();
     } else {
       waiting.offer(command, readAt, sender, answer);
@@ -205,13 +215,15 @@ final class Owner {
     boolean tickWanted = false;
     upgrade();
     doubtFence();
-    if (undecided != null && hammers != null) {
+    if (undecided != null && hammers != null && finality != null) {
       undecided.expire();
-      hammers.drive(this);
+      if (established) {
+        finality.drive(hammers.wanted(), hammers.isHolding());
+      }
+      hammers.drive();
     }
     if (established) {
-      if (hearing != null && closer != null && settler != null) {
-        hearing.drive(this);
+      if (closer != null && settler != null) {
         tickWanted = closer.drive(this, lastStamp, lastHeard);
         settler.drive(this);
       }
@@ -275,7 +287,7 @@ final class Owner {
     do {
       long arrived = outage || batch.isEmpty() ? now : batch.get(next).since() + toShardTime;
       lastStamp = Math.clamp(arrived + STAMP_SLACK_MILLIS, lastStamp, now);
-      lastHeard = hearing == null ? lastStamp : Math.min(lastStamp, hearing.through());
+      lastHeard = finality == null ? lastStamp : Math.min(lastStamp, finality.through());
       Batch.Builder entry =
           Batch.newBuilder().setStamp(lastStamp).setUnheardMs(lastStamp - lastHeard);
       int first = next;

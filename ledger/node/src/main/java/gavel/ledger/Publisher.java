@@ -42,9 +42,14 @@ final class Publisher {
   private static final int OWED_A_TURN = 8192;
   private static final int ENDED_A_TURN = 2048;
 
+  /** What the owner of one of the node's shards tells a lane. */
+  interface LeaseLookup {
+    Beat.Lease of(int shard, long lane);
+  }
+
   /** A link to a gateway, and what it is owed. */
   static final class Gateway {
-    final Roll.Lane lane;
+    final LaneLink lane;
 
     /** By shard, its account with the latest owner that it has sent a command. */
     final Map<Integer, Credits.Account> accounts = new HashMap<>();
@@ -61,7 +66,7 @@ final class Publisher {
 
     private Gateway(Link link) {
       this.link = link;
-      lane = new Roll.Lane(link);
+      lane = new LaneLink(link);
     }
 
     boolean isClosed() {
@@ -95,7 +100,8 @@ final class Publisher {
 
   private final Loop loop;
   private final Supplier<Beat.Builder> beat;
-  private final Roll roll;
+  private final LeaseLookup leases;
+  private final LaneLinks lanes;
   private final Pace pace = new Pace();
   private final Map<Link, Gateway> gateways = new LinkedHashMap<>();
   private final Deque<Gateway> turns = new ArrayDeque<>();
@@ -111,20 +117,22 @@ final class Publisher {
   private long budgetSpentUntil;
 
   private boolean running;
-  private @Nullable Message question;
+  private @Nullable Beat question;
   private Message roster = Message.getDefaultInstance();
 
-  Publisher(Loop loop, Supplier<Beat.Builder> beat) {
+  Publisher(Loop loop, Supplier<Beat.Builder> beat, LeaseLookup leases) {
     this.loop = loop;
     this.beat = beat;
-    roll = new Roll(loop);
+    this.leases = leases;
+    lanes = new LaneLinks(loop);
     budgetSpentUntil = loop.nanos();
   }
 
   void opened(Link link) {
-    gateways.put(link, new Gateway(link));
+    var gateway = new Gateway(link);
+    gateways.put(link, gateway);
     link.send(roster);
-    link.send(beat());
+    send(beat(), gateway.lane);
   }
 
   /** Tells gateways of any change in the cluster's nodes, to all of which they must link. */
@@ -139,7 +147,7 @@ final class Publisher {
     Gateway gateway = gateways.remove(link);
     if (gateway != null) {
       gateway.closed = true;
-      roll.closed(gateway.lane);
+      gateway.lane.closed = true;
       departed.add(gateway);
       if (departed.size() == 1) {
         endSomeWatches();
@@ -174,10 +182,10 @@ final class Publisher {
     if (gateways.isEmpty()) {
       return;
     }
-    Message message = beat();
+    Beat common = beat();
     for (Gateway gateway : gateways.values()) {
       gateway.lane.echo();
-      gateway.link.send(message);
+      send(common, gateway.lane);
       if (gateway.gapMicros > 0) {
         // It carries the time.
         gateway.link.flush();
@@ -190,23 +198,33 @@ final class Publisher {
     }
   }
 
-  Roll roll() {
-    return roll;
+  LaneLinks lanes() {
+    return lanes;
   }
 
   /** Asks a lane for its watermark ahead of the next beat, if it has answered the last request. */
-  void ask(Roll.Lane lane) {
+  void ask(long id) {
+    LaneLink lane = lanes.of(id);
     long now = loop.millis();
-    if (lane.watermark != null
+    if (lane != null
+        && lane.watermark != null
         && lane.watermark.getBeat() >= lane.askedAt
         && now
             >= lane.askedAt
                 + Math.max(ASK_MILLIS, 2L * gateways.size() * NANOS_PER_WRITE / 1_000_000)) {
       lane.askedAt = now;
-      if (question == null || question.getBeat().getClock() != now) {
+      if (question == null || question.getClock() != now) {
         question = beat();
       }
-      lane.link.send(question);
+      send(question, lane);
+    }
+  }
+
+  /** Tells a lane of its leases ahead of the next beat. */
+  void tell(long id) {
+    LaneLink lane = lanes.of(id);
+    if (lane != null) {
+      send(beat(), lane);
     }
   }
 
@@ -224,9 +242,15 @@ final class Publisher {
     }
   }
 
-  private Message beat() {
-    Beat.Builder next = beat.get().setWriteGapMicros(pace.gapMicros()).setClock(loop.millis());
-    return Message.newBuilder().setBeat(next).build();
+  private Beat beat() {
+    return beat.get().setWriteGapMicros(pace.gapMicros()).setClock(loop.millis()).build();
+  }
+
+  private void send(Beat common, LaneLink to) {
+    long lane = to.id();
+    Beat.Builder own = common.toBuilder();
+    own.getOwnedBuilderList().forEach(owned -> owned.setLease(leases.of(owned.getShard(), lane)));
+    to.link.send(Message.newBuilder().setBeat(own).build());
   }
 
   /**

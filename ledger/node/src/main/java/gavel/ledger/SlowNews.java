@@ -3,6 +3,8 @@ package gavel.ledger;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.auction.AuctionMachine;
+import gavel.ledger.leases.Leases;
+import gavel.ports.Deadlines;
 import gavel.protocol.auction.Receipt;
 import gavel.protocol.auction.Result;
 import java.util.LinkedHashMap;
@@ -26,11 +28,11 @@ final class SlowNews {
   /** The last slow receipt of each lot that was ending, oldest first. */
   private final SequencedMap<Lot, Receipt> lastSlow = new LinkedHashMap<>();
 
-  private final Hearing hearing;
+  private final Finality finality;
   private final ShardClock clock;
 
-  SlowNews(Hearing hearing, ShardClock clock) {
-    this.hearing = hearing;
+  SlowNews(Finality finality, ShardClock clock) {
+    this.finality = finality;
     this.clock = clock;
   }
 
@@ -43,14 +45,14 @@ final class SlowNews {
       List<Backlog.Waiting> commands, List<ByteString> results, long proposedAt, long now) {
     boolean slow = now - proposedAt >= SLOW_COMMIT_MILLIS;
     if (slow) {
-      hearing.strained();
+      finality.strained();
     }
     for (int i = 0; i < results.size(); i++) {
       long age = now - commands.get(i).readAt();
-      if (slow || age >= Hearing.WAIT_MILLIS) {
+      if (slow || (age >= Deadlines.SILENCE && !commands.get(i).sender().barred())) {
         Receipt receipt = receiptIn(results.get(i));
         if (isFreshOnAnEndingLot(receipt, age) && hasANewPrice(receipt)) {
-          hearing.oweShortGap();
+          finality.oweShortGap(receipt.getSale());
         }
       }
     }
@@ -59,9 +61,9 @@ final class SlowNews {
   /** A receipt from before its command was read is only a retry's. */
   private boolean isFreshOnAnEndingLot(Receipt receipt, long age) {
     long now = clock.now();
-    return receipt.getEndsAt() > hearing.through()
+    return receipt.getEndsAt() > finality.through()
         && receipt.getEndsAt() < now + AuctionMachine.OUTAGE_MILLIS
-        && receipt.getAt() >= now - age - Hearing.SLACK_MILLIS;
+        && receipt.getAt() >= now - age - Leases.SLACK_MILLIS;
   }
 
   private boolean hasANewPrice(Receipt receipt) {

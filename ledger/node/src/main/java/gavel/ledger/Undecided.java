@@ -38,7 +38,7 @@ final class Undecided {
   private record Held(Backlog.Waiting waiting, ByteString tryAgain) {}
 
   private final AuctionMachine auction;
-  private final Hearing hearing;
+  private final Finality finality;
   private final Backlog backlog;
   private final ShardClock clock;
   private final Loop loop;
@@ -47,9 +47,10 @@ final class Undecided {
   private long gaps;
   private long expiredAt;
 
-  Undecided(AuctionMachine auction, Hearing hearing, Backlog backlog, ShardClock clock, Loop loop) {
+  Undecided(
+      AuctionMachine auction, Finality finality, Backlog backlog, ShardClock clock, Loop loop) {
     this.auction = auction;
-    this.hearing = hearing;
+    this.finality = finality;
     this.backlog = backlog;
     this.clock = clock;
     this.loop = loop;
@@ -61,9 +62,11 @@ final class Undecided {
       until = Math.max(auction.nextDeadline(), auction.heard() + 1);
       gaps = auction.gaps();
     }
-    if (command.answer() instanceof Vague vague && endsAfter(command, vague.from())) {
+    if (command.answer() instanceof Vague vague
+        && !command.sender().barred()
+        && endsAfter(command, vague.from())) {
       // Nobody can know whether it was in time, so it is neither refused nor let win unanswered.
-      hearing.oweShortGap();
+      finality.oweShortGap(commandOf(command).getSale());
     }
     if (held.size() < MAX_HELD) {
       held.add(new Held(command, result));
@@ -86,7 +89,7 @@ final class Undecided {
    */
   void expire() {
     long now = loop.millis();
-    if (!held.isEmpty() && now - expiredAt >= Replicas.TICK_MILLIS && !hearing.isGivingBack()) {
+    if (!held.isEmpty() && now - expiredAt >= Replicas.TICK_MILLIS && !finality.isGivingBack()) {
       expiredAt = now;
       Predicate<Held> isOld = each -> now - each.waiting.readAt() >= LONGEST_MILLIS;
       held.stream().filter(isOld).forEach(this::giveUp);
@@ -111,6 +114,7 @@ final class Undecided {
     backlog.offer(
         each.waiting.command(),
         each.waiting.readAt(),
+        new Backlog.Sender(null, Deadlines.QUEUE, each.waiting.sender().barred()),
         (status, result) -> {
           if (status == Status.OVERLOADED && !isNowInTime(each)) {
             answer.give(Status.OK, each.tryAgain);
@@ -126,14 +130,22 @@ final class Undecided {
 
   /** Whether it is a bid whose lot ends after this time on the loop's clock. */
   private boolean endsAfter(Backlog.Waiting waiting, long time) {
+    Command command = commandOf(waiting);
     try {
-      Command command = Command.parseFrom(waiting.command());
       ByteString view =
           command.hasBid() ? auction.view(command.getSale(), command.getBid().getLot()) : null;
       return view != null
           && LotView.parseFrom(view).getEndsAt() > time + clock.now() - loop.millis();
     } catch (InvalidProtocolBufferException e) {
-      throw new IllegalStateException("an applied command or its lot cannot be decoded", e);
+      throw new IllegalStateException("a lot cannot be decoded", e);
+    }
+  }
+
+  private static Command commandOf(Backlog.Waiting waiting) {
+    try {
+      return Command.parseFrom(waiting.command());
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("an applied command cannot be decoded", e);
     }
   }
 }

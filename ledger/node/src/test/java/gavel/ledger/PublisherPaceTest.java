@@ -11,7 +11,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class PublisherPaceTest {
-  private final Publisher publisher = new Publisher(new StillLoop(), Beat::newBuilder);
+  private final Publisher publisher =
+      new Publisher(new StillLoop(), Beat::newBuilder, (_, _) -> Beat.Lease.HELD);
   private final List<Gaps> links = Stream.generate(Gaps::new).limit(480).toList();
 
   PublisherPaceTest() {

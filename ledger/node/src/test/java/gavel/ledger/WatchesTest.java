@@ -27,7 +27,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class WatchesTest {
   private final StillLoop loop = new StillLoop();
-  private final Publisher publisher = new Publisher(loop, Beat::newBuilder);
+  private final Publisher publisher =
+      new Publisher(loop, Beat::newBuilder, (_, _) -> Beat.Lease.HELD);
   private final Watches watches = new Watches(1, publisher);
   private final AuctionMachine auction = new AuctionMachine(new MemoryStore(), watches);
   private final List<Message> sent = new ArrayList<>();

@@ -179,7 +179,7 @@ final class Bidders {
     world.note(() -> bid.command.getKey() + " failed: " + why);
     Check.RECEIPT_KEPT.require(why != Failure.NO_SUCH_SALE, () -> bid.lot.sale() + " is gone");
     Check.NO_ERROR.require(errorsExpected, () -> bid.command.getKey() + " got " + why);
-    if (why != Failure.OUTCOME_UNKNOWN) {
+    if (why != Failure.OUTCOME_UNKNOWN && why != Failure.NO_LEASE) {
       bid.possiblyRecorded--;
       bid.possiblyPlaced -= copy.getBid().getAbandon() ? 0 : 1;
     }

@@ -3,6 +3,7 @@ package gavel.simulator;
 import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
 import gavel.ports.Canvass;
+import gavel.ports.Deadlines;
 import gavel.ports.Link;
 import gavel.ports.OwnCluster;
 import gavel.protocol.auction.LotView;
@@ -31,6 +32,9 @@ final class Gateway {
   /** Whether it turns bids away, as one does that has no time for them. */
   boolean refusesBids;
 
+  /** Whether it has been made sick. Only then does the loss of a lease excuse anything. */
+  boolean sickened;
+
   /** How far its wall clock is ahead. */
   long clockError;
 
@@ -41,6 +45,9 @@ final class Gateway {
   private final List<Lane> lanes;
   private boolean listens = true;
   private long stalledAt;
+
+  /** When it last failed a request with a lease lost, after its bidders had had time to move. */
+  private long unleasedAt;
 
   Gateway(SimNetwork network, Evidence evidence, String name, List<String> seeds) {
     this(network, evidence, name, seeds, "");
@@ -74,6 +81,7 @@ final class Gateway {
     if (lane.router == null) {
       lane.router = new Router(process, process, seeds, process.name.hashCode());
       stalledAt = world.time();
+      lane.router.onLeaseLost(() -> lane.leaseLostAt = Math.min(lane.leaseLostAt, world.time()));
       lane.untilStarted.forEach(lane::call);
       if (index + 1 < lanes.size()) {
         process.schedule(0, () -> start(index + 1, seeds));
@@ -84,7 +92,7 @@ final class Gateway {
   /** Makes this run one that links to the ledgers, but fails to open its port. */
   void neverListen() {
     listens = false;
-    tell(router -> router.setWayIn(false));
+    tell(router -> router.setStarting(true));
   }
 
   private boolean isListening() {
@@ -107,18 +115,24 @@ final class Gateway {
           boolean answered;
           boolean abandoned;
         };
-    anyLane()
-        .tell(
-            router ->
-                request.accept(
-                    router,
-                    outcome -> {
-                      Check.HONEST_REFUSAL.require(!exchange.answered, () -> "answered twice");
-                      exchange.answered = true;
-                      if (!exchange.abandoned) {
-                        done.accept(asClientsSeeIt(outcome));
-                      }
-                    }));
+    Lane lane = anyLane();
+    lane.tell(
+        router ->
+            request.accept(
+                router,
+                outcome -> {
+                  Check.HONEST_REFUSAL.require(!exchange.answered, () -> "answered twice");
+                  exchange.answered = true;
+                  if (!router.leases().isAnyLost()) {
+                    lane.leaseLostAt = Long.MAX_VALUE;
+                  } else if (outcome instanceof Outcome.Failed
+                      && world.time() - lane.leaseLostAt >= Deadlines.NOTICE) {
+                    unleasedAt = world.time();
+                  }
+                  if (!exchange.abandoned) {
+                    done.accept(asClientsSeeIt(outcome));
+                  }
+                }));
     world.after(
         PROMISED_MILLIS,
         () -> {
@@ -144,10 +158,14 @@ final class Gateway {
         : outcome;
   }
 
-  /** Whether it has run, and could reach some ledger node if any gateway could, since that time. */
+  /**
+   * Whether it has run, held its leases, and could reach some ledger node if any gateway could,
+   * since that time.
+   */
   boolean hasWorkedSince(long time) {
     return listens
         && process.isRunning()
+        && (!sickened || unleasedAt < time)
         && Math.max(stalledAt, network.strandedAt(process.name)) < time;
   }
 
@@ -208,6 +226,9 @@ final class Gateway {
 
     /** Null until the seeds have been asked for their cluster. */
     @Nullable Router router;
+
+    /** Since when it has been without some lease. */
+    long leaseLostAt = Long.MAX_VALUE;
 
     void tell(Consumer<Router> notice) {
       process.execute(() -> call(notice));

@@ -27,6 +27,7 @@ final class SickGateway {
     world = network.world;
     name = gateway().process.name;
     world.note(() -> name + " falls sick: " + sickness);
+    gateway().sickened = true;
     remedy = begin(sickness);
   }
 

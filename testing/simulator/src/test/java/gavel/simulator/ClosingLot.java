@@ -10,12 +10,12 @@ import gavel.protocol.auction.LotEntry;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.SaleTerms;
+import gavel.protocol.wire.Beat;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Watermark;
 import gavel.routing.Outcome;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /** A calm cluster with one timed lot, for faults and bids that are timed against its end. */
@@ -29,8 +29,11 @@ abstract class ClosingLot {
   long end;
   long amount;
 
-  /** Hears what an added lane is told: true to stand down, and false to come back. */
-  Consumer<Boolean> onStandDown = _ -> {};
+  /** Where bids go after a failure, or -1 for the same gateway. */
+  int retryAtGateway = -1;
+
+  /** When an added lane was first told that it had lost a lease. */
+  long leaseLostAt = Long.MAX_VALUE;
 
   ClosingLot(Scenario scenario) {
     cluster = new Cluster(world, scenario, evidence);
@@ -103,14 +106,15 @@ abstract class ClosingLot {
               if (outcome instanceof Outcome.Done<ByteString>(ByteString bytes)) {
                 answers.add(Messages.parse(Result.parser(), bytes));
               } else {
-                world.after(1000, () -> send(bid, gateway, answers));
+                world.after(
+                    1000, () -> send(bid, retryAtGateway < 0 ? gateway : retryAtGateway, answers));
               }
             });
   }
 
   /**
    * Links a lane to the owner that says, for each beat, whatever it is told to. For a minute after
-   * it is asked to stand down it has no clients, and so no bids to report.
+   * it first loses a lease it has no clients, and so no bids to report.
    */
   void addLane(UnaryOperator<Watermark.Builder> report) {
     var lane = new SimProcess(world, cluster.network, "odd", Link.Role.GATEWAY, () -> 0);
@@ -118,35 +122,39 @@ abstract class ClosingLot {
     lane.dial(
         owner().name,
         new Link.Listener() {
-          private long awayUntil;
-
           @Override
           public void opened(Link link) {}
 
           @Override
           public void received(Link link, Message message) {
-            if (message.hasStandDown()) {
-              onStandDown.accept(message.getStandDown());
-            }
-            if (message.getStandDown() && world.time() >= awayUntil) {
-              awayUntil = world.time() + 60_000;
-            }
             if (!message.hasBeat()) {
               return;
             }
             long clock = message.getBeat().getClock();
             var mark = Watermark.newBuilder().setBeat(clock);
-            message
-                .getBeat()
-                .getOwnedList()
-                .forEach(o -> mark.addShardsBuilder().setShard(o.getShard()));
-            var said = world.time() < awayUntil ? mark.setLeaving(true) : report.apply(mark);
+            for (Beat.Owned owned : message.getBeat().getOwnedList()) {
+              boolean lost = owned.getLease() == Beat.Lease.LOST;
+              mark.addShardsBuilder().setShard(owned.getShard()).setLeaseLost(lost);
+              leaseLostAt = lost ? Math.min(leaseLostAt, world.time()) : leaseLostAt;
+            }
+            var said = report.apply(mark);
+            if (leaseLostAt <= world.time() && world.time() - leaseLostAt < 60_000) {
+              said.getShardsBuilderList().forEach(Watermark.Shard.Builder::clearTurnedAwayAt);
+            }
             link.send(Message.newBuilder().setWatermark(said).build());
           }
 
           @Override
           public void closed(Link link) {}
         });
+  }
+
+  /** Leaves one gateway as the only way in, so that it keeps its lease however it lags. */
+  void relyOn(int gateway) {
+    for (Gateway each : cluster.gateways) {
+      boolean wayIn = each.equals(cluster.gateways.get(gateway));
+      each.tell(router -> router.setWayIn(wayIn));
+    }
   }
 
   void at(long fromEnd, Runnable action) {

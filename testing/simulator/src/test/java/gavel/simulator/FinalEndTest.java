@@ -114,6 +114,7 @@ class FinalEndTest extends ClosingLot {
     open(0);
     String owner = owner().name;
     String gateway = cluster.gateways.get(1).process.name;
+    relyOn(1);
     at(
         -10_000,
         () ->
@@ -131,6 +132,7 @@ class FinalEndTest extends ClosingLot {
     open(0);
     cluster.network.slow(owner().name, "gateway-3", 400);
     cluster.gateways.add(gateway("gateway-3", ledgers()));
+    relyOn(2);
     List<Result> vague = bidAt(200, 2);
 
     LotEntry lot = closed();
@@ -151,9 +153,12 @@ class FinalEndTest extends ClosingLot {
   }
 
   @Test
-  void aLaneThatIsFarBehindIsStillWaitedFor() {
+  void lanesThatAreFarBehindAreStillWaitedForIfTheyAreTheMajority() {
     open(0);
-    at(-500, () -> addLane(mark -> mark.setBeat(mark.getBeat() - 20_000)));
+    for (long lane = 1; lane <= 3; lane++) {
+      long id = lane;
+      at(-500, () -> addLane(mark -> mark.setLane(id).setBeat(mark.getBeat() - 20_000)));
+    }
 
     LotEntry lot = closed();
     assertThat(lot.getSettlement().getSettlement().getClosedAt() - end).isGreaterThan(19_000);

@@ -35,7 +35,8 @@ class InTimeTest extends ClosingLot {
   @ValueSource(longs = {0, 1000})
   void aBidIsInTimeThoughTheOwnerFreezesAcrossTheEnd(long softClose) {
     open(softClose);
-    freeze(List.of(process(owner())), -270, 20);
+    // Any longer, and the followers may elect another owner.
+    freeze(List.of(process(owner())), -240, 20);
     List<Result> inTime = bidAt(-150, 0);
 
     LotEntry lot = closed();
@@ -157,7 +158,7 @@ class InTimeTest extends ClosingLot {
   }
 
   @Test
-  void aLaneThatAlwaysTurnsBidsAwayIsToldToStandDownAndTheLotThenCloses() {
+  void aLaneThatAlwaysTurnsBidsAwayLosesItsLeaseAndTheLotThenCloses() {
     open(0);
     at(
         -500,

@@ -118,10 +118,20 @@ class LiveHammerTest extends ClosingLot {
 
   @Test
   void aRetriedHammerWaitsForBidsThatWereReadSinceItsFirstAttempt() {
+    relyOn(1);
+    assertARetriedHammerWaitsFor(bidAt(2200, 1));
+  }
+
+  @Test
+  void soItDoesWhenTheLaggingLaneHasLostItsLeaseAndItsBidderMoves() {
+    retryAtGateway = 0;
+    assertARetriedHammerWaitsFor(bidAt(2200, 1));
+  }
+
+  private void assertARetriedHammerWaitsFor(List<Result> bid) {
     lagBehind(2100);
     ByteString hammer = command(Rostrum.Action.HAMMER);
     at(0, () -> cluster.gateways.getFirst().tell(r -> r.command(LOT.sale(), hammer, _ -> {})));
-    List<Result> bid = bidAt(2200, 1);
     at(3200, () -> act(hammer));
     world.run(end + 30_000 - world.time());
 

@@ -4,8 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.simulator.Punctuality.Aim;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.NullSource;
 
@@ -15,7 +16,9 @@ class SickGatewayTest {
 
   @ParameterizedTest
   @NullSource
-  @EnumSource(names = {"BUSY", "CUT_FROM_MINORITY"})
+  @EnumSource(
+      mode = EnumSource.Mode.EXCLUDE,
+      names = {"LOSES_5_PERCENT", "REFUSES"})
   void salesKeepTime(@Nullable Sickness sickness) {
     for (boolean withClients : new boolean[] {false, true}) {
       Punctuality seen = evening(sickness, withClients, MINUTE);
@@ -25,19 +28,22 @@ class SickGatewayTest {
     }
   }
 
-  /** This pins an open bug: every close and hammer waits for every lane, however sick it is. */
-  @ParameterizedTest
-  @CsvSource({
-    "FREEZES_2000_MS, false, CLOSES",
-    "LINK_FLAPS,      false, CLOSES",
-    "CANNOT_START,    false, CLOSES",
-    "LAGS_3000_MS,    false, HAMMERS",
-    "CRASH_LOOP,      false, HAMMERS",
-    "REFUSES,         true,  ENDS",
-    "FROZEN,          false, SPACING"
-  })
-  void aSickGatewayIsKnownToHoldUpEverySale(Sickness sickness, boolean withClients, Aim missed) {
-    assertThat(evening(sickness, withClients, 2 * MINUTE).misses()).contains(missed);
+  /** This pins a limit: a lane that lags only now and then keeps its lease, and is waited for. */
+  @Test
+  @Tag("known-limit")
+  void aGatewayThatLosesAFewPacketsIsKnownToDelaySomeHammers() {
+    assertThat(evening(Sickness.LOSES_5_PERCENT, false, 2 * MINUTE).misses())
+        .contains(Aim.HAMMERS)
+        .doesNotContain(Aim.ENDS, Aim.SPACING);
+  }
+
+  /** This pins a limit: each refusal earns its sale a gap until the lane has lost its lease. */
+  @Test
+  @Tag("known-limit")
+  void aGatewayThatRefusesItsFewBidsIsKnownToMoveTheirSalesByOverThreeGaps() {
+    assertThat(evening(Sickness.REFUSES, true, MINUTE).misses())
+        .contains(Aim.ENDS)
+        .doesNotContain(Aim.HAMMERS, Aim.SPACING);
   }
 
   private static Punctuality evening(

@@ -30,17 +30,18 @@ class WayInTest extends ClosingLot {
   }
 
   @Test
-  void aLaneThatHasStoodDownIsCalledBackWhenNoOtherServes() {
+  void aLaneThatHasLostItsLeaseRegainsItWhenNoOtherServes() {
     open(0);
-    List<Boolean> orders = new ArrayList<>();
-    onStandDown = orders::add;
-    at(-9000, () -> addLane(mark -> mark.setLeaving(true)));
-    lotAt(-5000);
-    assertThat(orders).isEmpty();
+    cluster.network.slow(cluster.gateways.get(1).process.name, owner().name, 600);
+    List<Result> early = bidAt(-4000, 1);
+    lotAt(-3000);
+    assertThat(early).isEmpty();
 
-    cluster.gateways.forEach(gateway -> gateway.process.kill(false));
-    world.run(2000);
-    assertThat(orders).containsOnly(false);
+    cluster.gateways.getFirst().process.kill(false);
+    List<Result> last = bidAt(-200, 1);
+    world.run(end + 3000 - world.time());
+    assertThat(early).singleElement().matches(Result::hasReceipt);
+    assertThat(last).singleElement().matches(Result::hasReceipt);
   }
 
   @Test

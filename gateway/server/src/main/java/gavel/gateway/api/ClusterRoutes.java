@@ -76,6 +76,9 @@ final class ClusterRoutes {
           503, "no_quorum", "this gateway hears from no ledger node, or only from a minority");
     }
     call.lane().tokens().revocations().requireRead();
+    if (call.lane().router().leases().areMostLost()) {
+      throw new Problem(503, "overloaded", "this gateway has lost most of its leases; use another");
+    }
     health(call);
   }
 }

@@ -55,6 +55,11 @@ public final class Problem extends RuntimeException {
       case OUTCOME_UNKNOWN ->
           new Problem(
               503, "outcome_unknown", "this attempt may yet be recorded; retry with the same key");
+      case NO_LEASE ->
+          new Problem(
+              503,
+              "outcome_unknown",
+              "this gateway has lost its lease on the sale; retry with the same key at another");
     };
   }
 

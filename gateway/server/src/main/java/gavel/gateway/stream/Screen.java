@@ -13,6 +13,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -244,6 +245,10 @@ final class Screen {
 
   boolean isWatching() {
     return !watches.isEmpty();
+  }
+
+  boolean watchesAnySale(Predicate<String> which) {
+    return watches.keySet().stream().map(Topic::getSale).anyMatch(which);
   }
 
   void clear() {

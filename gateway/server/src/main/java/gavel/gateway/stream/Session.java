@@ -78,6 +78,7 @@ final class Session {
     try {
       message = Fields.parse(json);
       act(message, json);
+      socket.shedIfUnleased();
     } catch (Problem problem) {
       socket.charge(MISTAKE_UNITS);
       if (message != null) {
@@ -290,6 +291,10 @@ final class Session {
                 case Outcome.Done<ByteString> done -> take(Bids.result(done.value()), lot, by);
                 case Outcome.Failed<ByteString> failed -> Answer.of(Problem.of(failed.why()));
               };
+          if (outcome instanceof Outcome.Failed<ByteString>(Failure why)
+              && why == Failure.NO_LEASE) {
+            socket.shed();
+          }
           socket.send(Frames.text(answer.message(lot.getSale(), lot.getLot(), key)));
           socket.pace();
           lane.metrics.answered(answer.status(), lane.loop.nanos() - start);

@@ -74,6 +74,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   private long throttledUntil;
   private int bytesThisTurn;
   private int silentChecks;
+  private boolean hasNotice;
   private int blockedChecks;
   private int writesAtCheck = -1;
 
@@ -212,11 +213,21 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
 
   /** Sends the client away. A bidder is warned first, since a bid may be on its way here. */
   void shed() {
-    if (session.isBidder()) {
+    if (!session.isBidder()) {
+      drain();
+    } else if (!hasNotice) {
+      hasNotice = true;
       send(Messages.reconnect());
       lane.loop.schedule(NOTICE_NANOS, this::drain);
-    } else {
-      drain();
+    }
+  }
+
+  /** Sheds a bidder who watches a sale whose ends do not wait for this lane. */
+  void shedIfUnleased() {
+    if (lane.router.leases().isAnyLost()
+        && session.isBidder()
+        && screen.watchesAnySale(lane.router::hasLostLease)) {
+      shed();
     }
   }
 

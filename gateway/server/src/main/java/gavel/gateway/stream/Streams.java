@@ -131,6 +131,11 @@ public final class Streams {
     }
   }
 
+  /** Asks the bidders of the shards whose leases are lost to reconnect elsewhere. */
+  public void leaseLost() {
+    List.copyOf(sockets).forEach(Socket::shedIfUnleased);
+  }
+
   /** Bids in a row on one lot share its topic, whose hash is slow to work out but is then kept. */
   Topic lot(String sale, String lot) {
     if (!lot.equals(lastLot.getLot()) || !sale.equals(lastLot.getSale())) {

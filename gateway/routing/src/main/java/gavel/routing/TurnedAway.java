@@ -1,0 +1,33 @@
+package gavel.routing;
+
+import gavel.protocol.wire.Watermark;
+import java.util.LinkedHashMap;
+import java.util.OptionalLong;
+import java.util.SequencedMap;
+
+/** When each of some sales last had a bid that got no answer but "try again". */
+final class TurnedAway {
+  private static final long REPORT_MILLIS = 10_000;
+  static final int MAX_SALES = 64;
+
+  /** The oldest is first. */
+  private final SequencedMap<String, Long> sales = new LinkedHashMap<>();
+
+  private long unlistedAt = Long.MIN_VALUE;
+
+  void add(String sale, long now) {
+    sales.putLast(sale, now);
+    if (sales.size() > MAX_SALES) {
+      unlistedAt = sales.pollFirstEntry().getValue();
+    }
+  }
+
+  /** Lists the recent ones. Returns the last recent time for which it had no room, if any. */
+  OptionalLong report(Watermark.Builder mark, NodeClock clock, long now) {
+    long since = now - REPORT_MILLIS;
+    sales.values().removeIf(at -> at <= since);
+    sales.forEach(
+        (sale, at) -> mark.addSalesBuilder().setSale(sale).setTurnedAwayAt(clock.earliest(at)));
+    return unlistedAt > since ? OptionalLong.of(unlistedAt) : OptionalLong.empty();
+  }
+}

@@ -1,0 +1,77 @@
+# Leases: a sick gateway costs one gap
+
+## The problem
+
+In 0.4.0 every end waited for every lane that spoke. A lane that fell silent cost a gap, and was waited for again as soon as it
+returned. Separately run tests showed what one sick gateway of four, with no clients, did to sales on the others. These are
+single runs of real processes on a busy machine:
+
+| Sickness | 0.4.0 | With leases |
+|---|---|---|
+| Frozen for 2 s in 3, for 45 s | 0 of 105 lots closed, and each sale's 35 staggered lots ended up with one end | All 105 closed, at most 26 ms late. Its one gap came before the first was due |
+| What it sends takes 3 s | 5 lots hammered, against 95 when healthy | 94, with no 503 |
+| It cannot start, and is restarted each second | 0 of 93 lots closed, in two runs of three | All 93, with no end moved |
+
+Nothing named the gateway. Closes and hammers also answered the same question in two ways, each with its own rule for sending a
+lane's clients away. And the list of lanes was in a node's memory, so a node that had just started guessed that it was whole after 1 s.
+
+## The options
+
+An owner that has not heard from a gateway cannot tell "it has no bid" from "its bid is delayed". So it must hear from all, or wait out
+the longest delay, or know that this gateway takes no bids. The first was 0.4.0. The second adds 1.5 s to every close and hammer, and was not
+built. A lease is the third. [Architecture](../docs/architecture.md#leases) has the protocol.
+
+## Choices inside it
+
+Only the chosen side of each was built, unless figures are given.
+
+- **The table is logged whole.** It is under 2 KB for 48 lanes and seldom changes. The state machine only stores it, and the step to
+  format 4 needs no command of its own. The cost is quadratic when hundreds of gateways start one by one.
+- **There are no lease numbers.** Each beat states the lease, and the owner's token and the beat's clock already order beats. A
+  watermark names the beat that it answers, so an answer to an earlier revocation cannot pass for one to this.
+- **A release is not a message.** The lane only says that it knows. The owner waits until the lane's watermark is 2 s past that.
+- **A revocation waits for a release.** Expiring at once would be simpler, but a gateway with no bidders that lagged by 0.5 s would then move every sale's ends. Now it moves none.
+- **A lane with no lease answers 503 and still passes the bid on.** A lane on probation is often healthy, and its bidder's retry
+  comes a second later, when the lot may have closed. Giving time back for such refusals would let a lane with no lease move ends.
+  Passing the bid on costs nothing, so the code is `outcome_unknown`, which old clients know.
+- **Probation goes by the gateway's name,** because a crash loop makes new lanes. The default name had to become unique.
+- **The spells are 2 s, 20 s and 5 minutes.** By arithmetic, a gateway that dies whenever it is let in then costs three gaps in five
+  minutes, where doubling from 2 s would cost seven. One stall keeps a gateway out for only 2 s.
+- **Only an outlier is blamed.** Half of the lanes must be sound, and the owner not overloaded. Otherwise a storm would push each
+  gateway's crowd onto the next. Silence counts only while other lanes are heard, so a shard's own outage sends nobody away.
+- **A lane is judged by its round trip, not by its watermark.** Anyone can hold a watermark for 2.3 s with a forged token, and could
+  otherwise have gateways thrown out. Only one that is over 3 s behind counts.
+- **A short gap shifts the whole sale.** Moving only the lots that were due piled them onto one end. The price is that a failover near one end moves all of that sale's later ends, by about 2 s.
+- **A gap for refused bids names its sale.** Other sales' ends then pass as far as that sale's last gap, and one that is waiting has the next logged at once.
+- **Format 3 keeps almost nothing.** The same code runs with a table in memory and blames nobody, so no message for old gateways is
+  needed. Until the step, a sick gateway holds ends as it did in 0.4.0, and one that keeps refusing is no longer sent away.
+
+Cells need two changes and no new states: `Lane.wantsLease` must ask whether the lane is at home or a guest, and a watermark must say so.
+
+## The model
+
+`testing/model/leases.pml` has one lane, one bid and two owners, who may grant, revoke or expire at any moment. With four ticks
+it has 10.8 and 13.0 million states for two ends, and with five, 45.5 and 60.4 million. None loses the bid. Each of eight planted bugs
+does. The deepest, a lane that believes an overtaken beat, took 3.7 million states. The model's first counterexample was a
+mistake in its own statement of the promise: a gap in the same tick as a refusal covers it.
+
+## What I got wrong
+
+`simulate sick` runs 20 sicknesses for five minutes each, with and without clients who never leave the sick gateway.
+
+- **Two healthy seconds were enough to return.** A starved gateway had them by chance, and closes were 400 ms late at p99. It must now also have worked off
+  half of its record of sickness, and they are on time. A record that was full must empty.
+- **A new owner took every lane for healthy.** With 20% or 40% of packets lost, a lane came back after each hand-over. I first blamed chance dips in its record, and the fix for that changed nothing.
+  A lane on probation that has lately lagged now starts with a full record.
+- **Any late answer restarted a spell.** The owner's own pauses look the same, so five minutes might never have passed. One hiccup is now overlooked. This was found by reading.
+- **Refusals were forgotten as fast as lag.** A gateway that refused one bid in 7 s for each shard kept its lease for minutes, and its sales moved by 64 s. A slower drain
+  brought that to 33 s, and 44 s in a later run.
+- **A lane with no lease could still move ends.** A separately run test found it: a bid that such a lane passed on slowly earned the gap for
+  news that comes late. It no longer does (`LostLeaseTest.aSlowBidFromALaneWithNoLeaseMovesNoEnd`).
+- **A lane that the owner could not hear tried a relay after 2 s,** which was harmless until silence cost the lease at 1.5 s. It now tries after 1 s.
+
+## What remains
+
+- That is far over three gaps. Tests of the promise require ten seconds' patience with a lane that refuses, and each relapse earns more gaps. Only the sales whose bids were refused move.
+- With 5% of packets lost, a lane keeps its lease, and simulated hammers take 502 ms at p99. A stricter bucket would also throw out a gateway for a pause every 15 s. That was not tried.
+- A bidder who stays on a lagging gateway after being sent away can lose a bid in a lot's last second, where 0.4.0 made everyone wait for it.

@@ -1,0 +1,47 @@
+package gavel.ledger.leases;
+
+import java.util.Map;
+
+/**
+ * What a node knows of one gateway lane, as it concerns one shard. Times are the node's.
+ *
+ * @param firstHeardAt when the node first heard the lane
+ * @param heardAt when it last did
+ * @param laggedAt when the lane last answered a beat late, or {@link #NEVER}
+ * @param beat the last beat that it has answered, or {@link #NEVER} if that did not name the shard
+ * @param answered every bid that it read before this has had an answer
+ * @param turnedAway by sale, or {@link Gap#EVERY_SALE}, when a bid was last turned away
+ * @param leaseLost whether it tells the shard's bidders to go elsewhere
+ */
+public record LaneReport(
+    long lane,
+    String gateway,
+    Stage stage,
+    long firstHeardAt,
+    long heardAt,
+    long laggedAt,
+    long beat,
+    long answered,
+    Map<String, Long> turnedAway,
+    boolean leaseLost) {
+  /** Far enough back to be added to. */
+  public static final long NEVER = Long.MIN_VALUE / 2;
+
+  /** Where a lane is in its life. */
+  public enum Stage {
+    /** It has read no bid, and wants no lease. */
+    STARTING,
+    /** New bidders are sent to it. */
+    WAY_IN,
+    /** It serves those who come, but a balancer may send none. */
+    ASIDE,
+    /** It gave notice, and closed its link. */
+    STOPPED
+  }
+
+  /** For a lane that the log names, and that this node does not know. */
+  static LaneReport unheard(long lane, String gateway) {
+    return new LaneReport(
+        lane, gateway, Stage.ASIDE, NEVER, NEVER, NEVER, NEVER, NEVER, Map.of(), false);
+  }
+}

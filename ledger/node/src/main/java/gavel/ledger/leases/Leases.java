@@ -1,0 +1,407 @@
+package gavel.ledger.leases;
+
+import static gavel.ledger.leases.LaneReport.NEVER;
+
+import gavel.ledger.leases.LaneReport.Stage;
+import gavel.ports.Deadlines;
+import gavel.protocol.auction.LeaseTable;
+import gavel.protocol.directory.SickGateway;
+import gavel.protocol.wire.Beat;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One owner's leases, which say what lanes its shard's ends wait for, and the watermark that comes
+ * of them. It does no I/O and reads no clock. Times are the node's, but for those of the table.
+ *
+ * <ol>
+ *   <li>The {@link #watermark} passes a time only when every leased lane has had answers to the
+ *       bids that it read {@link #SLACK_MILLIS} before, every bid that they turned away by then has
+ *       had its gap, and one of them is a way in.
+ *   <li>Only a log entry ends a lease: after the lane has released it, or with a gap for every
+ *       sale.
+ *   <li>A lane with no lease can neither hold the watermark nor earn a gap.
+ * </ol>
+ *
+ * <p>Every threshold chooses only between waiting, revoking and a gap. Call {@link #review} often.
+ * It may ask the host to log one change, and then decides nothing until {@link #committed}.
+ */
+public final class Leases {
+  /**
+   * The promise leaves a bid's last 100 ms to chance. Using most of that lets the watermarks arrive
+   * by the end, so that a healthy close waits for nothing.
+   */
+  public static final long SLACK_MILLIS = 80;
+
+  /** What becomes of a lane, for the log. */
+  public enum Event {
+    HOLDS_AN_END,
+    REVOKED,
+    EXPIRED,
+    READMITTED
+  }
+
+  /** Carries out the decisions. */
+  public interface Host {
+    /** Logs the gaps, and after them the table, if it has changed. */
+    void log(List<Gap> gaps, @Nullable LeaseTable table);
+
+    /** Asks a lane for its watermark ahead of the next beat. */
+    void ask(long lane);
+
+    /** Sends a lane a beat, because {@link #leaseOf} has changed. */
+    void tell(long lane);
+
+    void note(Event event, String gateway, String symptom);
+  }
+
+  /**
+   * How the shard stands.
+   *
+   * @param stamp the shard's time at {@code now}
+   * @param finalAt timed ends up to this are final, by the watermark or by a gap
+   * @param wanted the time that an end is waiting for the watermark to reach, or {@code NEVER}
+   * @param isClosing whether an end is near enough for bids that are turned away to hold it
+   * @param isStrained whether the owner has lately been full or slow, which no lane is to blame for
+   * @param mayBar whether lanes understand that a lease can be lost
+   */
+  public record Situation(
+      long now,
+      long stamp,
+      long finalAt,
+      long wanted,
+      boolean hasOpenLots,
+      boolean isClosing,
+      boolean isStrained,
+      boolean mayBar) {}
+
+  private final Host host;
+  private final Map<Long, Lane> lanes = new LinkedHashMap<>();
+  private final Probations probations;
+  private final OwedTime owed = new OwedTime();
+  private final long ownedAt;
+  private long watermark;
+  private long reviewedAt;
+  private long anyHeardAt = NEVER;
+
+  /** Some lane has been heard without a break since then. Only in that time does silence count. */
+  private long listeningSince;
+
+  /** Whether bidders have had no way in, and that time has yet to be given back. */
+  private boolean shut;
+
+  private long shutSince;
+  private boolean tableChanged;
+  private boolean committing;
+  private boolean committingGaps;
+
+  /**
+   * Starts from the log's table.
+   *
+   * @param finalAt how far ends are final already
+   * @param shut whether the last owner had long been unable to make any more final
+   */
+  public Leases(Host host, LeaseTable table, long now, long finalAt, boolean shut) {
+    this.host = host;
+    this.shut = shut;
+    shutSince = finalAt;
+    ownedAt = now;
+    reviewedAt = now;
+    listeningSince = now;
+    watermark = Math.min(finalAt, now - 1);
+    probations = new Probations(table.getProbationsList());
+    for (LeaseTable.Lease lease : table.getLeasesList()) {
+      var lane = new Lane(LaneReport.unheard(lease.getLane(), lease.getGateway()));
+      lane.grant(lease.getGrantedAt());
+      lane.confirm();
+      lanes.put(lane.id(), lane);
+    }
+  }
+
+  /** Ends up to this time may be made final. */
+  public long watermark() {
+    return watermark;
+  }
+
+  /** Until this time the sale's bidders may be retrying, or moving to another gateway. */
+  public long retriesUntil(String sale) {
+    return owed.givenAt(sale) + Deadlines.GAP;
+  }
+
+  /** Has a short gap logged for one sale, before any more ends become final. */
+  public void oweShortGap(String sale) {
+    owed.oweShortGap(sale);
+  }
+
+  /** Likewise a gap for every sale, for trouble that began at this time. */
+  public void oweOutage(long since) {
+    owed.oweOutage(since);
+  }
+
+  /** Whether ends that are not yet final are about to move. */
+  public boolean isGivingBack() {
+    return committingGaps || owed.owesWholeGap();
+  }
+
+  /** Has the table logged by the next review, though it has not changed. */
+  public void logTable() {
+    tableChanged = true;
+  }
+
+  /** Whether the lane waits out a probation, so that its bids may move no end. */
+  public boolean isBarred(long id) {
+    Lane lane = lanes.get(id);
+    return lane != null && !lane.isLeased() && probations.has(lane.gateway());
+  }
+
+  /** What to tell a lane. */
+  public Beat.Lease leaseOf(long id) {
+    Lane lane = lanes.get(id);
+    if (lane == null) {
+      return Beat.Lease.PENDING;
+    }
+    return switch (lane.lease()) {
+      case NONE -> isBarred(id) ? Beat.Lease.LOST : Beat.Lease.PENDING;
+      case GRANTING -> Beat.Lease.PENDING;
+      case HELD -> Beat.Lease.HELD;
+      case REVOKED -> Beat.Lease.LOST;
+    };
+  }
+
+  /** The gateways that have lately held up an end, and those that wait to regain a lease. */
+  public Collection<SickGateway> sickGateways(long now) {
+    Map<String, SickGateway> sick = new TreeMap<>();
+    for (Lane lane : lanes.values()) {
+      boolean holds = lane.isLeased() && now - lane.heldUpAt < Deadlines.SICKNESS;
+      if (holds || (leaseOf(lane.id()) == Beat.Lease.LOST && !sick.containsKey(lane.gateway()))) {
+        var entry = SickGateway.newBuilder().setGateway(lane.gateway()).setHoldsCloses(holds);
+        sick.put(lane.gateway(), entry.setSymptom(lane.symptom(now)).build());
+      }
+    }
+    return sick.values();
+  }
+
+  /** Call once all that {@link Host#log} was given has been applied. */
+  public void committed() {
+    committing = false;
+    committingGaps = false;
+    for (Lane lane : lanes.values()) {
+      if (lane.lease() == Lane.Lease.GRANTING) {
+        lane.confirm();
+        host.tell(lane.id());
+      }
+    }
+  }
+
+  /** Takes the latest report of every lane that the node knows. */
+  public void review(Situation at, List<LaneReport> reports) {
+    observe(at, reports);
+    if (committing) {
+      return;
+    }
+    grant(at);
+    collectDebts(at);
+    advance(at);
+    boolean mayBlame = at.mayBar() && mostAreSound(at.now());
+    for (Lane lane : lanes.values()) {
+      if (lane.lease() == Lane.Lease.HELD || lane.lease() == Lane.Lease.REVOKED) {
+        judge(lane, at, mayBlame);
+      }
+    }
+    tableChanged |= probations.forgive(lanes.values(), at.stamp());
+    log(at);
+  }
+
+  private void observe(Situation at, List<LaneReport> reports) {
+    long now = at.now();
+    long lastHeardAt = anyHeardAt;
+    lanes.values().forEach(lane -> lane.isKnown = false);
+    for (LaneReport report : reports) {
+      Lane lane = lanes.computeIfAbsent(report.lane(), _ -> meet(report, now));
+      lane.report = report;
+      lane.isKnown = true;
+      anyHeardAt = Math.max(anyHeardAt, report.heardAt());
+    }
+    lanes.values().removeIf(lane -> !lane.isKnown && !lane.isLeased());
+    if (Math.max(now - anyHeardAt, anyHeardAt - lastHeardAt) >= Deadlines.QUIET) {
+      listeningSince = now;
+    }
+    for (Lane lane : lanes.values()) {
+      lane.examine(now, at.isClosing() && !at.isStrained());
+      // A long silence is one fault, and says no more of a lane than a short one.
+      boolean counts = lane.isHeardWithin(Deadlines.SILENCE, now);
+      lane.health.pass(counts ? now - Math.max(reviewedAt, listeningSince) : 0, now);
+    }
+    reviewedAt = now;
+  }
+
+  private Lane meet(LaneReport report, long now) {
+    var lane = new Lane(report);
+    if (probations.has(lane.gateway()) && now - report.laggedAt() < Deadlines.SECOND_SPELL) {
+      lane.health.presumeChronic();
+    }
+    return lane;
+  }
+
+  /** With no way in, a sick lane is better than none. */
+  private void grant(Situation at) {
+    long now = at.now();
+    boolean hasWayIn = hasWayIn(now);
+    for (Lane lane : lanes.values()) {
+      if (lane.isLeased() || !lane.wantsLease(now)) {
+        continue;
+      }
+      if (probations.has(lane.gateway())) {
+        if (hasWayIn && !hasRecovered(lane, now)) {
+          continue;
+        }
+        host.note(Event.READMITTED, lane.gateway(), lane.symptom(now));
+      }
+      lane.grant(at.stamp());
+      tableChanged = true;
+    }
+  }
+
+  /** A probation is cut short while the others cannot do without the lane. */
+  private boolean hasRecovered(Lane lane, long now) {
+    return mostAreSound(now)
+        ? lane.health.isCured(now) && lane.healthyFor(now) >= probations.spell(lane.gateway())
+        : lane.healthyFor(now) >= Deadlines.FIRST_SPELL;
+  }
+
+  private void collectDebts(Situation at) {
+    boolean wasShut = shut;
+    shut = at.hasOpenLots() && !hasWayIn(at.now());
+    if (!wasShut) {
+      shutSince = at.finalAt();
+    } else if (!shut) {
+      owed.oweOutage(shutSince);
+    }
+    for (Lane lane : lanes.values()) {
+      if (lane.isLeased()) {
+        for (var refusal : lane.report.turnedAway().entrySet()) {
+          if (refusal.getValue() + Deadlines.GAP > watermark) {
+            owed.turnedAway(refusal.getKey(), refusal.getValue(), at.finalAt());
+          }
+        }
+      }
+    }
+  }
+
+  private void advance(Situation at) {
+    long now = at.now();
+    long vouched = Math.min(now, owed.settledThrough());
+    for (Lane lane : lanes.values()) {
+      if (lane.isLeased()) {
+        vouched = Math.min(vouched, lane.report.answered());
+        if (lane.report.answered() + SLACK_MILLIS < at.wanted()) {
+          waitFor(lane, at);
+        }
+      }
+    }
+    if (!at.hasOpenLots()) {
+      watermark = Math.max(watermark, now);
+    } else if (!shut) {
+      watermark = Math.max(watermark, vouched + SLACK_MILLIS);
+    }
+    owed.forgetBefore(watermark);
+  }
+
+  private void waitFor(Lane lane, Situation at) {
+    long now = at.now();
+    host.ask(lane.id());
+    if (now - Math.max(at.wanted(), listeningSince) > Deadlines.LAG && lane.health.isSick(now)) {
+      if (now - lane.heldUpAt >= Deadlines.SICKNESS) {
+        host.note(Event.HOLDS_AN_END, lane.gateway(), lane.symptom(now));
+      }
+      lane.heldUpAt = now;
+    }
+  }
+
+  private void judge(Lane lane, Situation at, boolean mayBlame) {
+    long now = at.now();
+    boolean revoked = lane.lease() == Lane.Lease.REVOKED;
+    if (lane.hasReleased()) {
+      end(lane, revoked, at);
+    } else if (isSilent(lane, now) || lane.hasOutstayed(now)) {
+      host.note(Event.EXPIRED, lane.gateway(), lane.symptom(now));
+      owed.oweOutage(shut ? shutSince : Gap.JUST_NOW);
+      boolean fellAlone =
+          lane.report.heardAt() >= listeningSince && lane.report.stage() != Stage.STOPPED;
+      end(lane, revoked || (mayBlame && fellAlone), at);
+    } else if (!revoked && mayBlame && !at.isStrained() && lane.health.isChronic(now)) {
+      host.note(Event.REVOKED, lane.gateway(), lane.symptom(now));
+      lane.revoke(now);
+      host.tell(lane.id());
+    }
+  }
+
+  /** The second clause bounds the table while lanes come and go too quickly for the first. */
+  private boolean isSilent(Lane lane, long now) {
+    long heardAt = Math.max(lane.report.heardAt(), ownedAt);
+    return now - Math.max(heardAt, listeningSince) >= Deadlines.SILENCE
+        || anyHeardAt - heardAt >= Deadlines.FORGIVEN;
+  }
+
+  private void end(Lane lane, boolean atFault, Situation at) {
+    lane.end();
+    tableChanged = true;
+    if (atFault) {
+      probations.strike(lane, at.stamp());
+      host.tell(lane.id());
+    }
+  }
+
+  /**
+   * A lane's debts are paid no later than its lease ends, and sooner if another sale's end waits.
+   */
+  private void log(Situation at) {
+    long spacing =
+        tableChanged ? 0 : watermark < at.wanted() ? SLACK_MILLIS : OwedTime.PIECE_MILLIS;
+    List<Gap> gaps = owed.pay(at.now(), spacing);
+    committingGaps = at.hasOpenLots() && !gaps.isEmpty();
+    if (committingGaps || tableChanged) {
+      LeaseTable table = tableChanged ? table() : null;
+      committing = true;
+      tableChanged = false;
+      host.log(committingGaps ? gaps : List.of(), table);
+    }
+  }
+
+  private LeaseTable table() {
+    LeaseTable.Builder table = LeaseTable.newBuilder().addAllProbations(probations.all());
+    for (Lane lane : lanes.values()) {
+      if (lane.isLeased()) {
+        table
+            .addLeasesBuilder()
+            .setLane(lane.id())
+            .setGateway(lane.gateway())
+            .setGrantedAt(lane.grantedAt);
+      }
+    }
+    return table.build();
+  }
+
+  private boolean hasWayIn(long now) {
+    return lanes.values().stream().anyMatch(lane -> lane.isWayIn(now));
+  }
+
+  /** Whether half of the lanes could take the bidders of the rest. If not, the fault is shared. */
+  private boolean mostAreSound(long now) {
+    int all = 0;
+    int sound = 0;
+    boolean hasWayIn = false;
+    for (Lane lane : lanes.values()) {
+      all += lane.isLeased() || lane.wantsLease(now) ? 1 : 0;
+      if (lane.takesBids() && lane.health.isSound(now)) {
+        sound++;
+        hasWayIn |= lane.isWayIn(now);
+      }
+    }
+    return hasWayIn && 2 * sound >= all;
+  }
+}

@@ -1,0 +1,117 @@
+package gavel.ledger.leases;
+
+import static gavel.ledger.leases.LaneReport.NEVER;
+
+import gavel.ports.Deadlines;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Which of a shard's sales are owed a gap, and when each was last given one. */
+final class OwedTime {
+  /** A gap that goes on is logged in pieces, so that bidders see the ends move ahead of them. */
+  static final long PIECE_MILLIS = Deadlines.GAP / 2;
+
+  private static final long NONE = Long.MAX_VALUE;
+
+  private static final class Account {
+    long givenAt = NEVER;
+
+    /** When the last run of refusals began, and when its last piece was given. */
+    long runSince;
+
+    long runUntil = NEVER;
+    boolean owesPiece;
+
+    /** When the trouble began for which a gap is owed at once, if one is. */
+    long wholeSince = NONE;
+
+    boolean owesWholeGap() {
+      return wholeSince != NONE;
+    }
+  }
+
+  private final Account everySale = new Account();
+  private final Map<String, Account> accounts = new TreeMap<>(Map.of(Gap.EVERY_SALE, everySale));
+
+  /** Notes a bid that was turned away, while ends up to {@code finalAt} were final. */
+  void turnedAway(String sale, long at, long finalAt) {
+    if (at <= givenAt(sale)) {
+      return;
+    }
+    Account account = account(sale);
+    if (!account.owesPiece && at > account.runUntil + Deadlines.GAP) {
+      account.runSince = finalAt;
+    }
+    account.owesPiece = true;
+  }
+
+  void oweShortGap(String sale) {
+    oweWholeGap(account(sale), Gap.JUST_NOW);
+  }
+
+  /** For trouble in which any sale may have lost a bid. */
+  void oweOutage(long since) {
+    oweWholeGap(everySale, since);
+  }
+
+  private static void oweWholeGap(Account account, long since) {
+    account.wholeSince = Math.min(account.wholeSince, since);
+  }
+
+  boolean owesWholeGap() {
+    return accounts.values().stream().anyMatch(Account::owesWholeGap);
+  }
+
+  /** When the sale's last gap was proposed. Its lots stay open for a while after that. */
+  long givenAt(String sale) {
+    return Math.max(everySale.givenAt, accounts.getOrDefault(sale, everySale).givenAt);
+  }
+
+  /** Nothing is owed for what happened up to this time. */
+  long settledThrough() {
+    long through = Long.MAX_VALUE;
+    for (var entry : accounts.entrySet()) {
+      if (entry.getValue().owesWholeGap()) {
+        return NEVER;
+      } else if (entry.getValue().owesPiece) {
+        through = Math.min(through, givenAt(entry.getKey()));
+      }
+    }
+    return through;
+  }
+
+  /** Takes the gaps that are owed, but no piece within {@code spacing} of its sale's last. */
+  List<Gap> pay(long now, long spacing) {
+    List<Gap> gaps = new ArrayList<>();
+    accounts.forEach(
+        (sale, account) -> {
+          if (account.owesWholeGap() || (account.owesPiece && now >= account.runUntil + spacing)) {
+            long since = Math.min(account.wholeSince, account.owesPiece ? account.runSince : NONE);
+            gaps.add(new Gap(sale, account.givenAt, since));
+            account.runUntil = account.owesPiece ? now : account.runUntil;
+            account.givenAt = now;
+            account.owesPiece = false;
+            account.wholeSince = NONE;
+          }
+        });
+    return gaps;
+  }
+
+  /** Forgets the sales whose gaps have run out by this time. */
+  void forgetBefore(long time) {
+    accounts
+        .values()
+        .removeIf(
+            account ->
+                !account.equals(everySale)
+                    && !account.owesPiece
+                    && !account.owesWholeGap()
+                    && account.givenAt + Deadlines.GAP < time);
+  }
+
+  private Account account(String sale) {
+    return accounts.computeIfAbsent(sale, _ -> new Account());
+  }
+}

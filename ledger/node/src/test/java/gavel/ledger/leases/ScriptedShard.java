@@ -1,0 +1,162 @@
+package gavel.ledger.leases;
+
+import static gavel.ledger.leases.LaneReport.NEVER;
+
+import gavel.ledger.leases.LaneReport.Stage;
+import gavel.protocol.auction.LeaseTable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** An owner, its log and its lanes, which a script drives. Times are printed in seconds. */
+final class ScriptedShard implements Leases.Host {
+  private static final long STEP = 20;
+  private static final long BEAT = 200;
+
+  private final Consumer<String> out;
+  private final List<ScriptedLane> lanes = new ArrayList<>();
+  private LeaseTable logged = LeaseTable.getDefaultInstance();
+  private LeaseTable proposed = logged;
+  private Leases leases = new Leases(this, logged, 0, 0, false);
+  private long now;
+  private long commitMillis = STEP;
+  private long commitAt = Long.MAX_VALUE;
+  private long end = NEVER;
+  private boolean open;
+  private boolean strained;
+  private boolean mayBar = true;
+
+  ScriptedShard(Consumer<String> out) {
+    this.out = out;
+  }
+
+  void execute(List<String> words) {
+    List<String> rest = words.subList(1, words.size());
+    switch (words.getFirst()) {
+      case "start" -> rest.forEach(name -> lanes.add(new ScriptedLane(lanes.size(), name)));
+      case "run" -> run(millis(rest));
+      case "open-lots" -> open = true;
+      case "end" -> end = now + Leases.SLACK_MILLIS + STEP;
+      case "commits-take" -> commitMillis = millis(rest);
+      case "strain" -> strained = true;
+      case "format-3" -> mayBar = false;
+      case "hand-over" -> {
+        leases = new Leases(this, logged, now, leases.watermark(), false);
+        proposed = logged;
+        commitAt = Long.MAX_VALUE;
+      }
+      case "status" ->
+          say(
+              "sick: %s",
+              leases.sickGateways(now).stream()
+                  .map(
+                      g ->
+                          g.getGateway()
+                              + " "
+                              + g.getSymptom()
+                              + (g.getHoldsCloses() ? " holds" : " out"))
+                  .toList());
+      default -> List.of(words.getFirst().split(",")).forEach(name -> direct(lane(name), rest));
+    }
+  }
+
+  private void direct(ScriptedLane lane, List<String> words) {
+    switch (words.getFirst()) {
+      case "freezes" -> lane.silent = true;
+      case "wakes" -> lane.silent = false;
+      case "lags" -> lane.lag = millis(words);
+      case "is" -> lane.stage = Stage.valueOf(words.getLast());
+      case "keeps-a-bid" -> lane.oldestBid = now;
+      case "has-its-answer" -> lane.oldestBid = Long.MAX_VALUE;
+      case "turns-away" -> lane.turnedAway.put(words.getLast(), now);
+      case "keeps-refusing" -> lane.refusedSale = words.getLast();
+      default -> throw new IllegalArgumentException("no such command: " + words);
+    }
+  }
+
+  private void run(long millis) {
+    for (long until = now + millis; now < until; ) {
+      now += STEP;
+      if (now >= commitAt) {
+        commitAt = Long.MAX_VALUE;
+        logged = proposed;
+        leases.committed();
+      }
+      for (ScriptedLane lane : lanes) {
+        if (now % BEAT == 0) {
+          ask(lane.id);
+        }
+        lane.deliver(now);
+      }
+      leases.review(
+          new Leases.Situation(now, now, leases.watermark(), end, open, true, strained, mayBar),
+          lanes.stream().map(lane -> lane.report).filter(Objects::nonNull).toList());
+      if (end != NEVER && leases.watermark() >= end) {
+        end = NEVER;
+        say("the watermark passes the end");
+      }
+    }
+  }
+
+  @Override
+  public void log(List<Gap> gaps, @Nullable LeaseTable table) {
+    commitAt = now + commitMillis;
+    for (Gap gap : gaps) {
+      say(
+          "log a gap for %s, %s",
+          gap.sale().equals(Gap.EVERY_SALE) ? "every sale" : gap.sale(),
+          gap.since() == Gap.JUST_NOW ? "short" : "since " + seconds(gap.since()));
+    }
+    if (table != null) {
+      proposed = table;
+      say(
+          "log leases %s, strikes %s",
+          table.getLeasesList().stream().map(lease -> lane(lease.getLane()).name).toList(),
+          table.getProbationsList().stream()
+              .map(p -> p.getGateway() + "=" + p.getStrikes())
+              .toList());
+    }
+  }
+
+  @Override
+  public void ask(long lane) {
+    lane(lane).beat(now, leases.leaseOf(lane));
+  }
+
+  @Override
+  public void tell(long lane) {
+    if (open) {
+      say("tell %s %s", lane(lane).name, leases.leaseOf(lane));
+    }
+    ask(lane);
+  }
+
+  @Override
+  public void note(Leases.Event event, String gateway, String symptom) {
+    say("%s %s: %s", gateway, event, symptom);
+  }
+
+  private ScriptedLane lane(long id) {
+    return lanes.get(Math.toIntExact(id));
+  }
+
+  private ScriptedLane lane(String name) {
+    return lanes.reversed().stream().filter(it -> it.name.equals(name)).findFirst().orElseThrow();
+  }
+
+  @SuppressWarnings("AnnotateFormatMethod") // The annotation is not on the class path.
+  private void say(String format, Object... values) {
+    out.accept(seconds(now) + " " + String.format(format, values));
+  }
+
+  private static long millis(List<String> words) {
+    return Math.round(Double.parseDouble(words.getLast()) * 1000);
+  }
+
+  private static String seconds(long millis) {
+    return String.format(Locale.ROOT, "%.2f", (double) millis / 1000);
+  }
+}
