@@ -21,6 +21,10 @@ A vouch lifts the hold from the shards that it covers, since it is the operator'
 
 **Wrong guess.** `gavel up --ledgers 1` was thought to want three replicas. It already chose one, and a test now says so.
 
+**A mistake in the first fix.** An owner that had not yet read the directory gave the same 503. A simulator's seed met that in a cluster that had never been
+restored: a vouch had raised the epoch, and a power cut then took the owner's copy of the directory. Such an owner now leaves the command with the gateway,
+which sends it again. Only that seed showed it, and no script covers it.
+
 **Cost.** A single node that was founded with the default of three is no longer called healthy. It serves as before.
 
 **Tests.** `SurveyTest` and `RestoreTest.aRestoredShardTakesNoCommandUntilAQuorumOfItsReplicasHasIt`.

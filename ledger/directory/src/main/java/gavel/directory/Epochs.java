@@ -3,14 +3,12 @@ package gavel.directory;
 import gavel.ports.Release;
 import gavel.protocol.directory.Change;
 import gavel.protocol.directory.Fact;
-import gavel.protocol.directory.Policy;
 import gavel.protocol.directory.ShardRecord;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A restore from backup starts a new epoch. Tokens, log indexes, revisions and lots' versions all
@@ -69,11 +67,11 @@ public final class Epochs {
   }
 
   /**
-   * Whether a shard of a restored cluster has yet to reach a quorum of the replicas that it should
-   * have. A vouch is the operator's word to go on with the disks that there are.
+   * Whether a shard may come from a restore, and so must reach a quorum of the replicas that it
+   * should have. A vouch is the operator's word to go on with the disks that there are.
    */
-  public static boolean awaitsReplicas(@Nullable Policy policy, long token, int voters) {
-    return of(token) > 0 && !isVouched(token) && (policy == null || voters < policy.getLeastVoters());
+  public static boolean mayBeRestored(long token) {
+    return of(token) > 0 && !isVouched(token);
   }
 
   /** The changes that give an empty directory these sales and shards, all on one node. */

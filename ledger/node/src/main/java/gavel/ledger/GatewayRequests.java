@@ -77,10 +77,16 @@ final class GatewayRequests {
     switch (request.getBodyCase()) {
       case COMMAND -> {
         int voters = replica.raft().membership().getVotersCount();
-        if (Epochs.awaitsReplicas(policy.get(), owner.token(), voters)) {
-          answer.give(Status.OK, AWAITING_REPLICAS);
-        } else {
+        Policy known = policy.get();
+        if (!Epochs.mayBeRestored(owner.token())
+            || (known != null && voters >= known.getLeastVoters())) {
           submit(gateway, owner, request, answer);
+        } else if (known == null) {
+          // Until this node has read the directory it cannot tell, so the gateway keeps the
+          // command.
+          answer.give(Status.NOT_OWNER, ByteString.EMPTY);
+        } else {
+          answer.give(Status.OK, AWAITING_REPLICAS);
         }
       }
       case QUERY, BODY_NOT_SET -> {
