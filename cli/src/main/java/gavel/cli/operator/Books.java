@@ -3,8 +3,8 @@ package gavel.cli.operator;
 import gavel.accounts.Bookings;
 import gavel.cli.ClusterFile;
 import gavel.cli.ClusterFolder;
-import gavel.directory.Epochs;
 import gavel.ledger.Marks;
+import gavel.protocol.Epoch;
 import gavel.protocol.auction.Settlement;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -33,7 +33,7 @@ record Books(
   static Books read(Path source) throws IOException {
     List<Settlement> bookings = Bookings.read(source);
     long sequence = bookings.isEmpty() ? 0 : bookings.getLast().getSequence();
-    long lastEpoch = Epochs.of(Math.max(sequence, Bookings.highestToken(source)));
+    long lastEpoch = Epoch.of(Math.max(sequence, Bookings.highestToken(source)));
     return new Books(
         bookings.stream().filter(booking -> !Marks.isMark(booking)).toList(),
         bookings.stream().filter(Marks::isMark).toList(),

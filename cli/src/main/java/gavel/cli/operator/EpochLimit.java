@@ -1,17 +1,17 @@
 package gavel.cli.operator;
 
-import gavel.auction.AuctionMachine;
 import gavel.cli.Failure;
+import gavel.protocol.Epoch;
 
 /** A shard ignores an epoch beyond its last, so a recovery into one would hold nothing. */
 final class EpochLimit {
   private EpochLimit() {}
 
   static void check(long epoch) {
-    if (epoch > AuctionMachine.MAX_EPOCH) {
+    if (epoch > Epoch.MAX) {
       throw new Failure(
           "epoch %d is beyond the last, %d; check this machine's clock, from which epochs are taken"
-              .formatted(epoch, AuctionMachine.MAX_EPOCH));
+              .formatted(epoch, Epoch.MAX));
     }
   }
 }

@@ -3,11 +3,11 @@ package gavel.cli.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.auction.AuctionMachine;
-import gavel.directory.Epochs;
 import gavel.directory.Shards;
 import gavel.ports.Affiliations;
 import gavel.ports.Link;
 import gavel.ports.OwnCluster;
+import gavel.protocol.Epoch;
 import gavel.protocol.auction.Dispute;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Control;
@@ -149,7 +149,7 @@ class DrainAndVouchTest {
     }
 
     private Answer.Inspection.Builder inspection() {
-      long first = Epochs.start(epoch) + 1;
+      long first = Epoch.start(epoch) + 1;
       var node = NodeRecord.newBuilder().setName(name).setAddress(address);
       var status = NodeStatus.newBuilder().setNode(node).setRevision(first);
       var inspection = Answer.Inspection.newBuilder().addNodes(node);

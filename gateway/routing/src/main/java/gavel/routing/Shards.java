@@ -2,6 +2,7 @@ package gavel.routing;
 
 import gavel.ports.Link;
 import gavel.ports.Loop;
+import gavel.protocol.Epoch;
 import gavel.protocol.wire.Beat;
 import gavel.protocol.wire.Node;
 import java.util.HashMap;
@@ -23,8 +24,6 @@ final class Shards {
 
   /** A sale that a vouch or a restore has lost may be entered again, in another shard. */
   static final long ROUTE_MILLIS = 5000;
-
-  static final int EPOCH_SHIFT = 32;
 
   private record Route(Shard shard, long askedAt) {}
 
@@ -167,7 +166,7 @@ final class Shards {
       shard.routedAt = loop.millis();
       shard.route++;
     }
-    if (shard.token != 0 && token >>> EPOCH_SHIFT > shard.token >>> EPOCH_SHIFT) {
+    if (shard.token != 0 && Epoch.of(token) > Epoch.of(shard.token)) {
       // Any sale may have been lost.
       bySale.clear();
     }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.ports.StateMachine;
 import gavel.ports.Store;
+import gavel.protocol.Epoch;
 import gavel.protocol.auction.BooksGiven;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.LeaseTable;
@@ -29,9 +30,6 @@ public final class AuctionMachine implements StateMachine {
 
   /** The newest format of a shard's records and rules. */
   public static final int FORMAT = Rules.NEWEST;
-
-  /** The last epoch that a shard can enter. */
-  public static final long MAX_EPOCH = Shard.MAX_EPOCH;
 
   /** The answer to staff while {@link #awaitsBooks}. */
   public static final ByteString AWAITING_BOOKS = Reconciliation.AWAITING_BOOKS.toByteString();
@@ -143,8 +141,8 @@ public final class AuctionMachine implements StateMachine {
    * @param epoch below 2^21, and above any that this shard has had, in the backup or since
    */
   public static ByteString restored(long epoch) {
-    if (epoch < 1 || epoch > Shard.MAX_EPOCH) {
-      throw new IllegalArgumentException("an epoch is from 1 to " + Shard.MAX_EPOCH);
+    if (epoch < 1 || epoch > Epoch.MAX) {
+      throw new IllegalArgumentException("an epoch is from 1 to " + Epoch.MAX);
     }
     return command(OwnerCommand.newBuilder().setRestored(epoch));
   }
@@ -447,7 +445,7 @@ public final class AuctionMachine implements StateMachine {
       case FENCE_SHOWN -> disputes.fenceShown(command.getFenceShown());
       case RESTORED -> {
         long epoch = command.getRestored();
-        if (epoch > shard.state.getEpoch() && epoch <= Shard.MAX_EPOCH) {
+        if (epoch > shard.state.getEpoch() && epoch <= Epoch.MAX) {
           shard.recordRestore(epoch);
           positions.forget();
         }

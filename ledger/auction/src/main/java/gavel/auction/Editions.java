@@ -1,5 +1,6 @@
 package gavel.auction;
 
+import gavel.protocol.Epoch;
 import gavel.protocol.auction.Edition;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.LotView;
@@ -22,7 +23,7 @@ public final class Editions {
 
   /** The epoch of a sale's shard, as its edition shows it. */
   public static long epoch(SaleView sale) {
-    return sale.getEdition() >>> Shard.REVISION_BITS;
+    return Epoch.of(sale.getEdition());
   }
 
   /** Starts a new edition if this event of a lot, or with no id of the sale, makes one. */

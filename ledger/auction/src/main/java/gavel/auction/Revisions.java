@@ -1,5 +1,6 @@
 package gavel.auction;
 
+import gavel.protocol.Epoch;
 import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.LotSpec;
@@ -33,7 +34,7 @@ final class Revisions {
    */
   long basisOfImport(Sale sale) {
     long basis = sale.state.getImportOrBuilder().getBasedOn();
-    return basis == 0 ? 0 : books.shard.version(basis % (1L << Shard.REVISION_BITS));
+    return basis == 0 ? 0 : books.shard.version(basis % Epoch.start(1));
   }
 
   /** Whether this write came after a revision. Every write outranks those of an earlier epoch. */

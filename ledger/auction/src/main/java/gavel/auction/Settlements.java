@@ -1,6 +1,7 @@
 package gavel.auction;
 
 import com.google.protobuf.ByteString;
+import gavel.protocol.Epoch;
 import gavel.protocol.auction.Adjust;
 import gavel.protocol.auction.Adjustment;
 import gavel.protocol.auction.Amounts;
@@ -238,7 +239,7 @@ final class Settlements {
     long epoch = books.shard.rules().outranksLostCounts() ? books.shard.state.getEpoch() : 0;
     if (books.shard.rules().overrulesFully()) {
       // The books may have brought one from a later epoch, which this must outrank.
-      epoch = Math.max(epoch, last >>> Shard.REVISION_BITS);
+      epoch = Math.max(epoch, Epoch.of(last));
     }
     String id = original.getId() + (epoch == 0 ? "_" : "_" + epoch + "_") + number;
     var correction = original.toBuilder().setId(id).setAdjusts(original.getId());
@@ -340,7 +341,7 @@ final class Settlements {
   static long adjustmentRank(String id) {
     String[] parts = id.split("_", 0);
     long epoch = parts.length > 3 ? Long.parseLong(parts[2]) : 0;
-    return (epoch << Shard.REVISION_BITS) + Integer.parseInt(parts[parts.length - 1]);
+    return Epoch.start(epoch) + Integer.parseInt(parts[parts.length - 1]);
   }
 
   /** The same even if a restored backup closes the lot again, so it cannot be booked twice. */

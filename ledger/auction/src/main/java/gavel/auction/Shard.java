@@ -1,5 +1,6 @@
 package gavel.auction;
 
+import gavel.protocol.Epoch;
 import gavel.protocol.auction.BooksGiven;
 import gavel.protocol.auction.LeaseTable;
 import gavel.protocol.auction.OwnerCommand;
@@ -14,12 +15,6 @@ import org.jspecify.annotations.Nullable;
 final class Shard {
   /** A gap this long counts as a pause. A shorter one is an ordinary failover. */
   static final long LONG_GAP_MS = 2_000;
-
-  static final int REVISION_BITS = 32;
-  static final long MAX_EPOCH = (1L << (53 - REVISION_BITS)) - 1;
-
-  /** Set in the tokens that follow a vouch. No release before format 3 gave out such a token. */
-  private static final long VOUCHED = 1L << (REVISION_BITS - 1);
 
   /** An owner whose last entry came this soon after its first has hardly served a bid. */
   private static final long FLEETING_OWNER_MS = 100;
@@ -99,7 +94,7 @@ final class Shard {
 
   /** The public form of a count that must outrank every count from before a restore. */
   long version(long revision) {
-    return (state.getEpoch() << REVISION_BITS) + revision;
+    return Epoch.start(state.getEpoch()) + revision;
   }
 
   /** The next of a count that clients see as it is stored, and which must outrank lost ones. */
@@ -205,8 +200,8 @@ final class Shard {
    * the shard may have forgotten closes, so nothing is sold until it has been given the bookings.
    */
   boolean followToken(long token) {
-    long epoch = token >>> REVISION_BITS;
-    if (epoch > MAX_EPOCH) {
+    long epoch = Epoch.of(token);
+    if (epoch > Epoch.MAX) {
       return false;
     }
     if (isNewVouch(token)) {
@@ -227,7 +222,7 @@ final class Shard {
   }
 
   boolean isNewVouch(long token) {
-    return (token & VOUCHED) != 0 && token >>> REVISION_BITS > state.getRecovered();
+    return Epoch.isVouched(token) && Epoch.of(token) > state.getRecovered();
   }
 
   /** Bookings that were gathered before the last vouch do not count. */

@@ -15,6 +15,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
+import gavel.protocol.Epoch;
 import gavel.protocol.auction.Actor;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.LotEntry;
@@ -79,7 +80,7 @@ class GarbageTest {
     }
 
     // The garbage may have begun a recovery, in whose hold nothing can be read.
-    replicas.apply(List.of(AuctionMachine.booksRead(Shard.MAX_EPOCH)));
+    replicas.apply(List.of(AuctionMachine.booksRead(Epoch.MAX)));
     checkVersions(room, seen);
     replicas.assertSameBytes();
     checkBooks(room);

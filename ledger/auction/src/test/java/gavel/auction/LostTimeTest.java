@@ -9,6 +9,7 @@ import static gavel.auction.Saleroom.terms;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.ports.MemoryStore;
+import gavel.protocol.Epoch;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.LotView;
 import gavel.protocol.auction.Pause;
@@ -192,7 +193,7 @@ class LostTimeTest {
     room.max("A", "1", 200);
     room.tickUntil(at("19:59:00"));
     room.now = at("23:00:00");
-    room.entry(AuctionMachine.takeOver(false), AuctionMachine.restored(Shard.MAX_EPOCH));
+    room.entry(AuctionMachine.takeOver(false), AuctionMachine.restored(Epoch.MAX));
     room.runUntil(at("23:30:00"));
 
     assertThat(room.view("1").getVersion()).isBetween(1L << 52, Limits.MAX_AMOUNT);
@@ -200,7 +201,7 @@ class LostTimeTest {
     assertThat(code(room.max("B", "1", 300))).isEqualTo("paused");
 
     room.resume();
-    room.entry(AuctionMachine.restored(Shard.MAX_EPOCH));
+    room.entry(AuctionMachine.restored(Epoch.MAX));
     accepted(room.max("B", "1", 300));
     assertThat(room.end("1")).isEqualTo(at("23:32:00"));
   }

@@ -2,6 +2,7 @@ package gavel.consensus;
 
 import static gavel.consensus.RaftLog.RECENCY;
 
+import gavel.protocol.Epoch;
 import gavel.protocol.raft.Append;
 import gavel.protocol.raft.Fetch;
 import gavel.protocol.raft.FetchReply;
@@ -49,8 +50,6 @@ final class Recovering implements Conduct {
 
   /** In election timeouts. A command that has given up must not take effect some other day. */
   private static final int WAIVER_LIFE = 30;
-
-  private static final long EPOCH_BITS = -1L << 32;
 
   private final Replica replica;
   private final RaftLog log;
@@ -215,8 +214,7 @@ final class Recovering implements Conduct {
 
   /** The directory lifts an index to its term's epoch, since a vouch may have shortened the log. */
   private static long asListed(Position position) {
-    long index = position.getIndex();
-    return Math.max(index, (position.getTerm() & EPOCH_BITS) | (index & ~EPOCH_BITS));
+    return Epoch.lift(position.getIndex(), Epoch.of(position.getTerm()));
   }
 
   private boolean isLost(String name) {

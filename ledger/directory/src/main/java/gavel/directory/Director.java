@@ -4,6 +4,7 @@ import com.google.protobuf.TextFormat;
 import gavel.ports.Affiliations;
 import gavel.ports.Loop;
 import gavel.ports.Release;
+import gavel.protocol.Epoch;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Change;
@@ -114,8 +115,8 @@ final class Director {
    * are then replaced.
    */
   private void takeOver(boolean confirmed) {
-    long epoch = Epochs.of(token);
-    if (!confirmed || epoch <= Epochs.of(records.revision())) {
+    long epoch = Epoch.of(token);
+    if (!confirmed || epoch <= Epoch.of(records.revision())) {
       ready = confirmed;
       planning = false;
       return;
@@ -203,7 +204,7 @@ final class Director {
                 .setMembership(
                     Change.Membership.newBuilder()
                         .setShard(replica.getShard())
-                        .setIndex(Epochs.lift(replica.getCommit(), Epochs.of(replica.getToken())))
+                        .setIndex(Epoch.lift(replica.getCommit(), Epoch.of(replica.getToken())))
                         .addAllVoters(replica.getVotersList())
                         .addAllLearners(replica.getLearnersList()))
                 .build());
@@ -255,7 +256,7 @@ final class Director {
       }
     }
     if (orders.getFoundCount() + orders.getLiftCount() > 0) {
-      orders.setEpoch(Epochs.of(records.revision()));
+      orders.setEpoch(Epoch.of(records.revision()));
     }
     return orders.build();
   }
@@ -266,7 +267,7 @@ final class Director {
    */
   private boolean needsLifting(ReplicaStatus owner) {
     Roster.Owned owned = roster.owned(owner.getShard());
-    return Epochs.of(owner.getToken()) < Epochs.of(records.revision())
+    return Epoch.of(owner.getToken()) < Epoch.of(records.revision())
         && !owner.getChanging()
         && owned != null
         && owned.status.getToken() == owner.getToken();

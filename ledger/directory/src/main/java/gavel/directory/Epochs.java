@@ -1,6 +1,7 @@
 package gavel.directory;
 
 import gavel.ports.Release;
+import gavel.protocol.Epoch;
 import gavel.protocol.directory.Change;
 import gavel.protocol.directory.Fact;
 import gavel.protocol.directory.ShardRecord;
@@ -11,13 +12,9 @@ import java.util.List;
 import java.util.TreeMap;
 
 /**
- * A restore from backup starts a new epoch. Tokens, log indexes, revisions and lots' versions all
- * carry it in their high bits, so each outranks any that the lost cluster reached. A vouch starts
- * one too, for all of those but its log indexes. Every shard's tokens rise to the directory's
- * epoch.
+ * Begins the {@link Epoch} of a restore or a vouch. Every shard's tokens rise to the directory's.
  */
 public final class Epochs {
-  private static final int SHIFT = 32;
   private static final Instant ORIGIN = Instant.parse("2026-01-01T00:00:00Z");
 
   /** Twenty years of these fit in the bits that JSON's numbers leave. */
@@ -26,25 +23,7 @@ public final class Epochs {
   /** Over a cluster's life, owners change far less often. Twenty years of these fit in an epoch. */
   private static final Duration ELECTION = Duration.ofMillis(500);
 
-  /** By this bit of its tokens, a shard knows that it was vouched for. */
-  private static final long VOUCHED = 1L << (SHIFT - 1);
-
   private Epochs() {}
-
-  /** The epoch of a token, an index or a revision. */
-  public static long of(long count) {
-    return count >>> SHIFT;
-  }
-
-  /** Where an epoch's counts begin. */
-  public static long start(long epoch) {
-    return epoch << SHIFT;
-  }
-
-  /** The same count in a later epoch. */
-  static long lift(long count, long epoch) {
-    return count + start(Math.max(0, epoch - of(count)));
-  }
 
   /** What survives cannot know of every epoch, so the clock is what tells them apart. */
   static long next(long known, Instant now) {
@@ -59,11 +38,7 @@ public final class Epochs {
   /** A vouch's token, which no owner has reached by now, whatever the disks remember. */
   static long vouchedToken(long epoch, Instant now) {
     long elections = Duration.between(ORIGIN, now).dividedBy(ELECTION);
-    return start(epoch) + VOUCHED + Math.clamp(elections, 0, VOUCHED * 3 / 4);
-  }
-
-  static boolean isVouched(long token) {
-    return (token & VOUCHED) != 0;
+    return Epoch.start(epoch) + Epoch.VOUCHED + Math.clamp(elections, 0, Epoch.VOUCHED * 3 / 4);
   }
 
   /**
@@ -71,7 +46,7 @@ public final class Epochs {
    * should have. A vouch is the operator's word to go on with the disks that there are.
    */
   public static boolean mayBeRestored(long token) {
-    return of(token) > 0 && !isVouched(token);
+    return Epoch.of(token) > 0 && !Epoch.isVouched(token);
   }
 
   /** The changes that give an empty directory these sales and shards, all on one node. */

@@ -1,5 +1,6 @@
 package gavel.directory;
 
+import gavel.protocol.Epoch;
 import gavel.protocol.directory.Change;
 import gavel.protocol.directory.Orders;
 import gavel.protocol.directory.ReplicaStatus;
@@ -25,7 +26,7 @@ final class Mover {
   void obey(Orders orders) {
     orders.getFoundList().forEach(found -> host.found(found.getShard(), found.getWantedList()));
     if (orders.getEpoch() > 0) {
-      long token = Epochs.start(orders.getEpoch());
+      long token = Epoch.start(orders.getEpoch());
       orders.getFoundList().forEach(found -> host.raiseToken(found.getShard(), token));
       orders.getLiftList().forEach(shard -> host.raiseToken(shard, token));
     }

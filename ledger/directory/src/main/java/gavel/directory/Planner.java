@@ -1,5 +1,6 @@
 package gavel.directory;
 
+import gavel.protocol.Epoch;
 import gavel.protocol.directory.Change;
 import gavel.protocol.directory.NodeRecord;
 import gavel.protocol.directory.Policy;
@@ -158,7 +159,7 @@ final class Planner {
     for (ShardRecord shard : records.shards()) {
       Roster.Owned owned = serving(shard);
       // The sale may be a lost one, whose versions and receipts it must not repeat.
-      if (owned != null && Epochs.of(owned.status.getToken()) >= Epochs.of(records.revision())) {
+      if (owned != null && Epoch.of(owned.status.getToken()) >= Epoch.of(records.revision())) {
         int id = shard.getShard();
         long live =
             Math.max(

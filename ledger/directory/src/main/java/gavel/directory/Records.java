@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import gavel.ports.Store;
+import gavel.protocol.Epoch;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Fact;
 import gavel.protocol.directory.Facts;
@@ -151,8 +152,8 @@ final class Records {
   /** Adds facts to a copy. They may come late, twice, and from any other copy. */
   void merge(Facts facts) {
     for (Fact fact : facts.getFactsList()) {
-      enterEpoch(Epochs.of(fact.getRevision()));
-      if (Epochs.of(fact.getRevision()) == Epochs.of(revision)) {
+      enterEpoch(Epoch.of(fact.getRevision()));
+      if (Epoch.of(fact.getRevision()) == Epoch.of(revision)) {
         put(fact);
       }
     }
@@ -163,7 +164,7 @@ final class Records {
 
   /** Forgets everything from before a restore, which may have lost any of it. */
   void enterEpoch(long epoch) {
-    if (epoch <= Epochs.of(revision)) {
+    if (epoch <= Epoch.of(revision)) {
       return;
     }
     List<byte[]> keys = new ArrayList<>();
@@ -173,12 +174,12 @@ final class Records {
     shards.clear();
     shardsByHolder.clear();
     policy = null;
-    advance(Epochs.start(epoch));
+    advance(Epoch.start(epoch));
   }
 
   /** Carries every fact of the original into a later epoch, in the same order. */
   void renew(long epoch) {
-    if (epoch <= Epochs.of(revision)) {
+    if (epoch <= Epoch.of(revision)) {
       return;
     }
     List<Fact> facts = new ArrayList<>();

@@ -1,5 +1,6 @@
 package gavel.directory;
 
+import gavel.protocol.Epoch;
 import gavel.protocol.directory.NodeStatus;
 import gavel.protocol.directory.ReplicaStatus;
 import gavel.protocol.directory.ShardRecord;
@@ -106,7 +107,7 @@ public final class Vouching {
         .orElseGet(
             () ->
                 replicas.stream()
-                    .anyMatch(it -> it.getAwaitsBooks() || Epochs.isVouched(it.getToken())));
+                    .anyMatch(it -> it.getAwaitsBooks() || Epoch.isVouched(it.getToken())));
   }
 
   /** Says who neither answers nor is named as lost. It may hold the one copy of a receipt. */
@@ -225,7 +226,7 @@ public final class Vouching {
                 LongStream.concat(
                     LongStream.of(status.getRevision()),
                     status.getReplicasList().stream().mapToLong(ReplicaStatus::getToken)))
-        .map(Epochs::of)
+        .map(Epoch::of)
         .max()
         .orElse(0);
   }

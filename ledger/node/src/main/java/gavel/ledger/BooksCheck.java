@@ -2,10 +2,10 @@ package gavel.ledger;
 
 import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
-import gavel.directory.Epochs;
 import gavel.directory.Shards;
 import gavel.ports.SettlementSink.BooksRead;
 import gavel.ports.SettlementSink.Outcome;
+import gavel.protocol.Epoch;
 import gavel.protocol.auction.BooksGiven;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -58,7 +58,7 @@ final class BooksCheck {
         given,
         restore,
         Shards.DIRECTORY,
-        Epochs.start(restore.getEpoch()),
+        Epoch.start(restore.getEpoch()),
         outcome -> {
           // Another receiver may not know that one number stands for every shard.
           if (outcome == Outcome.BOOKED && (given.getByMark() || given.hasRestore())) {
@@ -94,7 +94,7 @@ final class BooksCheck {
       ByteString mark = Marks.of(recovery, shard).toByteString();
       services.accounts().deliver(shard, token, time, mark, done);
     } else {
-      long firstToken = Epochs.start(recovery.getEpoch());
+      long firstToken = Epoch.start(recovery.getEpoch());
       var read =
           new BooksRead(recovery.getId(), firstToken, given.getBookings(), given.getDigest());
       services.accounts().fence(shard, token, time, read, done);

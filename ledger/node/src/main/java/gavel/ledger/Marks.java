@@ -1,6 +1,6 @@
 package gavel.ledger;
 
-import gavel.directory.Epochs;
+import gavel.protocol.Epoch;
 import gavel.protocol.auction.BooksGiven;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.Settlement;
@@ -27,7 +27,7 @@ public final class Marks {
   static Settlement of(BooksGiven recovery, int shard) {
     return Settlement.newBuilder()
         .setId(PREFIX + recovery.getEpoch() + "_" + shard)
-        .setSequence(Epochs.start(recovery.getEpoch()))
+        .setSequence(Epoch.start(recovery.getEpoch()))
         .setHouse("gavel")
         .setSale("recovery")
         .setLot(shard + "-" + HexFormat.of().toHexDigits(recovery.getId()))

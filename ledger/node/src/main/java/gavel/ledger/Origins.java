@@ -2,9 +2,9 @@ package gavel.ledger;
 
 import gavel.consensus.Raft;
 import gavel.directory.Agent;
-import gavel.directory.Epochs;
 import gavel.ports.Link;
 import gavel.ports.OwnCluster;
+import gavel.protocol.Epoch;
 import gavel.protocol.cluster.Origin;
 import gavel.protocol.directory.Policy;
 import gavel.protocol.wire.Message;
@@ -38,7 +38,7 @@ final class Origins {
     this.agent = agent;
     long committed = logs.stream().mapToLong(Raft::committedTerm).max().orElse(0);
     long term = committed > 0 ? committed : logs.stream().mapToLong(Raft::term).max().orElse(0);
-    logsEpoch = term > 0 && cluster.get().getId().isEmpty() ? Epochs.of(term) : Long.MAX_VALUE;
+    logsEpoch = term > 0 && cluster.get().getId().isEmpty() ? Epoch.of(term) : Long.MAX_VALUE;
   }
 
   /** Empty until it is known, and in a cluster that has always had an id. */

@@ -5,10 +5,10 @@ import gavel.consensus.Raft;
 import gavel.consensus.RaftSettings;
 import gavel.consensus.Ready;
 import gavel.consensus.Role;
-import gavel.directory.Epochs;
 import gavel.ledger.disk.DamagedDiskException;
 import gavel.ledger.disk.Recovered;
 import gavel.ledger.disk.Space;
+import gavel.protocol.Epoch;
 import gavel.protocol.disk.ShardSave;
 import gavel.protocol.raft.Entry;
 import gavel.protocol.raft.RaftMessage;
@@ -139,7 +139,7 @@ final class Replica {
           case REMOVAL -> message.getRemoval().getTerm();
           default -> message.getTerm();
         };
-    if (Epochs.of(term) > Epochs.of(raft.committedTerm())) {
+    if (Epoch.of(term) > Epoch.of(raft.committedTerm())) {
       throw new DamagedDiskException(
           "shard %d went on without commits that this disk holds, as %s shows"
               .formatted(shard, from));

@@ -9,6 +9,7 @@ import gavel.directory.Shards;
 import gavel.ledger.disk.Recovered;
 import gavel.ledger.disk.Space;
 import gavel.ledger.disk.Spaces;
+import gavel.protocol.Epoch;
 import gavel.protocol.auction.BooksGiven;
 import gavel.protocol.auction.Settlement;
 import gavel.protocol.cluster.Affiliation;
@@ -71,7 +72,7 @@ public final class Restore {
 
   /** The latest epoch in what was loaded. A vouch may have taken one shard beyond the others. */
   public long lastEpoch(List<Fact> facts) {
-    long last = Epochs.of(facts.getLast().getRevision());
+    long last = Epoch.of(facts.getLast().getRevision());
     for (Space space : loaded.values()) {
       last = Math.max(last, new AuctionMachine(space, AuctionMachine.Listener.NONE).epoch());
     }
@@ -167,7 +168,7 @@ public final class Restore {
                     .setShard(shard)
                     .setSpace(state.space().id())
                     .setSave(
-                        SavedState.restoring(state.index(), Epochs.start(epoch), List.of(node)))));
+                        SavedState.restoring(state.index(), Epoch.start(epoch), List.of(node)))));
     return WalBatch.newBuilder()
         .setMark(mark)
         .setCheckpoint(checkpoint)
@@ -183,7 +184,7 @@ public final class Restore {
   private ShardState open(int shard) {
     Space space = space(shard);
     long stamp = new ShardState(shard, space, AuctionMachine.Listener.NONE, cache).stamp();
-    Applied applied = Applied.newBuilder().setIndex(Epochs.start(epoch)).setStamp(stamp).build();
+    Applied applied = Applied.newBuilder().setIndex(Epoch.start(epoch)).setStamp(stamp).build();
     space.put(ShardState.APPLIED, applied.toByteArray());
     var state = new ShardState(shard, space, AuctionMachine.Listener.NONE, cache);
     states.put(shard, state);

@@ -1,6 +1,6 @@
 package gavel.simulator;
 
-import gavel.directory.Epochs;
+import gavel.protocol.Epoch;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.LotView;
 import gavel.protocol.auction.Receipt;
@@ -165,7 +165,7 @@ final class Evidence {
   private void sighted(Lot lot, long version, long endsAt) {
     Sightings seen = of(lot);
     Check.FORWARD_ONLY.require(
-        Epochs.of(version) == 0 || afterAVouch.getAsBoolean(),
+        Epoch.of(version) == 0 || afterAVouch.getAsBoolean(),
         () -> lot + " jumped to version " + version + " without a vouch");
     seen.newestVersion = Math.max(seen.newestVersion, version);
     seen.latestEnd = Math.max(seen.latestEnd, endsAt);
@@ -183,7 +183,7 @@ final class Evidence {
 
   private static void requireOrder(LotView older, LotView newer) {
     // A new epoch lifts every version, and a passed lot may gain a re-offer. Nothing else changes.
-    long lift = Epochs.start(Epochs.of(newer.getVersion()) - Epochs.of(older.getVersion()));
+    long lift = Epoch.start(Epoch.of(newer.getVersion()) - Epoch.of(older.getVersion()));
     var allowed = older.toBuilder().setVersion(older.getVersion() + lift);
     if (older.getStatus() == LotStatus.PASSED
         && !older.getBidsCarried()

@@ -1,6 +1,6 @@
 package gavel.simulator;
 
-import gavel.directory.Epochs;
+import gavel.protocol.Epoch;
 import gavel.protocol.auction.Settlement;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Fact;
@@ -36,7 +36,7 @@ final class Recovery {
           var request =
               Reconcile.newBuilder()
                   .setShard(replica.getShard())
-                  .setEpoch(Epochs.of(replica.getToken()));
+                  .setEpoch(Epoch.of(replica.getToken()));
           gather(machine.name, cluster.receiver.export(), request);
         }
       }

@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import gavel.directory.Epochs;
 import gavel.ledger.Restore;
 import gavel.ledger.disk.Database;
 import gavel.ledger.disk.Disk;
 import gavel.ledger.disk.Spaces;
 import gavel.ports.Affiliations;
 import gavel.ports.Link;
+import gavel.protocol.Epoch;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Result;
 import gavel.protocol.directory.Ask;
@@ -134,7 +134,7 @@ class RestoreTest {
     later.subList(0, returning).forEach(Machine::start);
     world.run(A_WHILE_MILLIS);
     assertOwnEveryShard(first, EPOCH);
-    assertThat(replicasOn(later)).isNotEmpty().allMatch(it -> Epochs.of(it.getToken()) == 0);
+    assertThat(replicasOn(later)).isNotEmpty().allMatch(it -> Epoch.of(it.getToken()) == 0);
 
     later.forEach(RestoreTest::empty);
     later.forEach(Machine::start);
@@ -225,13 +225,16 @@ class RestoreTest {
   }
 
   private Result putASale(Gateway gateway) {
-    Command.Builder command = Command.newBuilder().setSale("sale").setKey("key").setActor(Messages.STAFF);
+    Command.Builder command =
+        Command.newBuilder().setSale("sale").setKey("key").setActor(Messages.STAFF);
     command.getPutSaleBuilder().setTitle("A sale").setCurrency("GBP");
     List<Outcome<ByteString>> outcomes = new ArrayList<>();
     gateway.tell(
-        router -> router.create("sale", Messages.HOUSE, command.build().toByteString(), outcomes::add));
+        router ->
+            router.create("sale", Messages.HOUSE, command.build().toByteString(), outcomes::add));
     world.run(3000);
-    return Messages.parse(Result.parser(), ((Outcome.Done<ByteString>) outcomes.getFirst()).value());
+    return Messages.parse(
+        Result.parser(), ((Outcome.Done<ByteString>) outcomes.getFirst()).value());
   }
 
   private void restoreProperly() {
@@ -262,7 +265,7 @@ class RestoreTest {
 
   private void assertOwnEveryShard(List<Machine> machines, long epoch) {
     assertThat(replicasOn(machines))
-        .allMatch(replica -> Epochs.of(replica.getToken()) == epoch)
+        .allMatch(replica -> Epoch.of(replica.getToken()) == epoch)
         .filteredOn(ReplicaStatus::getOwner)
         .hasSize(1 + first.size());
   }

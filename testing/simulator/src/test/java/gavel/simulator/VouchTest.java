@@ -2,8 +2,8 @@ package gavel.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.directory.Epochs;
 import gavel.ports.Link;
+import gavel.protocol.Epoch;
 import gavel.protocol.auction.Settlement;
 import gavel.protocol.directory.ReplicaStatus;
 import gavel.protocol.wire.Message;
@@ -44,7 +44,7 @@ class VouchTest {
     evening.reboot(evening.b);
 
     evening.assertNothingIsLost();
-    long lift = Epochs.start(Epochs.of(evening.version()) - Epochs.of(version));
+    long lift = Epoch.start(Epoch.of(evening.version()) - Epoch.of(version));
     assertThat(lift).isPositive();
     assertThat(evening.version() - version - lift).as("a pause, and its end").isEqualTo(2);
   }
@@ -139,10 +139,10 @@ class VouchTest {
     evening.world.run(12_000);
     assertThat(evening.survey().statuses.values())
         .hasSize(5)
-        .allMatch(status -> Epochs.of(status.getRevision()) > 0);
+        .allMatch(status -> Epoch.of(status.getRevision()) > 0);
     assertThat(evening.cluster.machines)
         .as("shards that kept their quorum are lifted too")
         .flatMap(Cluster::replicasOn)
-        .allMatch(replica -> Epochs.of(replica.getToken()) > 0);
+        .allMatch(replica -> Epoch.of(replica.getToken()) > 0);
   }
 }

@@ -1,8 +1,8 @@
 package gavel.gateway.auth;
 
-import gavel.directory.Epochs;
 import gavel.gateway.auth.Revocations.Person;
 import gavel.ports.Loop;
+import gavel.protocol.Epoch;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Fact;
@@ -122,14 +122,14 @@ final class RevocationFeed {
   }
 
   private void take(Facts page) {
-    if (Epochs.of(page.getThrough()) > Epochs.of(revision)) {
+    if (Epoch.of(page.getThrough()) > Epoch.of(revision)) {
       missing.addAll(list.people());
     }
     revision = Math.max(revision, page.getThrough());
     for (Fact fact : page.getFactsList()) {
       Person person = Person.of(fact.getRevocation());
       list.add(fact.getRevocation());
-      if (Epochs.of(fact.getRevision()) < Epochs.of(revision)) {
+      if (Epoch.of(fact.getRevision()) < Epoch.of(revision)) {
         missing.add(person);
       } else if (fact.getRevocation().getAt() == list.dateOf(person)) {
         missing.remove(person);

@@ -1,7 +1,7 @@
 package gavel.gateway.auth;
 
-import gavel.directory.Epochs;
 import gavel.ports.Loop;
+import gavel.protocol.Epoch;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Facts;
@@ -63,7 +63,7 @@ final class ScriptedDirectory implements Loop {
       revocations.add(ask.getRevoke());
       return Answer.newBuilder().setRevocation(ask.getRevoke());
     }
-    long start = Epochs.start(epoch);
+    long start = Epoch.start(epoch);
     int next = (int) Math.max(0, ask.getListRevocations().getSince() - start);
     var page = Facts.newBuilder();
     while (next < revocations.size() && page.getFactsCount() < 1_000) {
