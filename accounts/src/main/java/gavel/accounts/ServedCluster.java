@@ -1,5 +1,6 @@
 package gavel.accounts;
 
+import gavel.ports.Deadlines;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.Map;
@@ -20,9 +21,6 @@ final class ServedCluster {
   /** Earlier releases ignore it. A cluster that is here and is not served is barred. */
   static final String TABLE =
       "CREATE TABLE IF NOT EXISTS clusters (id TEXT PRIMARY KEY, served INTEGER NOT NULL) STRICT";
-
-  /** Each owner calls every 2 s. */
-  static final long SILENCE_MILLIS = 5000;
 
   /** The most that one call adds, so that a pause of this process does not pass for silence. */
   private static final long STEP_MILLIS = 1000;
@@ -90,6 +88,6 @@ final class ServedCluster {
     Newcomer last = newcomers.getOrDefault(id, new Newcomer(now, 0));
     long waited = last.waitedMillis + Math.min(now - last.calledAt, STEP_MILLIS);
     newcomers.put(id, new Newcomer(now, waited));
-    return waited >= SILENCE_MILLIS;
+    return waited >= Deadlines.BOOKS_SILENCE;
   }
 }

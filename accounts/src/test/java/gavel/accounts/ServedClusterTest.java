@@ -6,6 +6,7 @@ import static gavel.accounts.Samples.deliver;
 import static gavel.accounts.Samples.sold;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.ports.Deadlines;
 import gavel.ports.SettlementSink.BooksRead;
 import gavel.ports.SettlementSink.Outcome;
 import java.nio.file.Path;
@@ -75,7 +76,7 @@ class ServedClusterTest {
   @Test
   void aPauseOfTheReceiverIsNotSilence() throws Exception {
     served.admits("rehearsal");
-    now += 100 * ServedCluster.SILENCE_MILLIS;
+    now += 100 * Deadlines.BOOKS_SILENCE;
 
     assertThat(served.admits("rehearsal")).isFalse();
   }
@@ -130,7 +131,7 @@ class ServedClusterTest {
 
   @Test
   void anAnnouncementBarsARivalButDisplacesNobody() throws Exception {
-    for (; now < 2 * ServedCluster.SILENCE_MILLIS; now += 500) {
+    for (; now < 2 * Deadlines.BOOKS_SILENCE; now += 500) {
       assertThat(served.hears("founded by mistake")).isFalse();
     }
     served.admits("rehearsal");
@@ -144,7 +145,7 @@ class ServedClusterTest {
   }
 
   private boolean keepsAsking(String id) throws SQLException {
-    for (long end = now + 2 * ServedCluster.SILENCE_MILLIS; now < end; now += 500) {
+    for (long end = now + 2 * Deadlines.BOOKS_SILENCE; now < end; now += 500) {
       served.admits(id);
     }
     return served.admits(id);

@@ -1,9 +1,11 @@
 package gavel.ports;
 
 /**
- * How long each stage may keep a request, in milliseconds. A client is promised an answer within
- * {@link #ANSWER}. Each stage gives up before the one that waits for it does, so that a refusal
- * comes from the stage that knows why. The times of leases follow from the same few.
+ * The servers' times that depend on one another, in milliseconds. The first few are chosen, the
+ * rest follow from them, and the ladders at the end state the order that must hold.
+ *
+ * <p>A client is promised an answer within {@link #ANSWER}. Each stage gives up before the one that
+ * waits for it does, so that a refusal comes from the stage that knows why.
  */
 public final class Deadlines {
   public static final long ANSWER = 3000;
@@ -14,8 +16,22 @@ public final class Deadlines {
   /** Enough for an answer to travel back through a busy stage. */
   private static final long STEP = 500;
 
+  /** A bid that is read this long before an end is promised to count. */
+  private static final long IN_TIME = 100;
+
   /** How often a ledger node and a lane tell each other how they stand. */
-  private static final long BEAT = 200;
+  public static final long BEAT = 200;
+
+  /** How often ledger nodes tell each other how they stand. */
+  public static final long PULSE = 100;
+
+  /** The default election timeout. */
+  public static final int ELECTION = 350;
+
+  /** How often an owner asks the bundled receiver whether it still has what it booked. */
+  public static final long BOOKS_POLL = 2000;
+
+  // Requests
 
   /** A lane gives up on a request, counted from when it was read. */
   public static final long CALL = ANSWER - STEP - BEAT;
@@ -34,6 +50,94 @@ public final class Deadlines {
 
   /** A stream's bids or a read that have waited this long for their turn are refused. */
   public static final long TURN = ANSWER - FAILOVER;
+
+  /** So long without an owner is an outage. It allows for one failover straight after another. */
+  public static final long OUTAGE = 2 * FAILOVER;
+
+  /**
+   * A lane gives up on a command during an outage. This slows retries, keeps some bids ready for
+   * the next owner, and is too short for clients to send pings or copies.
+   */
+  public static final long OUTAGE_CALL = STEP / 2;
+
+  /** A ledger node gives up on one question to another. */
+  public static final long PEER_CALL = STEP;
+
+  /** A ledger node gives up on the directory, over all its attempts. */
+  public static final long DIRECTORY_CALL = 2 * PEER_CALL + BEAT;
+
+  /** A node that lacks a sale may be waiting for the directory, so a lane asks others too. */
+  public static final long LOCATE_AGAIN = DIRECTORY_CALL / 3;
+
+  // Elections
+
+  /** Most failovers take less than this. */
+  public static final long USUAL_FAILOVER = 2 * ELECTION;
+
+  /** After this a shard without a leader is not merely electing one. */
+  public static final long ELECTING = USUAL_FAILOVER + PULSE / 2;
+
+  /** The most extra silence that a starved node may ask for, and still be replaced in time. */
+  public static final long CPU_GRACE = FAILOVER - longestElection(ELECTION) - ELECTION;
+
+  // Links
+
+  /** A link looks for signs of life this often. */
+  public static final int LINK_TICK = (int) STEP;
+
+  /** A dial fails. A fresh one beats waiting for the kernel to repeat a SYN ever more slowly. */
+  public static final int CONNECT = 2 * LINK_TICK;
+
+  /** A link that has carried nothing for this long is closed. */
+  public static final int DEAD_LINK = 5 * LINK_TICK;
+
+  /** By now both ends have given a dead link up, and one that is running has dialled again. */
+  public static final long RELINK = DEAD_LINK + STEP;
+
+  /** The longest wait between two beats of a node that is sound but busy. */
+  public static final long LATE_BEAT = BEAT + BEAT / 4;
+
+  /** An owner that has been silent for this long is not merely busy. */
+  public static final long MISSED_BEATS = BEAT + LATE_BEAT;
+
+  /** A node that has been silent for this long is a poor one to ask. */
+  public static final long QUIET_NODE = 3 * BEAT;
+
+  /** A lane dials a silent node again, while there is time to repeat its calls. */
+  public static final long SECOND_LINK = QUIET_NODE + BEAT;
+
+  /** The second link has had its chance, so the lane tries relays before its owners give it up. */
+  public static final long RELAY = SECOND_LINK + BEAT;
+
+  /** What a beat or a pulse said, of shards, clocks or its sender's name, no longer counts. */
+  public static final long STALE = 5 * BEAT;
+
+  // Joining
+
+  /** How often members call the nodes that they once knew. */
+  public static final long RECALL = STEP / 2;
+
+  /** An empty node that has listened for this long would have been called. */
+  public static final long LISTEN = 4 * RECALL;
+
+  /** The same, if the callers must first give up a dial. */
+  public static final long LISTEN_AFTER_DIAL = CONNECT + 2 * RECALL;
+
+  // Closing and settling
+
+  /**
+   * What an owner adds to the lanes' watermarks. The promise leaves a bid's last moments to chance.
+   * Using most of them lets the watermarks arrive by the end, so a healthy close waits for nothing.
+   */
+  public static final long SLACK = IN_TIME * 4 / 5;
+
+  /** An owner with open lots logs an entry this often, so that a lull is not taken for a gap. */
+  public static final long IDLE_ENTRY = GAP / 2;
+
+  /** A receiver that has had no call for this long is no longer serving its cluster. */
+  public static final long BOOKS_SILENCE = 2 * (BOOKS_POLL + STEP);
+
+  // Leases
 
   /** A lane whose round trip takes longer than this is lagging. */
   public static final long LAG = STEP / 2;
@@ -70,6 +174,16 @@ public final class Deadlines {
     requireRising(TURN, QUEUE, SILENCE, UNDECIDED, FAILOVER, CALL, ANSWER);
     requireRising(BEAT, LAG, QUIET, SYMPTOM, SILENCE, NOTICE, CALL, REVOKE, SICKNESS);
     requireRising(SILENCE, FIRST_SPELL, SECOND_SPELL, FORGIVEN, LAST_SPELL, FORGOTTEN);
+    requireRising(OUTAGE_CALL, USUAL_FAILOVER, FAILOVER, OUTAGE);
+    requireRising(LOCATE_AGAIN, PEER_CALL, DIRECTORY_CALL, CALL);
+    requireRising(PULSE, ELECTION, longestElection(ELECTION), USUAL_FAILOVER, ELECTING, SILENCE);
+    requireRising(BEAT, LATE_BEAT, MISSED_BEATS, QUIET_NODE, SECOND_LINK, RELAY, SILENCE);
+    requireRising(PULSE, MISSED_BEATS, STALE, SILENCE, DEAD_LINK, RELINK);
+    requireRising(RECALL, LISTEN, LISTEN_AFTER_DIAL);
+    requireRising(0, SLACK, IN_TIME);
+    requireRising(0, CPU_GRACE, SILENCE);
+    // An ordinary failover, even just before an idle entry is due, must not count as a pause.
+    requireRising(IDLE_ENTRY + USUAL_FAILOVER, GAP);
   }
 
   private Deadlines() {}
@@ -79,7 +193,15 @@ public final class Deadlines {
     return Math.min(patience, CALL) * QUEUE / CALL;
   }
 
-  private static void requireRising(long... ladder) {
+  /**
+   * How far stalls may stretch an election timeout. A machine that needs this much also needs the
+   * rest of a second to replace a paused owner.
+   */
+  public static int longestElection(int usual) {
+    return usual * 3 / 2;
+  }
+
+  static void requireRising(long... ladder) {
     for (int i = 1; i < ladder.length; i++) {
       if (ladder[i - 1] >= ladder[i]) {
         throw new IllegalStateException(ladder[i - 1] + " ms must be less than " + ladder[i]);

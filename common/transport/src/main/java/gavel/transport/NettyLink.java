@@ -2,6 +2,7 @@ package gavel.transport;
 
 import com.google.protobuf.CodedOutputStream;
 import gavel.ports.Affiliations;
+import gavel.ports.Deadlines;
 import gavel.ports.Link;
 import gavel.protocol.handshake.Greeting;
 import gavel.protocol.wire.Envelope;
@@ -47,10 +48,10 @@ final class NettyLink implements Link {
   private static final WriteBufferWaterMark KEEPING_UP = new WriteBufferWaterMark(MIB / 2, MIB);
 
   // Patience is counted in ticks, not time, so that our own pause is not taken for the peer's.
-  static final int TICK_MILLIS = 500;
+  static final int TICK_MILLIS = Deadlines.LINK_TICK;
   private static final long KEEP_ALIVE_NANOS = TICK_MILLIS * 1_000_000L / 2;
   private static final int OPENING_TICKS = 4;
-  private static final int SILENT_TICKS = 5;
+  private static final int SILENT_TICKS = Deadlines.DEAD_LINK / Deadlines.LINK_TICK;
 
   private enum State {
     AWAITING_GREETING,

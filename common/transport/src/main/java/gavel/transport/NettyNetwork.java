@@ -1,5 +1,6 @@
 package gavel.transport;
 
+import gavel.ports.Deadlines;
 import gavel.ports.Link;
 import gavel.ports.Network;
 import io.netty.bootstrap.Bootstrap;
@@ -28,9 +29,6 @@ import org.slf4j.LoggerFactory;
 /** Authenticated TCP links, all on one loop. They are encrypted unless they stay on loopback. */
 public final class NettyNetwork implements Network, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
-
-  /** A fresh dial beats waiting for the kernel to repeat a lost SYN ever more slowly. */
-  private static final int CONNECT_MILLIS = 1000;
 
   private static final int MAX_LINKS = 16_384;
   private static final long WARNING_GAP_MILLIS = 1000;
@@ -198,7 +196,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
         .group(loop.eventLoop())
         .channelFactory(Sockets.clients(loop.eventLoop()))
         .option(ChannelOption.TCP_NODELAY, true)
-        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, Deadlines.CONNECT)
         .handler(initializer(channel -> link.attach(channel, tls)))
         .connect(target)
         .addListener(

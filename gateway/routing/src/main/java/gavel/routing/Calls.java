@@ -15,14 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The calls in flight: forwards each to its shard's owner, and again to each later owner. */
 final class Calls implements Locator.Listener {
-  /** So long without an owner is an outage. It allows for one failover straight after another. */
-  static final long OUTAGE_MILLIS = 2 * Deadlines.FAILOVER;
-
-  /**
-   * For a command during an outage. It slows retries, keeps some bids ready for the next owner, and
-   * is too short for clients to send pings or copies.
-   */
-  static final long OUTAGE_PATIENCE_MILLIS = 250;
 
   /**
    * For each shard in an outage, so that its retries crowd out neither other shards nor its own.
@@ -33,9 +25,6 @@ final class Calls implements Locator.Listener {
   static final int MAX_CALLS = 65_536;
 
   static final long MAX_BYTES = 64 << 20;
-
-  /** An owner that has been silent for this long is not merely busy. */
-  static final long MISSED_BEATS_MILLIS = 450;
 
   /** A call that has queued in the lane for this long can run out of time in a sound cluster. */
   private static final long DELAYED_MILLIS = Deadlines.CALL - Deadlines.FAILOVER;
@@ -199,7 +188,7 @@ final class Calls implements Locator.Listener {
 
   private boolean isOverdue(Call call, long now) {
     long age = now - call.cameAt;
-    if (age < OUTAGE_PATIENCE_MILLIS) {
+    if (age < Deadlines.OUTAGE_CALL) {
       return false;
     }
     Shard shard = call.shard;
@@ -218,18 +207,18 @@ final class Calls implements Locator.Listener {
   }
 
   private boolean hasLiveOwner(Shard shard) {
-    return shard.owner != null && tickedAt - shard.claimedAt <= MISSED_BEATS_MILLIS;
+    return shard.owner != null && tickedAt - shard.claimedAt <= Deadlines.MISSED_BEATS;
   }
 
   private long patience(Call call, long now) {
     Shard shard = call.shard;
     if (call.isBid && isCutOff(shard) && !watermarks.intake.isCatchingUp()) {
-      return OUTAGE_PATIENCE_MILLIS;
+      return Deadlines.OUTAGE_CALL;
     }
     if (call.kind != Call.Kind.COMMAND || shard == null || shard.owner != null) {
       return Deadlines.CALL;
     }
-    return isInOutage(shard, now) ? OUTAGE_PATIENCE_MILLIS : Deadlines.FAILOVER;
+    return isInOutage(shard, now) ? Deadlines.OUTAGE_CALL : Deadlines.FAILOVER;
   }
 
   private boolean isCutOff(@Nullable Shard shard) {
@@ -239,7 +228,7 @@ final class Calls implements Locator.Listener {
   }
 
   private static boolean isInOutage(Shard shard, long now) {
-    return shard.owner == null && now - shard.claimedAt >= OUTAGE_MILLIS;
+    return shard.owner == null && now - shard.claimedAt >= Deadlines.OUTAGE;
   }
 
   private boolean hasRoomFor(Call call, @Nullable Shard shard, long now) {

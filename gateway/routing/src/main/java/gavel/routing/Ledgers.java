@@ -34,17 +34,8 @@ final class Ledgers {
   private static final long REDIAL_MILLIS = 200;
   private static final long LINGER_MILLIS = 60_000;
 
-  /** A node beats every 200 ms, so one that is quiet for this long is a poor one to ask. */
-  private static final long QUIET_MILLIS = 600;
-
-  /** Leaves time to send calls again, which waiting for the link to time out would not. */
-  private static final long SECOND_LINK_MILLIS = 800;
-
   /** TCP would take a second to repeat a lost request for a connection. */
   private static final long DIAL_AFRESH_MILLIS = 600;
-
-  /** By now a second link has had its chance. An owner gives a lane up after 1.5 s. */
-  private static final long RELAY_MILLIS = 1000;
 
   /** Some nodes may be cut off with this lane, and there is no time to try them one by one. */
   private static final int CARRIERS_AT_ONCE = 4;
@@ -118,7 +109,7 @@ final class Ledgers {
   /** The links that have lately worked both ways. */
   List<Link> responsive() {
     List<Link> links = new ArrayList<>();
-    long since = loop.millis() - QUIET_MILLIS;
+    long since = loop.millis() - Deadlines.QUIET_NODE;
     for (Ledger ledger : byAddress.values()) {
       if (ledger.link != null && ledger.beatAt >= since && !ledger.echoes.areMissingSince(since)) {
         links.add(ledger.link);
@@ -206,7 +197,7 @@ final class Ledgers {
     Beat beat = Beat.getDefaultInstance();
 
     int relayRounds;
-    long relayDueAt = loop.millis() + RELAY_MILLIS;
+    long relayDueAt = loop.millis() + Deadlines.RELAY;
     long wantedAt;
     long secondDueAt;
 
@@ -346,18 +337,18 @@ final class Ledgers {
     private void reachedBy(Link from, long now) {
       if (!from.equals(link)) {
         adopt(from);
-      } else if (echoes.areMissingSince(now - QUIET_MILLIS)) {
+      } else if (echoes.areMissingSince(now - Deadlines.QUIET_NODE)) {
         return;
       }
       closeDetours();
       // An echo is missed only two beats after the node last heard the lane, whose lease is running
       // out.
       relayDueAt =
-          echoes.areMissingSince(now) ? echoes.missingSince() + QUIET_MILLIS : now + RELAY_MILLIS;
+          echoes.areMissingSince(now) ? echoes.missingSince() + Deadlines.QUIET_NODE : now + Deadlines.RELAY;
       // A link that is relayed gives way to a direct one as soon as that can be had.
       if (!(from instanceof RelayedLink)) {
         closeSecond();
-        secondDueAt = now + SECOND_LINK_MILLIS;
+        secondDueAt = now + Deadlines.SECOND_LINK;
       }
     }
 

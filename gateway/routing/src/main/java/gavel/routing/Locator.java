@@ -1,5 +1,6 @@
 package gavel.routing;
 
+import gavel.ports.Deadlines;
 import gavel.ports.Link;
 import gavel.ports.Loop;
 import gavel.protocol.wire.Locate;
@@ -19,9 +20,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Locator {
   static final int MAX_LOOKUPS = 1024;
-
-  /** A node that lacks the sale may wait a second for the directory, so others are asked too. */
-  private static final long RETRY_MILLIS = 400;
 
   private static final int ATTEMPT_BITS = 28;
 
@@ -135,7 +133,7 @@ final class Locator {
     if (link == null) {
       return;
     }
-    lookup.retryAt = loop.millis() + RETRY_MILLIS;
+    lookup.retryAt = loop.millis() + Deadlines.LOCATE_AGAIN;
     Locate.Builder locate =
         Locate.newBuilder()
             .setId(lookup.serial << ATTEMPT_BITS | ++lookup.attempts)

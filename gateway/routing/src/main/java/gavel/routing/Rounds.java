@@ -1,5 +1,6 @@
 package gavel.routing;
 
+import gavel.ports.Deadlines;
 import gavel.ports.Loop;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -76,7 +77,7 @@ final class Rounds {
   boolean isCrowdedOut(Subscription subscription) {
     Sale sale = sales.get(subscription.topic.getSale());
     return sale != null
-        && sale.servedAt > loop.millis() - Shards.STALE_MILLIS
+        && sale.servedAt > loop.millis() - Deadlines.STALE
         && (sale.queue.contains(subscription) || sale.reads.contains(subscription));
   }
 
@@ -106,7 +107,7 @@ final class Rounds {
     resting.clear();
     rested.forEach(id -> startSoon(id, sales.computeIfAbsent(id, _ -> new Sale())));
     while (!queuedAt.isEmpty()
-        && loop.millis() - queuedAt.firstEntry().getValue() >= Shards.STALE_MILLIS) {
+        && loop.millis() - queuedAt.firstEntry().getValue() >= Deadlines.STALE) {
       queuedAt.pollFirstEntry().getKey().overdue();
     }
   }

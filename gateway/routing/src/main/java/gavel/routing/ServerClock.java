@@ -1,5 +1,6 @@
 package gavel.routing;
 
+import gavel.ports.Deadlines;
 import gavel.ports.Loop;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -13,7 +14,7 @@ final class ServerClock {
   private static final long FORGET_MILLIS = 60_000;
 
   /** Hundreds of nodes each beat five times a second, too often to sort them all after each. */
-  private static final long MEDIAN_MILLIS = 200;
+  private static final long MEDIAN_MILLIS = Deadlines.BEAT;
 
   private static final int FEW = 8;
 
@@ -23,7 +24,7 @@ final class ServerClock {
   private static final long DOUBT_MILLIS = 2000;
 
   /** A silence counts for no more than this, since it may have been this process's own. */
-  private static final long LONGEST_GAP_MILLIS = 250;
+  private static final long LONGEST_GAP_MILLIS = Deadlines.LATE_BEAT;
 
   /** {@code at} is on the scale of {@link #listened}. */
   private record Sample(long offset, long at) {}

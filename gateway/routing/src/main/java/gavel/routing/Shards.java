@@ -1,5 +1,6 @@
 package gavel.routing;
 
+import gavel.ports.Deadlines;
 import gavel.ports.Link;
 import gavel.ports.Loop;
 import gavel.protocol.Epoch;
@@ -18,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  * so itself, with a token at least as high as any seen, so requests cannot chase hints in a circle.
  */
 final class Shards {
-  static final long STALE_MILLIS = 1000;
   private static final long IDLE_MILLIS = 300_000;
   private static final int MAX_SALES = 65_536;
 
@@ -87,7 +87,7 @@ final class Shards {
       shard.sale = sale;
       inUse.add(shard);
       ledgers.want(shard.replicas);
-      if (shard.owner == null || now - shard.claimedAt > STALE_MILLIS) {
+      if (shard.owner == null || now - shard.claimedAt > Deadlines.STALE) {
         shard.owner = null;
         shard.claimedAt = now;
       }
@@ -131,7 +131,7 @@ final class Shards {
   void tick() {
     long now = loop.millis();
     for (Shard shard : List.copyOf(inUse)) {
-      if (!shard.stale && now - shard.claimedAt > STALE_MILLIS) {
+      if (!shard.stale && now - shard.claimedAt > Deadlines.STALE) {
         // What is not sent to a silent owner can still be refused with certainty.
         shard.owner = null;
         shard.stale = true;

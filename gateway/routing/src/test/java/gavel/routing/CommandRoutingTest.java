@@ -157,7 +157,7 @@ class CommandRoutingTest extends RouterFixture {
     bids(StateMachine.FIRST_CREDIT + Window.WAITING);
     cluster.pass(0);
     cluster.execute(() -> router.bid("sale", BID, this::hear));
-    cluster.lag(Calls.MISSED_BEATS_MILLIS + 50);
+    cluster.lag(Deadlines.MISSED_BEATS + 50);
     assertThat(heard).containsExactly("OVERLOADED");
   }
 
@@ -407,7 +407,7 @@ class CommandRoutingTest extends RouterFixture {
     bids(StateMachine.FIRST_CREDIT + Window.WAITING);
     cluster.pass(0);
     a.silent = true;
-    cluster.pass(Calls.MISSED_BEATS_MILLIS + 50);
+    cluster.pass(Deadlines.MISSED_BEATS + 50);
     bid();
     cluster.pass(0);
     assertThat(heard).as("another may yet take over").isEmpty();

@@ -109,7 +109,7 @@ class CreditRoutingTest extends RouterFixture {
   @Test
   void aLaneWithNoTimeSaysNoQuorumOnlyOnceTheOwnerHasBeenGoneForLongerThanAFailover() {
     a.silent = true;
-    cluster.pass(Shards.STALE_MILLIS);
+    cluster.pass(Deadlines.STALE);
     assertThat(router.whyNoTime("hot")).isEqualTo(Failure.OVERLOADED);
     cluster.pass(100);
     assertThat(router.whyNoTime("hot")).isEqualTo(Failure.NO_QUORUM);

@@ -1,5 +1,6 @@
 package gavel.auction;
 
+import gavel.ports.Deadlines;
 import gavel.protocol.Epoch;
 import gavel.protocol.auction.BooksGiven;
 import gavel.protocol.auction.LeaseTable;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** What all of a shard's sales share: its time, its outages and its epoch. */
 final class Shard {
   /** A gap this long counts as a pause. A shorter one is an ordinary failover. */
-  static final long LONG_GAP_MS = 2_000;
+  static final long LONG_GAP_MS = Deadlines.GAP;
 
   /** An owner whose last entry came this soon after its first has hardly served a bid. */
   private static final long FLEETING_OWNER_MS = 100;

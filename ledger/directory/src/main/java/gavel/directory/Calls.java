@@ -1,5 +1,6 @@
 package gavel.directory;
 
+import gavel.ports.Deadlines;
 import gavel.ports.Loop;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
@@ -13,7 +14,7 @@ import java.util.function.Consumer;
 /** Questions to other ledger nodes. Each gets exactly one answer, if only that time ran out. */
 final class Calls {
   private static final int MAX_PENDING = 10_000;
-  private static final long TIMEOUT_NANOS = 500_000_000;
+  private static final long TIMEOUT_NANOS = Deadlines.PEER_CALL * 1_000_000;
   private static final Answer SILENCE = Answers.unavailable("no answer");
 
   private final Loop loop;

@@ -1,5 +1,6 @@
 package gavel.directory;
 
+import gavel.ports.Deadlines;
 import gavel.ports.Loop;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
@@ -11,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the directory's owner, which may be this node, and puts questions to it. */
 final class DirectoryClient {
-  /** No attempt starts later than this, so with one timeout an answer comes within 1.2 s. */
-  private static final long PATIENCE_MILLIS = 700;
+  /** No attempt starts later than this, so that even the last one ends in time. */
+  private static final long PATIENCE_MILLIS = Deadlines.DIRECTORY_CALL - Deadlines.PEER_CALL;
 
   private static final long RETRY_NANOS = 40_000_000;
 

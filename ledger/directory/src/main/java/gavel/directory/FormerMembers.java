@@ -1,5 +1,6 @@
 package gavel.directory;
 
+import gavel.ports.Deadlines;
 import gavel.ports.Loop;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.NodeRecord;
@@ -10,7 +11,6 @@ import java.util.List;
  * that name none of today's nodes, and only a call can then tell them that the cluster has moved.
  */
 final class FormerMembers {
-  private static final long PERIOD_MILLIS = 250;
   private static final int CALLS_AT_ONCE = 8;
 
   private final Loop loop;
@@ -30,7 +30,7 @@ final class FormerMembers {
     if (loop.millis() < due) {
       return;
     }
-    due = loop.millis() + PERIOD_MILLIS;
+    due = loop.millis() + Deadlines.RECALL;
     List<NodeRecord> idle =
         copy.nodes().stream().filter(node -> copy.shardsOn(node.getName()).isEmpty()).toList();
     Ask pull = Ask.newBuilder().setPull(copy.request().toBuilder().setToFormerMember(true)).build();

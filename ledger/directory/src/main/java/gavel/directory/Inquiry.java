@@ -1,5 +1,6 @@
 package gavel.directory;
 
+import gavel.ports.Deadlines;
 import gavel.ports.Link;
 import gavel.ports.Loop;
 import gavel.protocol.directory.Answer;
@@ -29,9 +30,6 @@ import org.jspecify.annotations.Nullable;
 final class Inquiry {
   /** For nodes whose silence can hide nothing. The rest are waited for without limit. */
   private static final long PATIENCE_MILLIS = 2000;
-
-  /** For {@link FormerMembers} to give up a dead link or a dial, and call again. */
-  private static final long LISTEN_MILLIS = 1500;
 
   private static final Ask INSPECT =
       Ask.newBuilder().setInspect(Inspect.newBuilder().setStatusOnly(true)).build();
@@ -76,7 +74,7 @@ final class Inquiry {
     this.client = client;
     silent = new LinkedHashSet<>(settings.seeds());
     silent.removeIf(book::isSelf);
-    listensUntil = loop.millis() + LISTEN_MILLIS;
+    listensUntil = loop.millis() + Deadlines.LISTEN_AFTER_DIAL;
   }
 
   /** Asks the seeds that have yet to answer. */

@@ -1,5 +1,6 @@
 package gavel.directory;
 
+import gavel.ports.Deadlines;
 import gavel.ports.Link;
 import gavel.ports.Loop;
 import gavel.ports.Release;
@@ -14,8 +15,6 @@ import java.util.TreeMap;
  * out, so it must not begin while one is in use, nor before an upgraded one can take the bids.
  */
 public final class PeerReleases {
-  /** A gateway that is running links again well within this long, after a restart or a break. */
-  private static final long RELINK_MILLIS = 3000;
 
   private final Loop loop;
   private final long startedAt;
@@ -57,9 +56,9 @@ public final class PeerReleases {
         anyUpgraded = true;
       }
     }
-    oldSeenAt.values().removeIf(at -> now - at >= RELINK_MILLIS);
+    oldSeenAt.values().removeIf(at -> now - at >= Deadlines.RELINK);
     oldLedgers.stream().map(Link::peer).distinct().forEach(status::addOldLedgers);
     status.addAllOldGateways(oldSeenAt.keySet());
-    status.setAwaitsGateways(!anyUpgraded || now - startedAt < RELINK_MILLIS);
+    status.setAwaitsGateways(!anyUpgraded || now - startedAt < Deadlines.RELINK);
   }
 }

@@ -3,6 +3,7 @@ package gavel.ledger;
 import com.google.protobuf.ByteString;
 import gavel.auction.Clearance;
 import gavel.auction.SettlementCommands;
+import gavel.ports.Deadlines;
 import gavel.ports.SettlementSink.Outcome;
 import gavel.ports.SettlementSink.Position;
 import gavel.protocol.auction.BooksPosition;
@@ -27,7 +28,6 @@ public final class BooksWatch {
       "the receiver's books were emptied or put back, and lack settled lots until 'gavel resend' is run";
 
   private static final Logger LOG = LoggerFactory.getLogger(BooksWatch.class);
-  private static final long REST_MILLIS = 2000;
 
   private final Clearance clearance;
   private final Services services;
@@ -114,7 +114,7 @@ public final class BooksWatch {
   }
 
   private void answered(List<BooksPosition> asked, Outcome outcome) {
-    restsUntil = services.loop().millis() + REST_MILLIS;
+    restsUntil = services.loop().millis() + Deadlines.BOOKS_POLL;
     if (outcome == Outcome.BOOKED) {
       lost = false;
       // They lie on one history, so the furthest stands for all of them.

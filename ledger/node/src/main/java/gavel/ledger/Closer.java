@@ -1,7 +1,7 @@
 package gavel.ledger;
 
 import gavel.auction.AuctionMachine;
-import gavel.ledger.leases.Leases;
+import gavel.ports.Deadlines;
 import gavel.ports.Loop;
 
 /**
@@ -14,8 +14,6 @@ final class Closer {
 
   /** In a backlog, one batch is applied while the next is replicated. */
   private static final int BATCHES_IN_FLIGHT = 2;
-
-  private static final long TICK_ENTRY_MILLIS = 1000;
 
   private final AuctionMachine auction;
   private final Finality finality;
@@ -50,10 +48,10 @@ final class Closer {
       return lastHeard < deadline;
     } else {
       // The watermarks are asked for first, and the close follows on time.
-      long ask = deadline - Leases.SLACK_MILLIS;
+      long ask = deadline - Deadlines.SLACK;
       wakeIn((ask > now ? ask : deadline) - now);
     }
-    return auction.needsTicks() && now - lastStamp >= TICK_ENTRY_MILLIS;
+    return auction.needsTicks() && now - lastStamp >= Deadlines.IDLE_ENTRY;
   }
 
   private void wakeIn(long millis) {

@@ -1,5 +1,6 @@
 package gavel.ledger;
 
+import gavel.ports.Deadlines;
 import gavel.protocol.wire.Pulse;
 import java.util.List;
 import java.util.function.Function;
@@ -16,8 +17,8 @@ final class Crowding {
 
   private static final int MILLIS_A_SECOND = 125;
 
-  /** A cut-off owner must still be replaced in two seconds. */
-  private static final int MOST_SECONDS = IGNORED_SECONDS + 9;
+  private static final int MOST_SECONDS =
+      IGNORED_SECONDS + (int) Deadlines.CPU_GRACE / MILLIS_A_SECOND;
 
   private static final int RECOVERY_MULTIPLE = 4;
 

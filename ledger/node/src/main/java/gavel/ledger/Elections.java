@@ -1,6 +1,7 @@
 package gavel.ledger;
 
 import gavel.consensus.Raft;
+import gavel.ports.Deadlines;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -10,8 +11,6 @@ import java.util.SequencedMap;
  * the turns of one that is catching up are long.
  */
 final class Elections {
-  /** After this it is an outage, which is a good time to catch up. */
-  private static final long LONGEST_MILLIS = 750;
 
   /** When each began, the newest last. */
   private final SequencedMap<Replica, Long> electing = new LinkedHashMap<>();
@@ -27,6 +26,6 @@ final class Elections {
         electing.remove(replica);
       }
     }
-    return !electing.isEmpty() && now - electing.lastEntry().getValue() < LONGEST_MILLIS;
+    return !electing.isEmpty() && now - electing.lastEntry().getValue() < Deadlines.ELECTING;
   }
 }

@@ -118,7 +118,7 @@ final class Finality implements Leases.Host {
   /** Whether the next timed end is so near that the watermarks are wanted now. */
   boolean isUrgent() {
     long deadline = auction.nextDeadline();
-    return hasTimedLots() && through < deadline && deadline - Leases.SLACK_MILLIS <= clock.now();
+    return hasTimedLots() && through < deadline && deadline - Deadlines.SLACK <= clock.now();
   }
 
   boolean isGivingBack() {

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.auction.AuctionMachine;
 import gavel.ledger.leases.LaneReport;
-import gavel.ledger.leases.Leases;
+import gavel.ports.Deadlines;
 import gavel.ports.Loop;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Rostrum;
@@ -87,7 +87,7 @@ final class HammerQueue {
     long wanted = LaneReport.NEVER;
     for (Held each : held) {
       long end = endOf(each);
-      wanted = end - Leases.SLACK_MILLIS <= loop.millis() ? Math.max(wanted, end) : wanted;
+      wanted = end - Deadlines.SLACK <= loop.millis() ? Math.max(wanted, end) : wanted;
     }
     return wanted;
   }

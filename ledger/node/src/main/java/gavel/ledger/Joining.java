@@ -4,6 +4,7 @@ import gavel.directory.Settings;
 import gavel.ledger.disk.Journal;
 import gavel.ports.Affiliations;
 import gavel.ports.Canvass;
+import gavel.ports.Deadlines;
 import gavel.ports.Link;
 import gavel.ports.Loop;
 import gavel.ports.Network;
@@ -41,9 +42,6 @@ final class Joining {
 
   /** A lost cluster's nodes are silent for good, but a live one's may only be restarting. */
   private static final long RESTORED_PATIENCE_MILLIS = 8000;
-
-  /** Members call each other several times a second. */
-  private static final long LISTEN_MILLIS = 1000;
 
   private final Settings place;
   private final int format;
@@ -240,7 +238,7 @@ final class Joining {
               + String.join(", ", awaited));
     } else if (!voters.getFirst().getName().equals(place.name())) {
       await("waiting for " + voters.getFirst().getName() + " to found the cluster");
-    } else if (sole && place.replicas() > 1 && waited < LISTEN_MILLIS) {
+    } else if (sole && place.replicas() > 1 && waited < Deadlines.LISTEN) {
       await("listening for the members of a cluster before it founds one");
     } else if (sole && !gateway.isEmpty() && loop.millis() - gatewayCalledAt < PATIENCE_MILLIS) {
       await(

@@ -12,6 +12,7 @@ import gavel.ledger.disk.Recovered;
 import gavel.ledger.disk.Space;
 import gavel.ledger.disk.Spaces;
 import gavel.ports.Affiliations;
+import gavel.ports.Deadlines;
 import gavel.ports.Link;
 import gavel.ports.Loop;
 import gavel.ports.Network;
@@ -39,8 +40,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class LedgerNode implements Link.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(LedgerNode.class);
-  private static final long PULSE_MILLIS = 100;
-  private static final long BEAT_MILLIS = 200;
   private static final long TAKE_OVER_MILLIS = 3000;
   private static final long HOUSEKEEPING_MILLIS = 3000;
 
@@ -157,10 +156,10 @@ public final class LedgerNode implements Link.Listener {
     agent.start();
     RevocationSaver.start(loop, agent, spaces);
     replicas.start(this::ticked);
-    loop.every(PULSE_MILLIS, this::pulse);
+    loop.every(Deadlines.PULSE, this::pulse);
     publisher.name(agent.nodes());
-    loop.every(BEAT_MILLIS, () -> publisher.name(agent.nodes()));
-    loop.every(BEAT_MILLIS, publisher::announce);
+    loop.every(Deadlines.BEAT, () -> publisher.name(agent.nodes()));
+    loop.every(Deadlines.BEAT, publisher::announce);
     loop.every(Pace.PERIOD_MILLIS, publisher::reviewPace);
     loop.every(HOUSEKEEPING_MILLIS, spaces::makeDurableIfWorthwhile);
     loop.every(HOUSEKEEPING_MILLIS, peers::closeIdle);
@@ -190,7 +189,7 @@ public final class LedgerNode implements Link.Listener {
 
   /** Whether a fellow member has just fallen silent, so that a take-over may be under way. */
   public boolean hasJustLostAPeer() {
-    return peers.anySilentFor(2 * PULSE_MILLIS, TAKE_OVER_MILLIS);
+    return peers.anySilentFor(2 * Deadlines.PULSE, TAKE_OVER_MILLIS);
   }
 
   /** Whether it owns a shard and has just been kept waiting for a core. */
@@ -340,7 +339,7 @@ public final class LedgerNode implements Link.Listener {
         replicas.diskHealth().heard(peer, message.getPulse());
         long silence = wallClocks.heard(peer, message.getPulse().getWallTime());
         if (!isWarmingUpAside(peer, message.getPulse().getCold())) {
-          stalled(silence - PULSE_MILLIS);
+          stalled(silence - Deadlines.PULSE);
         }
       }
       default -> {}

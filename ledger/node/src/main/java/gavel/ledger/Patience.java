@@ -1,5 +1,6 @@
 package gavel.ledger;
 
+import gavel.ports.Deadlines;
 import gavel.ports.Loop;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -11,9 +12,6 @@ import java.util.Deque;
 final class Patience {
   private static final long MEMORY_MILLIS = 120_000;
   private static final int STALL_MULTIPLE = 4;
-
-  /** A machine that needs this much also needs the rest of a second to replace a paused owner. */
-  private static final int MAX_PERCENT = 150;
 
   /** Anything longer was a fault, and says nothing about how busy the machine is. */
   private static final long LONGEST_STALL_MILLIS = 2500;
@@ -54,6 +52,8 @@ final class Patience {
     }
     long[] lengths = stalls.stream().mapToLong(Stall::millis).sorted().toArray();
     return Math.clamp(
-        STALL_MULTIPLE * lengths[lengths.length - 3], usualMillis, usualMillis * MAX_PERCENT / 100);
+        STALL_MULTIPLE * lengths[lengths.length - 3],
+        usualMillis,
+        Deadlines.longestElection(usualMillis));
   }
 }

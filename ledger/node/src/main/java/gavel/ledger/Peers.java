@@ -1,5 +1,6 @@
 package gavel.ledger;
 
+import gavel.ports.Deadlines;
 import gavel.ports.Link;
 import gavel.ports.Loop;
 import gavel.ports.Network;
@@ -25,7 +26,7 @@ final class Peers {
   private static final long LONGEST_RECHECK_MILLIS = 30_000;
 
   /** For this long after its last pulse, a node keeps its name against one at another address. */
-  static final long TENURE_MILLIS = 1000;
+  static final long TENURE_MILLIS = Deadlines.STALE;
 
   /** Another node. Both ends may dial at once, so it can have several links; the newest is used. */
   private static final class Peer {

@@ -1,5 +1,6 @@
 package gavel.ledger;
 
+import gavel.ports.Deadlines;
 import gavel.ports.Link;
 import gavel.ports.Loop;
 import gavel.ports.RelayedLink;
@@ -16,7 +17,7 @@ import java.util.Map;
  */
 final class Relays implements Link.Listener {
   /** Each end speaks five times a second, and a close may be lost like any other message. */
-  private static final long SILENT_MILLIS = 3000;
+  private static final long SILENT_MILLIS = Deadlines.RELINK;
 
   private record Route(Link lane, long usedAt) {}
 

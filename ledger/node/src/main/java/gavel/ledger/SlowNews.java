@@ -3,7 +3,6 @@ package gavel.ledger;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.auction.AuctionMachine;
-import gavel.ledger.leases.Leases;
 import gavel.ports.Deadlines;
 import gavel.protocol.auction.Receipt;
 import gavel.protocol.auction.Result;
@@ -63,7 +62,7 @@ final class SlowNews {
     long now = clock.now();
     return receipt.getEndsAt() > finality.through()
         && receipt.getEndsAt() < now + AuctionMachine.OUTAGE_MILLIS
-        && receipt.getAt() >= now - age - Leases.SLACK_MILLIS;
+        && receipt.getAt() >= now - age - Deadlines.SLACK;
   }
 
   private boolean hasANewPrice(Receipt receipt) {

@@ -1,5 +1,6 @@
 package gavel.ledger;
 
+import gavel.ports.Deadlines;
 import gavel.ports.Loop;
 import gavel.protocol.wire.Watermark;
 import java.util.Collection;
@@ -15,8 +16,6 @@ import java.util.stream.LongStream;
 final class WallClocks {
   /** Wall clocks that are this far apart are not all right. */
   static final long WRONG_MILLIS = 2000;
-
-  private static final long FRESH_MILLIS = 1000;
 
   /** A gateway's reading outlasts its stalls, and most restarts. */
   private static final long GATEWAY_FRESH_MILLIS = 10_000;
@@ -47,7 +46,7 @@ final class WallClocks {
   /** Takes a gateway's reading, unless it was so slow to come that the clock would look wrong. */
   public void heard(Watermark mark) {
     long now = loop.millis();
-    if (mark.hasWallClock() && now - mark.getBeat() < FRESH_MILLIS) {
+    if (mark.hasWallClock() && now - mark.getBeat() < Deadlines.STALE) {
       Watermark.WallClock clock = mark.getWallClock();
       gateways.put(clock.getGateway(), new Reading(clock.getTime() - now, now));
     }
@@ -97,7 +96,7 @@ final class WallClocks {
       Reading reading = peers.get(node);
       if (node.equals(self)) {
         offsets.add(loop.wallMillis() - now);
-      } else if (reading != null && now - reading.takenAt() < FRESH_MILLIS) {
+      } else if (reading != null && now - reading.takenAt() < Deadlines.STALE) {
         offsets.add(reading.offset());
       }
     }

@@ -2,6 +2,7 @@ package gavel.simulator;
 
 import com.google.protobuf.TextFormat;
 import gavel.ports.Affiliations;
+import gavel.ports.Deadlines;
 import gavel.ports.Link;
 import gavel.protocol.cluster.Affiliation;
 import gavel.protocol.wire.Message;
@@ -16,9 +17,8 @@ import org.jspecify.annotations.Nullable;
  * also come late or twice, and the latter may vanish singly.
  */
 final class SimLink implements Link {
-  static final int TICK_MILLIS = 500;
   private static final int KEEP_ALIVE_TICKS = 2;
-  private static final int SILENT_TICKS = 5;
+  private static final int SILENT_TICKS = Deadlines.DEAD_LINK / Deadlines.LINK_TICK;
   private static final int WRITABLE_MESSAGES = 64;
 
   private final SimNetwork network;
@@ -214,7 +214,7 @@ final class SimLink implements Link {
   /** Keep-alives too wait behind a packet that is held up. */
   private boolean isStuck() {
     long now = world.nanos();
-    return heldUntil > now && now - departedAt > TICK_MILLIS * World.MILLI;
+    return heldUntil > now && now - departedAt > Deadlines.LINK_TICK * World.MILLI;
   }
 
   private void depart(Runnable arrival) {

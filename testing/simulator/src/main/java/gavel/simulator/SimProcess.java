@@ -1,5 +1,6 @@
 package gavel.simulator;
 
+import gavel.ports.Deadlines;
 import gavel.ports.Link;
 import gavel.ports.Loop;
 import gavel.ports.Network;
@@ -56,7 +57,7 @@ final class SimProcess implements Loop, Network {
     this.clockError = clockError;
     this.origin = world.between(-1_000_000_000, 1_000_000_000) * World.MILLI;
     network.add(this);
-    every(SimLink.TICK_MILLIS, () -> List.copyOf(links).forEach(SimLink::tick));
+    every(Deadlines.LINK_TICK, () -> List.copyOf(links).forEach(SimLink::tick));
   }
 
   @Override

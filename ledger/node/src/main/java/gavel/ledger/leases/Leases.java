@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>The {@link #watermark} passes a time only when every leased lane has had answers to the
- *       bids that it read {@link #SLACK_MILLIS} before, every bid that they turned away by then has
- *       had its gap, and one of them is a way in.
+ *       bids that it read {@link Deadlines#SLACK} before, every bid that they turned away by then
+ *       has had its gap, and one of them is a way in.
  *   <li>Only a log entry ends a lease: after the lane has released it, or with a gap for every
  *       sale.
  *   <li>A lane with no lease can neither hold the watermark nor earn a gap.
@@ -31,11 +31,6 @@ import org.jspecify.annotations.Nullable;
  * It may ask the host to log one change, and then decides nothing until {@link #committed}.
  */
 public final class Leases {
-  /**
-   * The promise leaves a bid's last 100 ms to chance. Using most of that lets the watermarks arrive
-   * by the end, so that a healthy close waits for nothing.
-   */
-  public static final long SLACK_MILLIS = 80;
 
   /** What becomes of a lane, for the log. */
   public enum Event {
@@ -298,7 +293,7 @@ public final class Leases {
     for (Lane lane : lanes.values()) {
       if (lane.isLeased()) {
         vouched = Math.min(vouched, lane.report.answered());
-        if (lane.report.answered() + SLACK_MILLIS < at.wanted()) {
+        if (lane.report.answered() + Deadlines.SLACK < at.wanted()) {
           waitFor(lane, at);
         }
       }
@@ -306,7 +301,7 @@ public final class Leases {
     if (!at.hasOpenLots()) {
       watermark = Math.max(watermark, now);
     } else if (!shut) {
-      watermark = Math.max(watermark, vouched + SLACK_MILLIS);
+      watermark = Math.max(watermark, vouched + Deadlines.SLACK);
     }
     owed.forgetBefore(watermark);
   }
@@ -361,7 +356,7 @@ public final class Leases {
    */
   private void log(Situation at) {
     long spacing =
-        tableChanged ? 0 : watermark < at.wanted() ? SLACK_MILLIS : OwedTime.PIECE_MILLIS;
+        tableChanged ? 0 : watermark < at.wanted() ? Deadlines.SLACK : OwedTime.PIECE_MILLIS;
     List<Gap> gaps = owed.pay(at.now(), spacing);
     committingGaps = at.hasOpenLots() && !gaps.isEmpty();
     if (committingGaps || tableChanged) {

@@ -3,6 +3,7 @@ package gavel.ledger.leases;
 import static gavel.ledger.leases.LaneReport.NEVER;
 
 import gavel.ledger.leases.LaneReport.Stage;
+import gavel.ports.Deadlines;
 import gavel.protocol.auction.LeaseTable;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,7 +40,7 @@ final class ScriptedShard implements Leases.Host {
       case "start" -> rest.forEach(name -> lanes.add(new ScriptedLane(lanes.size(), name)));
       case "run" -> run(millis(rest));
       case "open-lots" -> open = true;
-      case "end" -> end = now + Leases.SLACK_MILLIS + STEP;
+      case "end" -> end = now + Deadlines.SLACK + STEP;
       case "commits-take" -> commitMillis = millis(rest);
       case "strain" -> strained = true;
       case "format-3" -> mayBar = false;
