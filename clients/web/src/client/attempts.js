@@ -1,4 +1,4 @@
-const TIMEOUT_MS = 8000;
+import { REQUEST_MS } from "./waits.js";
 
 /**
  * How an attempt ended: with a final answer, a passing one, or none.
@@ -75,7 +75,7 @@ export class Attempts {
   /** @param {number} turn */
   async #make(turn) {
     const stop = new AbortController();
-    const timeout = setTimeout(() => stop.abort(), TIMEOUT_MS);
+    const timeout = setTimeout(() => stop.abort(), REQUEST_MS);
     stop.signal.onabort = () => clearTimeout(timeout);
     this.#open.add(stop);
     const ending = await this.#attempt(turn, stop.signal);

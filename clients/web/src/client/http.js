@@ -1,11 +1,8 @@
 import { Attempts } from "./attempts.js";
 import { backoff } from "./backoff.js";
+import { BUSY_COPY_AFTER_MS, COPY_AFTER_MS } from "./waits.js";
 
 const ATTEMPTS = 4;
-/** Longer than most failovers take. */
-const COPY_AFTER_MS = 700;
-/** Longer than a bid queues for a busy owner, so that copies do not add to an overload. */
-const BUSY_COPY_AFTER_MS = 1500;
 /** The cluster counts as busy for this long after an `overloaded`. */
 const BUSY_MS = 10_000;
 /** Keeps a bid's wait under the 2 s for which a 503 holds its lot open. */

@@ -1,13 +1,11 @@
-/** The wait before each try is longer than a failover, and grows in a real outage. */
-const FIRST_MS = 4000;
-const LONGEST_MS = 16_000;
+import { FIRST_SCOUT_MS, LONGEST_SCOUT_MS } from "./waits.js";
 
 /**
  * From half of a growing ceiling to all of it.
  * @param {number} tries made so far
  */
 export function patience(tries) {
-  return (Math.min(LONGEST_MS, FIRST_MS * 2 ** tries) * (1 + Math.random())) / 2;
+  return (Math.min(LONGEST_SCOUT_MS, FIRST_SCOUT_MS * 2 ** tries) * (1 + Math.random())) / 2;
 }
 
 /** @param {string} gateway */

@@ -11,7 +11,7 @@ const CHECK_MS = 100;
 const QUIET_MS = 2000;
 /** A pong that is this late is behind prices that are as old. */
 const LAG_MS = 2000;
-const SILENCE_MS = 3000;
+const SILENCE_MS = QUIET_MS + 1000;
 /** How long a gateway has to open a stream before the next is tried as well. */
 const HEAD_START_MS = 600;
 const OPEN_MS = 10_000;

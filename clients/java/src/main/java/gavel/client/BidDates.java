@@ -99,7 +99,7 @@ final class BidDates {
     Moment question = Moment.now();
     var _ =
         http.sendAsync(
-                HttpRequest.newBuilder(uri).timeout(Exchange.TIMEOUT).build(),
+                HttpRequest.newBuilder(uri).timeout(Waits.REQUEST).build(),
                 BodyHandlers.ofString())
             .thenAccept(
                 answer -> {
@@ -114,7 +114,7 @@ final class BidDates {
     String text = Json.MAPPER.readTree(body).required("server_time").asString();
     long time = Instant.parse(text).toEpochMilli();
     long trip = answer.millisSince(question);
-    if (!answer.isInStepWith(question) || trip > Exchange.TIMEOUT.toMillis()) {
+    if (!answer.isInStepWith(question) || trip > Waits.REQUEST.toMillis()) {
       return false;
     }
     Reading heard = new Reading(answer, time, trip);

@@ -39,9 +39,6 @@ final class Dialler implements Connection.Events {
     @Nullable Map<String, Object> outOfTouch();
   }
 
-  /** The wait before each scout. It is longer than a failover, and grows in a real outage. */
-  static final Backoff SCOUTING = new Backoff(Duration.ofSeconds(4), Duration.ofSeconds(16));
-
   private final HttpClient http;
   private final List<URI> gateways;
   private final ScheduledExecutorService thread;
@@ -207,7 +204,9 @@ final class Dialler implements Connection.Events {
 
   private void planScout() {
     checksToScout =
-        SCOUTING.after(scouts + 1, ThreadLocalRandom.current()).dividedBy(Connection.CHECK_EVERY);
+        Waits.SCOUTING
+            .after(scouts + 1, ThreadLocalRandom.current())
+            .dividedBy(Connection.CHECK_EVERY);
   }
 
   private void stopScouting() {

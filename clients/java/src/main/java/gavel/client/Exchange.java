@@ -9,7 +9,6 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpTimeoutException;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  * its place. A long answer may take as long as it needs, provided that it keeps coming.
  */
 final class Exchange {
-  static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   /** Each time that this much more has come, the timeout starts again. */
   static final int PROGRESS_BYTES = 16 << 10;
@@ -81,8 +79,8 @@ final class Exchange {
   }
 
   void endIfStalled() {
-    if (stopwatch.nanos() - progressAt >= TIMEOUT.toNanos()) {
-      fail(new HttpTimeoutException("the answer stalled for " + TIMEOUT.toSeconds() + " s"));
+    if (stopwatch.nanos() - progressAt >= Waits.REQUEST.toNanos()) {
+      fail(new HttpTimeoutException("the answer stalled for " + Waits.REQUEST.toSeconds() + " s"));
       cancel();
     }
   }

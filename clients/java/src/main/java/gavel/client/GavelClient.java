@@ -30,10 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GavelClient implements AutoCloseable {
   /** How long a bid goes unanswered before a copy is sent. Longer than most failovers take. */
-  public static final Duration COPY_AFTER = Duration.ofMillis(700);
-
-  /** Longer than a bid queues for a busy owner, so that copies do not add to an overload. */
-  static final Duration BUSY_COPY_AFTER = Duration.ofMillis(1500);
+  public static final Duration COPY_AFTER = Waits.USUAL_FAILOVER;
 
   /** The cluster counts as busy for this long after an {@code overloaded}. */
   static final Duration BUSY = Duration.ofSeconds(10);
@@ -224,7 +221,7 @@ public final class GavelClient implements AutoCloseable {
     for (int round = 1; ; round++) {
       int first = preferred.get();
       int copies = ticket == null ? 0 : MOST_COPIES;
-      Duration copyAfter = stopwatch.nanos() - busyUntil < 0 ? BUSY_COPY_AFTER : COPY_AFTER;
+      Duration copyAfter = stopwatch.nanos() - busyUntil < 0 ? Waits.BUSY_COPY_AFTER : COPY_AFTER;
       if (round > 1) {
         copies = Math.clamp(left.getAsLong() / copyAfter.toNanos(), 0, copies);
       }

@@ -55,7 +55,7 @@ public final class LotStream implements AutoCloseable {
   public static final Duration QUIET = Duration.ofSeconds(2);
 
   /** A stream that has been quiet for this long, in spite of the ping, may be dead. */
-  public static final Duration SILENCE = Duration.ofSeconds(3);
+  public static final Duration SILENCE = QUIET.plusSeconds(1);
 
   /** How long a gateway has to open a stream before the next is tried as well. */
   public static final Duration HEAD_START = Duration.ofMillis(600);

@@ -279,7 +279,7 @@ class GavelClientTest {
     GavelClient client = client(Duration.ZERO);
     script.add(OVERLOADED);
     assertThat(client.bid("token", BID).status()).isEqualTo(503);
-    assertThat(timeUntilCopy(client)).isEqualTo(GavelClient.BUSY_COPY_AFTER);
+    assertThat(timeUntilCopy(client)).isEqualTo(Waits.BUSY_COPY_AFTER);
     stopwatch.pass(GavelClient.BUSY);
     assertThat(timeUntilCopy(client)).isEqualTo(GavelClient.COPY_AFTER);
   }
@@ -300,7 +300,7 @@ class GavelClientTest {
     GavelClient client = client(Duration.ofMinutes(1));
     Future<Answer> answer = threads.submit(() -> client.call("token", "GET", "/v1/me", null));
     stalled.acquire();
-    passPollsUntil(Exchange.TIMEOUT);
+    passPollsUntil(Waits.REQUEST);
     stopwatch.passSleeps(1);
     assertThat(answer.get().status()).isEqualTo(204);
     assertThat(received.get(0).port()).isNotEqualTo(received.get(1).port());
@@ -310,7 +310,7 @@ class GavelClientTest {
   void aBidWhoseEveryCopyStallsEndsWithItsOutcomeUnknown() throws Exception {
     otherwise = STALL_IN_BODY;
     Future<Answer> answer = bid(Duration.ZERO);
-    passPollsUntil(Exchange.TIMEOUT.plus(GavelClient.COPY_AFTER.multipliedBy(2)));
+    passPollsUntil(Waits.REQUEST.plus(GavelClient.COPY_AFTER.multipliedBy(2)));
     assertThatThrownBy(answer::get)
         .cause()
         .isInstanceOf(IOException.class)

@@ -303,7 +303,7 @@ class LotStreamTest implements LotStream.Listener {
   void leavesAGatewayThatHasLostTheLotOnlyForOneThatHasIt() throws Exception {
     // Each state of lot 2 shows that the gateway is alive, and ends no warning about lot 1.
     stream.watch("s", "2");
-    for (int version = 1; version <= Dialler.SCOUTING.first().toSeconds(); version++) {
+    for (int version = 1; version <= Waits.SCOUTING.first().toSeconds(); version++) {
       send(first, state("2", version));
       assertThat(heard.take()).isEqualTo("version " + version);
       thread.advance(Duration.ofSeconds(1));
