@@ -34,7 +34,7 @@ public final class Bench {
     Gateway.start(
         new GatewayConfig(
             "bench", listen, List.of(args[2]), secrets, "", secrets, List.of(), 1, null, true, false,
-            List.of(), Limits.DEFAULT, warmUp));
+            List.of(), Limits.DEFAULT, warmUp, Balancer.NONE));
     System.out.println("ready " + new Tokens(secrets).issue("h", "b", Role.BIDDER, Duration.ofHours(1)));
   }
 }

@@ -99,8 +99,7 @@ final class BidDates {
     Moment question = Moment.now();
     var _ =
         http.sendAsync(
-                HttpRequest.newBuilder(uri).timeout(Waits.REQUEST).build(),
-                BodyHandlers.ofString())
+                HttpRequest.newBuilder(uri).timeout(Waits.REQUEST).build(), BodyHandlers.ofString())
             .thenAccept(
                 answer -> {
                   if (!hear(question, Moment.now(), answer.body()) && tries > 1) {

@@ -344,7 +344,9 @@ final class Ledgers {
       // An echo is missed only two beats after the node last heard the lane, whose lease is running
       // out.
       relayDueAt =
-          echoes.areMissingSince(now) ? echoes.missingSince() + Deadlines.QUIET_NODE : now + Deadlines.RELAY;
+          echoes.areMissingSince(now)
+              ? echoes.missingSince() + Deadlines.QUIET_NODE
+              : now + Deadlines.RELAY;
       // A link that is relayed gives way to a direct one as soon as that can be had.
       if (!(from instanceof RelayedLink)) {
         closeSecond();
