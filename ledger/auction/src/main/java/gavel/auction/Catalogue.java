@@ -99,12 +99,32 @@ final class Catalogue {
       return Effect.CREATE;
     }
     LotSpec before = ReserveCells.basis(given, row);
-    if (before.equals(spec)) {
+    if (before.equals(spec) || restatesClosedLot(sale, given, spec)) {
       return Effect.NONE;
     }
     checkFields(sale, spec, problems);
     checkUpdate(sale, before, spec, sameGoods, problems);
     return Effect.UPDATE;
+  }
+
+  /** The catalogue has the reserve that was given, and an export has it as it was lowered. */
+  private boolean restatesClosedLot(Sale sale, LotSpec given, LotSpec spec) {
+    long reserve = spec.getReserve();
+    if (!books.shard.rules().recognisesClosedLots()
+        || !given.toBuilder().setReserve(reserve).build().equals(spec)) {
+      return false;
+    }
+    Lot lot = books.lot(sale, spec.getLot());
+    return lot.isClosed() && (reserve == given.getReserve() || reserve == lot.state.getReserve());
+  }
+
+  private String whyFixed(Sale sale, Lot lot) {
+    String why = "has closed, and cannot change";
+    if (lot.state.getReofferedAs().isEmpty() || !books.shard.rules().recognisesClosedLots()) {
+      return why;
+    }
+    String latest = new Reoffers(books).chain(sale.id, lot.id()).getLast();
+    return why + "; it has been offered again as lot " + Limits.quote(latest);
   }
 
   /** What staff last gave for a lot, if the sale has it. */
@@ -242,7 +262,7 @@ final class Catalogue {
       Sale sale, LotSpec before, LotSpec spec, boolean sameGoods, Problems problems) {
     Lot lot = books.lot(sale, spec.getLot());
     if (lot.isOver(sale, books.shard.now())) {
-      problems.conflict(Code.LOT_CONFLICT, "lot", "has closed, and cannot change");
+      problems.conflict(Code.LOT_CONFLICT, "lot", whyFixed(sale, lot));
       return;
     }
     if (lot.hasBids()) {

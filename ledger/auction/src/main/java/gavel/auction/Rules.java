@@ -142,6 +142,11 @@ record Rules(int format, boolean overrulesFully, boolean followsLostLots, boolea
     return format >= 4;
   }
 
+  /** A closed lot may be sent again with either of its reserves, and a refusal names its re-offer. */
+  boolean recognisesClosedLots() {
+    return format >= 4;
+  }
+
   /** The rostrum opens a lot only if the clerk has seen how the last one ended. */
   boolean checksLastLot() {
     return format >= 3;

@@ -51,6 +51,23 @@ class ReserveCellsTest {
   }
 
   @Test
+  void aReofferedLotTakesItsExportAndItsCatalogueAndSaysWhereToEdit() {
+    room.upgrade();
+    file(900);
+    var lower = room.staff();
+    lower.getLowerReserveBuilder().setLot("1").setReserve(500);
+    accepted(room.send(lower));
+    var reoffer = room.staff();
+    reoffer.getReofferBuilder().setLot("1").setCarryBids(true);
+    accepted(room.send(reoffer));
+
+    assertThat(file(500).getUnchanged()).isOne();
+    assertThat(file(900).getUnchanged()).isOne();
+    assertThat(room.send(room.staff().setPutLot(lot("1").setReserve(700))).getRefusal().getDetail())
+        .endsWith("offered again as lot \"1-R\"");
+  }
+
+  @Test
   void anOlderLotThatNoFileIsKnownToHaveGivenKeepsItsLoweredReserve() {
     var lower = room.staff();
     lower.getLowerReserveBuilder().setLot("1").setReserve(500);
