@@ -74,6 +74,21 @@ class StreamNoticeTest extends GatewayFixture {
   }
 
   @Test
+  void aWatcherWhoBidElsewhereHearsThatAStrikeGaveTheLeadBack() throws IOException {
+    BlockingStream a = watching(bidder("a"), "1");
+    owner.change(lot("1", 2).setLeader("a"));
+    expect(a, "lot 1 v2", "leading 1 v2");
+    owner.change(lot("1", 3).setLeader("b"));
+    expect(a, "lot 1 v3", "outbid 1 v3");
+
+    owner.change(lot("2", 2).setLeader("a"));
+    var struck = lot("1", 4).setLeader("b").setStatus(LotStatus.VOID);
+    owner.change(struck.setReofferedAs("2").setBidsCarried(true));
+
+    expect(a, "lot 1 v4", "leading 2 v2");
+  }
+
+  @Test
   void aPassedLotThatIsOfferedAgainIsNotAnnouncedTwice() throws IOException {
     BlockingStream a = watching(bidder("a"), "1");
     var passed = lot("1", 2).setLeader("a").setStatus(LotStatus.PASSED);

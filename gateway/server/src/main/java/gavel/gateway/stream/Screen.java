@@ -393,7 +393,8 @@ final class Screen {
       }
     }
     Topic reoffer = Messages.topic(view.getSale(), view.getReofferedAs());
-    Watch next = led || watch.bidOn ? follow(reoffer, 0) : null;
+    boolean hasBid = led || watch.bidOn || watch.standingVersion > 0;
+    Watch next = hasBid ? follow(reoffer, 0) : null;
     if (next != null) {
       next.bidOn = true;
       wake(next, Turn.IN_ORDER);
