@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
-import { fits, press, sees } from "./browser.js";
+import { confirm, fits, press, sees } from "./browser.js";
 import { liveSale } from "./live-sale.js";
-import { advance, until } from "./timing.js";
+import { advance, stopStopwatch, until } from "./timing.js";
 
 /** @import { Page } from "playwright-core" */
 /** @import { World } from "./pages.test.js" */
@@ -70,6 +70,43 @@ export const CORRECTIONS = {
     await type(clerk, "Tab", "102", "b");
     await sees(ada, ".panel .price", "£120");
     assert.equal((await staff.get(`${sale.api}/lots/1-R/entry`)).leader, "ada");
+  },
+
+  async "a maximum that is being typed or confirmed during a strike goes to the new offering"(world) {
+    const { staff } = world.cluster;
+    const sale = await liveSale(world, "mid-bid");
+    await sale.rostrum(1, "open");
+    const [ada, ben] = [await sale.open("ada"), await sale.open("ben")];
+    await ben.getByLabel("Your maximum").fill("400");
+    await ada.getByLabel("Your maximum").fill("300");
+    await press(ada, "Set maximum");
+    await sees(ada, "dialog", "Confirm");
+
+    await staff.write("POST", `${sale.api}/lots/1/reoffer`, { carry_bids: true, opening: 9000 });
+    await sees(ada, ".panel .price", "£90");
+    await confirm(ada);
+    await sees(ada, ".standing", "You are leading, with a maximum of £300");
+    await sees(ben, ".tap", "£95");
+    await press(ben, "Set maximum");
+    await confirm(ben);
+    await sees(ben, ".standing", "You are leading, with a maximum of £400");
+  },
+
+  async "an exact bid that is being confirmed during a strike is not sent"(world) {
+    const { staff } = world.cluster;
+    const sale = await liveSale(world, "mid-tap");
+    await sale.rostrum(1, "open");
+    const ada = await world.browser.device();
+    await stopStopwatch(ada);
+    await sale.open("ada", ada);
+    await press(ada, "Bid £100");
+    await sees(ada, "dialog", "Confirm");
+
+    await staff.write("POST", `${sale.api}/lots/1/reoffer`, { carry_bids: true, opening: 9000 });
+    await sees(ada, ".panel .price", "£90");
+    await confirm(ada);
+    await sees(ada, "dialog", "No bid was sent. The bidding has just been corrected");
+    assert.equal((await sale.state("1-R")).bids, 0);
   },
 
   async "the console lowers a maximum, takes the room's bid and corrects its paddle"(world) {

@@ -16,9 +16,11 @@ const heading = (entry) => `Lot ${lotNumber(entry)}: ${entry.title}`;
  * @param {LotEntry} entry
  * @param {LotState} state
  * @param {Bid} bid
- * @param {(shown: Pick<Bid, "total" | "edition">) => void} place
+ * @param {(shown: Pick<Bid, "lot" | "total" | "edition">) => void} place
  */
-export function confirmBid({ money, catalogue, sale }, entry, state, { amount, kind }, place) {
+export function confirmBid(room, entry, state, { amount, kind }, place) {
+  const { money, catalogue, sale, stream } = room;
+  const offering = () => stream.board.latest(entry.lot);
   const isMax = kind === "max";
   const sum = h("dl", { class: "sum" });
   /** @param {LotEntry} entry */
@@ -46,10 +48,13 @@ export function confirmBid({ money, catalogue, sale }, entry, state, { amount, k
     pressedAt = undefined;
     if (hasty) throw new Error("No bid was sent yet. Check the amount, and confirm again");
     // It may be outdated again while it is read.
-    while (dialog.open && !catalogue.isCurrent(entry.lot)) await catalogue.load([entry.lot]);
+    while (dialog.open && !catalogue.isCurrent(offering())) await catalogue.load([offering()]);
     if (!dialog.open) return;
+    // An exact bid would pay for having answered a struck one. A maximum pays only what it must.
+    if (!isMax && offering() !== entry.lot)
+      throw new Error("No bid was sent. The bidding has just been corrected. Cancel to see the price");
     const seen = shown;
-    const current = catalogue.entry(entry.lot) ?? entry;
+    const current = catalogue.entry(offering()) ?? entry;
     shown = offer(current);
     dialog.ariaLabel = heading(current);
     dialog.querySelector("h2")?.replaceChildren(heading(current));
@@ -60,7 +65,7 @@ export function confirmBid({ money, catalogue, sale }, entry, state, { amount, k
       );
     if (shown.total !== seen.total)
       throw new Error("The charges have just changed. Check the new total, and confirm again");
-    place({ total: shown.total, edition: sale.edition });
+    place({ lot: current.lot, total: shown.total, edition: sale.edition });
   };
   const times = Math.floor(amount / state.ask);
   const warning = `Yes, I mean ${money.short(amount)}, which is ${times} times the next bid of ${money.short(state.ask)}.`;

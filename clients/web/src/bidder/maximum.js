@@ -27,7 +27,7 @@ export class MaximumForm {
 
   /**
    * The box is not emptied under someone who is typing, or their last digits would be an amount.
-   * @param {string} lot
+   * @param {string} lot its number, which a struck bid does not change
    */
   show(lot) {
     if (lot !== this.#shown) setText(/** @type {Element} */ (this.element.lastChild), "");

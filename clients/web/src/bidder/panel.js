@@ -120,7 +120,7 @@ export class Panel {
     this.element.classList.remove("absent");
     const before = this.#shown;
     const { total } = money.owed(state.ask, entry.tax_code);
-    this.#maximum.show(entry.lot);
+    this.#maximum.show(lotNumber(entry));
     if (before?.entry !== entry) this.#drawEntry(entry);
     const edition = catalogue.isCurrent(entry.lot) ? sale.edition : undefined;
     this.#shown = { entry, state, total, edition };
