@@ -62,3 +62,25 @@ A separately run test found these within minutes of the first version. `StrikeTe
 | A maximum that is over its limit can be dropped whole | A leader at 120, whose limit had gone from 300 to 280, lost the lot when another bid's paddle was corrected | It is cut to what fits |
 | An ask from before the slip is sound | The slip was in the ask, and the next bidder still paid 1,100 | A struck bid uses its ask up, and an ask can be struck |
 | A re-offer is always open | Correcting a paddle after the hammer let an internet bid take the lot | The hammer stays down |
+
+It also found three faults outside the replay. Each came from treating the old id as the lot.
+
+| What happened | Now | Test |
+|---|---|---|
+| A stream whose bidder had bid over HTTP heard `outbid` at the slip, and then neither `leading` nor `won` | Any stream that was told a standing follows the bids | `StreamNoticeTest` |
+| A maximum that was confirmed just after an Undo was refused with "The lot had closed", beside "On the block". A half-typed one was wiped | Both go to the new offering. An exact bid is not sent, since it answers the old price | `e2e/corrections.js` |
+| The sale's own export no longer imported, because the void lot's reserve had been lowered | A closed lot may be restated with either reserve. Any other change is refused, and names the new id | `ReserveCellsTest` |
+
+## What that test could not break
+
+These ran against the first version, on three ledgers and two gateways as real processes.
+
+| Attempt | Result |
+|---|---|
+| 1,608 bids, strikes, hammers and pauses that crossed, in a live and a timed sale, with two clerks striking at once. Owners and gateways were killed four times each | 167 re-offers. Every retry got the same bytes, no price fell, no lot closed twice, every bid was carried or dropped once, and commitments, invoices and the books agreed |
+| Reading maximums on 27 paths as a viewer, a rival and the public | None showed while the goods were on offer. A viewer can read them between a pass or a withdrawal and the second offer |
+| A premium rise, then two strikes | The buyer paid the old premium |
+| A cluster of 0.4.0 with one gateway still to be upgraded | 503 `upgrading`. Afterwards the same key struck a bid that 0.4.0 had stored |
+| The Java client with its only gateway dead during two strikes | It followed both, and reported the win |
+
+Each strike adds `-R` to an id of at most 128 characters, so lot 1 is refused its 64th unless staff choose a new id.

@@ -72,7 +72,9 @@ export const CORRECTIONS = {
     assert.equal((await staff.get(`${sale.api}/lots/1-R/entry`)).leader, "ada");
   },
 
-  async "a maximum that is being typed or confirmed during a strike goes to the new offering"(world) {
+  async "a maximum that is being typed or confirmed during a strike goes to the new offering"(
+    world,
+  ) {
     const { staff } = world.cluster;
     const sale = await liveSale(world, "mid-bid");
     await sale.rostrum(1, "open");

@@ -52,7 +52,9 @@ export function confirmBid(room, entry, state, { amount, kind }, place) {
     if (!dialog.open) return;
     // An exact bid would pay for having answered a struck one. A maximum pays only what it must.
     if (!isMax && offering() !== entry.lot)
-      throw new Error("No bid was sent. The bidding has just been corrected. Cancel to see the price");
+      throw new Error(
+        "No bid was sent. The bidding has just been corrected. Cancel to see the price",
+      );
     const seen = shown;
     const current = catalogue.entry(offering()) ?? entry;
     shown = offer(current);

@@ -142,7 +142,9 @@ record Rules(int format, boolean overrulesFully, boolean followsLostLots, boolea
     return format >= 4;
   }
 
-  /** A closed lot may be sent again with either of its reserves, and a refusal names its re-offer. */
+  /**
+   * A closed lot may be sent again with either of its reserves, and a refusal names its re-offer.
+   */
   boolean recognisesClosedLots() {
     return format >= 4;
   }
