@@ -173,7 +173,7 @@ final class Run implements AutoCloseable {
   private void launch(int part, int parts, Duration offset, Duration uncertainty)
       throws IOException {
     Files.createDirectories(folder);
-    for (Share share : Workers.shares(workload, part, parts)) {
+    for (Share share : Workers.shares(workload, target.secure(), part, parts)) {
       workers.launch(
           new Assignment(
               plan,

@@ -29,6 +29,9 @@ final class Workers implements AutoCloseable {
   /** One that bids may hold twelve more, and the worker sends copies too. */
   private static final int BIDDING_PAGES_A_WORKER = 1_000;
 
+  /** While answers are slow, each of a page's bids takes a new connection. */
+  private static final int HANDSHAKES_A_SECOND_A_WORKER = 1_200;
+
   private static final int BIDS_A_SECOND_A_WORKER = 25_000;
   private static final int BIDS_A_WORKER = 1_000_000;
 
@@ -62,17 +65,18 @@ final class Workers implements AutoCloseable {
   private final List<Process> processes = new CopyOnWriteArrayList<>();
 
   /** The shares of part {@code part} of {@code parts}, counting from zero. */
-  static List<Share> shares(Workload workload, int part, int parts) {
+  static List<Share> shares(Workload workload, boolean tls, int part, int parts) {
     int bids = workload.plan().bids();
     int biddersEach = workload.bidsOnPages() ? BIDDING_PAGES_A_WORKER : BIDDERS_A_WORKER;
     int watchersEach =
         workload.plan().clients().arePages() ? WATCHING_PAGES_A_WORKER : WATCHERS_A_WORKER;
+    int rate = workload.bidsOnPages() && tls ? HANDSHAKES_A_SECOND_A_WORKER : BIDS_A_SECOND_A_WORKER;
     int bidding =
         Math.max(
             Math.ceilDiv(workload.bidders(), biddersEach),
             Math.max(
                 Math.ceilDiv(bids, BIDS_A_WORKER),
-                (int) Math.ceil(bids / workload.plan().seconds() / BIDS_A_SECOND_A_WORKER)));
+                (int) Math.ceil(bids / workload.plan().seconds() / rate)));
     if (workload.plan().seconds() > LONG_RUN_SECONDS) {
       bidding = Math.max(bidding, LONG_RUN_BIDDING_WORKERS);
     }

@@ -81,6 +81,7 @@ public abstract class Connection {
       if (receiveBuffer > 0) {
         channel.setOption(StandardSocketOptions.SO_RCVBUF, receiveBuffer);
       }
+      reactor.bind(channel, address);
       if (channel.connect(address)) {
         connected = true;
         reactor.unflushed.add(this);

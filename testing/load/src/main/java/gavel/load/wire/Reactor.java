@@ -1,5 +1,8 @@
 package gavel.load.wire;
 
+import java.net.Inet4Address;
+import java.net.InetAddress;
+import java.util.concurrent.ThreadLocalRandom;
 import gavel.load.plan.Target;
 import gavel.load.trace.Trace.Dials;
 import io.netty.buffer.ByteBufAllocator;
@@ -52,6 +55,7 @@ public final class Reactor {
   private final ByteBuffer tlsBuffer = ByteBuffer.allocateDirect(Tls.BUFFER_SIZE);
   private long timersMade;
   private long longestPass;
+  private boolean ownAddresses;
   private int dials;
   private int delayedDials;
 
@@ -78,6 +82,23 @@ public final class Reactor {
             tls.newEngine(ByteBufAllocator.DEFAULT, peer.getHostString(), peer.getPort()),
             channel,
             tlsBuffer);
+  }
+
+  /**
+   * Gives each later connection over loopback an address of its own, as a device has. With one
+   * address, Linux searches thousands of ports for each dial once a gateway has 14,000 connections.
+   * Other systems have only one loopback address.
+   */
+  public void useOwnAddresses() {
+    ownAddresses = System.getProperty("os.name").equals("Linux");
+  }
+
+  void bind(SocketChannel channel, InetSocketAddress peer) throws IOException {
+    if (ownAddresses && peer.getAddress() instanceof Inet4Address to && to.isLoopbackAddress()) {
+      int number = ThreadLocalRandom.current().nextInt(0x7F01_0000, 0x7FFF_0000);
+      byte[] own = ByteBuffer.allocate(Integer.BYTES).putInt(number).array();
+      channel.bind(new InetSocketAddress(InetAddress.getByAddress(own), 0));
+    }
   }
 
   /** Runs a task that opens a socket, once the process can afford another. */

@@ -38,6 +38,9 @@ public final class Worker {
     RunClock clock = new RunClock(assignment.clockOffset());
     Reactor reactor =
         new Reactor(clock, bidders ? BIDDERS_NAP_MICROS : WATCHERS_NAP_MICROS, assignment.target());
+    if (assignment.plan().clients().arePages()) {
+      reactor.useOwnAddresses();
+    }
     Workload workload = new Workload(assignment.plan());
     Messages messages = new Messages(workload, reactor);
     Crowd crowd =
