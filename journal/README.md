@@ -24,6 +24,10 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Why a shard waits for a lost minority after reboots](waiting-for-a-minority.md)
 - [A restore and a vouch are one recovery](one-recovery.md)
 - [Shard time comes from a quorum of clocks](shard-time.md)
+- [No lot closes by a time that most clocks dispute](disputed-time.md)
+- [A cluster has an id](cluster-id.md)
+- [Only the previous release may run beside this one](previous-release-only.md)
+- [Where a recovery cannot know, the charges wait](held-charges.md)
 
 ## The rules
 
@@ -31,12 +35,16 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Timers in sale time, and outages that fold in lazily](timer-index.md)
 - [Closing on time: wait for the gateways, or give time back](closing-on-time.md)
 - [Evidence for an end: no count or timeout closes a lot](evidence-for-an-end.md)
+- [Leases: which gateways an end waits for](leases.md)
+- [Binding a bid to what its bidder saw](bids-bound-to-what-was-seen.md)
+- [Striking a bid](striking-a-bid.md)
 - [Writes that name what they were based on](revisions.md)
 - [Maximums of bidders who may no longer bid](barred-bidders.md)
 - [Budgeting memory in bytes, for the whole process](memory-budgets.md)
 - [What one bid costs the rules](bid-hot-path.md)
 - [Delivering a settlement once](settlement-delivery.md)
 - [Reading a house's spreadsheet](reading-spreadsheets.md)
+- [An import uses every cell, or is told to skip it](unknown-columns.md)
 - [A catalogue is one entry](large-entries.md)
 - [Staging an import, and committing it with one record](staged-imports.md)
 - [Importing again changes only what the file says](importing-again.md)
@@ -54,11 +62,13 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [One strict JSON reader, even for bids](bid-json.md)
 - [One table of routes, checked against one document](http-routes.md)
 - [Tokens verify on the lane, and never wait](tokens.md)
+- [Revoking tokens](revoking-tokens.md)
 - [Who is a client, for a rate limit](request-rates.md)
 - [Fuzzing: "never crashes" is too weak](fuzzing.md)
 - [Leaving a frozen gateway](frozen-gateways.md)
 - [Recovering from long outages](long-outages.md)
 - [A lane at the edge of its capacity](busy-lane.md)
+- [Flow control](flow-control.md)
 - [What a bidder's screen may claim](bidders-screen.md)
 - [A waiting bid is abandoned, not resent or forgotten](waiting-bids.md)
 - [Telling open pages that a sale has changed](editions.md)
@@ -96,13 +106,17 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [What the fixes of 0.4.0 cost the storm](cost-of-fixes.md)
 - [Checking the Raft core](checking-raft.md)
 - [The cluster simulator, and what it found](cluster-simulator.md)
+- [Many gateways in the simulator, and sick ones](many-gateways-in-the-simulator.md)
 - [The checker and the faults](checker.md)
 - [A check from outside](independent-check.md)
+- [Two rare alarms from separate checkers](two-false-alarms.md)
 - [What the loosened checks had hidden](loosened-checks.md)
 - [What became of each known bug and lead](known-bugs-of-0.3.0.md)
 - [Reading the code against the promises](review.md)
 - [Taking chance out of the tests](steady-tests.md)
+- [Halving the gate](halving-the-gate.md)
 - [Tests that passed with their own fault planted](tests-that-cannot-fail.md)
+- [Times that depend on each other](deadlines.md)
 
 ## Bugs
 
