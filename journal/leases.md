@@ -69,9 +69,14 @@ mistake in its own statement of the promise: a gap in the same tick as a refusal
 - **A lane with no lease could still move ends.** A separately run test found it: a bid that such a lane passed on slowly earned the gap for
   news that comes late. It no longer does (`LostLeaseTest.aSlowBidFromALaneWithNoLeaseMovesNoEnd`).
 - **A lane that the owner could not hear tried a relay after 2 s,** which was harmless until silence cost the lease at 1.5 s. It now tries after 1 s.
+- **Each lane had to prove its sickness alone.** With 20% of packets lost, a gateway's last lane often kept its lease for over 15 s, and the test of that passed or
+  failed by chance. Of 16 one-minute evenings on eight seeds, 8 had a close or hammer over 300 ms late after that time. Once one lane has lost its lease, its fellows now
+  lose theirs at their next symptom, which left 4 of 16. Also halving the rate at which sickness is forgotten left 2. That was not kept, since it doubles
+  the time for which a recovered gateway stays out.
 
 ## What remains
 
-- That is far over three gaps. Tests of the promise require ten seconds' patience with a lane that refuses, and each relapse earns more gaps. Only the sales whose bids were refused move.
+- With 20% of packets lost, those 4 evenings still have a wait of 0.5 to 1.2 s.
+- A gateway that refuses a few bids moves their sales by far more than three gaps. Tests of the promise require ten seconds' patience with a lane that refuses, and each relapse earns more gaps. Only the sales whose bids were refused move.
 - With 5% of packets lost, a lane keeps its lease, and simulated hammers take 502 ms at p99. A stricter bucket would also throw out a gateway for a pause every 15 s. That was not tried.
 - A bidder who stays on a lagging gateway after being sent away can lose a bid in a lot's last second, where 0.4.0 made everyone wait for it.

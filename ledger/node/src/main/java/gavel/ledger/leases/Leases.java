@@ -328,11 +328,17 @@ public final class Leases {
       boolean fellAlone =
           lane.report.heardAt() >= listeningSince && lane.report.stage() != Stage.STOPPED;
       end(lane, revoked || (mayBlame && fellAlone), at);
-    } else if (!revoked && mayBlame && !at.isStrained() && lane.health.isChronic(now)) {
+    } else if (!revoked && mayBlame && !at.isStrained() && isUnfit(lane, now)) {
       host.note(Event.REVOKED, lane.gateway(), lane.symptom(now));
       lane.revoke(now);
       host.tell(lane.id());
     }
+  }
+
+  /** A gateway's lanes share a machine, so once one has lost its lease, the rest need less proof. */
+  private boolean isUnfit(Lane lane, long now) {
+    return lane.health.isChronic(now)
+        || (!lane.health.isSound(now) && probations.isStruckSinceGrant(lane));
   }
 
   /** The second clause bounds the table while lanes come and go too quickly for the first. */

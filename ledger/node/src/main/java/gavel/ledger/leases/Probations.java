@@ -35,10 +35,15 @@ final class Probations {
     return SPELLS[Math.min(of(gateway).getStrikes(), SPELLS.length - 1)];
   }
 
+  /** Whether its gateway has lost another lease since this lane's was granted. */
+  boolean isStruckSinceGrant(Lane lane) {
+    return has(lane.gateway()) && lane.grantedAt <= of(lane.gateway()).getSince();
+  }
+
   /** Counts a lost lease, unless it dates from before the last strike, as a fellow lane's does. */
   void strike(Lane lane, long stamp) {
     Probation last = of(lane.gateway());
-    if (!has(lane.gateway()) || lane.grantedAt > last.getSince()) {
+    if (!isStruckSinceGrant(lane)) {
       var next = Probation.newBuilder().setGateway(lane.gateway()).setSince(stamp);
       byGateway.put(lane.gateway(), next.setStrikes(last.getStrikes() + 1).build());
     }
