@@ -335,7 +335,9 @@ public final class Leases {
     }
   }
 
-  /** A gateway's lanes share a machine, so once one has lost its lease, the rest need less proof. */
+  /**
+   * A gateway's lanes share a machine, so once one has lost its lease, the rest need less proof.
+   */
   private boolean isUnfit(Lane lane, long now) {
     return lane.health.isChronic(now)
         || (!lane.health.isSound(now) && probations.isStruckSinceGrant(lane));
