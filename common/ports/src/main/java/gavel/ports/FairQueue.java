@@ -15,9 +15,14 @@ import java.util.SequencedMap;
 public final class FairQueue<G, T> {
   private final SequencedMap<G, SequencedMap<String, Deque<T>>> groups = new LinkedHashMap<>();
   private int callers;
+  private int size;
 
   public boolean isEmpty() {
     return groups.isEmpty();
+  }
+
+  public int size() {
+    return size;
   }
 
   /** How many callers have something waiting, in all groups. */
@@ -39,6 +44,7 @@ public final class FairQueue<G, T> {
             .computeIfAbsent(caller, _ -> new ArrayDeque<>(2));
     callers += items.isEmpty() ? 1 : 0;
     items.add(item);
+    size++;
   }
 
   /** Takes the next item of a queue that is not empty. Its caller and group go to the back. */
@@ -59,7 +65,11 @@ public final class FairQueue<G, T> {
       return;
     }
     Deque<T> items = members.get(caller);
-    if (items != null && items.remove(item) && items.isEmpty()) {
+    if (items == null || !items.remove(item)) {
+      return;
+    }
+    size--;
+    if (items.isEmpty()) {
       callers--;
       members.remove(caller);
       if (members.isEmpty()) {

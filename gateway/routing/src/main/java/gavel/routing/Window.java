@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * rest wait here, where sales and callers take turns, and where a refusal costs the owner nothing.
  */
 final class Window {
-  /** The commands that may wait, shared equally among their callers. Each may always have one. */
+  /** Once so many commands wait, each caller may have an equal share of this, and always one. */
   static final int WAITING = 8192;
 
   /** Where a call is. */
@@ -35,7 +35,7 @@ final class Window {
   }
 
   boolean hasRoomFor(Call call) {
-    return waiting.isEmpty()
+    return waiting.size() < WAITING
         || (long) waiting.count(call.sale, call.caller) * waiting.callers() < WAITING;
   }
 

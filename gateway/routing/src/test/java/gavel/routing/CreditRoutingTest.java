@@ -64,6 +64,26 @@ class CreditRoutingTest extends RouterFixture {
   }
 
   @Test
+  void aCallerIsHeldToAShareOnlyOnceTheQueueIsFull() {
+    grant(1);
+    int crowd = Window.WAITING - 100;
+    for (int i = 0; i <= crowd; i++) {
+      bids("hot", "bidder" + i, 1);
+    }
+    bids("hot", "ann", 100);
+    cluster.pass(0);
+    assertThat(heard).isEmpty();
+    bids("hot", "ann", 1);
+    cluster.pass(0);
+    assertThat(heard).containsExactly("OVERLOADED");
+
+    a.answer(theRequestAt(a), "receipt");
+    bids("hot", "ann", 1);
+    cluster.pass(0);
+    assertThat(heard).containsExactly("OVERLOADED", "receipt");
+  }
+
+  @Test
   void whatWaitsTooLongIsRefusedUnsent() {
     grant(1);
     bids("hot", "ann", 3);

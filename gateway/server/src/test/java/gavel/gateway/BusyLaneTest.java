@@ -43,12 +43,7 @@ class BusyLaneTest extends GatewayFixture {
 
     time.passForRequests(Duration.ofMillis(400));
     time.openTurnstileAfter(Duration.ofMillis(Deadlines.TURN));
-    List<String> answers = new ArrayList<>();
-    for (int i = 1; i < 8; i++) {
-      var answer = read(ann);
-      answers.add(answer.get("key").asString() + " " + answer.get("code").asString());
-    }
-    assertThat(String.join(", ", answers.stream().sorted().toList()))
+    assertThat(answers(ann, 7))
         .isEqualTo(
             "k1 too_low, k2 too_low, k3 too_low, k4 overloaded, "
                 + "k5 overloaded, k6 overloaded, k7 overloaded");
@@ -57,6 +52,34 @@ class BusyLaneTest extends GatewayFixture {
     ann.send(bid("2", 5));
     expect(ann, "too_low 2 v1");
     assertThat(owner.readTimes.getLast() - owner.readTimes.getFirst()).isGreaterThan(390);
+  }
+
+  @Test
+  void afterAnOutageAsManyMoreLateBidsArePlacedAsItRefused() throws Exception {
+    BlockingStream ann = watching(bidder("ann"), "1");
+    BlockingStream newcomer = stream();
+    owner.goQuiet();
+    time.passForRequests(Duration.ofMillis(1_001));
+    expect(ann, "stale 1");
+    ann.send(bid("2", 1), bid("2", 2));
+    expectNothing(ann);
+    time.passForRequests(Duration.ofMillis(Deadlines.FAILOVER));
+    assertThat(answers(ann, 2)).isEqualTo("k1 no_quorum, k2 no_quorum");
+    owner.resume();
+    expect(ann, "lot 1 v1");
+    owner.withholdUpdates();
+    expectNothing(ann);
+
+    time.shutTurnstile();
+    ping(ann);
+    ann.send(IntStream.range(1, 8).mapToObj(amount -> bid("2", amount)).toArray(String[]::new));
+    ping(newcomer);
+    assertThat(owner.watermark().hasLocating()).isTrue();
+    time.openTurnstileAfter(Duration.ofMillis(Deadlines.TURN));
+    assertThat(answers(ann, 7))
+        .isEqualTo(
+            "k1 too_low, k2 too_low, k3 too_low, k4 too_low, k5 too_low, "
+                + "k6 overloaded, k7 overloaded");
   }
 
   @Test
@@ -120,6 +143,15 @@ class BusyLaneTest extends GatewayFixture {
   }
 
   /** By the pong, the lane has read whatever anyone sent before the ping. */
+  private static String answers(BlockingStream stream, int count) throws IOException {
+    List<String> answers = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      var answer = read(stream);
+      answers.add(answer.get("key").asString() + " " + answer.get("code").asString());
+    }
+    return String.join(", ", answers.stream().sorted().toList());
+  }
+
   private static void ping(BlockingStream stream) throws IOException {
     stream.send(json("{'type':'ping','id':1}"));
     expect(stream, "pong");

@@ -75,6 +75,11 @@ class SecondHistoryTest {
       house.world.run(4000);
     }
     house.cluster.network.mend(cut);
+    house.world.run(A_WHILE_MILLIS);
+    assertThat(house.cluster.gateways)
+        .as("before the others return and have it held")
+        .flatMap(gateway -> gateway.process.links)
+        .noneMatch(link -> link.peer().equals(house.a.name));
 
     List.of(house.b, house.c).forEach(Machine::start);
 

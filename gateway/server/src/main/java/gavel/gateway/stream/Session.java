@@ -93,7 +93,7 @@ final class Session {
 
   /** Once the stream has had its share, refuses the bids like its last without decoding them. */
   void turnAwayMore(ByteBuf frames) {
-    if (pass != null && !socket.inlet.admitsBid()) {
+    if (pass != null && !hasTimeForBid()) {
       Failure why = lane.router.whyNoTime(lastSale);
       int refused = lane.quickRefusal.refuse(frames, lastSale, why, socket::send);
       if (refused > 0) {
@@ -102,6 +102,11 @@ final class Session {
         turnedAway(refused);
       }
     }
+  }
+
+  private boolean hasTimeForBid() {
+    return socket.inlet.admitsBid()
+        || (lane.owedRetries.any() && lane.router.whyNoTime(lastSale) != Failure.NO_QUORUM);
   }
 
   private void turnedAway(int bids) {
@@ -272,10 +277,13 @@ final class Session {
     long start = lane.loop.nanos();
     socket.throttle(lane.bidRates.admitFromStream(caller));
     lastSale = lot.getSale();
-    if (!socket.inlet.admitsBid()) {
+    if (!hasTimeForBid()) {
       turnedAway(1);
       socket.send(Messages.error(Problem.of(lane.router.whyNoTime(lastSale)), message));
       return;
+    }
+    if (!socket.inlet.admitsBid()) {
+      lane.owedRetries.take();
     }
     socket.inlet.countBid();
     bidsInFlight++;
@@ -289,7 +297,7 @@ final class Session {
                     when onlyARetry && UnsafeKeys.isNew(done.value()) ->
                     Answer.of(UnsafeKeys.problem());
                 case Outcome.Done<ByteString> done -> take(Bids.result(done.value()), lot, by);
-                case Outcome.Failed<ByteString> failed -> Answer.of(Problem.of(failed.why()));
+                case Outcome.Failed<ByteString> failed -> fail(failed.why());
               };
           if (outcome instanceof Outcome.Failed<ByteString>(Failure why)
               && why == Failure.NO_LEASE) {
@@ -304,6 +312,13 @@ final class Session {
     } else {
       lane.router.bid(lot.getSale(), caller.name(), command.toByteString(), reply);
     }
+  }
+
+  private Answer fail(Failure why) {
+    if (why == Failure.NO_QUORUM) {
+      lane.owedRetries.add();
+    }
+    return Answer.of(Problem.of(why));
   }
 
   /** Tells the screen what the client is about to learn from a result. */

@@ -45,6 +45,7 @@ public final class Streams {
   final Limits limits;
   final StreamMetrics metrics;
   final Sweeper sweeper;
+  final OwedRetries owedRetries;
   final Suspends suspends;
   final QuickRefusal quickRefusal = new QuickRefusal();
   final Feeds feeds = new Feeds(this);
@@ -73,6 +74,7 @@ public final class Streams {
       int lanes,
       StreamMetrics metrics) {
     this.loop = loop;
+    owedRetries = new OwedRetries(loop::millis);
     this.router = router;
     this.tokens = tokens;
     this.bidRates = bidRates;
