@@ -93,9 +93,27 @@ but not leases. Each pair is a cluster's first storm and its second.
 
 The median bid-to-screen p99 is 5% worse in one set and 5% better in the other. Every new median lies within 0.4.0's range, so these runs show no cost, and could hide a few percent.
 
-## What remains
+## After an outage
 
 With a whole cluster and `gavel load --unbounded-retries --fault no-quorum-twice` on two cores of a crowded machine, errors took 12 to 16 s in both versions, while the tool itself stalled for 4 to 7 s.
 0.4.0 never said `overloaded` there, since it had no way to refuse for want of time. The new lanes said it 7,977 and 10,353 times, much of it during the outages, where it hides the cause.
 A lane now says `no_quorum` once the shard has had no owner for a second. That left 117 to 2,205 in four runs on two or three cores; those sampled came just after the quorum returned, when the lanes
-really were behind. That fault allows no `overloaded`, so it fails on a machine so starved.
+really were behind. That fault allows no `overloaded`, so it failed on a machine so starved.
+
+**The cause** was that a lane took a burst for an overload. Every bid that the outage refused comes back within about 2 s of its end. A lane that is half a second behind holds each stream to three bids,
+so it refused the busiest bidders, whose bids then came yet again. The first guess, that an owner's credit collapses in an outage, was wrong: a new owner starts each lane at 4,096.
+Counters in two trial runs found 5,818 bids beyond a stream's share, and no call that failed as `overloaded` after it had been queued. They also found 17 that the queue for credit
+would have refused although it had room, since it held each caller to an equal share at all times. It now does so only when it is full.
+
+These runs had silent clients, on a shared machine, so they are hints. The last two rows include the change to the queue.
+
+| Design | `overloaded` on 2 cores | On 3 | Slowest error on 2 cores | On 3 |
+|---|---|---|---|---|
+| Before. On five cores it had none, and 1.5 s | 2,616 | 10,248 | 13.4 s | 4.8 s |
+| 2,048 spare bids, renewed whenever the lane catches up (dropped) | 0 | 0 | 12.4 s | 5.1 s |
+| **A spare bid for each `no_quorum`, up to 8,192, for 10 s** | 0; 0 | 0; 0 | 14.7; 13.6 s | 7.4; 6.7 s |
+
+The second row used up to 1,957 spare bids at one gateway, and would add to the start of every overload, where a large crowd's errors already take 3.0 s. The third, `OwedRetries`, does nothing
+without an outage, and is not spent during one. If a true overload follows an outage, it adds about 0.4 s of work once, by arithmetic. That case was not measured, and `bench/overload` was not run again.
+
+**What remains** is the slow errors on so few cores, where the tool itself stalled for 2 to 6 s.
