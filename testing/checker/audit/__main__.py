@@ -4,11 +4,12 @@ import argparse
 import asyncio
 import random
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import suppress
 from multiprocessing import get_context
 from pathlib import Path
 
 from .bidders import run_bidders
-from .clerk import conduct, follow_owner, leave_and_decline
+from .clerk import conduct, follow_owner, leave_and_decline, pause_often
 from .in_time import Frozen
 from .judge import judge
 from .owners import takeovers_under
@@ -27,14 +28,19 @@ async def record(options: Options, slips: bool) -> None:
         await leave_and_decline(plan, plan.sales[0], recorder)
     loop = asyncio.get_running_loop()
     with ProcessPoolExecutor(options.workers, get_context("spawn")) as pool:
-        owners = asyncio.gather(*(follow_owner(plan, sale, recorder) for sale in plan.sales))
+        paused = [sale for index, sale in enumerate(plan.sales) if options.pauses_sale(index)]
+        staff = asyncio.gather(
+            *(follow_owner(plan, sale, recorder) for sale in plan.sales),
+            *(pause_often(plan, sale, recorder) for sale in paused),
+        )
         await asyncio.gather(
             *(loop.run_in_executor(pool, run_bidders, plan, i) for i in range(options.workers)),
             *(conduct(plan, sale, recorder) for sale in plan.sales if sale.terms["kind"] == "live"),
             *([correct_slips(plan)] if slips else []),
         )
-    owners.cancel()
-    await asyncio.gather(owners, return_exceptions=True)
+    staff.cancel()
+    with suppress(asyncio.CancelledError):
+        await staff
     recorder.close()
     await asyncio.gather(*(collect(options, sale) for sale in plan.sales))
 
@@ -56,18 +62,21 @@ def _arguments() -> argparse.Namespace:
     run.add_argument("--seed", type=int, default=random.randrange(10**9))
     run.add_argument("--start", type=float, help="Unix time of the first bid")
     run.add_argument("--one-end", action="store_true", help="one lot a sale, due after --seconds")
+    run.add_argument("--pings", action="store_true", help="show when each bid was read, by a ping")
+    run.add_argument("--pauses", action="store_true", help="often pause the sales after the sixth")
     verdict = commands.add_parser("judge", help="check a record against the promises")
     verdict.add_argument("--phases", type=Path, help="lines of a Unix time and a name")
     verdict.add_argument("--figures", type=Path, help="also write the verdict there, as JSON")
-    verdict.add_argument(
-        "--frozen",
-        nargs=3,
-        type=float,
-        action="append",
-        default=[],
-        metavar=("N", "FROM", "TO"),
-        help="the Nth gateway, from 0, was not working between these Unix times",
-    )
+    for state in ("frozen", "sick"):
+        verdict.add_argument(
+            f"--{state}",
+            nargs=3,
+            type=float,
+            action="append",
+            default=[],
+            metavar=("N", "FROM", "TO"),
+            help=f"the Nth gateway, from 0, was {state} between these Unix times",
+        )
     verdict.add_argument("--logs", type=Path, help="holds ledger-*.log, to tell hand-overs by")
     tap = commands.add_parser("tap", help="relay settlements to the receiver, and write them down")
     tap.add_argument("--listen", required=True, metavar="HOST:PORT")
@@ -86,6 +95,9 @@ def main() -> int:
         lines = given.phases.read_text().splitlines() if given.phases else []
         marks = [(float(at), name) for at, name in (line.split(maxsplit=1) for line in lines)]
         frozen = [Frozen(int(gateway), began, ended) for gateway, began, ended in given.frozen]
+        frozen += [
+            Frozen(int(gateway), began, ended, False) for gateway, began, ended in given.sick
+        ]
         changes = takeovers_under(given.logs) if given.logs else []
         return 1 if judge(given.out, marks, frozen, changes, given.workers, given.figures) else 0
     if given.command == "tap":
@@ -108,6 +120,8 @@ def main() -> int:
         clock=Clock(),
         start=given.start,
         one_end=given.one_end,
+        pings=given.pings,
+        pauses=given.pauses,
     )
     asyncio.run(record(options, given.slips))
     return 0

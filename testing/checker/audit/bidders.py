@@ -165,23 +165,27 @@ class Bidders:
         body: Json = {"amount": bid.amount, "kind": bid.kind} | (
             {"abandon": True} if abandon else {}
         )
-        sent, written = self._now(), None
+        sent, written, pong = self._now(), None, None
 
         def on_written() -> None:
             nonlocal written
             written = self._now()
 
+        def on_pong() -> None:
+            nonlocal pong
+            pong = self._now()
+
         if stream.can_take(bid.key) and self._chance.random() < 0.85:
             via = stream.name
             message = {"sale": bid.sale, "lot": bid.lot, "key": bid.key, **body}
-            status, text, done = await stream.bid(message, on_written)
+            status, text, done = await stream.bid(message, on_written, on_pong)
         else:
             path, token = f"/v1/sales/{bid.sale}/lots/{bid.lot}/bids", self._plan.tokens[bid.bidder]
             http = self._http[gateway]
             status, text = await http.call("POST", path, token, body, bid.key, on_written)
             via, done = "", self._now()
         request = (bid.lot, bid.bidder, bid.key, bid.amount, bid.kind)
-        attempt = Attempt(*request, via, sent, done, status, text, gateway, written, abandon)
+        attempt = Attempt(*request, via, sent, done, status, text, gateway, written, abandon, pong)
         self._recorder.add(bid.sale, attempt)
         return attempt
 

@@ -1,4 +1,4 @@
-"""Staff during a run: a clerk on each live sale's rostrum, and a note of who owns each sale."""
+"""Staff during a run: a clerk on each live sale's rostrum, pauses, and who owns each sale."""
 
 import asyncio
 import itertools
@@ -11,6 +11,7 @@ from .staff import FLOOR_BIDDER, Plan, Sale, Staff
 
 CLERK = "clerk"
 ABSENTEE_MAXIMUM = 500
+OWNER_POLL_S = 0.25
 
 
 def _next_action(state: Json, chance: random.Random, on_block_s: float) -> Json:
@@ -29,7 +30,7 @@ async def conduct(plan: Plan, sale: Sale, recorder: Recorder) -> None:
     """A clerk's attempts record the version that the clerk saw as their amount."""
     options, now = plan.options, plan.options.clock.now
     staff = Staff(options.gateways, options)
-    gateways = itertools.cycle([Http(url) for url in options.gateways])
+    gateways = itertools.cycle(enumerate(map(Http, options.gateways)))
     chance = random.Random(f"{options.seed}/{sale.name}")
     keys = (f"clerk-{number}" for number in itertools.count())
     await asyncio.sleep(plan.start - now())
@@ -40,11 +41,11 @@ async def conduct(plan: Plan, sale: Sale, recorder: Recorder) -> None:
             request = (lot, CLERK, key := next(keys), state["version"], action["action"], "")
             answers = 0
             while answers < 2:
-                sent, gateway = now(), next(gateways)
+                sent, (place, gateway) = now(), next(gateways)
                 if sent > plan.deadline:
                     return
                 answer = await gateway.call("POST", f"{path}/rostrum", options.token, action, key)
-                recorder.add(sale.name, Attempt(*request, sent, now(), *answer))
+                recorder.add(sale.name, Attempt(*request, sent, now(), *answer, place))
                 answers += answer[0] not in (NO_ANSWER, 429, 503)
                 await asyncio.sleep(0.1)
 
@@ -62,12 +63,34 @@ async def leave_and_decline(plan: Plan, sale: Sale, recorder: Recorder) -> None:
     await staff.call("POST", f"{sale.path}/bidders", [{"bidder": ABSENTEE, "status": "declined"}])
 
 
+async def pause_often(plan: Plan, sale: Sale, recorder: Recorder) -> None:
+    """Notes each time in which the sale was certainly paused."""
+    options, now = plan.options, plan.options.clock.now
+    staff = Staff(options.gateways, options)
+    chance = random.Random(f"{options.seed}/{sale.name}")
+    await asyncio.sleep(plan.start - now())
+    for number in itertools.count():
+        await asyncio.sleep(chance.uniform(1, 4))
+        await staff.call("POST", f"{sale.path}/pause", {}, f"pause-{number}")
+        began = now()
+        await asyncio.sleep(chance.uniform(0.05, 1.35))
+        recorder.add(sale.name, Note("pause", began, value=now()))
+        await staff.call("POST", f"{sale.path}/resume", {}, f"resume-{number}")
+
+
 async def follow_owner(plan: Plan, sale: Sale, recorder: Recorder) -> None:
-    last = None
-    for gateway in itertools.cycle([Http(url) for url in plan.options.gateways]):
-        status, text = await gateway.call("GET", f"{sale.path}/owner", plan.options.token)
-        if status == 200 and (owner := json.loads(text))["fencing_token"] != last:
-            last = owner["fencing_token"]
-            at = plan.options.clock.now()
-            recorder.add(sale.name, Note("owner", at, str(owner["shard"]), owner["node"], last))
-        await asyncio.sleep(0.25)
+    """Asks the gateways in turn, and does not wait for one that is sick."""
+    urls, last = plan.options.gateways, 0
+
+    async def ask(place: int, gateway: Http) -> None:
+        nonlocal last
+        await asyncio.sleep(OWNER_POLL_S * place)
+        while True:
+            status, text = await gateway.call("GET", f"{sale.path}/owner", plan.options.token)
+            if status == 200 and (owner := json.loads(text))["fencing_token"] > last:
+                last = owner["fencing_token"]
+                at = plan.options.clock.now()
+                recorder.add(sale.name, Note("owner", at, str(owner["shard"]), owner["node"], last))
+            await asyncio.sleep(OWNER_POLL_S * len(urls))
+
+    await asyncio.gather(*(ask(place, Http(url)) for place, url in enumerate(urls)))

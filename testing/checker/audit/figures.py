@@ -6,14 +6,19 @@ from collections import Counter
 from dataclasses import dataclass, field
 
 from .clerk import CLERK
+from .ends import bunched
 from .in_time import Frozen, late_refusals
-from .lost_time import extensions
+from .lost_time import SLACK_MS, extensions
 from .record import CLOSED, NO_ANSWER, SaleRecord, millis
+from .sickness import kept_bids
 
 # A gap starts at the last message before its fault, so a little before that fault's phase.
 ONSET_S = 0.5
 # Counted apart, since a bid must never get that answer.
 STAFF_HELD = "recovering (staff)"
+KEPT = "kept by a sick gateway"
+# Each takes a gateway's number, from 1.
+NO_LEASE, SENT_AWAY = "no lease at gateway-{}", "sent away by gateway-{}"
 
 
 @dataclass
@@ -70,14 +75,27 @@ def measure(record: SaleRecord, starts: list[float], frozen: list[Frozen]) -> li
         began = max(previous, waiting_since)
         phase(min(began + ONSET_S, done)).took("gap", done - began)
     for attempt in record.attempts:
+        sick = any(time.holds(attempt) for time in frozen)
+        if attempt.kind in ("hammer", "pass") and not sick:
+            phase(attempt.sent).took("hammer", attempt.done - attempt.sent)
         if not attempt.settles and attempt.status != 422:
             held = (attempt.sender, attempt.code) == (CLERK, "recovering")
-            phase(attempt.done).counts[STAFF_HELD if held else attempt.code] += 1
+            code = NO_LEASE.format(attempt.gateway + 1) if attempt.found_no_lease else attempt.code
+            phase(attempt.done).counts[STAFF_HELD if held else code] += 1
             if attempt.status != NO_ANSWER:
-                phase(attempt.done).took("error", attempt.done - attempt.sent)
+                stopped = sum(time.stops(attempt) for time in frozen)
+                phase(attempt.done).took("error", attempt.done - attempt.sent - stopped)
+    for miss in kept_bids(record, frozen):
+        phase(miss.copy.sent).counts[KEPT] += 1
+    for end in bunched(record):
+        phase(end).counts["bunched"] += 1
     for written in late_refusals(record, frozen):
         phase(written).counts["late refusals"] += 1
-    for move in {move.lot: move for move in extensions(record)}.values():
+    moves = [] if record.pauses else extensions(record)
+    for move in moves:
+        if move.until - move.since < SLACK_MS:
+            phase(move.until / 1000).took("end moved", (move.new - move.unaided) / 1000)
+    for move in {move.lot: move for move in moves}.values():
         phase(move.until / 1000).counts["extensions"] += 1
     closed = set()
     for sighting in sorted(record.sightings, key=lambda sighting: sighting.seen):
@@ -86,7 +104,11 @@ def measure(record: SaleRecord, starts: list[float], frozen: list[Frozen]) -> li
             phase(sighting.seen).counts["closes"] += 1
             if sighting.ends_at:
                 late = sighting.seen - millis(sighting.ends_at) / 1000
-                phase(sighting.seen).took("close late", late)
+                # Nothing closes in a pause.
+                resumes = [
+                    sighting.seen - ended for _, ended in record.pauses if ended < sighting.seen
+                ]
+                phase(sighting.seen).took("close late", min([late, *resumes]))
                 phase(sighting.seen).took("close early", -late)
     for note in record.notes:
         if note.what == "owner":
@@ -95,6 +117,8 @@ def measure(record: SaleRecord, starts: list[float], frozen: list[Frozen]) -> li
             phase(note.at + min(note.value, ONSET_S)).took("current again", note.value)
         elif note.what == "stall":
             phase(note.at).took("own stall", note.value)
+        elif note.what == "reconnect":
+            phase(note.at).counts[SENT_AWAY.format(int(note.value) + 1)] += 1
         elif note.what in ("stale", "unsent"):
             phase(note.at).counts[note.what] += 1
     return phases

@@ -1,8 +1,8 @@
 """Promise 7: a bid that a working gateway read 100 ms or more before the end is not too late.
 
 A client cannot see when its bid was read. A `closed` refusal says so in `received_at`, and a 503
-was read no later than it came back. Only if the refusal does not say is a bid taken to have been
-read when it was written.
+was read no later than it came back, or than the answer to a ping behind it. Only if the refusal does
+not say is a bid taken to have been read when it was written.
 """
 
 import json
@@ -26,10 +26,20 @@ class Frozen(NamedTuple):
     gateway: int
     began: float
     ended: float
+    stopped: bool = True  # Otherwise it ran, but was sick.
+
+    def stops(self, attempt: Attempt) -> float:
+        """For how many seconds of the attempt the gateway could do nothing."""
+        overlap = min(attempt.done, self.ended) - max(attempt.sent, self.began)
+        return overlap if self.stopped and self.holds(attempt) else 0
 
     def holds(self, attempt: Attempt) -> bool:
         overlaps = attempt.sent < self.ended and attempt.done > self.began
         return attempt.gateway == self.gateway and overlaps
+
+
+def met_working_gateway(attempt: Attempt, frozen: list[Frozen]) -> bool:
+    return not attempt.found_no_lease and not any(time.holds(attempt) for time in frozen)
 
 
 class Refused(NamedTuple):
@@ -57,7 +67,7 @@ def _offsets(record: SaleRecord) -> tuple[list[float], list[float]]:
     return above, below
 
 
-def _server_ahead_s(record: SaleRecord) -> float:
+def server_ahead_s(record: SaleRecord) -> float:
     """At most. The quickest bid shows it, unless a clock jumped, and then some answer shows more."""
     above, below = _offsets(record)
     return max([min(above, default=0), *below])
@@ -75,13 +85,13 @@ def stamps_are_not_ahead(record: SaleRecord) -> Iterator[str]:
 
 
 def _refused(record: SaleRecord, frozen: list[Frozen]) -> Iterator[Refused]:
-    ahead = _server_ahead_s(record)
+    ahead = server_ahead_s(record)
     closes = {lot: record.close_of(lot) or {} for lot in record.lots}
     for (sender, _), copies in record.attempts_by_key().items():
         end = closes[copies[0].lot].get("ends_at")
         answers = [c for c in copies if c.status == 503 or (c.status == 409 and c.code == "closed")]
         if end and sender != CLERK and any(copy.settles for copy in answers):
-            working = [copy for copy in answers if not any(time.holds(copy) for time in frozen)]
+            working = [copy for copy in answers if met_working_gateway(copy, frozen)]
             yield Refused(copies, working, millis(end), millis(end) / 1000 - ahead)
 
 
@@ -99,6 +109,8 @@ def _owed_time(bid: Refused, shed: Attempt) -> bool:
 def _read_in_time(bid: Refused, copy: Attempt) -> bool:
     if copy.status == 503 and not _owed_time(bid, copy):
         return False
+    if bid.early(copy.pong):
+        return True
     if not any(_received_ms(answer) for answer in bid.copies if answer.settles):
         return bid.early(copy.written)
     if copy.settles and (received := _received_ms(copy)):
@@ -116,13 +128,13 @@ def bids_in_time_are_heard(record: SaleRecord, frozen: list[Frozen]) -> Iterator
 
 def refusals_leave_time(record: SaleRecord, frozen: list[Frozen]) -> Iterator[str]:
     """After a 503 the lot stays open for 2 s more, whether or not the bid is sent again."""
-    most, least = _server_ahead_s(record), _server_least_ahead_s(record)
+    most, least = server_ahead_s(record), _server_least_ahead_s(record)
     ends = {lot: (record.close_of(lot) or {}).get("ends_at") for lot in record.lots}
     for attempt in record.attempts:
         if attempt.status != 503 or attempt.sender == CLERK:
             continue
         last = ends[attempt.lot]
-        if not last or any(time.holds(attempt) for time in frozen):
+        if not last or not met_working_gateway(attempt, frozen):
             continue
         events = record.histories[attempt.lot]
         known = bisect_right(events, (attempt.sent + least) * 1000, key=lambda e: millis(e["at"]))

@@ -6,7 +6,7 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 
-from . import fencing, promises, replay, restore
+from . import ends, fencing, promises, replay, restore, sickness
 from .figures import Phase, measure
 from .in_time import (
     Frozen,
@@ -30,6 +30,14 @@ from .slips import FILE as SLIPS
 from .slips import corrections_follow_the_rules
 
 EXAMPLES = 3
+# These replay a history or time its silences, and a pause by staff has no event there.
+BLIND_TO_PAUSES = (
+    "3 lost time is given back",
+    "6 histories follow the rules",
+    "6 screens match the history",
+    "6 notices are true",
+    "6 limits hold",
+)
 
 
 def violations(
@@ -48,6 +56,8 @@ def violations(
             record, vouches
         ),
         "3 lots close once": promises.lots_close_once(record),
+        "2 ends move forward": ends.ends_move_forward(record),
+        "3 pauses hold": ends.pauses_hold(record),
         "3 outages sell nothing": promises.outages_sell_nothing(record),
         "3 lost time is given back": lost_time_is_given_back(record),
         "4 closes settle once": promises.closes_settle_once(record),
@@ -61,9 +71,13 @@ def violations(
         "6 limits hold": limits_hold(record),
         "7 bids in time are heard": bids_in_time_are_heard(record, frozen),
         "7 refusals leave time": refusals_leave_time(record, frozen),
+        "7 hammers wait": sickness.hammers_wait(record, frozen),
+        "7 sickness leaves time": sickness.sickness_leaves_time(record, frozen),
         "7 late bids lose": late_bids_lose(record),
         "7 stamps are not ahead": stamps_are_not_ahead(record),
     }
+    if record.pauses:
+        checks |= {name: iter(()) for name in BLIND_TO_PAUSES}
     return {name: list(found) for name, found in checks.items()}
 
 
@@ -148,7 +162,7 @@ def judge(
         raise RuntimeError(f"{out} holds no record")
     with ProcessPoolExecutor(workers) as pool:
         sales = pool.map(partial(_judge_sale, marks, frozen), folders)
-        found, phases, attempts, sightings, ends = zip(*sales)
+        found, phases, attempts, sightings, timings = zip(*sales)
     wholes = []
     for index, (at, name) in enumerate(marks):
         whole = Phase()
@@ -160,7 +174,7 @@ def judge(
     verdict = {name: [one for of_sale in found for one in of_sale[name]] for name in found[0]}
     verdict = {name: without_hand_overs(some, changes) for name, some in verdict.items()}
     if changes:
-        verdict |= violations_by_the_logs(list(ends), changes)
+        verdict |= violations_by_the_logs(list(timings), changes)
     if deliveries := Delivery.load(out):
         print(fencing.summary(deliveries))
         verdict |= violations_on_the_wire(deliveries)
@@ -173,5 +187,5 @@ def judge(
             print(f"         {sentence}")
     if figures:
         summary = {"phases": wholes, "requests": sum(attempts), "violations": verdict}
-        figures.write_text(json.dumps(summary | {"sales": ends}))
+        figures.write_text(json.dumps(summary | {"sales": timings}))
     return sum(map(len, verdict.values()))

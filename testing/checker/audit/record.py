@@ -5,6 +5,7 @@ import time
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from datetime import datetime, timezone
+from math import inf
 from pathlib import Path
 from typing import Any, NamedTuple, TextIO
 
@@ -50,9 +51,19 @@ class Attempt(NamedTuple):
     done: float
     status: int
     body: str  # The answer as it came, or why there was none.
-    gateway: int = -1  # A bid's, by its place in the list.
+    gateway: int = -1  # By its place in the list.
     written: float | None = None  # When the kernel had all of a bid; None if it had to wait.
     abandon: bool = False
+    pong: float | None = None  # When a ping that followed a bid on its stream was answered.
+
+    @property
+    def read_by(self) -> float:
+        """When the gateway had certainly read it."""
+        return self.pong or (inf if self.status == NO_ANSWER else self.done)
+
+    @property
+    def found_no_lease(self) -> bool:
+        return self.status == 503 and "lost its lease" in self.body
 
     @property
     def settles(self) -> bool:
@@ -84,7 +95,8 @@ class Sighting(NamedTuple):
 
 
 class Note(NamedTuple):
-    """Anything rarer: a notice, `stale`, `abandoned`, `still_waiting`, `current_again` or `owner`.
+    """Anything rarer: a notice, `stale`, `abandoned`, `still_waiting`, `current_again`, `owner`,
+    `pause` or `reconnect`.
 
     `unsent` and `stall` are the checker's own: a bid that it had no room for, and lateness.
     """
@@ -166,6 +178,10 @@ class SaleRecord:
                 record.notes.append(Note(*values))
         record.attempts.sort(key=lambda attempt: attempt.sent)
         return record
+
+    @property
+    def pauses(self) -> list[Window]:
+        return [(note.at, note.value) for note in self.notes if note.what == "pause"]
 
     def attempts_by_key(self) -> dict[tuple[str, str], list[Attempt]]:
         keys: dict[tuple[str, str], list[Attempt]] = {}

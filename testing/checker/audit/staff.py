@@ -16,6 +16,7 @@ LOT_SPACING_S = 2.0
 RULER_SPACING_S = 0.25
 LIVE_LOT_S = 4.0
 LEAD_IN_S = 8.0
+UNPAUSED_SHARE = 0.55  # Of a sale that is often paused, less the time that resuming gives back.
 
 TABLE = [{"from": 0, "step": 10}, {"from": 2000, "step": 25}]
 STYLES: list[Json] = [
@@ -54,6 +55,11 @@ class Options:
     clock: Clock
     start: float | None = None
     one_end: bool = False
+    pings: bool = False
+    pauses: bool = False
+
+    def pauses_sale(self, index: int) -> bool:
+        return self.pauses and index >= len(STYLES)
 
 
 @dataclass
@@ -86,11 +92,11 @@ class Staff:
         self._servers = [Http(url) for url in urls]
         self._options = options
 
-    async def call(self, method: str, path: str, body: object = None) -> Any:
+    async def call(self, method: str, path: str, body: object = None, key: str = "") -> Any:
         """Returns the answer, or None for a GET of something that does not exist."""
         give_up = self._options.clock.now() + self._options.patience
         while True:
-            status, text = await self._servers[0].call(method, path, self._options.token, body)
+            status, text = await self._servers[0].call(method, path, self._options.token, body, key)
             if status in (200, 201):
                 return json.loads(text)
             if status == 404 and method == "GET":
@@ -117,7 +123,8 @@ def _sale(options: Options, index: int, start: float, chance: random.Random) -> 
     live = terms["kind"] == "live"
     spacing = LIVE_LOT_S if live else RULER_SPACING_S if style is RULER else LOT_SPACING_S
     lots: dict[str, Json] = {}
-    for number in range(1, int(options.seconds / spacing) + 1):
+    seconds = options.seconds * (UNPAUSED_SHARE if options.pauses_sale(index) else 1)
+    for number in range(1, int(seconds / spacing) + 1):
         spec: Json = {"lot": str(number), "title": f"Lot {number}", "opening": 100}
         if not live:
             spec["ends_at"] = rfc3339(start + spacing * (number + index / options.sales))

@@ -19,6 +19,7 @@ class View:
     def __init__(self, plan: Plan, recorder: Recorder) -> None:
         self.now = plan.options.clock.now
         self.recorder = recorder
+        self.plan = plan
         self.newest: dict[tuple[str, str], Sighting] = {}
         self.unclosed = {sale.name: list(sale.lots) for sale in plan.sales}
 
@@ -50,6 +51,7 @@ class Stream:
         self._watches = watches
         self._asked: dict[tuple[str, str], tuple[float, int]] = {}
         self._waiting: dict[str, asyncio.Future[Answer]] = {}
+        self._pongs: dict[str, Written] = {}
         self._heard = 0.0
         self._lost_at: float | None = None
 
@@ -80,6 +82,7 @@ class Stream:
         self.socket = None
         self.watching.clear()
         self._asked.clear()
+        self._pongs.clear()
         if len(self._urls) > 1 and not on_purpose:
             self._lost_at = self._lost_at or self._heard
         for key in list(self._waiting):
@@ -116,6 +119,12 @@ class Stream:
         elif kind in ("won", "leading", "outbid", "stale"):
             note = Note(kind, now, lot, self._bidder, message.get("version", 0), self.name)
             self._view.recorder.add(sale, note)
+        elif kind == "pong" and (ponged := self._pongs.pop(message.get("id"), None)):
+            ponged()
+        elif kind == "reconnect":
+            plan = self._view.plan
+            gateway = plan.options.gateways.index(self._urls[0])
+            self._view.recorder.add(plan.sales[0].name, Note(kind, now, value=gateway))
         elif kind == "error":
             print(f"an error that answers no bid: {text}", flush=True)
 
@@ -137,11 +146,14 @@ class Stream:
     def can_take(self, key: str) -> bool:
         return self.socket is not None and key not in self._waiting
 
-    async def bid(self, message: Json, written: Written) -> Answer:
+    async def bid(self, message: Json, written: Written, ponged: Written) -> Answer:
         assert self.socket
         future: asyncio.Future[Answer] = asyncio.Future()
         self._waiting[message["key"]] = future
         self.socket.send({"type": "bid", **message}, written)
+        if self._view.plan.options.pings:
+            self._pongs[ping := uuid.uuid4().hex[:12]] = ponged
+            self.socket.send({"type": "ping", "id": ping})
         # The key stays taken after a timeout, so a late answer is never read as another copy's.
         try:
             async with asyncio.timeout(PATIENCE_S):

@@ -19,9 +19,15 @@ def _hosts(text: str) -> dict[str, str]:
     return {node: host for node, _, host in (pair.partition("=") for pair in text.split(","))}
 
 
+def _run(name: str) -> str:
+    if name not in RUNS:
+        raise argparse.ArgumentTypeError(f"there is no run named {name}; see the README")
+    return name
+
+
 def _arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python3 -m drill", description=__doc__)
-    parser.add_argument("run", choices=RUNS)
+    parser.add_argument("run", type=_run, help="one of those in the README")
     commands = parser.add_subparsers(dest="command", required=True)
     commands.add_parser("outside", help="list the faults that the machines' host must inflict")
     report = commands.add_parser("report", help="list the figures, and exit with 1 on a miss")
@@ -48,6 +54,8 @@ def _arguments() -> argparse.Namespace:
             "out": "a new folder for logs and figures, off that disk",
         }.items():
             command.add_argument(f"--{name}", required=True, type=Path, help=meaning)
+    for command in (local, first, follow, stop):
+        command.add_argument("--old-gavel", type=Path, help="the release that an upgrade is from")
     return parser.parse_args()
 
 
@@ -58,8 +66,10 @@ def main() -> int:
         for step in sorted(timetable.outside, key=lambda step: step.at):
             print(json.dumps(step._asdict()))
         return 0
+    if given.command != "report" and timetable.upgrades != bool(given.old_gavel):
+        raise SystemExit("An upgrade needs --old-gavel, and no other run takes it")
     if given.command == "local":
-        play(given.run, timetable, given.gavel.resolve(), given.folder.resolve())
+        play(given.run, timetable, given.gavel.resolve(), given.folder.resolve(), given.old_gavel)
     if given.command in ("local", "report"):
         misses = Report(timetable, given.folder).misses()
         print(f"{len(misses)} misses", *misses, sep="\nMISS ")

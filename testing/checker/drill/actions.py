@@ -7,18 +7,21 @@ import json
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from functools import cached_property
 
 from audit.net import Http
 from audit.record import NO_ANSWER, Json, rfc3339
 
 from .flood import flood
+from .links import Conditions, Links
 from .processes import Processes
 from .site import Site
-from .timetable import ACCOUNTS
+from .timetable import ACCOUNTS, CLIENT
 
 STORM_RATE = 6667
 STORM_WATCHERS = 2000
@@ -80,6 +83,27 @@ class Actions:
             time.sleep(1.98)
             self.wake()
             time.sleep(0.02)
+
+    def upgrade(self) -> None:
+        self._site.upgraded.touch()
+        if self._node != CLIENT:
+            self._processes.kill(self._node, signal.SIGTERM)
+            self.start()
+
+    @cached_property
+    def _links(self) -> Links:
+        return Links(*self._addresses(CLIENT))
+
+    def _addresses(self, nodes: str) -> list[str]:
+        return [socket.gethostbyname(self._site.hosts[node]) for node in nodes.split(",")]
+
+    def impair(self, nodes: str, *conditions: float) -> None:
+        for address in self._addresses(nodes):
+            self._links.impair(address, Conditions(*conditions))
+
+    def mend(self, nodes: str) -> None:
+        for address in self._addresses(nodes):
+            self._links.mend(address)
 
     def _own_disk(self) -> str:
         if not self._site.disk.is_mount() or self._site.disk.stat().st_dev == os.stat("/").st_dev:
@@ -155,8 +179,22 @@ class Actions:
             raise RuntimeError(f"{outcome}: {said}")
         return said
 
+    def _status(self) -> Json:
+        status: Json = json.loads(_run(self._site.operator("status", "--json")))
+        return status
+
+    def sick_gateways(self) -> str:
+        named = (sick for shard in self._status()["shards"] for sick in shard["sick_gateways"])
+        return ", ".join(sorted({f"{s['gateway']} is {s['symptom']}" for s in named})) or "none"
+
+    def require_upgraded(self) -> str:
+        status = self._status()
+        if status["not_upgraded"] or not status["cluster_id"]:
+            raise RuntimeError(f"format {status['format']}, waiting for {status['not_upgraded']}")
+        return f"format {status['format']}"
+
     def status(self) -> str:
-        status = json.loads(_run(self._site.operator("status", "--json")))
+        status = self._status()
         behind = [node["name"] for node in status["nodes"] if not node["caught_up"]]
         return "healthy" if status["healthy"] else f"not healthy; behind: {behind}"
 

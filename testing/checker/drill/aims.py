@@ -56,6 +56,8 @@ def of_the_checker(aim: Aim, phase: Json) -> Iterator[str]:
         "error": ERROR_MS,
         "current again": CURRENT_AGAIN_MS if aim.gap_ms else None,
         "close late": aim.close_late_ms,
+        "hammer": aim.hammer_ms,
+        "end moved": 0 if aim.ends_stay else None,
         "first answer": aim.first_answer_ms,
     }
     for what, limit in limits.items():

@@ -18,7 +18,7 @@ from audit.record import Clock
 from .pace import Pace
 from .processes import Processes
 from .site import PORTS, Site
-from .timetable import CLIENT, GATEWAYS
+from .timetable import CLIENT
 
 COUNTERS = "counters.jsonl"
 PROBE_GAP_S = 0.05
@@ -94,7 +94,7 @@ class _Probes:
 
 
 def _write(site: Site, processes: Processes, clock: Clock, probes: _Probes) -> None:
-    ports = [f"{int(site.address(node).rpartition(':')[2]):04X}" for node in GATEWAYS]
+    ports = [f"{int(site.address(node).rpartition(':')[2]):04X}" for node in site.gateways]
     before = _totals()
     with (site.out / COUNTERS).open("a", buffering=1) as file:
         while True:

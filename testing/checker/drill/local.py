@@ -67,7 +67,9 @@ class _Network:
             self._route(source, target, NOBODY)
 
 
-def play(run: str, timetable: Timetable, gavel: Path, folder: Path) -> None:
+def play(
+    run: str, timetable: Timetable, gavel: Path, folder: Path, old: Path | None = None
+) -> None:
     """Leaves each machine's `--out` under the folder."""
     unsafe = {str(step.action) for step in timetable.steps} & MACHINE_ACTIONS
     unsafe |= {str(step.fault) for step in timetable.outside} - SAFE_FAULTS
@@ -75,9 +77,9 @@ def play(run: str, timetable: Timetable, gavel: Path, folder: Path) -> None:
         raise SystemExit(f"{run} needs machines of its own, for {', '.join(sorted(unsafe))}")
     folder.mkdir(parents=True)
     secrets, token = folder / "secrets", folder / "token"
-    subprocess.run([gavel, "secrets", secrets], check=True, stdout=subprocess.DEVNULL)
+    subprocess.run([old or gavel, "secrets", secrets], check=True, stdout=subprocess.DEVNULL)
     admin = ["token", "drill", "--role", "admin", "--house", "drill", "--secrets", str(secrets)]
-    token.write_bytes(subprocess.check_output([str(gavel), *admin]))
+    token.write_bytes(subprocess.check_output([str(old or gavel), *admin]))
     with ExitStack() as cleanup:
         network = _Network(timetable.nodes, cleanup)
         witness = cleanup.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm"))
@@ -91,6 +93,7 @@ def play(run: str, timetable: Timetable, gavel: Path, folder: Path) -> None:
                 line += [f"--gavel={gavel}", f"--secrets={secrets}", f"--token-file={token}"]
                 line += [f"--witness={witness}", f"--out={folder / node}"]
                 line += [f"--disk={folder / 'disk'}", f"--work={folder / node / 'work'}"]
+                line += [f"--old-gavel={old}"] if old else []
                 started[node] = subprocess.Popen(line, env={"GAVEL_CORES": "2", **os.environ})
             return started
 

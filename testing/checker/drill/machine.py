@@ -7,6 +7,7 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from subprocess import CalledProcessError
 
 from audit.record import Clock
 from audit.staff import LEAD_IN_S
@@ -59,7 +60,7 @@ class Machine:
         began, failed = self._clock.now(), False
         try:
             result = work()
-        except (OSError, RuntimeError, ValueError) as error:
+        except (OSError, RuntimeError, ValueError, CalledProcessError) as error:
             result, failed = str(error), True
         times = {"due": due, "began": began, "ended": self._clock.now()}
         line = {"node": node, "action": action, **times, "failed": failed, "result": result}
@@ -88,6 +89,8 @@ class Machine:
         load += ["--seconds", self._timetable.seconds_of_lots, "--patience", 300]
         if self._timetable.one_end:
             load += ["--one-end", "--start", self._start]
+        if self._timetable.for_sickness:
+            load += ["--pings", "--pauses"]
         return [*AUDIT, "record", self._site.record, *self._site.client_options, *load]
 
     def _judge(self) -> None:
@@ -103,4 +106,6 @@ class Machine:
         options = ["--phases", out / PHASES, "--figures", out / FIGURES, "--workers", 6]
         for gateway, began, ended in self._timetable.frozen_gateways:
             options += ["--frozen", gateway, self._start + began, self._start + ended + STRAY_S]
+        for gateway, began, ended in self._timetable.sicknesses:
+            options += ["--sick", gateway, self._start + began, self._start + ended]
         self._processes.spawn("judge", [*AUDIT, "judge", self._site.record, *options]).wait()

@@ -46,8 +46,8 @@ class Processes:
             raise RuntimeError(f"{name} is not running")
         os.killpg(pid, which)
 
-    def kill(self, name: str) -> None:
-        self.send(name, signal.SIGKILL)
+    def kill(self, name: str, by: signal.Signals = signal.SIGKILL) -> None:
+        self.send(name, by)
         while self.pid(name):
             time.sleep(0.01)
 

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from audit.figures import STAFF_HELD
 
 from .closes import CLOSES
+from .sick import SICK
 from .timetable import (
     ACCOUNTS,
     CLIENT,
@@ -332,4 +333,5 @@ RUNS: dict[str, Callable[[], Timetable]] = {
     "saturation": saturation,
     "restarts": restarts,
     **CLOSES,
+    **SICK,
 }

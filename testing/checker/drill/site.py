@@ -4,7 +4,7 @@ import sys
 from dataclasses import dataclass
 from pathlib import Path
 
-from .timetable import ACCOUNTS, GATEWAYS
+from .timetable import ACCOUNTS
 
 PORTS = {"gateway": 8079, "probe": 8170, "tap": 8178, ACCOUNTS: 8179, "ledger": 8179}
 AUDIT = [sys.executable, "-m", "audit"]
@@ -21,6 +21,7 @@ class Site:
     witness: Path
     work: Path
     out: Path
+    old_gavel: Path | None = None
 
     @property
     def here(self) -> list[str]:
@@ -31,8 +32,12 @@ class Site:
         return [node for node in self.hosts if node.startswith("ledger")]
 
     @property
+    def gateways(self) -> list[str]:
+        return sorted(node for node in self.hosts if node.startswith("gateway"))
+
+    @property
     def gateway_urls(self) -> list[str]:
-        return [self.url(gateway) for gateway in GATEWAYS]
+        return [self.url(gateway) for gateway in self.gateways]
 
     @property
     def record(self) -> Path:
@@ -41,6 +46,15 @@ class Site:
     @property
     def losing_replies(self) -> Path:
         return self.work / "losing-replies"
+
+    @property
+    def upgraded(self) -> Path:
+        return self.work / "upgraded"
+
+    @property
+    def release(self) -> Path:
+        """The command that this machine runs now."""
+        return self.old_gavel if self.old_gavel and not self.upgraded.exists() else self.gavel
 
     def address(self, node: str) -> str:
         kind, _, number = node.partition("-")
@@ -54,7 +68,7 @@ class Site:
             relay = ["--listen", self.address(node), "--accounts", self.url(ACCOUNTS)]
             return [*AUDIT, "tap", self.out, *relay, "--lose-replies-while", self.losing_replies]
         kind = node.partition("-")[0]
-        line = [self.gavel, kind, "--listen", self.address(node), "--secrets", self.secrets]
+        line = [self.release, kind, "--listen", self.address(node), "--secrets", self.secrets]
         if kind == ACCOUNTS:
             return [*line, "--data", self.disk / node, "--plain-http"]
         if kind == "gateway":
@@ -67,7 +81,7 @@ class Site:
         return line
 
     def operator(self, *words: object) -> list[object]:
-        return [self.gavel, *words, "--ledger", self._seeds, "--secrets", self.secrets]
+        return [self.release, *words, "--ledger", self._seeds, "--secrets", self.secrets]
 
     @property
     def client_options(self) -> list[object]:

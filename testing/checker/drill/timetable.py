@@ -5,6 +5,8 @@ from contextlib import contextmanager
 from dataclasses import dataclass, field
 from typing import Literal, NamedTuple
 
+from audit.figures import NO_LEASE, SENT_AWAY
+
 CLIENT, ACCOUNTS = "client", "accounts"
 GATEWAYS = ("gateway-1", "gateway-2")
 Names = tuple[str, ...]
@@ -47,6 +49,11 @@ Action = Literal[
     "storm",
     "flood",
     "add_timers",
+    "impair",
+    "mend",
+    "sick_gateways",
+    "upgrade",
+    "require_upgraded",
 ]
 Fault = Literal[
     "partition",
@@ -60,6 +67,12 @@ Fault = Literal[
     "replace",
     "power_on",
 ]
+
+
+def without_lease(gateways: Names) -> Names:
+    """What the clients of these gateways meet once they have lost a lease."""
+    numbers = [gateway.partition("-")[2] for gateway in gateways]
+    return tuple(what.format(number) for number in numbers for what in (NO_LEASE, SENT_AWAY))
 
 
 class Step(NamedTuple):
@@ -92,6 +105,8 @@ class Aim(NamedTuple):
     stale: bool = False
     close_late_ms: int | None = None
     first_answer_ms: int | None = None
+    hammer_ms: int | None = None
+    ends_stay: bool = False
 
 
 class Period(NamedTuple):
@@ -107,7 +122,11 @@ class Timetable:
     sales: int = 12
     busy_loops: int = 0
     one_end: float = 0  # If given, each sale has one lot, and all are due then.
+    gateway_count: int = len(GATEWAYS)
+    for_sickness: bool = False  # The checker also pings behind its bids, and pauses some sales.
+    upgrades: bool = False  # Every node begins on the old release.
     now: float = 0
+    sicknesses: list[tuple[int, float, float]] = field(default_factory=list)
     steps: list[Step] = field(default_factory=list)
     outside: list[OutsideStep] = field(default_factory=list)
     periods: list[Period] = field(default_factory=list)
@@ -117,8 +136,12 @@ class Timetable:
         return tuple(f"ledger-{number + 1}" for number in range(self.replicas))
 
     @property
+    def gateways(self) -> Names:
+        return tuple(f"gateway-{number + 1}" for number in range(self.gateway_count))
+
+    @property
     def nodes(self) -> Names:
-        return (*self.ledgers, *GATEWAYS, ACCOUNTS, CLIENT)
+        return (*self.ledgers, *self.gateways, ACCOUNTS, CLIENT)
 
     @property
     def minorities(self) -> list[Names]:
@@ -131,6 +154,8 @@ class Timetable:
         """An outage gives back its time and as much again, so fewer lots last until the end."""
         if self.one_end:
             return self.one_end
+        if self.for_sickness:
+            return self.now
         spans = zip(self.periods, self.periods[1:])
         return self.now + 10 - 2 * sum(b.at - a.at for a, b in spans if a.name.startswith("!"))
 
@@ -143,10 +168,14 @@ class Timetable:
     @property
     def frozen_gateways(self) -> list[tuple[int, float, float]]:
         """Each one's place in the list, and when it is paused and woken."""
-        steps = sorted(step for step in self.steps if step.node in GATEWAYS)
+        steps = sorted(step for step in self.steps if step.node in self.gateways)
         wakes = [step for step in steps if step.action == "wake"]
         return [
-            (GATEWAYS.index(node), at, next(w.at for w in wakes if w.node == node and w.at > at))
+            (
+                self.gateways.index(node),
+                at,
+                next(w.at for w in wakes if w.node == node and w.at > at),
+            )
             for at, node, action, _ in steps
             if action == "pause"
         ]

@@ -48,6 +48,10 @@ class InTime(unittest.TestCase):
         self.assertTrue(self.accused(closed(0.85, 0.9)))
         self.assertEqual(["7 bids in time are heard"], self.broken())
 
+    def test_a_pong_outweighs_what_the_refusal_says(self) -> None:
+        self.assertTrue(self.accused(closed(0.85, 1.2)._replace(pong=T + 0.89)))
+        self.assertFalse(self.accused(closed(0.85, 1.2)._replace(pong=T + 0.91)))
+
     def test_a_bid_that_lay_unread_is_counted_but_accuses_nobody(self) -> None:
         self.assertFalse(self.accused(closed(0.3, 1.2)))
         self.assertEqual(1, self.late_refusals())
