@@ -227,6 +227,7 @@ final class Owner {
         tickWanted = closer.drive(this, lastStamp, lastHeard);
         settler.drive(this);
       }
+      tickWanted |= undecided != null && undecided.wantsEntry(lastHeard);
       reads.ask(raft);
     }
     if (!raft.canPropose()) {

@@ -58,10 +58,15 @@ final class Undecided {
   }
 
   void add(Backlog.Waiting command, ByteString result) {
+    // Its end came before it was read. The timers may have lost that end, to a pause in the same
+    // entry, and no later time can become final while a bid holds back its lane's watermark.
+    long readAt = command.readAt() + clock.now() - loop.millis();
+    long awaited = Math.max(Math.min(auction.nextDeadline(), readAt), auction.heard() + 1);
     if (held.isEmpty()) {
-      until = Math.max(auction.nextDeadline(), auction.heard() + 1);
+      until = awaited;
       gaps = auction.gaps();
     }
+    until = Math.min(until, awaited);
     if (command.answer() instanceof Vague vague
         && !command.sender().barred()
         && endsAfter(command, vague.from())) {
@@ -73,6 +78,11 @@ final class Undecided {
     } else {
       giveUp(new Held(command, result));
     }
+  }
+
+  /** Whether another entry would release the commands, after one that is final this far. */
+  boolean wantsEntry(long lastHeard) {
+    return !held.isEmpty() && lastHeard < until && until <= Math.min(finality.through(), clock.now());
   }
 
   /** Queues the commands again if an end has become final, or time has been given back. */

@@ -223,6 +223,30 @@ class FinalEndTest extends ClosingLot {
     assertThat(late.getFirst().getRefusal().getCode()).isEqualTo("closed");
   }
 
+  /** The pause waits for the first end, and is then logged in one entry with a late bid. */
+  @Test
+  void aPauseDoesNotStrandTheBidsThatWaitedForAnEnd() {
+    open(0);
+    var second = Command.newBuilder();
+    second.getPutLotBuilder().setLot("2").setTitle("Urn").setOpening(100).setEndsAt(end + 150);
+    clients.staff(LOT.sale(), second, _ -> {});
+    String lagging = cluster.gateways.remove(1).process.name;
+    at(-1000, () -> cluster.network.slow(lagging, owner().name, 400));
+    var pause = Command.newBuilder().setPause(Pause.getDefaultInstance());
+    at(50, () -> clients.staff(LOT.sale(), pause, _ -> {}));
+    List<Result> late = new ArrayList<>();
+    // Other bids fill the pipeline behind the entry that makes the first end final.
+    at(300, () -> cluster.machines.forEach(machine -> machine.disk.stall()));
+    for (long time = 360; time < 400; time += 5) {
+      bidAt(time, 0);
+    }
+    at(399, () -> send(command("2", 100).toByteString(), 0, late));
+    at(400, () -> cluster.machines.forEach(machine -> machine.disk.unstall()));
+
+    lotAt(0);
+    assertThat(late).extracting(bid -> bid.getRefusal().getCode()).containsExactly("paused");
+  }
+
   /**
    * Expected to fail: to an owner, such a gateway is a dead one. This pins what happens instead.
    */
