@@ -44,6 +44,8 @@ def takeovers_under(folder: Path) -> list[Takeover]:
 
 def owners_and_ends(record: SaleRecord) -> Json:
     """What the checks below need of a sale. The logs may be on another machine."""
+    if record.pauses:  # No gap moves a sale while it is paused.
+        return {"owners": [], "ends": [], "outages": []}
     ends = [(record.close_of(lot) or {}).get("ends_at") for lot in record.lots]
     return {
         "owners": [(n.at, int(n.lot), n.who) for n in record.notes if n.what == "owner"],
