@@ -6,7 +6,16 @@ the owner of some is a follower of the rest.
 
 from collections.abc import Callable
 
-from .timetable import CLIENT, GATEWAYS, LOST_GATEWAY, NO_QUORUM, Aim, Names, Timetable
+from .timetable import (
+    CLIENT,
+    GATEWAYS,
+    LOST_GATEWAY,
+    NO_QUORUM,
+    Aim,
+    Names,
+    Timetable,
+    without_lease,
+)
 
 OWNER, FOLLOWERS = ("ledger-1",), ("ledger-2", "ledger-3")
 SHED = ("overloaded", *NO_QUORUM)
@@ -39,7 +48,8 @@ def followers_frozen() -> Timetable:
 
 def gateway_frozen() -> Timetable:
     """It stays frozen for longer than a close may wait for it."""
-    return _frozen(GATEWAYS[:1], 0.27, 7, HEARD._replace(errors=("silence", *LOST_GATEWAY)))
+    errors = ("silence", *LOST_GATEWAY, *without_lease(GATEWAYS[:1]))
+    return _frozen(GATEWAYS[:1], 0.27, 7, HEARD._replace(errors=errors))
 
 
 def owner_unreachable() -> Timetable:

@@ -17,6 +17,7 @@ from .timetable import (
     Aim,
     Names,
     Timetable,
+    without_lease,
 )
 
 NO_ERRORS = Aim()
@@ -122,9 +123,10 @@ def lossy_network(t: Timetable) -> None:
     t.hold(8, "loss, duplicates and reordering", lossy)
     t.do(GATEWAYS[:1], "kill")
     t.do(GATEWAYS[:1], "start", after=5)
-    t.hold(12, "the same, and gateway-1 killed", lossy._replace(errors=LOST_GATEWAY))
+    killed = lossy._replace(errors=LOST_GATEWAY + without_lease(GATEWAYS[:1]))
+    t.hold(12, "the same, and gateway-1 killed", killed)
     t.inflict("lift_conditions", t.nodes)
-    t.hold(4, "network mended", lossy._replace(errors=LOST_GATEWAY))
+    t.hold(4, "network mended", killed)
 
 
 def no_quorum(t: Timetable) -> None:
