@@ -82,7 +82,9 @@ final class Undecided {
 
   /** Whether another entry would release the commands, after one that is final this far. */
   boolean wantsEntry(long lastHeard) {
-    return !held.isEmpty() && lastHeard < until && until <= Math.min(finality.through(), clock.now());
+    return !held.isEmpty()
+        && lastHeard < until
+        && until <= Math.min(finality.through(), clock.now());
   }
 
   /** Queues the commands again if an end has become final, or time has been given back. */
