@@ -113,3 +113,31 @@ second link only beside one that had worked, so they waited out the dial's 2 s. 
 A router now dials again every 600 ms beside any unanswered link to a node that it has ever heard. A node that it has never heard is spared, since a thousand
 machines starting together can make a first handshake slow. All of 8,200,000 to 8,299,999 then passed at a66894f: 1,648,551 faults, 28,983,539 bids, 5,670,836
 receipts and 1,211,848 bookings.
+
+## Planted bugs after leases and many gateways
+
+Two planted bugs now survived about 700 seeds, and seven more survived the first 36.
+
+`change-without-version` had become a patch to dead code. It dropped the version of an `UNLIMITED_HOLD`, and format 4 makes a
+`SHIFT` in its place. Its scripted test still failed, so only the seeds noticed. It now drops the version of a `SHIFT`, and seed 1 catches it.
+
+`dial-only-directly` needs one gateway cut from an owner that stays in office while a lot ends. Random partitions seldom build that:
+with `FAULTS=PARTITION` the first failure was seed 296. The new fault `BROKEN_PATH` builds just that. It occurs only when named, so
+the default seeds did not change.
+
+| Planted bug | Faults | Seeds that fail with it |
+|---|---|---|
+| `dial-only-directly` | `BROKEN_PATH` | 4 of 42; none of 150 without it |
+| `forget-leases`, which had no seed | `HAND_OVER,BROKEN_PATH` | 2 of 100; none of 200 without it. None of 100 with `HAND_OVER,UNREACHABLE` |
+| `expire-without-gap`, which had no seed | `UNREACHABLE,PARTITION` | 3 of 82; one other of 100 without it. None of 100 with `SICK_GATEWAY` |
+| `acknowledge-before-sync` | `CRASH_AT_ANSWER` | 3 of 70 |
+| `failure-means-settled` | `RECEIVER_TROUBLE` | 5 of 9 |
+| `ignore-silent-gateways` | `UNREACHABLE` | 3 of 56 |
+| `read-without-quorum` | `OLD_OWNER_WAKES` | 4 of 8 |
+| `trust-old-disk` | `DISK_ROLLBACK,CRASH_AT_ANSWER` | 3 of 18. None of 80 with rollbacks alone |
+| `share-old-confirmation` | `BAD_WEATHER` | 1 of 80. None of 80 each with `HICCUP` and `GATEWAY_PAUSE` |
+| `release-on-revoking`, which still has no seed | `SICK_GATEWAY` | None of 100 |
+
+Most of the time went on warming up a JVM for each bug. On a busy machine, a cold one took 86 s of CPU for 60 seeds, or 49 s with only
+the quick compiler. A warm one ran 60 in about 4 s on six cores. So one JVM now runs every bug's seeds, and swaps the patched class
+in and out. The price is a limit on what a patch may change, and a deprecated JVM option for patches that add or remove a lambda.

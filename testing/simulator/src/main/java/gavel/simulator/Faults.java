@@ -41,8 +41,12 @@ final class Faults {
     SILENT_DROP,
     HICCUP,
     UNREACHABLE,
-    SICK_GATEWAY
+    SICK_GATEWAY,
+    BROKEN_PATH
   }
+
+  /** Each is a rare case of another kind, so a run has it only if it is asked for by name. */
+  static final List<Kind> AIMED = List.of(Kind.BROKEN_PATH);
 
   /** The kinds that affect one ledger node only. */
   static final List<Kind> LOCAL =
@@ -83,6 +87,11 @@ final class Faults {
     scapegoat = world.pick(cluster.machines);
     badDisks = aMinority();
     badClocks = aMinority();
+  }
+
+  /** Reads kinds that are separated by commas. */
+  static List<Kind> parse(String names) {
+    return Stream.of(names.split(",")).filter(name -> !name.isEmpty()).map(Kind::valueOf).toList();
   }
 
   int injected() {
@@ -158,6 +167,7 @@ final class Faults {
       case SILENT_DROP -> dropGatewayLinks(target());
       case HICCUP -> hiccup();
       case UNREACHABLE -> cut(List.of(target().name), gatewayNames());
+      case BROKEN_PATH -> cut(List.of(target().name), List.of(world.pick(gatewayNames())));
       case GATEWAY_DEATH -> cluster.restartGateway(anyGateway(), world.chance(0.5));
       case SICK_GATEWAY -> sicken(anyGateway());
       case GATEWAY_PAUSE -> pause(List.of(world.pick(cluster.gateways).process));

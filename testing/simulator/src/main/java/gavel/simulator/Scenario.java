@@ -2,7 +2,6 @@ package gavel.simulator;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -30,18 +29,11 @@ record Scenario(
     int faultGapMillis,
     List<Faults.Kind> faults) {
 
-  /** If any are named, every seed has these kinds of fault and no others. */
-  private static final List<Faults.Kind> ONLY =
-      Pattern.compile(",")
-          .splitAsStream(System.getProperty("gavel.simulator.faults", ""))
-          .filter(name -> !name.isEmpty())
-          .map(Faults.Kind::valueOf)
-          .toList();
-
-  static Scenario draw(World world) {
+  /** If {@code only} names any kinds of fault, the run has those and no others. */
+  static Scenario draw(World world, List<Faults.Kind> only) {
     int replicas = world.chance(0.7) ? 3 : 5;
     int nodes = replicas + (world.chance(0.7) ? 0 : world.between(1, 2));
-    boolean oneBadMachine = world.chance(0.15) && ONLY.isEmpty();
+    boolean oneBadMachine = world.chance(0.15) && only.isEmpty();
     double variety = world.pick(List.of(0.2, 0.5, 1.0));
     return new Scenario(
         replicas,
@@ -57,7 +49,8 @@ record Scenario(
         (int) world.spread(300, 6000),
         Arrays.stream(Faults.Kind.values())
             .filter(kind -> !oneBadMachine || Faults.LOCAL.contains(kind))
-            .filter(kind -> ONLY.isEmpty() ? world.chance(variety) : ONLY.contains(kind))
+            .filter(kind -> !Faults.AIMED.contains(kind) || only.contains(kind))
+            .filter(kind -> only.isEmpty() ? world.chance(variety) : only.contains(kind))
             .toList());
   }
 

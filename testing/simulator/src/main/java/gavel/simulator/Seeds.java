@@ -25,10 +25,11 @@ public final class Seeds {
       System.exit(2);
     }
     long first = Long.parseLong(args[0]);
+    List<Faults.Kind> only = Faults.parse(System.getProperty("gavel.simulator.faults", ""));
     List<Report> reports =
         args.length == 1
-            ? List.of(Simulation.run(first, System.out::println))
-            : run(first, Long.parseLong(args[1]));
+            ? List.of(Simulation.run(first, only, System.out::println))
+            : run(first, Long.parseLong(args[1]), only);
     List<Report> failures = reports.stream().filter(Seeds::fails).toList();
     for (Report report : failures) {
       System.out.printf("seed %d broke %s: %s%n", report.seed(), report.broken(), report.detail());
@@ -55,7 +56,7 @@ public final class Seeds {
   }
 
   /** Runs seeds in order on every core, and starts no more once one has failed. */
-  static List<Report> run(long first, long count) {
+  static List<Report> run(long first, long count, List<Faults.Kind> only) {
     AtomicLong next = new AtomicLong(first);
     Map<Long, Report> reports = new ConcurrentSkipListMap<>();
     long end = first + count;
@@ -64,7 +65,7 @@ public final class Seeds {
         .forEach(
             _ -> {
               for (long seed = next.getAndIncrement(); seed < end; seed = next.getAndIncrement()) {
-                Report report = Simulation.run(seed, null);
+                Report report = Simulation.run(seed, only, null);
                 reports.put(seed, report);
                 if (fails(report)) {
                   next.set(end);

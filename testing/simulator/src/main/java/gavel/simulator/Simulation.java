@@ -68,11 +68,11 @@ final class Simulation {
   }
 
   /** Runs a seed, and tells {@code trace} of every message and fault. */
-  static Report run(long seed, @Nullable Consumer<String> trace) {
+  static Report run(long seed, List<Faults.Kind> only, @Nullable Consumer<String> trace) {
     World world = new World(seed, trace);
     return run(
         seed,
-        new Simulation(world, Scenario.draw(world), GatewayTier.draw(world)),
+        new Simulation(world, Scenario.draw(world, only), GatewayTier.draw(world)),
         it -> it.slipping = seed >= FIRST_SEED_WITH_SLIPS);
   }
 

@@ -11,7 +11,7 @@ class SimulationTest {
 
   @Test
   void everySeedKeepsThePromises() {
-    List<Report> reports = Seeds.run(0, SEEDS);
+    List<Report> reports = Seeds.run(0, SEEDS, List.of());
     assertThat(reports).filteredOn(report -> report.broken() != null).isEmpty();
     assertThat(reports).allMatch(report -> report.bookings() > 0);
     assertThat(reports.stream().mapToLong(Report::receipts).sum()).isGreaterThan(10L * SEEDS);
@@ -20,7 +20,7 @@ class SimulationTest {
 
   @Test
   void correctedSlipsKeepThePromises() {
-    List<Report> reports = Seeds.run(Simulation.FIRST_SEED_WITH_SLIPS, 40);
+    List<Report> reports = Seeds.run(Simulation.FIRST_SEED_WITH_SLIPS, 40, List.of());
     assertThat(reports).filteredOn(report -> report.broken() != null).isEmpty();
     assertThat(reports.stream().mapToLong(Report::reoffers).sum()).isGreaterThan(40);
   }
@@ -37,9 +37,9 @@ class SimulationTest {
 
   @Test
   void aSeedReplaysExactly() {
-    List<Report> reports = Seeds.run(0, 12);
-    assertThat(Seeds.run(0, 12)).isEqualTo(reports);
-    assertThat(Simulation.run(0, _ -> {})).isEqualTo(reports.getFirst());
+    List<Report> reports = Seeds.run(0, 12, List.of());
+    assertThat(Seeds.run(0, 12, List.of())).isEqualTo(reports);
+    assertThat(Simulation.run(0, List.of(), _ -> {})).isEqualTo(reports.getFirst());
     assertThat(reports).extracting(Report::fingerprint).doesNotHaveDuplicates();
   }
 }
