@@ -78,18 +78,38 @@ began afterwards has been answered, or for 1.8 s. Only the last of these ways wa
 On busy cores, four bids awaited a gateway that had been frozen for 6 s, twice: two under the revoked token and two under a good one, with one client of each hung up. Before, every revoked bid was accepted.
 Now each got 401 and the good ones were decided, within 0.9 s of the waking, or 4.1 s for a cold gateway's first bids, against 0.15 and 1.6 s.
 
-A gateway that runs but is cut off still trusts its list, and a bid that it read in the cut's last 2.3 s can reach the owner before the next poll is answered. That was read in the code, and not reproduced.
-The router would have to check each queued command's token again before sending it, which has not been tried.
+**A gateway that was cut off through a revocation placed the revoked bidder's bids when its links returned.** We put a TCP relay between a gateway and one ledger, stopped it for 6 to 7.9 s, and revoked a bidder at
+another gateway. She and a good bidder each bid every 100 ms across the end of the cut. A bid of hers was recorded after four cuts of four. In two of them she saw no receipt, as the lane had lost its lease, so a test must read the lot.
+
+We had meant to shut the turnstiles when a link returns. But of her five receipts, four were for bids sent *before* it returned. Those had passed the turnstile, and were waiting in the router. Only the last option was built:
+
+| Option | Verdict |
+|---|---|
+| Shut the turnstiles when a link returns | It misses the bids that the router already holds |
+| Keep them shut throughout the cut | Nothing would reach the router, which gives the 503 and asks for time back |
+| Refuse all that the router holds if the list has grown | One person's revocation would turn good bids away |
+| **Give a call a `Permit` if the list is 3 s old, and check that again before sending it** | The call waits in the router as it would for an owner, with its deadline, its date and its hold on the watermark |
+
+After the same four cuts none of her bids was recorded, and the good bidder's was each time. The slowest answer took 456 ms, against 454 ms. In the one cut where both builds gave receipts, those that waited came about 50 ms later,
+which is the router's tick. The cores were busy, so the times are hints. A poll that runs out of time is now repeated at once, so that a returning link finds one waiting; that was not measured alone.
+The first version kept a call on the waiting list after its 503, and later sent it. `RechecksTest` caught that.
+
+The turnstile stays for freezes, since it also guards new tokens, and the router has then seen no cut. What remains was read in the code, and not reproduced:
+
+- The wait ends 1.5 s after the links return, so that ledgers which give no list cannot stop the bidding.
+- A gateway that is cut off together with a ledger node goes on reading that node's old copy, so its list never looks old.
+- Watches, reads that share a round of confirmation, and reads of the directory carry no permit. A request to revoke is refused while the list is old.
+- No end waits for a lane whose lease has expired, so its bids race the close, and now start later by that read and tick.
 
 **A receiver with no `--ledger` took revoked tokens for good,** and that is how 0.4.0's guide starts it. Demanding the option would have broken those command lines. It now reads the list from the ledgers that
 [announce themselves](cluster-id.md#the-receiver). If none does within 2.5 s of its start, it answers staff anyway, since they need the bookings in order to restore a lost cluster.
 
 ## Costs and limits
 
-- A bid costs a hash look-up for its bidder, and one for each issuer, of whom there is usually one. Verified signatures stay cached. Noticing a freeze adds two readings of the clock, whose cost in a storm was not measured.
+- A bid costs a hash look-up for its bidder, and one for each issuer, of whom there is usually one. Verified signatures stay cached. Noticing a freeze or an old list adds three readings of the clock, whose cost in a storm was not measured.
 - Each change makes a lane look up the holder of each of its streams once, at most every 50 ms. Calling the usual check of a stream's
   token instead would have verified thousands of signatures in one turn.
 - Revocations are never dropped, because `gavel token` and providers set no longest life.
 - A provider that sends no `iat` can never sign a revoked person in again.
 
-**Tests.** `RevocationApiTest`, `RevocationFeedTest`, `StreamRevocationTest`, `RevokingTest`, `SavedRevocationTest` and `RevocationIT`.
+**Tests.** `RevocationApiTest`, `RevocationFeedTest`, `StreamRevocationTest`, `RechecksTest`, `RevokingTest`, `SavedRevocationTest` and `RevocationIT`.

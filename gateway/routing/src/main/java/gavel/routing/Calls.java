@@ -38,6 +38,7 @@ final class Calls implements Locator.Listener {
   private final Locator locator;
   private final Watermarks watermarks;
   private final BulkWindow bulk = new BulkWindow();
+  private final Rechecks rechecks = new Rechecks(this::permitted, this::revoked);
 
   /** In the order made, in which a new owner gets them. A tick finds the old ones. */
   private final Map<Long, Call> bySerial = new LinkedHashMap<>();
@@ -63,6 +64,10 @@ final class Calls implements Locator.Listener {
   }
 
   void start(Call call) {
+    start(call, null);
+  }
+
+  void start(Call call, @Nullable Permit permit) {
     // A sale that is known here may yet be missing from this house's list.
     Shard shard = call.house == null ? shards.holding(call.sale) : null;
     long now = loop.millis();
@@ -79,6 +84,13 @@ final class Calls implements Locator.Listener {
     bySerial.put(call.serial, call);
     counts[slot(call)]++;
     bytes += call.size();
+    if (permit != null) {
+      rechecks.hold(call, permit);
+    }
+    rechecks.release(now);
+    if (call.finished) {
+      return;
+    }
     if (shard == null) {
       if (call.isBid) {
         watermarks.locating.add(call);
@@ -173,9 +185,13 @@ final class Calls implements Locator.Listener {
   }
 
   /** Call just after the links have been read. */
-  void tick() {
+  void tick(boolean connected) {
     long now = loop.millis();
     tickedAt = now;
+    if (!connected) {
+      rechecks.disconnectedAt(now);
+    }
+    rechecks.release(now);
     List<Call> overdue = bySerial.values().stream().filter(call -> isOverdue(call, now)).toList();
     overdue.forEach(call -> fail(call, whyOverdue(call)));
     for (Call call : overdue) {
@@ -266,8 +282,23 @@ final class Calls implements Locator.Listener {
     offer(call, shard);
   }
 
-  /** Sends a call to the owner, if there is one, unless it must wait for credit. */
+  private void permitted(Call call) {
+    if (call.shard != null) {
+      offer(call, call.shard);
+    }
+  }
+
+  /** Unlike a bid that is turned away, this earns its lot no time. */
+  private void revoked(Call call) {
+    remove(call);
+    loop.execute(() -> call.end(new Outcome.Failed<>(Failure.REVOKED)));
+  }
+
+  /** Sends a call to the owner, if there is one, unless it must wait for a recheck or credit. */
   private void offer(Call call, Shard shard) {
+    if (rechecks.holds(call)) {
+      return;
+    }
     Link owner = shard.owner;
     boolean needsCredit = call.kind == Call.Kind.COMMAND && !call.isBulk();
     if (owner != null && (!needsCredit || shard.window.enter(call, owner, shard.token))) {
@@ -340,6 +371,7 @@ final class Calls implements Locator.Listener {
   private void remove(Call call) {
     call.finished = true;
     bySerial.remove(call.serial);
+    rechecks.forget(call);
     counts[slot(call)]--;
     bytes -= call.size();
     if (call.shard != null) {

@@ -12,6 +12,7 @@ import gavel.protocol.wire.Topic;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries one gateway lane's requests to each shard's owner. Used only on its loop. Every callback
@@ -31,6 +32,7 @@ public final class Router {
   private final Questions questions;
   private final ServerClock clock;
   private long tickedAt;
+  private @Nullable Permit permit;
   private Runnable onLeaseLost = () -> {};
 
   /** The router of a gateway's only lane. */
@@ -76,7 +78,7 @@ public final class Router {
       String sale, String caller, ByteString command, Consumer<Outcome<ByteString>> done) {
     Call call = new Call(Call.Kind.COMMAND, sale, command, to(done));
     call.caller = caller;
-    calls.start(call);
+    calls.start(call, permit);
   }
 
   /** For a router with one caller. */
@@ -93,7 +95,7 @@ public final class Router {
     call.caller = caller;
     call.isBid = true;
     call.reading = watermarks.intake.reading();
-    calls.start(call);
+    calls.start(call, permit);
   }
 
   /** For a router with one caller. */
@@ -120,6 +122,16 @@ public final class Router {
   /** Runs a later step of a request. The calls that it makes keep the request's deadline. */
   public void since(long cameAt, Runnable step) {
     watermarks.intake.since(cameAt, step);
+  }
+
+  /** Runs a step whose commands and queries are not sent until the permit has been rechecked. */
+  public void provisionally(Permit stale, Runnable step) {
+    permit = stale;
+    try {
+      step.run();
+    } finally {
+      permit = null;
+    }
   }
 
   /** For bids that the lane has read and cannot pass to {@link #bid} at once. */
@@ -175,12 +187,12 @@ public final class Router {
       String sale, String house, ByteString command, Consumer<Outcome<ByteString>> done) {
     Call call = new Call(Call.Kind.COMMAND, sale, command, to(done));
     call.house = house;
-    calls.start(call);
+    calls.start(call, permit);
   }
 
   /** Yields a Query's Result, confirmed by a quorum. */
   public void query(String sale, ByteString query, Consumer<Outcome<ByteString>> done) {
-    calls.start(new Call(Call.Kind.QUERY, sale, query, to(done)));
+    calls.start(new Call(Call.Kind.QUERY, sale, query, to(done)), permit);
   }
 
   /** Yields the sale's owner, confirmed by a quorum. */
@@ -310,7 +322,7 @@ public final class Router {
   private void actOnSilences() {
     ledgers.tick();
     shards.tick();
-    calls.tick();
+    calls.tick(isConnected());
     subscriptions.tick();
     questions.tick();
   }

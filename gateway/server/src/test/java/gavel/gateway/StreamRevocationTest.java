@@ -60,6 +60,29 @@ class StreamRevocationTest extends GatewayFixture {
     assertThat(new String(http.getInputStream().readNBytes(12), UTF_8)).isEqualTo("HTTP/1.1 401");
   }
 
+  @Test
+  void afterACutBidsWaitUntilTheListHasBeenReadAgain() throws Exception {
+    BlockingStream revoked = bidder("a");
+    BlockingStream other = bidder("b");
+    other.send(bid("1", 20));
+    expect(other, "receipt 1 v2");
+    owner.hold();
+    other.send(bid("1", 30));
+    owner.heldRequests.acquire();
+    time.passForRequests(Duration.ofSeconds(6));
+    expect(other, "outcome_unknown 1");
+
+    revoke("a");
+    revoked.send(bid("1", 40));
+    other.send(bid("2", 20));
+    expectNothing(revoked);
+    expectNothing(other);
+    owner.resume();
+
+    expect(revoked, "token_revoked 1");
+    expect(other, "receipt 2 v2");
+  }
+
   private void revoke(String name) {
     var news = Answer.newBuilder();
     var revocation = news.getFactsBuilder().addFactsBuilder().getRevocationBuilder();

@@ -147,7 +147,8 @@ final class Call {
 
   /** Makes a call to the ledger, within the request's deadline. */
   void route(Consumer<Router> call) {
-    lane.router().since(cameAt, () -> call.accept(lane.router()));
+    Router router = lane.router();
+    router.since(cameAt, () -> request.onItsBehalf(router, () -> call.accept(router)));
   }
 
   private boolean isStaff() {
@@ -162,7 +163,12 @@ final class Call {
   /** Likewise for a bid, if its bidder is within their rate. */
   void bid(Command bid, Function<Result, FullHttpResponse> render) {
     lane.bidRates().admit(request.caller());
-    lane.router().bid(request.sale(), request.callerName(), bid.toByteString(), rendering(render));
+    Router router = lane.router();
+    request.onItsBehalf(
+        router,
+        () ->
+            router.bid(
+                request.sale(), request.callerName(), bid.toByteString(), rendering(render)));
   }
 
   /** Likewise for a command that may be the sale's first. */

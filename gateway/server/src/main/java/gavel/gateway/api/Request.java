@@ -16,6 +16,7 @@ import gavel.gateway.json.Problem;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.SaleView;
+import gavel.routing.Router;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
@@ -72,6 +73,11 @@ final class Request {
   /** The caller of a route that needs a role. */
   Caller caller() {
     return caller != null ? caller : bearer();
+  }
+
+  /** Makes calls on behalf of the caller, if the route needs one. */
+  void onItsBehalf(Router router, Runnable calls) {
+    tokens.revocations().onBehalfOf(caller, router, calls);
   }
 
   /** Empty on a route that needs no token. */

@@ -27,6 +27,10 @@ final class RevocationRoutes {
     if (fields.has("bidder") == staff) {
       throw Problem.invalid("give either bidder or staff");
     }
+    if (call.lane().tokens().revocations().isStale()) {
+      // The question would wait for a link, and its author may have been revoked meanwhile.
+      throw Problem.of(Failure.NO_QUORUM);
+    }
     Revocation asked =
         Revocation.newBuilder()
             .setHouse(request.caller().house())

@@ -6,7 +6,8 @@ import gavel.ports.Loop;
 /**
  * Says when a list of revocations may have missed some, because its process has stood still. That
  * lasts until the list has been read again, but never so long that a waiting bid would miss its
- * answer. Any thread may ask.
+ * answer. A list that has long gone unread, for whatever reason, is stale until it is read. Any
+ * thread may ask.
  */
 final class Doubt {
   /** A shorter stall leaves time for a poll within the 5 s in which a revocation must hold. */
@@ -19,12 +20,16 @@ final class Doubt {
   /** By the wall clock, which also runs while the machine is suspended. */
   private volatile long awakeAt;
 
+  /** When the latest read that succeeded was begun. */
+  private volatile long readAt;
+
   private volatile long until = Long.MIN_VALUE;
   private long stalls;
 
   Doubt(Loop loop) {
     this.loop = loop;
     awakeAt = loop.wallMillis();
+    readAt = loop.millis();
     loop.execute(() -> loop.every(TICK_MILLIS, this::noticeAnyStall));
   }
 
@@ -35,14 +40,20 @@ final class Doubt {
     return until != Long.MIN_VALUE && loop.millis() < until;
   }
 
+  boolean isStale() {
+    return loop.millis() - readAt >= STALL_MILLIS;
+  }
+
   /** Call it before a read, and run the result if that succeeds. */
   synchronized Runnable endedByNextRead() {
     noticeAnyStall();
     long before = stalls;
-    return () -> end(before);
+    long begunAt = loop.millis();
+    return () -> end(before, begunAt);
   }
 
-  private synchronized void end(long stallsBeforeTheRead) {
+  private synchronized void end(long stallsBeforeTheRead, long begunAt) {
+    readAt = Math.max(readAt, begunAt);
     if (stalls == stallsBeforeTheRead) {
       until = Long.MIN_VALUE;
     }

@@ -83,7 +83,9 @@ final class RevocationFeed {
         });
   }
 
+  /** A poll that ran out of time is repeated at once, so a link that returns finds one waiting. */
   void poll() {
+    long nextAt = loop.nanos() + POLL_NANOS;
     read(
         false,
         whole -> {
@@ -95,7 +97,7 @@ final class RevocationFeed {
             returning = true;
             read(true, this::returnMissing);
           }
-          loop.schedule(POLL_NANOS, this::poll);
+          loop.schedule(whole ? POLL_NANOS : Math.max(0, nextAt - loop.nanos()), this::poll);
         });
   }
 

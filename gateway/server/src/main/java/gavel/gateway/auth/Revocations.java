@@ -3,6 +3,9 @@ package gavel.gateway.auth;
 import gavel.gateway.json.Problem;
 import gavel.ports.Loop;
 import gavel.protocol.directory.Revocation;
+import gavel.routing.Failure;
+import gavel.routing.Permit;
+import gavel.routing.Router;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +21,18 @@ public final class Revocations {
   record Person(String house, String name, boolean staff) {
     static Person of(Revocation revocation) {
       return new Person(revocation.getHouse(), revocation.getName(), revocation.getStaff());
+    }
+  }
+
+  private record StalePermit(Revocations list, Caller caller) implements Permit {
+    @Override
+    public boolean isStale() {
+      return list.isStale();
+    }
+
+    @Override
+    public boolean isRevoked() {
+      return list.cover(caller);
     }
   }
 
@@ -49,6 +64,21 @@ public final class Revocations {
     return followed != null && followed.doubt.lasts();
   }
 
+  /** Whether no ledger node has given the list for so long that it may lack a revocation. */
+  public boolean isStale() {
+    RevocationFeed followed = feed;
+    return followed != null && followed.doubt.isStale();
+  }
+
+  /** Makes a caller's calls. If the list is stale, the router asks again before it sends them. */
+  public void onBehalfOf(@Nullable Caller caller, Router router, Runnable calls) {
+    if (caller == null || !isStale()) {
+      calls.run();
+    } else {
+      router.provisionally(new StalePermit(this, caller), calls);
+    }
+  }
+
   /** Refuses with 503 until the list has been read. */
   public void requireRead() {
     RevocationFeed followed = feed;
@@ -61,7 +91,7 @@ public final class Revocations {
   public void check(Caller caller) {
     requireRead();
     if (cover(caller)) {
-      throw new Problem(401, "token_revoked", "this sign-in has been revoked; sign in again");
+      throw Problem.of(Failure.REVOKED);
     }
   }
 

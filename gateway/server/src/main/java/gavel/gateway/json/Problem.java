@@ -52,6 +52,8 @@ public final class Problem extends RuntimeException {
       case RECOVERING ->
           new Problem(
               503, "recovering", "the sale is held until an operator has finished a recovery");
+      case REVOKED ->
+          new Problem(401, "token_revoked", "this sign-in has been revoked; sign in again");
       case OUTCOME_UNKNOWN ->
           new Problem(
               503, "outcome_unknown", "this attempt may yet be recorded; retry with the same key");

@@ -307,11 +307,11 @@ final class Session {
           socket.pace();
           lane.metrics.answered(answer.status(), lane.loop.nanos() - start);
         };
-    if (onlyARetry) {
-      lane.router.query(lot.getSale(), UnsafeKeys.lookUp(command), reply);
-    } else {
-      lane.router.bid(lot.getSale(), caller.name(), command.toByteString(), reply);
-    }
+    Runnable send =
+        onlyARetry
+            ? () -> lane.router.query(lot.getSale(), UnsafeKeys.lookUp(command), reply)
+            : () -> lane.router.bid(lot.getSale(), caller.name(), command.toByteString(), reply);
+    lane.tokens.revocations().onBehalfOf(caller, lane.router, send);
   }
 
   private Answer fail(Failure why) {

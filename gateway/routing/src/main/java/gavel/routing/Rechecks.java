@@ -1,0 +1,51 @@
+package gavel.routing;
+
+import gavel.ports.Deadlines;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+
+/**
+ * Keeps calls from their owners until their permits can be judged afresh. Their deadlines run
+ * meanwhile, and bids keep their dates and hold the watermark.
+ */
+final class Rechecks {
+  /** Ledgers that answer but give no list must not stop the bidding. */
+  static final long PATIENCE_MILLIS = Deadlines.SILENCE;
+
+  private final SequencedMap<Call, Permit> held = new LinkedHashMap<>();
+  private final Consumer<Call> send;
+  private final Consumer<Call> refuse;
+  private long patientUntil = Long.MIN_VALUE;
+
+  Rechecks(Consumer<Call> send, Consumer<Call> refuse) {
+    this.send = send;
+    this.refuse = refuse;
+  }
+
+  void hold(Call call, Permit permit) {
+    held.put(call, permit);
+  }
+
+  boolean holds(Call call) {
+    return !held.isEmpty() && held.containsKey(call);
+  }
+
+  void forget(Call call) {
+    if (!held.isEmpty()) {
+      held.remove(call);
+    }
+  }
+
+  void disconnectedAt(long now) {
+    patientUntil = now + PATIENCE_MILLIS;
+  }
+
+  /** Lets go of those that need wait no longer, oldest first. */
+  void release(long now) {
+    while (!held.isEmpty() && (now >= patientUntil || !held.firstEntry().getValue().isStale())) {
+      var oldest = held.pollFirstEntry();
+      (oldest.getValue().isRevoked() ? refuse : send).accept(oldest.getKey());
+    }
+  }
+}
