@@ -92,6 +92,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 ## Speed
 
 - [Measuring bid-to-screen](measuring-latency.md)
+- [A load that behaves as the pages do](honest-load.md)
 - [The baseline](baseline.md)
 - [The first storm meets a cold JVM](warm-up.md)
 - [The full storm on one machine](one-machine.md)

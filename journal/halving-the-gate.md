@@ -1,0 +1,14 @@
+# Halving the gate
+
+**Problem.** `.ci/run` took 26 to 28 minutes on 32 cores. [An earlier fix](steady-tests.md) had given each step with real processes the whole machine, so six
+steps ran in turn, and mostly waited on clocks. On five busy cores, the unit and command tests took 610 s, the fault tests 692 s and the browser tests 422 s.
+
+| Option | Verdict |
+|---|---|
+| Run everything at once, with the searches at a low priority | Not built again. It had starved real nodes before, and with the kernel's automatic groups a priority counts only within one session |
+| Shorten the tests' waits, or run fewer seeds | Not built, since it loosens checks |
+| **Give each step cores of its own, with `taskset`** | Chosen. A step cannot then take another's CPU. A machine with fewer cores runs the steps in turn |
+
+The tree is built once and copied for each step. Maven took the copies' new paths for changes and compiled everything again, until its incremental
+check was switched off there. The browser tests run in three parts, and the timed fault tests run beside the steps that leave the disk alone. The scripts for
+known issues left the gate, since no result of theirs could fail it.
