@@ -3,7 +3,7 @@ package gavel.cli.operator;
 import gavel.accounts.Bookings;
 import gavel.cli.ClusterFile;
 import gavel.cli.ClusterFolder;
-import gavel.ledger.Marks;
+import gavel.ledger.settlement.Marks;
 import gavel.protocol.Epoch;
 import gavel.protocol.auction.Settlement;
 import java.io.IOException;

@@ -3,7 +3,7 @@ package gavel.cli.operator;
 import gavel.accounts.HttpPort;
 import gavel.gateway.Metrics;
 import gavel.gateway.auth.MetricsToken;
-import gavel.ledger.BooksWatch;
+import gavel.ledger.settlement.BooksWatch;
 import gavel.protocol.directory.NodeStatus;
 import gavel.protocol.directory.ReplicaStatus;
 import gavel.protocol.directory.SickGateway;

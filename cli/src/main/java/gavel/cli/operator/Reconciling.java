@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.toList;
 
 import gavel.cli.Failure;
 import gavel.directory.Vouching;
-import gavel.ledger.Marks;
+import gavel.ledger.settlement.Marks;
 import gavel.protocol.auction.Settlement;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;

@@ -3,7 +3,7 @@ package gavel.cli.operator;
 import gavel.cli.ClusterFile;
 import gavel.cli.Failure;
 import gavel.directory.Shards;
-import gavel.ledger.BooksWatch;
+import gavel.ledger.settlement.BooksWatch;
 import gavel.ports.Release;
 import gavel.protocol.directory.ClusterStatus;
 import gavel.protocol.directory.NodeRecord;

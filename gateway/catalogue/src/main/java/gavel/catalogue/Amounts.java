@@ -1,6 +1,6 @@
 package gavel.catalogue;
 
-import gavel.auction.Limits;
+import gavel.auction.catalogue.Limits;
 import gavel.protocol.auction.SaleView;
 import java.math.BigDecimal;
 import java.util.HashMap;

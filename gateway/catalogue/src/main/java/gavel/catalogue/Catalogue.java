@@ -5,8 +5,8 @@ import static gavel.catalogue.Field.Use.OPTIONAL;
 import static gavel.catalogue.Field.Use.REPEATED;
 import static gavel.catalogue.Field.Use.REQUIRED;
 
-import gavel.auction.LotOrder;
-import gavel.auction.Respellings;
+import gavel.auction.catalogue.Respellings;
+import gavel.auction.state.LotOrder;
 import gavel.protocol.auction.CatalogueFile;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.LotSpec;

@@ -1,6 +1,6 @@
 package gavel.catalogue;
 
-import gavel.auction.Respellings;
+import gavel.auction.catalogue.Respellings;
 import java.text.Normalizer;
 import java.util.Locale;
 import java.util.regex.Matcher;

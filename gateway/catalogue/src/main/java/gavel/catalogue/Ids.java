@@ -1,7 +1,7 @@
 package gavel.catalogue;
 
-import gavel.auction.Limits;
-import gavel.auction.Respellings;
+import gavel.auction.catalogue.Limits;
+import gavel.auction.catalogue.Respellings;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;

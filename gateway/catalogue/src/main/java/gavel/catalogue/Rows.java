@@ -1,6 +1,6 @@
 package gavel.catalogue;
 
-import gavel.auction.Limits;
+import gavel.auction.catalogue.Limits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;

@@ -2,7 +2,7 @@ package gavel.gateway;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import gavel.auction.ImportSteps;
+import gavel.auction.catalogue.ImportSteps;
 import gavel.catalogue.BadFile;
 import gavel.catalogue.Catalogue;
 import gavel.catalogue.Hints;

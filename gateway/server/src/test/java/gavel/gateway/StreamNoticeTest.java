@@ -3,7 +3,7 @@ package gavel.gateway;
 import static gavel.gateway.ScriptedOwner.lot;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.auction.Editions;
+import gavel.auction.state.Editions;
 import gavel.gateway.auth.Role;
 import gavel.gateway.auth.Tokens;
 import gavel.protocol.auction.DroppedBid;

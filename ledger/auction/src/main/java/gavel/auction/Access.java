@@ -1,5 +1,8 @@
 package gavel.auction;
 
+import gavel.auction.catalogue.Limits;
+import gavel.auction.state.Code;
+import gavel.auction.state.Sale;
 import gavel.protocol.auction.Actor;
 import gavel.protocol.auction.Actor.Role;
 import gavel.protocol.auction.Result;
@@ -7,11 +10,11 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** Who may do what, and in which house. */
-final class Access {
+public final class Access {
   private Access() {}
 
   /** Staff roles include the ones below them. Staff are not bidders. */
-  static boolean hasRole(Actor actor, Role needed) {
+  public static boolean hasRole(Actor actor, Role needed) {
     Role role = actor.getRole();
     if (role == Role.UNRECOGNIZED || !Limits.isId(actor.getSubject())) {
       return false;
@@ -19,12 +22,12 @@ final class Access {
     return needed == Role.BIDDER ? role == Role.BIDDER : role.getNumber() >= needed.getNumber();
   }
 
-  static boolean isOfHouse(Actor actor, Sale sale) {
+  public static boolean isOfHouse(Actor actor, Sale sale) {
     return actor.getHouse().equals(sale.record().getHouse());
   }
 
   /** The refusal, or null if the actor has the role in this sale's house. */
-  static @Nullable Result check(Actor actor, Role needed, Sale sale) {
+  public static @Nullable Result check(Actor actor, Role needed, Sale sale) {
     if (!hasRole(actor, needed)) {
       return forbidden(needed);
     }
@@ -41,7 +44,7 @@ final class Access {
     return Code.FORBIDDEN.result("this needs the role " + needed.name().toLowerCase(Locale.ROOT));
   }
 
-  static Result noSuchSale(String sale) {
+  public static Result noSuchSale(String sale) {
     return Code.NO_SUCH_SALE.result("there is no sale " + Limits.quote(sale));
   }
 }

@@ -1,6 +1,10 @@
 package gavel.auction;
 
 import com.google.protobuf.ByteString;
+import gavel.auction.state.Books;
+import gavel.auction.state.Code;
+import gavel.auction.state.Keys;
+import gavel.auction.state.Records;
 import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Result;
@@ -11,7 +15,7 @@ import gavel.protocol.auction.store.StaffRecord;
  * Keeps the answers to commands other than bids. Long terms and catalogue entries, which answer
  * after answer repeats, are kept once.
  */
-final class Answers {
+public final class Answers {
   /** For one member of staff in one sale: over two million ordinary commands. */
   static final long ALLOWANCE_BYTES = 1L << 30;
 
@@ -31,7 +35,7 @@ final class Answers {
     this.books = books;
   }
 
-  static ByteString digest(Command command) {
+  public static ByteString digest(Command command) {
     if (command.hasImportStep()) {
       return command.getImportStep().getDigest();
     }

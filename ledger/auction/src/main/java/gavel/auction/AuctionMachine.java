@@ -2,6 +2,31 @@ package gavel.auction;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import gavel.auction.bidding.OnlineBids;
+import gavel.auction.catalogue.Catalogue;
+import gavel.auction.catalogue.Installer;
+import gavel.auction.catalogue.Registry;
+import gavel.auction.query.Queries;
+import gavel.auction.query.Views;
+import gavel.auction.settlement.BooksPositions;
+import gavel.auction.settlement.Clearance;
+import gavel.auction.settlement.Comparison;
+import gavel.auction.settlement.Disputes;
+import gavel.auction.settlement.LostVoids;
+import gavel.auction.settlement.NamedReoffers;
+import gavel.auction.settlement.Outbox;
+import gavel.auction.settlement.Reconciliation;
+import gavel.auction.settlement.Resending;
+import gavel.auction.settlement.Settlements;
+import gavel.auction.state.Books;
+import gavel.auction.state.Cache;
+import gavel.auction.state.Code;
+import gavel.auction.state.Keys;
+import gavel.auction.state.Records;
+import gavel.auction.state.Rules;
+import gavel.auction.state.Sale;
+import gavel.auction.state.Shard;
+import gavel.auction.state.Timers;
 import gavel.ports.StateMachine;
 import gavel.ports.Store;
 import gavel.protocol.Epoch;
@@ -483,7 +508,7 @@ public final class AuctionMachine implements StateMachine {
     return Result.getDefaultInstance();
   }
 
-  static ByteString command(OwnerCommand.Builder owner) {
+  public static ByteString command(OwnerCommand.Builder owner) {
     return Command.newBuilder().setOwner(owner).build().toByteString();
   }
 }

@@ -1,6 +1,28 @@
 package gavel.auction;
 
 import com.google.protobuf.ByteString;
+import gavel.auction.bidding.Bidding;
+import gavel.auction.bidding.Clerk;
+import gavel.auction.bidding.Corrections;
+import gavel.auction.bidding.OnlineBids;
+import gavel.auction.catalogue.Catalogue;
+import gavel.auction.catalogue.ImportSteps;
+import gavel.auction.catalogue.Installer;
+import gavel.auction.catalogue.Limits;
+import gavel.auction.catalogue.Registry;
+import gavel.auction.catalogue.Revisions;
+import gavel.auction.catalogue.Sales;
+import gavel.auction.catalogue.Staging;
+import gavel.auction.query.Views;
+import gavel.auction.settlement.Releases;
+import gavel.auction.settlement.Settlements;
+import gavel.auction.state.Bidder;
+import gavel.auction.state.Books;
+import gavel.auction.state.Code;
+import gavel.auction.state.Keys;
+import gavel.auction.state.Lot;
+import gavel.auction.state.Sale;
+import gavel.auction.state.Timers;
 import gavel.protocol.auction.Actor;
 import gavel.protocol.auction.Actor.Role;
 import gavel.protocol.auction.Command;
@@ -11,8 +33,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Checks who sent a client's command and whether its key is known, then hands it to its rule. */
-final class Commands {
-  static final ByteString KEY_REUSED =
+public final class Commands {
+  public static final ByteString KEY_REUSED =
       Code.KEY_REUSED.result("the key was used for another request").toByteString();
 
   private static final ByteString OVERRULED =

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.UnknownFieldSet;
+import gavel.auction.state.Code;
 import gavel.ports.Release;
 import gavel.protocol.auction.Command;
 import java.util.List;

@@ -1,5 +1,8 @@
 package gavel.auction;
 
+import gavel.auction.state.Books;
+import gavel.auction.state.Sale;
+import gavel.auction.state.Shard;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.LotSpec;
 import java.util.List;

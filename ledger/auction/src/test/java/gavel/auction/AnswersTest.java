@@ -7,6 +7,7 @@ import static gavel.auction.Saleroom.terms;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import gavel.auction.state.Keys;
 import gavel.protocol.auction.Actor;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.LowerReserve;

@@ -5,13 +5,13 @@ import gavel.ports.Store;
 import org.jspecify.annotations.Nullable;
 
 /** A store that counts the records read and written. */
-final class CountingStore implements Store {
+public final class CountingStore implements Store {
   private final Store store = new MemoryStore();
-  int reads;
-  int writes;
-  Runnable onRead = () -> {};
+  public int reads;
+  public int writes;
+  public Runnable onRead = () -> {};
 
-  void reset() {
+  public void reset() {
     reads = 0;
     writes = 0;
   }

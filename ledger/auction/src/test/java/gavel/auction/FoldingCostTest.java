@@ -8,6 +8,7 @@ import static gavel.auction.Saleroom.lot;
 import static gavel.auction.Saleroom.terms;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.auction.state.Cache;
 import gavel.protocol.auction.LotView;
 import gavel.protocol.auction.Rostrum;
 import gavel.protocol.auction.SaleTerms;

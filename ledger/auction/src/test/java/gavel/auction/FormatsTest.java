@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
+import gavel.auction.state.Rules;
 import gavel.ports.Release;
 import gavel.protocol.auction.Adjust;
 import gavel.protocol.auction.Bid;

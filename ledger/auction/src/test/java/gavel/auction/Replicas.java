@@ -4,6 +4,7 @@ import static gavel.auction.Saleroom.parse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import gavel.auction.state.Cache;
 import gavel.ports.MemoryStore;
 import gavel.ports.Store;
 import gavel.protocol.auction.Command;
@@ -16,18 +17,18 @@ import java.util.Random;
  * Two machines that apply the same log. One keeps everything in memory and is read from at will.
  * The other keeps nothing, is never read from, and is rebuilt from its store at random.
  */
-final class Replicas {
-  final Saleroom room = new Saleroom();
+public final class Replicas {
+  public final Saleroom room = new Saleroom();
   private final MemoryStore coldStore = new MemoryStore();
   private final Random random;
   private AuctionMachine cold = rebuild();
 
-  Replicas(Random random) {
+  public Replicas(Random random) {
     this.random = random;
     cold.apply(1, 0, List.of(AuctionMachine.upgrade()));
   }
 
-  List<ByteString> apply(List<ByteString> entry) {
+  public List<ByteString> apply(List<ByteString> entry) {
     if (random.nextInt(10) == 0) {
       cold = rebuild();
     }
@@ -41,7 +42,7 @@ final class Replicas {
     return parse(apply(List.of(command.build().toByteString())).getFirst());
   }
 
-  void assertSameBytes() {
+  public void assertSameBytes() {
     assertThat(contents(coldStore)).isEqualTo(contents(room.store));
   }
 

@@ -2,6 +2,8 @@ package gavel.ledger;
 
 import com.google.protobuf.UnsafeByteOperations;
 import gavel.ledger.disk.Database;
+import gavel.ledger.replication.Replica;
+import gavel.ledger.replication.Replicas;
 import gavel.ports.Link;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Control;

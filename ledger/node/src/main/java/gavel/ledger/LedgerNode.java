@@ -1,9 +1,10 @@
 package gavel.ledger;
 
-import gavel.auction.Cache;
+import gavel.auction.state.Cache;
 import gavel.consensus.Raft;
 import gavel.directory.Agent;
 import gavel.directory.PeerReleases;
+import gavel.ledger.closing.WallClocks;
 import gavel.ledger.disk.Database;
 import gavel.ledger.disk.Disk;
 import gavel.ledger.disk.FolderId;
@@ -11,6 +12,28 @@ import gavel.ledger.disk.Journal;
 import gavel.ledger.disk.Recovered;
 import gavel.ledger.disk.Space;
 import gavel.ledger.disk.Spaces;
+import gavel.ledger.health.Crowding;
+import gavel.ledger.health.Hunger;
+import gavel.ledger.health.Patience;
+import gavel.ledger.peers.Joining;
+import gavel.ledger.peers.Lives;
+import gavel.ledger.peers.LoneFounder;
+import gavel.ledger.peers.Namesakes;
+import gavel.ledger.peers.Origins;
+import gavel.ledger.peers.Peers;
+import gavel.ledger.peers.Vetting;
+import gavel.ledger.publishing.Pace;
+import gavel.ledger.publishing.Publisher;
+import gavel.ledger.replication.LargeEntries;
+import gavel.ledger.replication.Replica;
+import gavel.ledger.replication.Replicas;
+import gavel.ledger.replication.SnapshotSender;
+import gavel.ledger.requests.Allowance;
+import gavel.ledger.requests.GatewayRequests;
+import gavel.ledger.requests.Owner;
+import gavel.ledger.requests.QueueRoom;
+import gavel.ledger.requests.ReadTurns;
+import gavel.ledger.requests.Reconciler;
 import gavel.ports.Affiliations;
 import gavel.ports.Deadlines;
 import gavel.ports.Link;
@@ -218,7 +241,7 @@ public final class LedgerNode implements Link.Listener {
     return replica == null ? null : replica.state().space().snapshot();
   }
 
-  /** An older ledger node is still told who has outlived it. {@link FormatGate} guards the logs. */
+  /** An older ledger node is still told who has outlived it. {@code FormatGate} guards the logs. */
   @Override
   public boolean admitsRelease(Link.Role role, int format) {
     return role == Link.Role.LEDGER || format >= agent.agreedFormat();

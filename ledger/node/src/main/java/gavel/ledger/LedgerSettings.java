@@ -1,7 +1,7 @@
 package gavel.ledger;
 
 import gavel.auction.AuctionMachine;
-import gavel.auction.Cache;
+import gavel.auction.state.Cache;
 import gavel.directory.Settings;
 
 /**

@@ -1,5 +1,6 @@
 package gavel.ledger;
 
+import gavel.ledger.peers.Peers;
 import gavel.ports.Deadlines;
 import gavel.ports.Link;
 import gavel.ports.Loop;

@@ -2,13 +2,15 @@ package gavel.ledger;
 
 import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
-import gavel.auction.Cache;
+import gavel.auction.state.Cache;
 import gavel.consensus.SavedState;
 import gavel.directory.Epochs;
 import gavel.directory.Shards;
 import gavel.ledger.disk.Recovered;
 import gavel.ledger.disk.Space;
 import gavel.ledger.disk.Spaces;
+import gavel.ledger.replication.ShardState;
+import gavel.ledger.requests.Reconciler;
 import gavel.protocol.Epoch;
 import gavel.protocol.auction.BooksGiven;
 import gavel.protocol.auction.Settlement;

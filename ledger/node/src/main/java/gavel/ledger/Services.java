@@ -1,8 +1,17 @@
 package gavel.ledger;
 
-import gavel.auction.Cache;
+import gavel.auction.state.Cache;
+import gavel.ledger.closing.WallClocks;
 import gavel.ledger.disk.Journal;
 import gavel.ledger.disk.Spaces;
+import gavel.ledger.health.Crowding;
+import gavel.ledger.health.Patience;
+import gavel.ledger.peers.Peers;
+import gavel.ledger.publishing.Publisher;
+import gavel.ledger.replication.SnapshotSender;
+import gavel.ledger.requests.Allowance;
+import gavel.ledger.requests.QueueRoom;
+import gavel.ledger.requests.ReadTurns;
 import gavel.ports.Loop;
 import gavel.ports.SettlementSink;
 import java.util.function.IntConsumer;
@@ -11,7 +20,7 @@ import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /** What all the replicas on a node share. */
-record Services(
+public record Services(
     LedgerSettings settings,
     Loop loop,
     RandomGenerator random,

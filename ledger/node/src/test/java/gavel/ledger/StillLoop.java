@@ -4,11 +4,11 @@ import gavel.ports.Loop;
 import java.util.OptionalLong;
 
 /** A loop that runs nothing, and whose time moves only when a test moves it. */
-final class StillLoop implements Loop {
-  long millis;
-  OptionalLong wall = OptionalLong.empty();
-  Runnable lastScheduled = () -> {};
-  long lastDelayMillis;
+public final class StillLoop implements Loop {
+  public long millis;
+  public OptionalLong wall = OptionalLong.empty();
+  public Runnable lastScheduled = () -> {};
+  public long lastDelayMillis;
 
   @Override
   public long nanos() {

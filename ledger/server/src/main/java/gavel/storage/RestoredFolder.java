@@ -1,9 +1,9 @@
 package gavel.storage;
 
 import gavel.files.Draft;
-import gavel.ledger.Lives;
 import gavel.ledger.Restore;
 import gavel.ledger.disk.Spaces;
+import gavel.ledger.peers.Lives;
 import gavel.ports.Affiliations;
 import gavel.ports.Loop;
 import gavel.protocol.disk.WalBatch;

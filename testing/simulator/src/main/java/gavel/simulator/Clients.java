@@ -2,7 +2,7 @@ package gavel.simulator;
 
 import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
-import gavel.auction.ImportSteps;
+import gavel.auction.catalogue.ImportSteps;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Result;

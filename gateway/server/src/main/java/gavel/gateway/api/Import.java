@@ -1,7 +1,7 @@
 package gavel.gateway.api;
 
 import com.google.protobuf.ByteString;
-import gavel.auction.ImportSteps;
+import gavel.auction.catalogue.ImportSteps;
 import gavel.gateway.json.Bids;
 import gavel.gateway.json.Problem;
 import gavel.protocol.auction.Change;

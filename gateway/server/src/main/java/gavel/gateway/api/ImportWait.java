@@ -1,7 +1,7 @@
 package gavel.gateway.api;
 
 import com.google.protobuf.ByteString;
-import gavel.auction.ImportSteps;
+import gavel.auction.catalogue.ImportSteps;
 import gavel.ports.Loop;
 import gavel.routing.Outcome;
 import java.util.function.Consumer;

@@ -1,7 +1,7 @@
 package gavel.gateway.api;
 
 import com.google.protobuf.ByteString;
-import gavel.auction.Limits;
+import gavel.auction.catalogue.Limits;
 import gavel.gateway.json.Answer;
 import gavel.gateway.json.Bids;
 import gavel.gateway.json.Fields;

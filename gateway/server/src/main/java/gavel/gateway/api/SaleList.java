@@ -2,7 +2,7 @@ package gavel.gateway.api;
 
 import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
-import gavel.auction.ImportSteps;
+import gavel.auction.catalogue.ImportSteps;
 import gavel.gateway.json.Bids;
 import gavel.gateway.json.Json;
 import gavel.gateway.json.SaleJson;

@@ -1,6 +1,6 @@
 package gavel.gateway.api;
 
-import gavel.auction.Editions;
+import gavel.auction.state.Editions;
 import gavel.gateway.auth.Caller;
 import gavel.gateway.auth.Lineage;
 import gavel.gateway.auth.Revocations;

@@ -2,7 +2,7 @@ package gavel.gateway.json;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import gavel.auction.Limits;
+import gavel.auction.catalogue.Limits;
 import gavel.gateway.auth.Caller;
 import gavel.gateway.auth.Role;
 import gavel.protocol.auction.Bid;

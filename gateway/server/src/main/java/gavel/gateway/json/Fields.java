@@ -1,6 +1,6 @@
 package gavel.gateway.json;
 
-import gavel.auction.Limits;
+import gavel.auction.catalogue.Limits;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;

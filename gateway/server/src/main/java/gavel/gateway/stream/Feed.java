@@ -1,7 +1,7 @@
 package gavel.gateway.stream;
 
 import com.google.protobuf.ByteString;
-import gavel.auction.Editions;
+import gavel.auction.state.Editions;
 import gavel.gateway.json.LotJson;
 import gavel.gateway.json.Problem;
 import gavel.gateway.stream.Sweeper.Turn;

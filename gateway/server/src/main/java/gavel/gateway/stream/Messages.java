@@ -1,6 +1,6 @@
 package gavel.gateway.stream;
 
-import gavel.auction.Editions;
+import gavel.auction.state.Editions;
 import gavel.gateway.json.Answer;
 import gavel.gateway.json.Bids;
 import gavel.gateway.json.Fields;

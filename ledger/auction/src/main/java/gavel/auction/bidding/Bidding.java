@@ -1,0 +1,318 @@
+package gavel.auction.bidding;
+
+import gavel.auction.catalogue.Limits;
+import gavel.auction.settlement.Outbox;
+import gavel.auction.state.Bidder;
+import gavel.auction.state.Books;
+import gavel.auction.state.Code;
+import gavel.auction.state.Lot;
+import gavel.auction.state.Sale;
+import gavel.protocol.auction.BidKind;
+import gavel.protocol.auction.Event;
+import gavel.protocol.auction.LotStatus;
+import gavel.protocol.auction.MaximumCut;
+import gavel.protocol.auction.Refusal;
+import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Decides one bid, from the internet or from the room, in one step. */
+public final class Bidding {
+  private static final DateTimeFormatter RFC_3339 =
+      new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
+
+  private static final int MAX_TAKEN_BACK = 16;
+
+  private final Books books;
+  private final Eligibility eligibility;
+  private final Charges charges;
+
+  public Bidding(Books books) {
+    this.books = books;
+    eligibility = new Eligibility(books);
+    charges = new Charges(books);
+  }
+
+  /**
+   * Accepts or refuses a bid, and records either in the lot's history.
+   *
+   * @param bidder null for a hand in the room whose paddle the clerk does not know
+   * @param event the history's event, with the bid's amount, kind and key
+   * @return the refusal, or null if the bid is accepted
+   */
+  Refusal.@Nullable Builder place(
+      Sale sale, Lot lot, @Nullable Bidder bidder, Event.Builder event, Consent consent) {
+    long amount = event.getAmount();
+    BidKind kind = event.getKind();
+    boolean leading = leads(bidder, lot);
+    eligibility.upgrade(sale, lot);
+    var refusal = checkLot(sale, lot, kind);
+    if (refusal == null) {
+      refusal = checkGoods(sale, lot, consent);
+    }
+    if (refusal == null && bidder != null) {
+      refusal =
+          eligibility.check(sale, lot, bidder, amount - (leading ? lot.state.getMaximum() : 0));
+    }
+    if (refusal == null && event.getOverride()) {
+      refusal = checkOverride(sale, lot, bidder, amount);
+    } else if (refusal == null) {
+      refusal = leading ? checkRaise(sale, lot, amount, kind) : checkAmount(sale, lot, amount);
+    }
+    if (refusal == null) {
+      refusal = charges.check(sale, lot, amount, consent);
+    }
+    if (refusal == null) {
+      if (!leading) {
+        eligibility.cutMaximum(sale, lot);
+      }
+      long price = lot.state.getPrice();
+      accept(sale, lot, bidder, event);
+      if (sale.isTimed() && lot.state.getPrice() != price) {
+        long softClose = books.shard.now() + sale.terms().getSoftCloseMs();
+        lot.state.setEndsAt(Math.max(lot.state.getEndsAt(), softClose));
+      }
+      charges.note(sale, lot, event, consent);
+      if (bidder != null) {
+        OwnBids.remember(books.records, sale, lot, bidder, event);
+      }
+    } else {
+      event.setType(Event.Type.BID_REFUSED).setCode(refusal.getCode());
+    }
+    books.history.add(sale, lot, event.setBidder(bidder == null ? "" : bidder.id));
+    return refusal;
+  }
+
+  /**
+   * Places a bid again on the re-offer of its lot, unless it returns why not. The bid was once at
+   * or over the ask, and on the ladder, so only a higher opening price can make it too low.
+   */
+  Refusal.@Nullable Builder carry(
+      Sale sale, Lot lot, @Nullable Bidder bidder, Event.Builder event) {
+    long left = event.getAmount();
+    long held = leads(bidder, lot) ? lot.state.getMaximum() : 0;
+    if (bidder != null && event.getKind() == BidKind.MAX) {
+      long room = bidder.limit(sale) - (bidder.state.getCommitted() - held);
+      long affordable = sale.increments().floor(room);
+      if (room < left && affordable >= lot.ask(sale) && affordable > held) {
+        event.setAmount(affordable).setCode(Code.OVER_LIMIT.word());
+      }
+    }
+    long more = event.getAmount() - held;
+    var refusal = bidder == null ? null : eligibility.check(sale, lot, bidder, more);
+    if (refusal != null) {
+      return refusal;
+    }
+    if (more < 0) {
+      return Code.ALREADY_LEADING.refusal("the bidder leads with more");
+    }
+    if (!lot.hasBids() && event.getAmount() < lot.ask(sale)) {
+      return Code.TOO_LOW.refusal("the ask is " + sale.money(lot.ask(sale)));
+    }
+    accept(sale, lot, bidder, event);
+    if (bidder != null) {
+      OwnBids.remember(books.records, sale, lot, bidder, event);
+      if (event.getAmount() < left) {
+        var cut = MaximumCut.newBuilder().setMaximum(event.getAmount()).setCode(event.getCode());
+        OwnBids.amend(books.records, sale, lot, bidder, own -> own.setAmount(left).setCut(cut));
+      }
+    }
+    books.history.add(sale, lot, event);
+    return null;
+  }
+
+  /** Refuses a lot that has closed, or whose time is up. */
+  Refusal.@Nullable Builder checkNotOver(Sale sale, Lot lot) {
+    long now = books.shard.now();
+    if (!lot.isOver(sale, now)) {
+      return null;
+    }
+    long end = lot.isClosed() ? lot.state.getSettlement().getClosedAt() : Long.MAX_VALUE;
+    if (sale.isTimed()) {
+      end = Math.min(end, lot.state.getEndsAt());
+    }
+    String detail = "this arrived at " + time(now) + "; the lot ended at " + time(end);
+    if (lot.state.getBidsCarried()) {
+      detail += ", and its bidding goes on as lot " + Limits.quote(lot.state.getReofferedAs());
+    }
+    return Code.CLOSED.refusal(detail);
+  }
+
+  /** Runs the last step of a bid again, for a reserve that has been lowered. */
+  void meetReserve(Sale sale, Lot lot) {
+    if (lot.maximumCoversUnmetReserve()) {
+      eligibility.cutMaximum(sale, lot);
+      lot.meetReserve();
+    }
+  }
+
+  private Refusal.@Nullable Builder checkLot(Sale sale, Lot lot, BidKind kind) {
+    if (mayBeOverruled(lot)) {
+      return Code.PAUSED.refusal("the sale is paused");
+    }
+    var over = checkNotOver(sale, lot);
+    if (over != null) {
+      return over;
+    }
+    if (lot.is(LotStatus.HAMMERED)) {
+      return Code.HAMMERED.refusal("the hammer has fallen");
+    }
+    if (lot.is(LotStatus.UPCOMING) && kind == BidKind.EXACT) {
+      return Code.NOT_ON_BLOCK.refusal("a lot takes only maximums until it is on the block");
+    }
+    return sale.isPaused() ? Code.PAUSED.refusal("the sale is paused") : null;
+  }
+
+  private static Refusal.@Nullable Builder checkGoods(Sale sale, Lot lot, Consent consent) {
+    if (consent.isOfUnknownEdition(sale)) {
+      return Code.LOT_CHANGED.refusal(
+          "the bid names no edition of this sale, or one from before a recovery");
+    }
+    long edition = lot.state.getTitleEdition();
+    return (edition > 0 && consent.missed(lot.state.getTitleChangedAt(), edition))
+        ? Code.LOT_CHANGED.refusal("the lot's title has changed since the bidder saw it")
+        : null;
+  }
+
+  /** Nobody is told of a close while the books may yet undo it. */
+  private boolean mayBeOverruled(Lot lot) {
+    return books.shard.state.getAwaitsBooks()
+        && books.shard.rules().overrulesFully()
+        && lot.isClosed()
+        && !new Outbox(books).isDelivered(lot.state.getSettlement().getSequence());
+  }
+
+  private static Refusal.@Nullable Builder checkAmount(Sale sale, Lot lot, long amount) {
+    long ask = lot.ask(sale);
+    return amount < ask
+        ? Code.TOO_LOW.refusal("the ask is " + sale.money(ask))
+        : checkRung(sale, lot, amount);
+  }
+
+  private static Refusal.@Nullable Builder checkRaise(
+      Sale sale, Lot lot, long amount, BidKind kind) {
+    var offLadder = checkRung(sale, lot, amount);
+    if (offLadder != null) {
+      return offLadder;
+    }
+    boolean meetsReserve = !lot.reserveMet() && amount >= lot.state.getReserve();
+    return amount > lot.state.getMaximum() && (kind == BidKind.MAX || meetsReserve)
+        ? null
+        : Code.ALREADY_LEADING.refusal("the leader may only raise their maximum");
+  }
+
+  private Refusal.@Nullable Builder checkOverride(
+      Sale sale, Lot lot, @Nullable Bidder bidder, long amount) {
+    long price = lot.state.getPrice();
+    if (!lot.hasBids()) {
+      return Code.NO_BIDS.refusal("the lot has no bid to override");
+    }
+    if (amount != price) {
+      return (amount < price ? Code.TOO_LOW : Code.INVALID)
+          .refusal("an override is at the present price, " + sale.money(price));
+    }
+    if (lot.state.getLeader().equals(bidder == null ? "" : bidder.id)) {
+      return Code.ALREADY_LEADING.refusal("that bidder has the lead already");
+    }
+    MaximumCut cut = eligibility.dueCut(sale, lot);
+    return (cut == null ? lot.state.getMaximum() : cut.getMaximum()) > price
+        ? Code.TOO_LOW.refusal("the leader has left a higher maximum")
+        : null;
+  }
+
+  /** The opening price and the clerk's ask are valid bids wherever they lie. */
+  private static Refusal.@Nullable Builder checkRung(Sale sale, Lot lot, long amount) {
+    long below = sale.increments().floor(amount);
+    if (below == amount || amount == lot.state.getOpening() || amount == lot.ask(sale)) {
+      return null;
+    }
+    long above = sale.increments().next(amount);
+    long ask = lot.ask(sale);
+    if (ask < amount) {
+      below = Math.max(below, ask);
+    } else {
+      above = Math.min(above, ask);
+    }
+    String rungs = (below == 0 ? "" : sale.money(below) + " or ") + sale.money(above);
+    return Code.OFF_INCREMENT
+        .refusal(sale.money(amount) + " is not on the ladder; bid " + rungs)
+        .setRungBelow(below)
+        .setRungAbove(above);
+  }
+
+  /** Moves the price and the lead, and notes in the event whether the bidder now leads. */
+  private void accept(Sale sale, Lot lot, @Nullable Bidder bidder, Event.Builder bid) {
+    var state = lot.state;
+    long amount = bid.getAmount();
+    long before = state.getPrice();
+    long maximum = state.getMaximum();
+    boolean led = leads(bidder, lot);
+    boolean wins = amount > maximum || led || (amount == maximum && bid.getOverride());
+    if (!wins) {
+      state.setPrice(Math.max(before, Math.min(maximum, sale.increments().next(amount))));
+    } else {
+      if (bid.getKind() == BidKind.EXACT) {
+        state.setPrice(amount);
+      } else if (!lot.hasBids()) {
+        state.setPrice(lot.ask(sale));
+      } else if (!led) {
+        long needed = Math.max(sale.increments().next(maximum), state.getClerkAsk());
+        state.setPrice(Math.min(amount, needed));
+      }
+      lead(sale, lot, bidder, amount);
+    }
+    lot.meetReserve();
+    if (state.getPrice() != before || wins != led) {
+      state.setBids(state.getBids() + 1).clearClerkAsk().clearFairWarningEndsAt();
+      state.clearTakenBackFrom();
+      lot.newVersion();
+    }
+    sale.state.setHasBids(true);
+    bid.setType(Event.Type.BID_ACCEPTED).setLeading(wins);
+  }
+
+  /** Moves the lead, and with it the sum that counts against a spending limit. */
+  void lead(Sale sale, Lot lot, @Nullable Bidder bidder, long maximum) {
+    if (!lot.state.getLeader().isEmpty()) {
+      books.bidder(sale, lot.state.getLeader()).commit(sale, -lot.state.getMaximum());
+    }
+    lot.state.setLeader(bidder == null ? "" : bidder.id).setMaximum(maximum);
+    if (bidder != null) {
+      bidder.commit(sale, maximum);
+    }
+  }
+
+  /** Gives the lead back to the room, if only the provisional hammer had named its bidder. */
+  void takeBackPaddle(Sale sale, Lot lot) {
+    if (lot.state.getNamedAtHammer()) {
+      if (books.shard.rules().explainsReopenings()) {
+        List<String> latest =
+            Stream.concat(
+                    Stream.of(lot.state.getLeader()), lot.state.getTakenBackFromList().stream())
+                .distinct()
+                .limit(MAX_TAKEN_BACK)
+                .toList();
+        lot.state.clearTakenBackFrom().addAllTakenBackFrom(latest);
+      }
+      lead(sale, lot, null, lot.state.getPrice());
+      lot.state.clearNamedAtHammer();
+    }
+  }
+
+  /** Makes the room's leading bid that of the buyer whom the hammer has named. */
+  void rememberRoomsBid(Sale sale, Lot lot, Bidder buyer) {
+    OwnBids.remember(books.records, sale, lot, buyer, charges.leadingBid(lot));
+  }
+
+  private static boolean leads(@Nullable Bidder bidder, Lot lot) {
+    return bidder != null && bidder.id.equals(lot.state.getLeader());
+  }
+
+  public static String time(long millis) {
+    return RFC_3339.format(Instant.ofEpochMilli(millis));
+  }
+}

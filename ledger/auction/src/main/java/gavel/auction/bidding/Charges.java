@@ -1,0 +1,229 @@
+package gavel.auction.bidding;
+
+import gavel.auction.settlement.Money;
+import gavel.auction.state.Bidder;
+import gavel.auction.state.Books;
+import gavel.auction.state.Code;
+import gavel.auction.state.Editions;
+import gavel.auction.state.Keys;
+import gavel.auction.state.Lot;
+import gavel.auction.state.Rules;
+import gavel.auction.state.Sale;
+import gavel.protocol.auction.Event;
+import gavel.protocol.auction.Refusal;
+import gavel.protocol.auction.SaleTerms;
+import gavel.protocol.auction.Settlement;
+import gavel.protocol.auction.store.ChargeTerms;
+import gavel.protocol.auction.store.FormerCharges;
+import gavel.protocol.auction.store.LotRecord;
+import gavel.protocol.auction.store.OwnBid;
+import java.util.Comparator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the premiums and taxes that a sale has had, so that no buyer pays more than those under
+ * which they bid. They are numbered by the changes before them.
+ */
+public final class Charges {
+  /** A point among the sale's changes, each of which has a time and an edition. */
+  private interface Moment {
+    boolean isBefore(long changedAt, long changedIn);
+  }
+
+  private final Books books;
+
+  public Charges(Books books) {
+    this.books = books;
+  }
+
+  /** Call before the sale takes these terms. Its first bid may be on its way. */
+  public void replace(Sale sale, SaleTerms next) {
+    var state = sale.state;
+    SaleTerms present = only(sale.terms());
+    Rules rules = books.shard.rules();
+    boolean hasLots = state.getLots() > 0;
+    if (!rules.guardsCharges() || !(hasLots || rules.bindsBids()) || present.equals(only(next))) {
+      return;
+    }
+    books.records.put(
+        Keys.formerTerms(sale.id, state.getChargeChanges()),
+        FormerCharges.newBuilder()
+            .setTerms(present)
+            .setSince(state.getChargesChangedAt())
+            .setEdition(state.getChargesEdition())
+            .build());
+    // A bid may name an edition from before the first lot, but cannot have been made then.
+    state
+        .setChargeChanges(state.getChargeChanges() + 1)
+        .setChargesChangedAt(hasLots ? books.shard.now() : 0)
+        .setChargesEdition(Editions.ofChange(books.shard, sale));
+  }
+
+  /** Call before the lot takes this code. Its first bid may be on its way. */
+  public void replaceTaxCode(Sale sale, Lot lot, String next) {
+    if (books.shard.rules().guardsCharges() && !next.equals(lot.state.getTaxCode())) {
+      var previous = lot.state.getTaxCodeChange();
+      lot.state.setTaxCodeChange(
+          LotRecord.TaxCodeChange.newBuilder()
+              .setFrom(lot.state.getTaxCode())
+              .setAt(sale.timeOfEdit(books.shard))
+              .setEdition(Editions.ofChange(books.shard, sale))
+              .setPreviousAt(previous.getAt())
+              .setPreviousEdition(previous.getEdition()));
+    }
+  }
+
+  /** Refuses a bid whose tax code is no longer known, or that would cost more than it allows. */
+  Refusal.@Nullable Builder check(Sale sale, Lot lot, long amount, Consent consent) {
+    var change = lot.state.getTaxCodeChange();
+    if (lot.state.hasTaxCodeChange()
+        && consent.missed(change.getPreviousAt(), change.getPreviousEdition())) {
+      return Code.CHARGES_CHANGED.refusal("the lot's tax changed while the bid was on its way");
+    }
+    int number = numberAt(sale, consent::wasReadBefore);
+    boolean formerCode = isBeforeTaxCode(lot, consent::wasReadBefore);
+    int numberSeen = numberAt(sale, consent::missed);
+    boolean formerCodeSeen = isBeforeTaxCode(lot, consent::missed);
+    if ((number != numberSeen || formerCode != formerCodeSeen)
+        && Money.hasHigherRate(
+            terms(sale, lot, number, formerCode),
+            terms(sale, lot, numberSeen, formerCodeSeen),
+            amount)) {
+      return Code.CHARGES_CHANGED.refusal("the premium or tax rose while the bid was on its way");
+    }
+    long maxTotal = consent.maxTotal();
+    if (maxTotal == 0 || !books.shard.rules().guardsCharges()) {
+      return null;
+    }
+    long total = total(cheaper(sale, lot, number, formerCode, amount), amount);
+    return total > maxTotal
+        ? Code.CHARGES_CHANGED.refusal("with premium and tax it now comes to " + sale.money(total))
+        : null;
+  }
+
+  /** Notes those in force when a gateway read an accepted bid. */
+  void note(Sale sale, Lot lot, Event.Builder bid, Consent consent) {
+    int number = numberAt(sale, consent::wasReadBefore);
+    boolean formerCode = isBeforeTaxCode(lot, consent::wasReadBefore);
+    if (bid.getLeading()) {
+      lot.state.setChargeChanges(number).setLedBeforeTaxCode(formerCode);
+    }
+    note(bid, number, formerCode);
+  }
+
+  /** Keeps those of the carried bid that leads a re-offer. */
+  void carry(Sale sale, Lot lot, Event.Builder bid) {
+    boolean formerCode = bid.getBeforeTaxCode();
+    int number = numberOfBid(sale, lot, bid.getChargeChanges(), formerCode, lot.state.getPrice());
+    lot.state.setChargeChanges(number).setLedBeforeTaxCode(formerCode);
+  }
+
+  /** The room's leading bid with its charges, for the buyer whom the hammer has named. */
+  Event.Builder leadingBid(Lot lot) {
+    var bid = Event.newBuilder().setAmount(lot.state.getPrice());
+    note(bid, lot.state.getChargeChanges(), lot.state.getLedBeforeTaxCode());
+    return bid;
+  }
+
+  private void note(Event.Builder bid, int number, boolean formerCode) {
+    if (books.shard.rules().bindsBids()) {
+      bid.setChargeChanges(number).setBeforeTaxCode(formerCode);
+    }
+  }
+
+  /** What a lot's buyer is charged by: those of their bid, or the present ones if cheaper. */
+  public ChargeTerms ofClose(Sale sale, Lot lot) {
+    var state = lot.state;
+    return lot.hasBids()
+        ? cheaper(
+            sale, lot, state.getChargeChanges(), state.getLedBeforeTaxCode(), state.getPrice())
+        : Money.chargeTerms(sale.terms(), state.getTaxCode());
+  }
+
+  /** Those of a bidder's last bid on a sold lot, or null if they are not known. */
+  public @Nullable ChargeTerms ofBid(Sale sale, Lot lot, Bidder bidder, long hammer) {
+    if (!books.shard.rules().bindsBids()) {
+      return null;
+    }
+    if (bidder.id.equals(lot.state.getSettlement().getBuyer())) {
+      return ofWinningBid(sale, lot);
+    }
+    OwnBid bid =
+        bidder.state.getLastBid().getLot().equals(lot.id())
+            ? bidder.state.getLastBid()
+            : books.records.find(Keys.ownBids(sale.id, bidder.id).lot(lot.id()), OwnBid.parser());
+    if (bid == null) {
+      return null;
+    }
+    boolean formerCode = bid.getBeforeTaxCode();
+    int number = numberOfBid(sale, lot, bid.getChargeChanges(), formerCode, hammer);
+    return terms(sale, lot, number, formerCode);
+  }
+
+  /** Before format 4 every bid was stored with 0, so that stands for the cheapest of that time. */
+  private int numberOfBid(Sale sale, Lot lot, int stored, boolean formerCode, long hammer) {
+    int last = stored > 0 ? stored : numberAt(sale, (_, edition) -> edition > 0);
+    return IntStream.rangeClosed(stored, last)
+        .boxed()
+        .min(Comparator.comparingLong(it -> total(terms(sale, lot, it, formerCode), hammer)))
+        .orElseThrow();
+  }
+
+  /** A close that charged more than these came before format 3, which did not record them. */
+  private @Nullable ChargeTerms ofWinningBid(Sale sale, Lot lot) {
+    Settlement close = lot.state.getSettlement();
+    ChargeTerms terms =
+        terms(sale, lot, lot.state.getChargeChanges(), lot.state.getLedBeforeTaxCode());
+    boolean known = !lot.isRecovered() && total(terms, close.getHammer()) >= close.getTotal();
+    return known ? terms : null;
+  }
+
+  private int numberAt(Sale sale, Moment moment) {
+    int number = sale.state.getChargeChanges();
+    long since = sale.state.getChargesChangedAt();
+    long edition = sale.state.getChargesEdition();
+    while (number > 0 && moment.isBefore(since, edition)) {
+      FormerCharges former = former(sale, --number);
+      since = former.getSince();
+      edition = former.getEdition();
+    }
+    return number;
+  }
+
+  private static boolean isBeforeTaxCode(Lot lot, Moment moment) {
+    var change = lot.state.getTaxCodeChange();
+    return lot.state.hasTaxCodeChange() && moment.isBefore(change.getAt(), change.getEdition());
+  }
+
+  private ChargeTerms cheaper(Sale sale, Lot lot, int number, boolean formerCode, long hammer) {
+    ChargeTerms present = Money.chargeTerms(sale.terms(), lot.state.getTaxCode());
+    if (number == sale.state.getChargeChanges() && !formerCode) {
+      return present;
+    }
+    ChargeTerms atBid = terms(sale, lot, number, formerCode);
+    return total(atBid, hammer) < total(present, hammer) ? atBid : present;
+  }
+
+  private ChargeTerms terms(Sale sale, Lot lot, int number, boolean formerCode) {
+    return Money.chargeTerms(
+        number == sale.state.getChargeChanges() ? sale.terms() : former(sale, number).getTerms(),
+        formerCode ? lot.state.getTaxCodeChange().getFrom() : lot.state.getTaxCode());
+  }
+
+  private static long total(ChargeTerms terms, long hammer) {
+    return Money.charge(terms, hammer).getTotal();
+  }
+
+  private FormerCharges former(Sale sale, int number) {
+    return books.records.get(Keys.formerTerms(sale.id, number), FormerCharges.parser());
+  }
+
+  private static SaleTerms only(SaleTerms terms) {
+    return SaleTerms.newBuilder()
+        .addAllPremium(terms.getPremiumList())
+        .setTaxBps(terms.getTaxBps())
+        .addAllTaxCodes(terms.getTaxCodesList())
+        .build();
+  }
+}

@@ -1,0 +1,47 @@
+package gavel.auction.bidding;
+
+import gavel.auction.state.Sale;
+import gavel.auction.state.Shard;
+import gavel.protocol.auction.Command;
+
+/**
+ * Places a bid among the changes to its sale, and so says what its bidder agreed to. A change has a
+ * time and begins an edition, which is 0 if the change came before format 4.
+ *
+ * @param readAt when a gateway read the bid
+ * @param madeAt when it was made, by its sender's word. It is never after {@code readAt}.
+ * @param edition the sale's, as the bidder saw it and less the shard's epoch, or {@link #UNNAMED}
+ * @param maxTotal the most that its amount may come to, or 0
+ */
+record Consent(long readAt, long madeAt, long edition, long maxTotal) {
+  private static final long UNNAMED = Long.MIN_VALUE;
+
+  /** Of a bid in the room. */
+  static final Consent PRESENT = new Consent(Long.MAX_VALUE, Long.MAX_VALUE, UNNAMED, 0);
+
+  static Consent of(Command bid, long readAt, Shard shard) {
+    long byAge = bid.getMadeAgo() > 0 ? Math.max(1, readAt - bid.getMadeAgo()) : readAt;
+    long madeAt = bid.getMadeAt() > 0 ? Math.min(bid.getMadeAt(), byAge) : byAge;
+    boolean named = bid.hasEdition() && shard.rules().bindsBids();
+    long edition = named ? bid.getEdition() - shard.version(0) : UNNAMED;
+    return new Consent(readAt, madeAt, edition, bid.getMaxTotal());
+  }
+
+  /** Whether it names an edition that the sale has not reached, or one of another epoch. */
+  boolean isOfUnknownEdition(Sale sale) {
+    return edition != UNNAMED && (edition < 0 || edition > sale.state.getEdition());
+  }
+
+  /**
+   * Whether the bidder had not seen a change. This is the sender's word, so it may only refuse the
+   * bid, or anyone could claim the cheapest charges of all.
+   */
+  boolean missed(long changedAt, long changedIn) {
+    return (edition != UNNAMED && changedIn != 0) ? edition < changedIn : madeAt < changedAt;
+  }
+
+  /** Whether a gateway had read the bid before a change. */
+  boolean wasReadBefore(long changedAt, long changedIn) {
+    return readAt < changedAt && (edition == UNNAMED || missed(changedAt, changedIn));
+  }
+}

@@ -1,0 +1,256 @@
+package gavel.auction.bidding;
+
+import gavel.auction.catalogue.Catalogue;
+import gavel.auction.catalogue.Limits;
+import gavel.auction.catalogue.Problems;
+import gavel.auction.catalogue.Registry;
+import gavel.auction.query.Views;
+import gavel.auction.settlement.Reoffers;
+import gavel.auction.settlement.Settlements;
+import gavel.auction.state.Bidder;
+import gavel.auction.state.Books;
+import gavel.auction.state.Code;
+import gavel.auction.state.History;
+import gavel.auction.state.Lot;
+import gavel.auction.state.Sale;
+import gavel.protocol.auction.Command;
+import gavel.protocol.auction.Event;
+import gavel.protocol.auction.LotEntry;
+import gavel.protocol.auction.LotSpec;
+import gavel.protocol.auction.LotStatus;
+import gavel.protocol.auction.LowerMaximum;
+import gavel.protocol.auction.Refusal;
+import gavel.protocol.auction.Reoffer;
+import gavel.protocol.auction.Result;
+import org.jspecify.annotations.Nullable;
+
+/** What staff do to a lot where a room would undo something. */
+public final class Corrections {
+  private static final long REOFFER_MS = 120_000;
+
+  private final Books books;
+  private final Bidding bidding;
+  private final Catalogue catalogue;
+  private final Registry registry;
+  private final Settlements settlements;
+  private final Views views;
+
+  public Corrections(
+      Books books,
+      Bidding bidding,
+      Catalogue catalogue,
+      Registry registry,
+      Settlements settlements,
+      Views views) {
+    this.books = books;
+    this.bidding = bidding;
+    this.catalogue = catalogue;
+    this.registry = registry;
+    this.settlements = settlements;
+    this.views = views;
+  }
+
+  public Result withdraw(Sale sale, Lot lot, Command command) {
+    var refusal = check(sale, lot, command.getWithdraw().getVersion());
+    if (refusal != null) {
+      return Code.result(refusal);
+    }
+    settlements.close(sale, lot, LotStatus.WITHDRAWN, History.byStaff(Event.Type.CLOSED, command));
+    FirstLot.passWithdrawn(books, sale);
+    return views.forStaff(sale, lot);
+  }
+
+  public Result reoffer(Sale sale, Lot lot, Command command) {
+    Reoffer reoffer = command.getReoffer();
+    var refusal =
+        reoffer.getCarryBids() && lot.isLeftUnsold()
+            ? checkSecondOffer(lot, reoffer)
+            : check(sale, lot, reoffer.getVersion());
+    if (refusal != null) {
+      return Code.result(refusal);
+    }
+    LotSpec spec = newSpec(sale, lot, reoffer);
+    var problems = new Problems();
+    long clock = reoffer.getEndsAt() == 0 ? clock(sale) : books.shard.now();
+    catalogue.checkNew(sale, spec, clock, problems);
+    if (books.findLot(sale, spec.getLot()) != null) {
+      problems.conflict(Code.LOT_EXISTS, "new_lot", "is already in the sale");
+    }
+    if (problems.any()) {
+      return problems.refusal();
+    }
+    var replay = new Replay(books, bidding, sale, lot, command);
+    refusal = replay.prepare(registry);
+    if (refusal != null) {
+      return Code.result(refusal);
+    }
+    Lot next = replace(sale, lot, spec, command);
+    // After a recovery, a lot that the books have already is closed as soon as it is created.
+    if (!reoffer.getCarryBids() || next.isClosed()) {
+      return views.forStaff(sale, next);
+    }
+    LotEntry.Carried carried = replay.onto(next);
+    return Result.newBuilder().setLot(views.entry(sale, next, true).setCarried(carried)).build();
+  }
+
+  /**
+   * No close records that a closed lot was offered again. The fixed id makes two histories that
+   * both did so meet in the books, which take only one charge for it.
+   */
+  private Refusal.@Nullable Builder checkSecondOffer(Lot lot, Reoffer reoffer) {
+    if (!lot.state.getReofferedAs().isEmpty()) {
+      return Code.CLOSED.refusal(
+          "the lot has been offered again as lot " + Limits.quote(lot.state.getReofferedAs()));
+    }
+    // A booking does not say why its lot was withdrawn.
+    if (lot.state.getDuplicate() || (lot.isRecovered() && lot.is(LotStatus.WITHDRAWN))) {
+      return Code.CLOSED.refusal("since a recovery, another lot may have these goods");
+    }
+    String id = reoffer.getNewLot();
+    if (!id.isEmpty() && !id.equals(Reoffers.usualId(lot.id()))) {
+      return Code.INVALID.refusal("new_lot cannot be chosen once the lot has closed");
+    }
+    return checkSeen(lot, reoffer.getVersion());
+  }
+
+  /** Voids a lot unless it has closed, and returns the one that takes its place. */
+  private Lot replace(Sale sale, Lot lot, LotSpec spec, Command command) {
+    Reoffer reoffer = command.getReoffer();
+    var record = Lot.blank(sale).setReofferOf(lot.id());
+    if (reoffer.getNewLot().isEmpty()) {
+      String number = lot.state.getNumber();
+      record.setNumber(number.isEmpty() && reoffer.getCarryBids() ? lot.id() : number);
+    }
+    if (reoffer.getCarryBids() && lot.state.hasTaxCodeChange()) {
+      record.setTaxCodeChange(lot.state.getTaxCodeChange());
+    }
+    if (!sale.isTimed() && hasTheBlock(sale, lot)) {
+      record.setStatus(LotStatus.OPEN);
+      sale.setCurrentLot(spec.getLot());
+    }
+    lot.state.setReofferedAs(spec.getLot());
+    if (lot.isClosed()) {
+      sale.state.setHasSecondOffers(true);
+      lot.newVersion();
+      books.history.add(sale, lot, History.byStaff(Event.Type.REOFFERED, command));
+    } else {
+      settlements.close(sale, lot, LotStatus.VOID, History.byStaff(Event.Type.CLOSED, command));
+    }
+    return catalogue.create(sale, spec, command, record);
+  }
+
+  private static boolean hasTheBlock(Sale sale, Lot lot) {
+    return lot.isClosed()
+        ? sale.state.getStarted() && lot.id().equals(sale.state.getCurrentLot())
+        : !lot.is(LotStatus.UPCOMING);
+  }
+
+  /** Watchers can see nothing of it. */
+  public Result lowerMaximum(Sale sale, Lot lot, Command command) {
+    LowerMaximum lower = command.getLowerMaximum();
+    long amount = lower.getAmount();
+    if (!Limits.isAmount(amount)) {
+      return Code.INVALID.result("amount " + Limits.AMOUNT_RULE);
+    }
+    var refusal = check(sale, lot, lower.getVersion());
+    if (refusal == null) {
+      refusal = checkLowering(sale, lot, lower);
+    }
+    if (refusal != null) {
+      return Code.result(refusal);
+    }
+    if (amount < lot.state.getMaximum()) {
+      String id = lot.state.getLeader();
+      Bidder leader = id.isEmpty() ? null : books.bidder(sale, id);
+      bidding.lead(sale, lot, leader, amount);
+      if (leader != null) {
+        OwnBids.amend(books.records, sale, lot, leader, bid -> bid.setAmount(amount).clearCut());
+      }
+      var event = History.byStaff(Event.Type.MAXIMUM_LOWERED, command);
+      books.history.add(sale, lot, event.setBidder(id).setAmount(amount));
+    }
+    return views.forStaff(sale, lot);
+  }
+
+  private static Refusal.@Nullable Builder checkLowering(Sale sale, Lot lot, LowerMaximum lower) {
+    long amount = lower.getAmount();
+    long price = lot.state.getPrice();
+    if (!lot.hasBids()) {
+      return Code.NO_BIDS.refusal("the lot has no bid");
+    }
+    if (!lower.getBidder().isEmpty() && !lower.getBidder().equals(lot.state.getLeader())) {
+      return Code.NOT_LEADING.refusal("that bidder does not lead the lot");
+    }
+    if (amount > lot.state.getMaximum()) {
+      return Code.MAXIMUM_RAISED.refusal("staff may lower a maximum, never raise it");
+    }
+    if (amount < price) {
+      return Code.TOO_LOW.refusal(
+          "the price is " + sale.money(price) + "; to go below it, strike the bid");
+    }
+    long below = sale.increments().floor(amount);
+    if (amount == price || amount == below) {
+      return null;
+    }
+    return Code.OFF_INCREMENT
+        .refusal(sale.money(amount) + " is not on the ladder")
+        .setRungBelow(Math.max(price, below))
+        .setRungAbove(sale.increments().next(amount));
+  }
+
+  public Result lowerReserve(Sale sale, Lot lot, Command command) {
+    long reserve = command.getLowerReserve().getReserve();
+    if (reserve != 0 && !Limits.isAmount(reserve)) {
+      return Code.INVALID.result("reserve " + Limits.AMOUNT_RULE + ", or 0 for none");
+    }
+    var refusal = check(sale, lot, 0);
+    if (refusal != null) {
+      return Code.result(refusal);
+    }
+    if (reserve > lot.state.getReserve()) {
+      return Code.RESERVE_RAISED.result("a reserve may be lowered, never raised");
+    }
+    if (reserve < lot.state.getReserve()) {
+      boolean met = lot.reserveMet();
+      lot.state.setReserve(reserve);
+      bidding.meetReserve(sale, lot);
+      if (lot.state.getClerkAsk() <= lot.state.getPrice()) {
+        lot.state.clearClerkAsk();
+      }
+      if (lot.reserveMet() != met) {
+        lot.newVersion();
+      }
+      books.history.add(
+          sale, lot, History.byStaff(Event.Type.RESERVE_LOWERED, command).setAmount(reserve));
+    }
+    return views.forStaff(sale, lot);
+  }
+
+  private Refusal.@Nullable Builder check(Sale sale, Lot lot, long seen) {
+    var over = bidding.checkNotOver(sale, lot);
+    return over != null ? over : checkSeen(lot, seen);
+  }
+
+  private Refusal.@Nullable Builder checkSeen(Lot lot, long seen) {
+    return seen == 0 ? null : Clerk.checkVersion(seen, books.shard.version(lot));
+  }
+
+  /** The time on the lots' clocks, which a pause stops until the resume gives it all back. */
+  private long clock(Sale sale) {
+    return sale.isPaused() && books.shard.rules().correctsByPausedClock()
+        ? sale.state.getPausedAt()
+        : books.shard.now();
+  }
+
+  private LotSpec newSpec(Sale sale, Lot lot, Reoffer reoffer) {
+    var spec = views.spec(sale, lot).setEndsAt(reoffer.getEndsAt());
+    spec.setLot(reoffer.getNewLot().isEmpty() ? Reoffers.usualId(lot.id()) : reoffer.getNewLot());
+    if (reoffer.getOpening() != 0) {
+      spec.setOpening(reoffer.getOpening());
+    }
+    if (sale.isTimed() && reoffer.getEndsAt() == 0) {
+      spec.setEndsAt(Math.max(lot.state.getEndsAt(), clock(sale) + REOFFER_MS));
+    }
+    return spec.build();
+  }
+}

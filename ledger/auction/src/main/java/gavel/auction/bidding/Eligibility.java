@@ -1,0 +1,128 @@
+package gavel.auction.bidding;
+
+import gavel.auction.state.Bidder;
+import gavel.auction.state.Books;
+import gavel.auction.state.Code;
+import gavel.auction.state.Keys;
+import gavel.auction.state.Lot;
+import gavel.auction.state.Sale;
+import gavel.protocol.auction.Event;
+import gavel.protocol.auction.LotSpec;
+import gavel.protocol.auction.MaximumCut;
+import gavel.protocol.auction.Refusal;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whether a bidder may bid, in person or through a maximum that they left earlier. A maximum is
+ * checked each time that it is about to act, so a decision about a bidder, or about all of them,
+ * never has to visit their lots.
+ */
+public final class Eligibility {
+  private final Books books;
+
+  public Eligibility(Books books) {
+    this.books = books;
+  }
+
+  /** Refuses a bidder who may not commit this much more on this lot. */
+  Refusal.@Nullable Builder check(Sale sale, Lot lot, Bidder bidder, long more) {
+    if (sells(sale, lot, bidder)) {
+      return Code.OWN_LOT.refusal("a seller may not bid on their own lot");
+    }
+    if (!bidder.isApproved()) {
+      return Code.NOT_APPROVED.refusal(
+          switch (bidder.state.getStatus()) {
+            case PENDING -> "the registration for this sale is waiting for approval";
+            case DECLINED -> "the registration for this sale was declined";
+            default -> "this sale needs an approved registration";
+          });
+    }
+    long total = bidder.state.getCommitted() + more;
+    if (total > bidder.limit(sale)) {
+      return Code.OVER_LIMIT.refusal(
+          "lots won and led would come to "
+              + sale.money(total)
+              + "; the limit is "
+              + sale.money(bidder.limit(sale)));
+    }
+    return null;
+  }
+
+  public boolean sells(Sale sale, Lot lot, Bidder bidder) {
+    if (!books.shard.rules().barsSellers()) {
+      return false;
+    }
+    String consignor = consignor(sale, lot);
+    // An id may begin or end with a space.
+    boolean byExactId = bidder.state.getConsignor().isEmpty() && bidder.id.equals(consignor);
+    return bidder.isConsignor(consignor)
+        || (byExactId && books.shard.rules().matchesSellersExactly());
+  }
+
+  /** It happens only if staff name the seller after the bid. */
+  public boolean isLedBySeller(Sale sale, Lot lot) {
+    String leader = lot.state.getLeader();
+    return !leader.isEmpty() && sells(sale, lot, books.bidder(sale, leader));
+  }
+
+  /** What would become of the leader's maximum if it had to act now, or null if it would stand. */
+  public @Nullable MaximumCut dueCut(Sale sale, Lot lot) {
+    long price = lot.state.getPrice();
+    long maximum = lot.state.getMaximum();
+    if (maximum == price
+        || lot.state.getLeader().isEmpty()
+        || !books.shard.rules().cutsMaximums()) {
+      return null;
+    }
+    Bidder leader = books.bidder(sale, lot.state.getLeader());
+    var refusal = check(sale, lot, leader, 0);
+    if (refusal == null) {
+      return null;
+    }
+    long room = leader.limit(sale) - (leader.state.getCommitted() - maximum);
+    boolean mayBidLess = refusal.getCode().equals(Code.OVER_LIMIT.word());
+    long affordable = mayBidLess ? sale.increments().floor(room) : 0;
+    if (affordable < lot.ask(sale) && books.shard.rules().cutsUselessMaximums()) {
+      affordable = price;
+    }
+    return MaximumCut.newBuilder()
+        .setMaximum(Math.max(price, affordable))
+        .setCode(refusal.getCode())
+        .build();
+  }
+
+  /** Call before the leader's maximum moves the price. Watchers can see nothing of a cut. */
+  void cutMaximum(Sale sale, Lot lot) {
+    MaximumCut cut = dueCut(sale, lot);
+    if (cut == null) {
+      return;
+    }
+    Bidder leader = books.bidder(sale, lot.state.getLeader());
+    leader.commit(sale, cut.getMaximum() - lot.state.getMaximum());
+    lot.state.setMaximum(cut.getMaximum());
+    OwnBids.amend(books.records, sale, lot, leader, bid -> bid.setCut(cut));
+    books.history.add(
+        sale,
+        lot,
+        Event.newBuilder()
+            .setType(Event.Type.MAXIMUM_CUT)
+            .setBidder(leader.id)
+            .setAmount(cut.getMaximum())
+            .setCode(cut.getCode()));
+  }
+
+  /**
+   * Spares later bids a read, if the lot was created in the first format. It must then be saved.
+   */
+  void upgrade(Sale sale, Lot lot) {
+    if (!lot.state.hasConsignor() && books.shard.rules().barsSellers()) {
+      lot.state.setConsignor(consignor(sale, lot));
+    }
+  }
+
+  private String consignor(Sale sale, Lot lot) {
+    return lot.state.hasConsignor()
+        ? lot.state.getConsignor()
+        : books.records.get(Keys.spec(sale.id, lot.id()), LotSpec.parser()).getConsignor();
+  }
+}

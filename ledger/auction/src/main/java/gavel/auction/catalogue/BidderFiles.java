@@ -1,0 +1,176 @@
+package gavel.auction.catalogue;
+
+import gavel.auction.state.Books;
+import gavel.auction.state.Code;
+import gavel.auction.state.Keys;
+import gavel.auction.state.Sale;
+import gavel.protocol.auction.BidderSpec;
+import gavel.protocol.auction.Imported;
+import gavel.protocol.auction.RegistrationStatus;
+import gavel.protocol.auction.store.Import;
+import gavel.protocol.auction.store.ImportRow;
+
+/**
+ * Keeps a file of bidders from undoing what staff have decided since the last one. A cell counts
+ * only if it differs from what files last said, and a file lifts no decline but a file's own.
+ */
+final class BidderFiles {
+  private final Books books;
+
+  BidderFiles(Books books) {
+    this.books = books;
+  }
+
+  /** What the import's next row changes in the bidder with this id. */
+  BidderSpec merge(
+      Sale sale, String id, BidderSpec given, ImportRow.Builder row, Problems problems) {
+    Import.Builder open = sale.state.getImportBuilder();
+    BidderSpec last = last(sale, id);
+    BidderSpec written = keepWholeName(sale, given.toBuilder().setBidder(id), last, problems);
+    var present = books.bidder(sale, id).state;
+    if (mayHaveUnrecordedFile(sale, id)) {
+      refuseOldText("name", written.getName(), last.getName(), present.getName(), problems);
+      refuseOldText("email", written.getEmail(), last.getEmail(), present.getEmail(), problems);
+    }
+    if (mayBeOldLimit(sale, written, last)) {
+      refuseOld("limit", problems);
+    }
+    BidderSpec listed = update(last, written);
+    if (!written.getName().isEmpty()) {
+      // A name that was given whole stays whole, though a later file has all of it in one half.
+      boolean repeatsWhole =
+          given.getHalf() != BidderSpec.Half.UNSAID
+              && written.getName().equals(present.getName())
+              && !(last.getHalfName() && last.getName().equals(present.getName()));
+      BidderSpec marks = repeatsWhole ? BidderSpec.getDefaultInstance() : given;
+      listed = listed.toBuilder().setHalfName(marks.getHalfName()).setHalf(marks.getHalf()).build();
+    }
+    if (!listed.equals(last)) {
+      row.setListed(listed);
+      open.setRelists(true);
+    }
+    BidderSpec news = news(sale, written, last);
+    if (books.shard.rules().catchesRespellings()) {
+      Respellings.consignor(news.getConsignor(), present.getConsignor(), problems);
+    }
+    if (isDeclined(sale, id) && liftsDecline(written) && !liftsDecline(news)) {
+      Imported.Builder counts = open.getCountsBuilder();
+      counts.setStillDeclined(counts.getStillDeclined() + 1);
+    }
+    return news;
+  }
+
+  /** The part of a file's row that is not an echo of earlier files. */
+  BidderSpec news(Sale sale, BidderSpec row) {
+    return news(sale, row, last(sale, row.getBidder()));
+  }
+
+  void remember(Sale sale, BidderSpec listed) {
+    books.records.put(Keys.listed(sale.id, listed.getBidder()), listed);
+  }
+
+  private BidderSpec news(Sale sale, BidderSpec row, BidderSpec last) {
+    BidderSpec.Builder news = row.toBuilder();
+    last.getAllFields()
+        .forEach(
+            (field, value) -> {
+              if (value.equals(row.getField(field))) {
+                news.clearField(field);
+              }
+            });
+    if (isDeclined(sale, row.getBidder()) && !isFilesDecline(sale, last)) {
+      news.clearStatus();
+    }
+    news.setDeclinedByFile(
+        books.shard.rules().guardsEditsFromFiles()
+            && news.getStatus() == RegistrationStatus.DECLINED);
+    return news.setBidder(row.getBidder()).build();
+  }
+
+  /**
+   * A sale keeps a name in one piece, so half of one can only agree with it, unless a file gave
+   * that name as the same half.
+   */
+  private BidderSpec keepWholeName(
+      Sale sale, BidderSpec.Builder row, BidderSpec last, Problems problems) {
+    String whole = books.bidder(sale, row.getBidder()).state.getName();
+    String half = row.getName();
+    boolean onePart =
+        last.getHalfName() && row.getHalf() == last.getHalf() && whole.equals(last.getName());
+    if (row.getHalfName() && !whole.isEmpty() && !half.equals(whole) && !onePart) {
+      problems.require(
+          half.equals(last.getName()) || whole.startsWith(half + " ") || whole.endsWith(" " + half),
+          "name",
+          "is only a first or a last name, and no part of the one that the sale has;"
+              + " give both, or the whole in a column headed Name");
+      row.clearName();
+    }
+    return row.clearHalfName().clearHalf().build();
+  }
+
+  /**
+   * Whether format 1 may have saved the bidder from a file, and staff have not edited them since.
+   */
+  private boolean mayHaveUnrecordedFile(Sale sale, String id) {
+    return books.shard.rules().guardsEditsFromFiles()
+        && sale.isFromFirstRules()
+        && books.bidder(sale, id).state.getEdited() == 0;
+  }
+
+  private static void refuseOldText(
+      String field, String given, String last, String present, Problems problems) {
+    if (last.isEmpty() && !given.isEmpty() && !present.isEmpty() && !given.equals(present)) {
+      refuseOld(field, problems);
+    }
+  }
+
+  private static void refuseOld(String field, Problems problems) {
+    problems.conflict(
+        Code.BIDDER_EXISTS,
+        field,
+        "differs from one that an earlier version saved, which may be the newer;"
+            + " correct the cell, or give the bidder this "
+            + field
+            + " by hand");
+  }
+
+  /** Before format 2 nothing kept what files said, so an echo cannot be told from a change. */
+  private boolean mayBeOldLimit(Sale sale, BidderSpec row, BidderSpec last) {
+    var present = books.bidder(sale, row.getBidder()).state;
+    return books.shard.rules().guardsEditsFromFiles()
+        && present.getEdited() == 0
+        && present.hasLimit()
+        && !last.hasLimit()
+        && !last.getClearLimit()
+        && (row.hasLimit() ? row.getLimit() != present.getLimit() : row.getClearLimit());
+  }
+
+  private boolean isFilesDecline(Sale sale, BidderSpec last) {
+    return books.shard.rules().guardsEditsFromFiles()
+        ? books.bidder(sale, last.getBidder()).state.getDeclinedByFile()
+        : last.getStatus() == RegistrationStatus.DECLINED;
+  }
+
+  private BidderSpec last(Sale sale, String id) {
+    BidderSpec last = books.records.find(Keys.listed(sale.id, id), BidderSpec.parser());
+    return last != null ? last : BidderSpec.newBuilder().setBidder(id).build();
+  }
+
+  /** An empty cell or a missing column leaves the last word on that field. */
+  private static BidderSpec update(BidderSpec last, BidderSpec row) {
+    BidderSpec.Builder listed = last.toBuilder();
+    if (row.hasLimit() || row.getClearLimit()) {
+      listed.clearLimit().clearClearLimit();
+    }
+    return listed.mergeFrom(row).build();
+  }
+
+  private boolean isDeclined(Sale sale, String id) {
+    return books.bidder(sale, id).state.getStatus() == RegistrationStatus.DECLINED;
+  }
+
+  private static boolean liftsDecline(BidderSpec spec) {
+    return spec.getStatus() == RegistrationStatus.APPROVED
+        || spec.getStatus() == RegistrationStatus.PENDING;
+  }
+}

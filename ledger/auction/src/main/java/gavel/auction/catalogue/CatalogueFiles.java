@@ -1,0 +1,239 @@
+package gavel.auction.catalogue;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import gavel.auction.state.Books;
+import gavel.auction.state.Keys;
+import gavel.auction.state.Lot;
+import gavel.auction.state.Records;
+import gavel.auction.state.Sale;
+import gavel.protocol.auction.CatalogueFile;
+import gavel.protocol.auction.LotSpec;
+import gavel.protocol.auction.store.ImportRow;
+import gavel.protocol.auction.store.LotRecord;
+import gavel.protocol.auction.store.Timetable;
+import org.jspecify.annotations.Nullable;
+
+/** Completes a file's rows from the sale's lots, so that what a file does not say stays. */
+final class CatalogueFiles {
+  private static final long DEFAULT_GAP_MS = 30_000;
+  private static final long SECOND_MS = 1_000;
+
+  private final Books books;
+
+  CatalogueFiles(Books books) {
+    this.books = books;
+  }
+
+  /** The whole entry that the import's next row gives the lot with this id. */
+  LotSpec merge(
+      Sale sale,
+      CatalogueFile file,
+      String id,
+      LotSpec given,
+      ImportRow.Builder row,
+      Problems problems) {
+    LotSpec.Builder spec = given.toBuilder().setLot(id).clearDistinct();
+    LotSpec before = Catalogue.lastGiven(books, sale, id);
+    if (!file.getAbsentList().contains(LotSpec.RESERVE_FIELD_NUMBER)) {
+      spec.setReserve(new ReserveCells(books).merge(sale, before, given.getReserve(), row));
+    }
+    if (before != null) {
+      keepUnsaid(file, before, spec);
+      if (books.shard.rules().catchesRespellings()) {
+        Respellings.consignor(spec.getConsignor(), before.getConsignor(), problems);
+      }
+      row.setMergedWith(digest(before));
+    }
+    if (sale.isTimed()) {
+      schedule(sale, file, row, before, spec, problems);
+      if (spec.getEndsAt() == 0) {
+        problems.require(false, "ends_at", "is needed for a new lot; give a time or a first close");
+        spec.setEndsAt(Limits.MAX_TIME);
+      }
+    }
+    return spec.build();
+  }
+
+  /** Whether another request has changed the lot since the row was merged with it. */
+  boolean isStale(Sale sale, ImportRow row) {
+    LotSpec now = Catalogue.lastGiven(books, sale, row.getLot().getLot());
+    return now != null
+        && !row.getMergedWith().isEmpty()
+        && !row.getMergedWith().equals(digest(now));
+  }
+
+  private static void keepUnsaid(CatalogueFile file, LotSpec before, LotSpec.Builder spec) {
+    for (FieldDescriptor field : LotSpec.getDescriptor().getFields()) {
+      if (file.getAbsentList().contains(field.getNumber())) {
+        spec.setField(field, before.getField(field));
+      }
+    }
+    if (spec.getImagesCount() == file.getImageColumns()) {
+      before.getImagesList().stream().skip(spec.getImagesCount()).forEach(spec::addImages);
+    }
+  }
+
+  /**
+   * A gap lays all the lots out afresh. Without one, those that the sale has keep their spacing,
+   * and move only as far as the first of them must to end at the first close. A new lot follows the
+   * row before it.
+   */
+  private void schedule(
+      Sale sale,
+      CatalogueFile file,
+      ImportRow.Builder row,
+      @Nullable LotSpec before,
+      LotSpec.Builder spec,
+      Problems problems) {
+    Timetable.Builder table = sale.state.getImportBuilder().getTimetableBuilder();
+    boolean shifts = books.shard.rules().shiftsTimetables();
+    if (row.getIndex() == 0 && file.hasFirstClose()) {
+      table.setNext(file.getFirstClose());
+      table.setShift(before == null || shifts ? 0 : file.getFirstClose() - before.getEndsAt());
+    }
+    if (spec.getEndsAt() != 0) {
+      table.clearLastLot();
+      if (shifts && !file.hasFirstClose() && !file.hasGapMs()) {
+        table.setNext(spec.getEndsAt()).setLastLot(before == null ? "" : spec.getLot());
+      }
+    } else if (before != null) {
+      boolean afterNewLotsOnly = table.getBegun() && table.getLastEnd() == 0;
+      if (afterNewLotsOnly && file.hasFirstClose() && !file.hasGapMs()) {
+        checkAfterNewFirstLot(sale, file, before, problems);
+      }
+      spec.setEndsAt(reschedule(sale, file, before, table));
+    } else if (table.hasNext()) {
+      if (!file.hasGapMs() && !table.getLastLot().isEmpty()) {
+        // A pause or an outage may have moved that lot on from the end that staff gave it.
+        long end = books.lot(sale, table.getLastLot()).state.getEndsAt();
+        table.setNext(Math.max(table.getNext(), end + gap(file, table))).clearLastLot();
+      }
+      if (shifts && !file.hasGapMs() && (table.getBegun() || !file.hasFirstClose())) {
+        row.setSlippedIn(slipIn(sale, spec.getLot(), gap(file, table), table, problems));
+      }
+      if (file.getGuardsTurn() && row.getIndex() == 0) {
+        checkNewFirstLot(sale, file, spec.getLot(), problems);
+      }
+      spec.setEndsAt(table.getNext());
+      table.setBegun(shifts);
+    }
+    if (table.hasNext()) {
+      table.setNext(table.getNext() + gap(file, table));
+    }
+  }
+
+  private void checkAfterNewFirstLot(
+      Sale sale, CatalogueFile file, LotSpec lot, Problems problems) {
+    String remedy = " the new first lot; give an earlier first close, or a gap";
+    long lead = planned(sale, lot) - file.getFirstClose();
+    problems.require(lead != 0, "ends_at", "would be shared with" + remedy);
+    if (file.getGuardsTurn() && !books.peekLot(sale, lot.getLot()).isClosed()) {
+      problems.require(lead >= 0, "ends_at", "would come before that of" + remedy);
+    }
+  }
+
+  /** The sale's next lot need not be in the file. */
+  private void checkNewFirstLot(Sale sale, CatalogueFile file, String id, Problems problems) {
+    LotSpec next = next(sale, id);
+    if (next != null && !books.peekLot(sale, next.getLot()).isClosed()) {
+      problems.require(
+          planned(sale, next) != file.getFirstClose(),
+          "ends_at",
+          "would be shared with lot "
+              + Limits.quote(next.getLot())
+              + "; give an earlier first close, or a gap if they are to begin together");
+    }
+  }
+
+  /** The sale's first lot after a new one. */
+  private @Nullable LotSpec next(Sale sale, String id) {
+    var found =
+        books.records.first(
+            Keys.lots(sale.id), ByteString.copyFrom(Keys.lots(sale.id).lot(id).bytes()));
+    if (found == null) {
+      return null;
+    }
+    String next = Records.parse(found.getValue(), LotRecord.parser()).getLot();
+    return books.records.get(Keys.spec(sale.id, next), LotSpec.parser());
+  }
+
+  /** Brings a new lot's turn forward to halfway, if the sale's next lot would not end after it. */
+  private boolean slipIn(
+      Sale sale, String id, long gap, Timetable.Builder table, Problems problems) {
+    LotSpec next = next(sale, id);
+    if (next == null) {
+      return false;
+    }
+    long previous = table.getNext() - gap;
+    long room = planned(sale, next) + table.getShift() - previous;
+    if (room <= 0 || room > gap) {
+      return false;
+    }
+    long half = room / 2 / SECOND_MS * SECOND_MS;
+    problems.require(
+        half > 0,
+        "ends_at",
+        "has no room before lot "
+            + Limits.quote(next.getLot())
+            + "; give a time, or a gap to space the lots afresh");
+    table.setNext(previous + half);
+    return true;
+  }
+
+  /** The end to give a lot that the sale has. One that stays where it is keeps the end it had. */
+  private long reschedule(Sale sale, CatalogueFile file, LotSpec before, Timetable.Builder table) {
+    long planned = planned(sale, before);
+    if (books.shard.rules().shiftsTimetables()) {
+      // Its turn is the one that it was given, from which only pauses and outages have moved it.
+      if (table.hasNext() && table.getNext() == before.getEndsAt()) {
+        table.setNext(planned);
+      }
+      if (!table.getBegun() && file.hasFirstClose()) {
+        table.setShift(table.getNext() - planned);
+      }
+      table.setBegun(true);
+    }
+    if (!file.hasGapMs() || !table.hasNext()) {
+      follow(sale, table, before.getLot(), planned + table.getShift());
+    }
+    return table.getNext() == planned ? before.getEndsAt() : table.getNext();
+  }
+
+  /** A lot's end with the pauses and outages since it was given, but without its extensions. */
+  private long planned(Sale sale, LotSpec given) {
+    if (!books.shard.rules().shiftsTimetables() || sale.state.getShift() == 0) {
+      return given.getEndsAt();
+    }
+    Lot lot = books.lot(sale, given.getLot());
+    long shifted = given.getEndsAt() + sale.state.getShift() - lot.state.getShiftWhenGiven();
+    // A closed lot's end stays behind, but its turn moves with the others.
+    return lot.isClosed() && lot.state.hasShiftWhenGiven()
+        ? shifted
+        : Math.min(shifted, lot.state.getEndsAt());
+  }
+
+  /** Carries the timetable on from a lot that has kept its place. */
+  private void follow(Sale sale, Timetable.Builder table, String lot, long end) {
+    long gap = table.getLastEnd() == 0 ? 0 : end - table.getLastEnd();
+    table.setNext(end).setLastLot(lot);
+    if (gap > 0 && (table.getGap() == 0 || gap < table.getGap())) {
+      if (books.peekLot(sale, lot).state.getSlippedIn()) {
+        return;
+      }
+      table.setGap(gap);
+    }
+    table.setLastEnd(end);
+  }
+
+  private static long gap(CatalogueFile file, Timetable.Builder table) {
+    if (file.hasGapMs()) {
+      return file.getGapMs();
+    }
+    return table.getGap() > 0 ? table.getGap() : DEFAULT_GAP_MS;
+  }
+
+  private static ByteString digest(LotSpec spec) {
+    return ByteString.copyFrom(Records.sha256(spec.toByteArray()));
+  }
+}

@@ -1,0 +1,108 @@
+package gavel.auction.catalogue;
+
+import gavel.auction.state.Books;
+import gavel.auction.state.Keys;
+import gavel.auction.state.Lot;
+import gavel.auction.state.Sale;
+import gavel.protocol.auction.BidderSpec;
+import gavel.protocol.auction.Change;
+import gavel.protocol.auction.Change.Value;
+import gavel.protocol.auction.LotSpec;
+import gavel.protocol.auction.RegistrationStatus;
+import gavel.protocol.auction.store.ImportRow;
+import gavel.protocol.auction.store.ImportRowOrBuilder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * Names what an import's rows would do to titles, money, status and time in the sale as it stands.
+ */
+final class Changes {
+  private static final Value NONE = Value.getDefaultInstance();
+
+  private final Books books;
+  private final Sale sale;
+  private final boolean wanted;
+  private final List<Change> noted = new ArrayList<>();
+  private final Change.Builder subject = Change.newBuilder();
+
+  Changes(Books books, Sale sale, boolean wanted) {
+    this.books = books;
+    this.sale = sale;
+    this.wanted = wanted;
+  }
+
+  void note(ImportRowOrBuilder row) {
+    if (wanted && row.getEffect() == ImportRow.Effect.UPDATE) {
+      subject.setIndex(row.getIndex());
+      if (row.hasLot()) {
+        note(row.getLot(), row);
+      } else {
+        note(row.getBidder());
+      }
+    }
+  }
+
+  List<Change> noted() {
+    return noted;
+  }
+
+  /** Revises a copy of the lot, since its live state may differ from what staff last gave. */
+  private void note(LotSpec spec, ImportRowOrBuilder row) {
+    subject.setId(spec.getLot());
+    LotSpec before = books.records.get(Keys.spec(sale.id, spec.getLot()), LotSpec.parser());
+    var from = books.lot(sale, spec.getLot()).state.build();
+    var to = new Lot(from.toBuilder());
+    to.revise(sale, ReserveCells.basis(before, row), spec);
+    if (books.shard.rules().bindsBids()) {
+      add("title", text(before.getTitle()), text(spec.getTitle()));
+    }
+    add("opening", amount(from.getOpening()), amount(to.state.getOpening()));
+    add("reserve", amount(from.getReserve()), amount(to.state.getReserve()));
+    add("low_estimate", amount(before.getLowEstimate()), amount(spec.getLowEstimate()));
+    add("high_estimate", amount(before.getHighEstimate()), amount(spec.getHighEstimate()));
+    add("tax_code", text(from.getTaxCode()), text(to.state.getTaxCode()));
+    add("consignor", text(before.getConsignor()), text(spec.getConsignor()));
+    add("ends_at", time(from.getEndsAt()), time(to.state.getEndsAt()));
+  }
+
+  private void note(BidderSpec spec) {
+    subject.setId(spec.getBidder());
+    var from = books.bidder(sale, spec.getBidder()).state;
+    if (spec.getStatus() != RegistrationStatus.UNREGISTERED) {
+      add("status", word(from.getStatus()), word(spec.getStatus()));
+    }
+    if (spec.hasLimit() || spec.getClearLimit()) {
+      add(
+          "limit",
+          from.hasLimit() ? Value.newBuilder().setAmount(from.getLimit()).build() : NONE,
+          spec.hasLimit() ? Value.newBuilder().setAmount(spec.getLimit()).build() : NONE);
+    }
+    if (spec.getPaddle() != 0) {
+      add("paddle", text("" + from.getPaddle()), text("" + spec.getPaddle()));
+    }
+  }
+
+  private void add(String field, Value from, Value to) {
+    if (!from.equals(to)) {
+      noted.add(subject.setField(field).setFrom(from).setTo(to).build());
+    }
+  }
+
+  private static Value amount(long amount) {
+    return amount == 0 ? NONE : Value.newBuilder().setAmount(amount).build();
+  }
+
+  private static Value time(long time) {
+    return Value.newBuilder().setTime(time).build();
+  }
+
+  private static Value text(String text) {
+    return text.isEmpty() ? NONE : Value.newBuilder().setText(text).build();
+  }
+
+  private static Value word(RegistrationStatus status) {
+    return text(status.name().toLowerCase(Locale.ROOT));
+  }
+}

@@ -1,0 +1,117 @@
+package gavel.auction.catalogue;
+
+import gavel.auction.state.Books;
+import gavel.auction.state.Keys;
+import gavel.auction.state.Records;
+import gavel.auction.state.Sale;
+import gavel.protocol.auction.BidderSpec;
+import gavel.protocol.auction.Command;
+import gavel.protocol.auction.store.Import;
+import gavel.protocol.auction.store.ImportPart;
+import gavel.protocol.auction.store.ImportRow;
+import gavel.protocol.auction.store.ImportRow.Effect;
+
+/**
+ * Moves a committed import's rows into place, or throws away those of one that failed. It runs as
+ * the sale's timer, a part in each entry, so whichever node owns the shard finishes the job.
+ *
+ * <p>Nobody can tell which rows have moved. A lot is read with its row folded in, a bid or a close
+ * first moves the rows that it needs, and all else about the sale waits.
+ */
+public final class Installer {
+  private static final int PADDLES_A_STEP = 1_000;
+
+  private final Books books;
+  private final Records records;
+  private final Catalogue catalogue;
+  private final Registry registry;
+  private final BidderFiles bidderFiles;
+
+  public Installer(Books books, Catalogue catalogue, Registry registry) {
+    this.books = books;
+    this.records = books.records;
+    this.catalogue = catalogue;
+    this.registry = registry;
+    bidderFiles = new BidderFiles(books);
+  }
+
+  /** Takes the import's next step, if one is due, and returns whether it did. */
+  public boolean advance(Sale sale) {
+    if (sale.importDue(books.shard) > books.shard.previousHeard()) {
+      return false;
+    }
+    Import.Builder open = sale.state.getImportBuilder();
+    if (sale.isStaging()) {
+      open.setPhase(Import.Phase.DISCARDING).clearFaults();
+    }
+    // Or the next bidder to be given a number would step over all of the list's at once.
+    if (sale.isInstalling() && !open.getOfLots() && !registry.skipTaken(sale, PADDLES_A_STEP)) {
+      return true;
+    }
+    if (open.getPartsDone() < open.getParts()) {
+      Keys key = Keys.importPart(sale.id, open.getPartsDone() + 1);
+      ImportPart part = records.get(key, ImportPart.parser());
+      Command origin = origin(sale);
+      part.getIdsList().forEach(id -> clear(sale, id, origin));
+      records.delete(key);
+      open.setPartsDone(open.getPartsDone() + 1)
+          .setSavedRows(open.getSavedRows() + part.getIdsCount());
+    }
+    if (open.getPartsDone() == open.getParts()) {
+      sale.state.clearImport();
+    }
+    return true;
+  }
+
+  /** Installs the row of a bid's lot or bidder ahead of its turn. */
+  public void prepareForBid(Sale sale, String lot, String bidder) {
+    if (sale.isInstalling()) {
+      clear(sale, sale.state.getImport().getOfLots() ? lot : bidder, origin(sale));
+    }
+  }
+
+  /** Likewise the row of a lot that is due, or of its leader. */
+  public void prepareForClose(Sale sale, String lot) {
+    boolean ofLots = sale.state.getImport().getOfLots();
+    clear(sale, ofLots ? lot : books.lot(sale, lot).state.getLeader(), origin(sale));
+  }
+
+  /** Installs all that is left in one go. */
+  public void finish(Sale sale) {
+    while (sale.isInstalling()) {
+      advance(sale);
+    }
+  }
+
+  /** What the history names as the cause of each row's change. */
+  private static Command origin(Sale sale) {
+    Import open = sale.state.getImport();
+    return Command.newBuilder().setActor(open.getActor()).setKey(open.getKey()).build();
+  }
+
+  private void clear(Sale sale, String id, Command origin) {
+    ImportRow row = books.findRow(sale, id);
+    if (row == null) {
+      return;
+    }
+    if (sale.isInstalling() && row.getEffect() != Effect.NONE) {
+      if (row.hasLot()) {
+        catalogue.install(sale, row, origin);
+      } else {
+        // Staff may have declined the bidder since a file's row was checked.
+        BidderSpec spec = row.getBidder();
+        registry.save(sale, row.hasListed() ? bidderFiles.news(sale, spec) : spec, origin);
+      }
+    }
+    if (sale.isInstalling() && row.hasListed()) {
+      bidderFiles.remember(sale, row.getListed());
+    }
+    if (sale.isInstalling()) {
+      new ReserveCells(books).remember(sale, id, row);
+    }
+    records.delete(Keys.importRow(sale.id, id));
+    if (row.getBidder().getPaddle() != 0) {
+      records.delete(Keys.importPaddle(sale.id, row.getBidder().getPaddle()));
+    }
+  }
+}

@@ -1,0 +1,340 @@
+package gavel.auction.catalogue;
+
+import gavel.auction.query.Views;
+import gavel.auction.state.Bidder;
+import gavel.auction.state.Books;
+import gavel.auction.state.Code;
+import gavel.auction.state.History;
+import gavel.auction.state.Keys;
+import gavel.auction.state.Sale;
+import gavel.protocol.auction.BidderSpec;
+import gavel.protocol.auction.Command;
+import gavel.protocol.auction.Event;
+import gavel.protocol.auction.Imported;
+import gavel.protocol.auction.Register;
+import gavel.protocol.auction.RegistrationStatus;
+import gavel.protocol.auction.Result;
+import gavel.protocol.auction.SaleTerms;
+import gavel.protocol.auction.store.BidderRecord;
+import gavel.protocol.auction.store.ImportRow.Effect;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Who may bid in a sale: registrations, paddles and limits. */
+public final class Registry {
+  private static final int PADDLE_STRIDE = 1_000;
+
+  private final Books books;
+
+  public Registry(Books books) {
+    this.books = books;
+  }
+
+  /** A registered bidder, by id or else by paddle. If both are given they must agree. */
+  public @Nullable Bidder find(Sale sale, String id, int paddle) {
+    String named = id.isEmpty() ? holder(sale, paddle) : id;
+    if (!Limits.isId(named)) {
+      return null;
+    }
+    Bidder bidder = books.bidder(sale, named);
+    return bidder.isRegistered() && (paddle == 0 || paddle == bidder.state.getPaddle())
+        ? bidder
+        : null;
+  }
+
+  /** Counts a new key, or returns the refusal if the bidder has used all of theirs. */
+  public @Nullable Result spendKey(Sale sale, Bidder bidder) {
+    int max = sale.terms().getMaxKeysPerBidder();
+    if (bidder.state.getKeys() >= max) {
+      return Code.TOO_MANY_KEYS.result("a bidder may use " + max + " keys in this sale");
+    }
+    bidder.state.setKeys(bidder.state.getKeys() + 1);
+    sale.changed(bidder);
+    return null;
+  }
+
+  /** Where registration is open, a first bid is enough to register. */
+  public void admitIfOpen(Sale sale, Bidder bidder) {
+    if (!bidder.isRegistered() && sale.terms().getRegistration() == SaleTerms.Admission.OPEN) {
+      enrol(sale, bidder, RegistrationStatus.APPROVED, 0);
+    }
+  }
+
+  /**
+   * A buyer whose registration a restore may have lost. Unless it is open, staff must approve them.
+   */
+  public Bidder recover(Sale sale, String id, int paddle) {
+    Bidder bidder = books.bidder(sale, id);
+    if (!bidder.isRegistered()) {
+      boolean free = isPaddle(paddle) && holder(sale, paddle).isEmpty();
+      boolean open =
+          books.shard.rules().defersToBooks()
+              && sale.terms().getRegistration() == SaleTerms.Admission.OPEN;
+      var status = open ? RegistrationStatus.APPROVED : RegistrationStatus.PENDING;
+      enrol(sale, bidder, status, free ? paddle : 0);
+    }
+    return bidder;
+  }
+
+  /** A bidder's own request. It fills in what is missing, and never overrides staff. */
+  public Result register(Sale sale, String id, Register request) {
+    var problems = new Problems();
+    problems.line("name", request.getName());
+    problems.line("email", request.getEmail());
+    Bidder bidder = books.bidder(sale, id);
+    if (books.shard.rules().guardsBiddersDetails()) {
+      requireSame("name", bidder.state.getName(), request.getName(), problems);
+      requireSame("email", bidder.state.getEmail(), request.getEmail(), problems);
+    }
+    if (problems.any()) {
+      return problems.refusal();
+    }
+    boolean created = !bidder.isRegistered();
+    admitIfOpen(sale, bidder);
+    if (!bidder.isRegistered()) {
+      enrol(sale, bidder, RegistrationStatus.PENDING, 0);
+    }
+    if (bidder.state.getName().isEmpty()) {
+      bidder.state.setName(request.getName());
+    }
+    if (bidder.state.getEmail().isEmpty()) {
+      bidder.state.setEmail(request.getEmail());
+    }
+    sale.changed(bidder);
+    return result(sale, bidder, created);
+  }
+
+  private static void requireSame(String field, String present, String given, Problems problems) {
+    if (!present.isEmpty() && !given.isEmpty() && !given.equals(present)) {
+      problems.conflict(
+          Code.BIDDER_EXISTS,
+          field,
+          "differs from the registration's, which only staff can change");
+    }
+  }
+
+  public Result putBidder(Sale sale, Command command) {
+    BidderSpec spec = command.getPutBidder();
+    Result result = putBidders(sale, command, List.of(spec), false);
+    return result.hasRefusal()
+        ? result
+        : result(sale, books.bidder(sale, spec.getBidder()), result.getImported().getCreated() > 0);
+  }
+
+  public Result putBidders(Sale sale, Command command, List<BidderSpec> specs, boolean dryRun) {
+    if (specs.size() > Limits.MAX_LIST) {
+      return Code.TOO_LARGE.result("a list may have " + Limits.MAX_LIST + " bidders");
+    }
+    var problems = new Problems();
+    Set<String> ids = new HashSet<>();
+    Set<Integer> paddles = new HashSet<>();
+    for (int i = 0; i < specs.size(); i++) {
+      BidderSpec spec = specs.get(i);
+      problems.at(i, spec.getBidder());
+      check(sale, spec, ids.add(spec.getBidder()), paddles.add(spec.getPaddle()), problems);
+    }
+    if (problems.any()) {
+      return problems.refusal();
+    }
+    var imported = Imported.newBuilder().setDryRun(dryRun);
+    // Paddles that the list names are given out before any that are numbered automatically.
+    List<BidderSpec> ordered = new ArrayList<>(specs);
+    ordered.sort((a, b) -> Boolean.compare(a.getPaddle() == 0, b.getPaddle() == 0));
+    for (BidderSpec spec : ordered) {
+      if (count(sale, spec, imported) != Effect.NONE && !dryRun) {
+        save(sale, spec, command);
+      }
+    }
+    return Result.newBuilder().setImported(imported).build();
+  }
+
+  /** Checks one bidder of a list, who may not be the first to have that id or paddle. */
+  void check(Sale sale, BidderSpec spec, boolean first, boolean firstPaddle, Problems problems) {
+    problems.require(Limits.isId(spec.getBidder()), "bidder", Limits.ID_RULE);
+    problems.require(first, "bidder", "is listed twice");
+    if (spec.getCreate() && find(sale, spec.getBidder(), 0) != null) {
+      problems.conflict(Code.BIDDER_EXISTS, "bidder", "is already registered for this sale");
+    }
+    refuseTwin(sale, spec.getBidder(), problems);
+    problems.line("name", spec.getName());
+    problems.line("email", spec.getEmail());
+    problems.line("consignor", spec.getConsignor());
+    problems.require(spec.getStatus() != RegistrationStatus.UNRECOGNIZED, "status", "is unknown");
+    problems.amountOrZero("limit", spec.getLimit());
+    problems.require(
+        !(spec.hasLimit() && spec.getClearLimit()), "limit", "cannot be both set and cleared");
+    problems.require(
+        spec.getName().isEmpty() || !spec.getClearName(), "name", "cannot be both set and cleared");
+    problems.require(
+        spec.getEmail().isEmpty() || !spec.getClearEmail(),
+        "email",
+        "cannot be both set and cleared");
+    int paddle = spec.getPaddle();
+    if (paddle != 0) {
+      problems.require(isPaddle(paddle), "paddle", "must be from 1 to " + Limits.MAX_PADDLE);
+      problems.require(firstPaddle, "paddle", "is listed twice");
+      String holder = holder(sale, paddle);
+      if (!holder.isEmpty() && !holder.equals(spec.getBidder())) {
+        problems.conflict(Code.PADDLE_TAKEN, "paddle", "belongs to " + Limits.quote(holder));
+      }
+    }
+  }
+
+  /** Nobody could tell the two apart on a screen. Twins that exist can still be changed. */
+  private void refuseTwin(Sale sale, String id, Problems problems) {
+    String bare = Respellings.stripped(id);
+    if (books.shard.rules().refusesPaddedTwins()
+        && !bare.equals(id)
+        && find(sale, id, 0) == null
+        && find(sale, bare, 0) != null) {
+      problems.conflict(
+          Code.BIDDER_EXISTS, "bidder", "is " + Limits.quote(bare) + " with spaces around it");
+    }
+  }
+
+  /** Counts what saving a checked bidder would do. */
+  Effect count(Sale sale, BidderSpec spec, Imported.Builder counts) {
+    Bidder bidder = books.bidder(sale, spec.getBidder());
+    BidderRecord present = bidder.state.build();
+    BidderRecord wanted = merge(present, spec);
+    if (wanted.getStatus() == RegistrationStatus.APPROVED) {
+      counts.setApproved(counts.getApproved() + 1);
+    }
+    Effect change = bidder.isRegistered() ? Effect.UPDATE : Effect.CREATE;
+    Effect effect = wanted.equals(present) ? Effect.NONE : change;
+    Catalogue.count(effect, counts);
+    return effect;
+  }
+
+  /** The bidder to whom the sale's import gives this paddle, or "". */
+  String namedFor(Sale sale, int paddle) {
+    return books.records.findId(Keys.importPaddle(sale.id, paddle));
+  }
+
+  /** Steps over up to {@code max} numbers that are taken, and returns whether the next is free. */
+  boolean skipTaken(Sale sale, int max) {
+    for (int i = 0; i < max; i++) {
+      if (holder(sale, sale.state.getLastPaddle() + 1).isEmpty()) {
+        return true;
+      }
+      sale.state.setLastPaddle(sale.state.getLastPaddle() + 1);
+    }
+    return false;
+  }
+
+  private BidderRecord merge(BidderRecord present, BidderSpec spec) {
+    var wanted = present.toBuilder();
+    // A long list's rows come back from the store with every field.
+    boolean mayClear = books.shard.rules().guardsBiddersDetails();
+    if (!spec.getName().isEmpty() || (mayClear && spec.getClearName())) {
+      wanted.setName(spec.getName());
+    }
+    if (!spec.getEmail().isEmpty() || (mayClear && spec.getClearEmail())) {
+      wanted.setEmail(spec.getEmail());
+    }
+    if (spec.getStatus() != RegistrationStatus.UNREGISTERED) {
+      wanted.setStatus(spec.getStatus()).setDeclinedByFile(spec.getDeclinedByFile());
+    } else if (present.getStatus() == RegistrationStatus.UNREGISTERED) {
+      wanted.setStatus(RegistrationStatus.APPROVED);
+    }
+    if (spec.getPaddle() != 0) {
+      wanted.setPaddle(spec.getPaddle());
+    }
+    if (spec.hasConsignor()) {
+      wanted.setConsignor(spec.getConsignor().strip());
+    }
+    if (spec.hasLimit()) {
+      wanted.setLimit(spec.getLimit());
+    } else if (spec.getClearLimit()) {
+      wanted.clearLimit();
+    }
+    return wanted.build();
+  }
+
+  /** Registers or changes a bidder who has been checked. */
+  void save(Sale sale, BidderSpec spec, Command command) {
+    Bidder bidder = books.bidder(sale, spec.getBidder());
+    var state = bidder.state;
+    BidderRecord wanted = merge(state.build(), spec);
+    if (bidder.isRegistered()) {
+      setStatus(sale, bidder, wanted.getStatus());
+      if (wanted.getPaddle() != state.getPaddle()) {
+        books.records.delete(Keys.paddles(sale.id).number(state.getPaddle()));
+        givePaddle(sale, bidder, wanted.getPaddle());
+      }
+    } else {
+      enrol(sale, bidder, wanted.getStatus(), wanted.getPaddle());
+    }
+    state.setName(wanted.getName()).setEmail(wanted.getEmail()).clearLimit();
+    state.setConsignor(wanted.getConsignor()).setDeclinedByFile(wanted.getDeclinedByFile());
+    if (wanted.hasLimit()) {
+      state.setLimit(wanted.getLimit());
+    }
+    state.setEdited(Math.max(state.getEdited(), sale.state.getEdits().getBidders()));
+    books.history.add(
+        sale,
+        History.byStaff(Event.Type.BIDDER_CHANGED, command)
+            .setBidder(bidder.id)
+            .setAmount(state.getLimit())
+            .setCode(state.getStatus().name().toLowerCase(Locale.ROOT)));
+  }
+
+  private void enrol(Sale sale, Bidder bidder, RegistrationStatus status, int paddle) {
+    sale.state.setBidders(sale.state.getBidders() + 1);
+    bidder.state.setNumber(sale.state.getBidders()).setRegisteredAt(books.shard.now());
+    setStatus(sale, bidder, status);
+    givePaddle(sale, bidder, paddle != 0 ? paddle : nextPaddle(sale));
+  }
+
+  private int nextPaddle(Sale sale) {
+    while (!skipTaken(sale, PADDLE_STRIDE)) {
+      // Staff may have given out hundreds of thousands, which is too many to try one by one.
+      while (books.shard.rules().skipsPaddlesInStrides()
+          && !holder(sale, sale.state.getLastPaddle() + PADDLE_STRIDE).isEmpty()) {
+        sale.state.setLastPaddle(sale.state.getLastPaddle() + PADDLE_STRIDE);
+      }
+    }
+    sale.state.setLastPaddle(sale.state.getLastPaddle() + 1);
+    return sale.state.getLastPaddle();
+  }
+
+  private void givePaddle(Sale sale, Bidder bidder, int paddle) {
+    bidder.state.setPaddle(paddle);
+    books.records.putId(Keys.paddles(sale.id).number(paddle), bidder.id);
+  }
+
+  private String holder(Sale sale, int paddle) {
+    String holder = books.records.findId(Keys.paddles(sale.id).number(paddle));
+    return holder.isEmpty() && sale.isInstalling() ? namedFor(sale, paddle) : holder;
+  }
+
+  private static boolean isPaddle(int paddle) {
+    return paddle > 0 && paddle <= Limits.MAX_PADDLE;
+  }
+
+  private static void setStatus(Sale sale, Bidder bidder, RegistrationStatus status) {
+    count(sale, bidder.state.getStatus(), -1);
+    count(sale, status, 1);
+    bidder.state.setStatus(status);
+    sale.changed(bidder);
+  }
+
+  private static void count(Sale sale, RegistrationStatus status, int more) {
+    if (status == RegistrationStatus.PENDING) {
+      sale.state.setPendingBidders(sale.state.getPendingBidders() + more);
+    } else if (status == RegistrationStatus.APPROVED) {
+      sale.state.setApprovedBidders(sale.state.getApprovedBidders() + more);
+    }
+  }
+
+  private static Result result(Sale sale, Bidder bidder, boolean created) {
+    return Result.newBuilder()
+        .setRegistration(Views.registration(sale, bidder))
+        .setCreated(created)
+        .build();
+  }
+}

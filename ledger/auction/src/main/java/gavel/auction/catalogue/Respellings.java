@@ -1,0 +1,187 @@
+package gavel.auction.catalogue;
+
+import com.google.protobuf.ByteString;
+import gavel.auction.state.Books;
+import gavel.auction.state.Keys;
+import gavel.auction.state.Records;
+import gavel.auction.state.Sale;
+import gavel.protocol.auction.BidderSpec;
+import gavel.protocol.auction.LotSpec;
+import gavel.protocol.auction.store.BidderRecord;
+import gavel.protocol.auction.store.LotRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Recognises ids that a spreadsheet has respelt, as 007 to 7 or 1.10 to 1.1. Such a row is the lot
+ * or bidder that the sale has if the rest of it agrees, and is otherwise refused.
+ */
+public final class Respellings {
+  private static final Pattern DECIMAL = Pattern.compile("(\\d+)(?:\\.(\\d*?)0*)?");
+  private static final Pattern GROUPED = Pattern.compile("[1-9]\\d{0,2}\\.\\d{3}");
+  private static final Pattern DIGITS = Pattern.compile("\\d+");
+  private static final Pattern LEADING_ZEROS = Pattern.compile("(?<![\\d.])0+(?=\\d)");
+
+  /** Excel keeps 15 digits of a number. */
+  private static final int MAX_DIGITS = 15;
+
+  /** Bounds the look at lots whose ids sort alike. */
+  private static final int MAX_ALIKE = 8;
+
+  private final Books books;
+
+  Respellings(Books books) {
+    this.books = books;
+  }
+
+  /** A text without the spaces, and the invisible marks, that copying leaves around it. */
+  public static String stripped(String text) {
+    int from = 0;
+    int to = text.length();
+    while (from < to && isPadding(text.charAt(from))) {
+      from++;
+    }
+    while (from < to && isPadding(text.charAt(to - 1))) {
+      to--;
+    }
+    return text.substring(from, to);
+  }
+
+  private static boolean isPadding(char c) {
+    return c <= ' ' || Character.isSpaceChar(c) || c == '\uFEFF' || c == '\u200B';
+  }
+
+  /** An id without the zeros that lead its numbers: 7A for 007A, but 1.01 as it is. */
+  public static String unpadded(String id) {
+    return id.indexOf('0') < 0 ? id : LEADING_ZEROS.matcher(id).replaceAll("");
+  }
+
+  /** An id that is a number without the zeros that end its fraction, or else the id itself. */
+  public static String trimmed(String id) {
+    Matcher number = DECIMAL.matcher(id);
+    if (!number.matches() || number.group(2) == null) {
+      return id;
+    }
+    return number.group(2).isEmpty() ? number.group(1) : number.group(1) + "." + number.group(2);
+  }
+
+  /** The id of the lot that a file's row is for. */
+  String lot(Sale sale, LotSpec row, Problems problems) {
+    String id = row.getLot();
+    if (sale.state.getLots() == 0 || !Limits.isId(id)) {
+      return id;
+    }
+    LotSpec known = Catalogue.lastGiven(books, sale, id);
+    if (known != null && !mayBeItsTwin(row, known)) {
+      return id;
+    }
+    List<LotRecord> alike = new ArrayList<>();
+    for (String spelling : row.getDistinct() ? List.of(id) : spellings(id)) {
+      findAlike(sale, spelling, alike);
+    }
+    List<LotRecord> same =
+        alike.stream().filter(lot -> lot.getTitle().equals(row.getTitle())).toList();
+    if (known != null) {
+      same.stream().findFirst().ifPresent(twin -> refuse("lot", twin.getLot(), problems));
+      return id;
+    }
+    if (same.size() == 1) {
+      return same.getFirst().getLot();
+    }
+    if (!alike.isEmpty()) {
+      refuse("lot", alike.getFirst().getLot(), problems);
+    }
+    return id;
+  }
+
+  /** In a sale that has 1.1 and 1.10, a row for either comes back from a spreadsheet as 1.1. */
+  private boolean mayBeItsTwin(LotSpec row, LotSpec known) {
+    return books.shard.rules().catchesRespellings()
+        && !row.getDistinct()
+        && !row.getTitle().equals(known.getTitle())
+        && DECIMAL.matcher(row.getLot()).matches();
+  }
+
+  /** Refuses a consignor's code that has lost its zeros, which would let the seller bid. */
+  static void consignor(String given, String known, Problems problems) {
+    if (!given.equals(known)
+        && DECIMAL.matcher(known).matches()
+        && !known.endsWith(".0")
+        && given.equals(trimmed(unpadded(known)))) {
+      refuse("consignor", known, problems);
+    }
+  }
+
+  /** The id of the bidder whom a file's row is for. Tokens tell case apart, so this does too. */
+  String bidder(Sale sale, BidderSpec row, Problems problems) {
+    String id = row.getBidder();
+    if (sale.state.getBidders() == 0
+        || id.length() > MAX_DIGITS
+        || !DIGITS.matcher(id).matches()
+        || books.bidder(sale, id).isRegistered()) {
+      return id;
+    }
+    for (String other = unpadded(id); other.length() <= MAX_DIGITS; other = "0" + other) {
+      BidderRecord known = books.records.find(Keys.bidder(sale.id, other), BidderRecord.parser());
+      if (known != null && known.getNumber() != 0) {
+        if (agree(row.getName(), known.getName()) || agree(row.getEmail(), known.getEmail())) {
+          return other;
+        }
+        refuse("bidder", other, problems);
+        break;
+      }
+    }
+    return id;
+  }
+
+  /** What may have been typed, if an id is a number that a spreadsheet wrote. */
+  private static List<String> spellings(String id) {
+    String pointed = id.replace(',', '.');
+    if (!DECIMAL.matcher(pointed).matches()) {
+      return List.of(id);
+    }
+    String number = trimmed(pointed);
+    // Zeros after the point sort alike however many they are, so one look finds 1.0 and 1.00.
+    var spellings =
+        new ArrayList<>(
+            number.contains(".")
+                ? List.of(number, number + "0", number + "00")
+                : List.of(number, number + ".0"));
+    if (GROUPED.matcher(id).matches()) {
+      spellings.add(id.replace(".", ""));
+    }
+    return spellings;
+  }
+
+  /** Adds the lots whose ids differ from this one only in case and in zeros that lead a number. */
+  private void findAlike(Sale sale, String spelling, List<LotRecord> alike) {
+    Keys prefix = Keys.lots(sale.id).lotsLike(spelling);
+    String wanted = trimmed(unpadded(spelling));
+    int[] seen = {0};
+    books.records.scan(
+        prefix,
+        ByteString.copyFrom(prefix.bytes()),
+        (_, value) -> {
+          LotRecord lot = Records.parse(value, LotRecord.parser());
+          if (trimmed(unpadded(lot.getLot())).equalsIgnoreCase(wanted)) {
+            alike.add(lot);
+          }
+          return ++seen[0] < MAX_ALIKE;
+        });
+  }
+
+  private static boolean agree(String given, String known) {
+    return !given.isEmpty() && given.equals(known);
+  }
+
+  private static void refuse(String field, String known, Problems problems) {
+    problems.require(
+        false,
+        field,
+        "may be the sale's "
+            + Limits.quote(known)
+            + ", respelt by a spreadsheet; format the column as text and retype it");
+  }
+}

@@ -1,0 +1,190 @@
+package gavel.auction.catalogue;
+
+import gavel.auction.state.Bidder;
+import gavel.auction.state.Books;
+import gavel.auction.state.Code;
+import gavel.auction.state.Lot;
+import gavel.auction.state.Sale;
+import gavel.protocol.Epoch;
+import gavel.protocol.auction.BidderSpec;
+import gavel.protocol.auction.Command;
+import gavel.protocol.auction.LotSpec;
+import gavel.protocol.auction.Result;
+import gavel.protocol.auction.SaleTerms;
+import gavel.protocol.auction.store.Edits;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Numbers staff's writes to a sale, and refuses one that was based on a view from before another
+ * write to the same thing. A write that changes nothing counts too, since its sender has been told
+ * that the thing is as they want it.
+ */
+public final class Revisions {
+  static final String SAVED_MEANWHILE = "was saved by another request meanwhile";
+
+  private final Books books;
+
+  public Revisions(Books books) {
+    this.books = books;
+  }
+
+  /** The sale's revision, or 0 if its shard keeps none yet. */
+  public long of(Sale sale) {
+    return books.shard.rules().keepsRevisions() ? revision(sale.state.getEdits().getLast()) : 0;
+  }
+
+  /**
+   * What the import under way is based on. It outlasts a recovery, along with the writes before it.
+   */
+  long basisOfImport(Sale sale) {
+    long basis = sale.state.getImportOrBuilder().getBasedOn();
+    return basis == 0 ? 0 : books.shard.version(basis % Epoch.start(1));
+  }
+
+  /** Whether this write came after a revision. Every write outranks those of an earlier epoch. */
+  boolean isAfter(long edit, long revision) {
+    return revision(edit) > revision;
+  }
+
+  /** Whether a request's amounts or times may now mean something else than when it was read. */
+  boolean isMisread(Sale sale, long readAt) {
+    return readAt != 0 && isAfter(sale.state.getEdits().getUnits(), readAt);
+  }
+
+  /** Refuses a command that may not run. The rows of a list in steps are {@link Staging}'s. */
+  public @Nullable Result check(Sale sale, Command command) {
+    if (command.hasImportStep() && sale.isStaging()) {
+      return null;
+    }
+    if (isMisread(sale, command.getReadAt())) {
+      return Code.SALE_CHANGED.result(
+          "the sale's currency, kind or time zone changed meanwhile; nothing was saved");
+    }
+    String overtaken = command.hasBasedOn() ? overtaken(sale, command) : null;
+    return overtaken == null
+        ? null
+        : Code.EDITED_MEANWHILE.result(overtaken + "; nothing was saved");
+  }
+
+  /** Numbers a command that has been carried out. */
+  public void note(Sale sale, Command command, SaleTerms before, Result result) {
+    boolean wrote =
+        switch (command.getBodyCase()) {
+          case BID, REGISTER, USE_LINK, MAKE_LINK, ROSTRUM -> false;
+          default -> !result.hasRefusal() && !result.hasProgress();
+        };
+    if (!wrote || result.getImported().getDryRun() || !books.shard.rules().keepsRevisions()) {
+      return;
+    }
+    Edits.Builder edits = sale.state.getEditsBuilder();
+    long edit = edits.getLast() + 1;
+    edits.setLast(edit);
+    if (command.hasPutSale()) {
+      edits
+          .setTerms(edit)
+          .setUnits(units(before).equals(units(sale.terms())) ? edits.getUnits() : edit);
+    } else if (command.hasPause() || command.hasResume()) {
+      edits.setPause(edit);
+    } else if (command.getImportStep().hasLots()) {
+      edits.setLots(edit);
+    } else if (command.hasImportStep()) {
+      edits.setBidders(edit);
+    } else if (command.hasReoffer()) {
+      stamp(sale, books.lot(sale, result.getLot().getView().getLot()), edit);
+    }
+    lots(command).forEach(id -> stamp(sale, books.lot(sale, id), edit));
+    for (String id : bidders(command)) {
+      Bidder bidder = books.bidder(sale, id);
+      bidder.state.setEdited(edit);
+      sale.changed(bidder);
+    }
+  }
+
+  private static void stamp(Sale sale, Lot lot, long edit) {
+    lot.state.setEdited(edit);
+    sale.changed(lot);
+  }
+
+  /** Says what has happened since the command's basis that its sender should know, or null. */
+  private @Nullable String overtaken(Sale sale, Command command) {
+    long seen = command.getBasedOn();
+    Edits edits = sale.state.getEdits();
+    if (seen == 0) {
+      return "there is already a sale with this id";
+    }
+    if (seen > of(sale) || isAfter(0, seen)) {
+      return "based_on is no revision of the sale, or is from before a recovery";
+    }
+    if (command.hasPause() || command.hasResume()) {
+      return command.hasPause() != sale.isPaused() && isAfter(edits.getPause(), seen)
+          ? "the sale was paused or resumed by another request meanwhile"
+          : null;
+    }
+    if (isAfter(command.hasPutSale() ? edits.getTerms() : edits.getUnits(), seen)) {
+      return "the terms were saved by another request meanwhile";
+    }
+    List<String> lots = lots(command);
+    List<String> bidders = bidders(command);
+    if ((command.getImportStep().hasLots() || !lots.isEmpty()) && isAfter(edits.getLots(), seen)) {
+      return "a catalogue was imported meanwhile";
+    }
+    if ((command.getImportStep().hasBidders() || !bidders.isEmpty())
+        && isAfter(edits.getBidders(), seen)) {
+      return "a list of bidders was imported meanwhile";
+    }
+    for (String id : lots) {
+      if (isLotEdited(sale, id, seen)) {
+        return "lot " + Limits.quote(id) + " " + SAVED_MEANWHILE;
+      }
+    }
+    for (String id : bidders) {
+      if (isBidderEdited(sale, id, seen)) {
+        return "bidder " + Limits.quote(id) + " " + SAVED_MEANWHILE;
+      }
+    }
+    return null;
+  }
+
+  boolean isLotEdited(Sale sale, String id, long since) {
+    Lot lot = isEdited(sale, since) ? books.findLot(sale, id) : null;
+    return lot != null && isAfter(lot.state.getEdited(), since);
+  }
+
+  boolean isBidderEdited(Sale sale, String id, long since) {
+    return isEdited(sale, since)
+        && Limits.isId(id)
+        && isAfter(books.bidder(sale, id).state.getEdited(), since);
+  }
+
+  private boolean isEdited(Sale sale, long since) {
+    return since != 0 && of(sale) > since;
+  }
+
+  private long revision(long edit) {
+    return books.shard.version(edit + 1);
+  }
+
+  private static List<String> lots(Command command) {
+    return switch (command.getBodyCase()) {
+      case PUT_LOT -> List.of(command.getPutLot().getLot());
+      case PUT_LOTS -> command.getPutLots().getLotsList().stream().map(LotSpec::getLot).toList();
+      case WITHDRAW -> List.of(command.getWithdraw().getLot());
+      case REOFFER -> List.of(command.getReoffer().getLot());
+      case LOWER_MAXIMUM -> List.of(command.getLowerMaximum().getLot());
+      case LOWER_RESERVE -> List.of(command.getLowerReserve().getLot());
+      case ADJUST -> List.of(command.getAdjust().getLot());
+      default -> List.of();
+    };
+  }
+
+  private static List<String> bidders(Command command) {
+    return command.hasPutBidder()
+        ? List.of(command.getPutBidder().getBidder())
+        : command.getPutBidders().getBiddersList().stream().map(BidderSpec::getBidder).toList();
+  }
+
+  private static List<Object> units(SaleTerms terms) {
+    return List.of(terms.getCurrency(), terms.getKind(), terms.getTimeZone());
+  }
+}

@@ -1,0 +1,209 @@
+package gavel.auction.catalogue;
+
+import gavel.auction.bidding.Charges;
+import gavel.auction.query.Views;
+import gavel.auction.settlement.Disputes;
+import gavel.auction.settlement.Money;
+import gavel.auction.state.Bidder;
+import gavel.auction.state.Books;
+import gavel.auction.state.Code;
+import gavel.auction.state.History;
+import gavel.auction.state.Keys;
+import gavel.auction.state.Records;
+import gavel.auction.state.Sale;
+import gavel.protocol.auction.Command;
+import gavel.protocol.auction.Event;
+import gavel.protocol.auction.Result;
+import gavel.protocol.auction.SaleTerms;
+import gavel.protocol.auction.store.SaleRecord;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/** Staff's commands on a sale as a whole. */
+public final class Sales {
+  private static final long DEFAULT_SOFT_CLOSE_MS = 120_000;
+  private static final long DEFAULT_FAIR_WARNING_MS = 5_000;
+  private static final int DEFAULT_MAX_KEYS = 20_000;
+  private static final long DAY_MS = 86_400_000;
+  private static final int MAX_BIDDERS_SEARCHED = 2_000;
+  private static final int MAX_BANDS = 100;
+  private static final Pattern CURRENCY = Pattern.compile("[A-Z]{3}");
+
+  private final Books books;
+  private final Charges charges;
+
+  public Sales(Books books) {
+    this.books = books;
+    charges = new Charges(books);
+  }
+
+  public Result create(Command command) {
+    SaleTerms terms = withDefaults(command.getPutSale());
+    Problems problems = check(terms);
+    problems.require(Limits.isId(command.getSale()), "sale", Limits.ID_RULE);
+    if (problems.any()) {
+      return problems.refusal();
+    }
+    Sale sale =
+        books.createSale(
+            command.getSale(),
+            SaleRecord.newBuilder()
+                .setHouse(command.getActor().getHouse())
+                .setTerms(terms)
+                .setCreatedAt(books.shard.now())
+                .setCreatedEpoch(
+                    books.shard.rules().datesRecoveries() ? books.shard.state.getEpoch() : 0)
+                .build());
+    books.history.add(sale, History.byStaff(Event.Type.SALE_CREATED, command));
+    new Disputes(books).saleCreated(sale.id);
+    return result(sale).toBuilder().setCreated(true).build();
+  }
+
+  public Result update(Sale sale, Command command) {
+    SaleTerms terms = withDefaults(command.getPutSale());
+    Problems problems = check(terms);
+    checkFixed(sale, terms, problems);
+    if (command.getGuardsLimits()) {
+      checkLimitsKeepTheirWorth(sale, terms, problems);
+    }
+    if (problems.any()) {
+      return problems.refusal();
+    }
+    if (!terms.equals(sale.terms())) {
+      charges.replace(sale, terms);
+      sale.setTerms(terms);
+      books.records.put(Keys.sale(sale.id), sale.record());
+      books.history.add(sale, History.byStaff(Event.Type.SALE_CHANGED, command));
+    }
+    return result(sale);
+  }
+
+  public Result pause(Sale sale, Command command) {
+    if (!sale.isPaused()) {
+      books.clocks.pause(sale, books.shard.heard());
+      books.history.add(sale, History.byStaff(Event.Type.PAUSED, command));
+    }
+    return result(sale);
+  }
+
+  public Result resume(Sale sale, Command command) {
+    if (sale.isPaused()) {
+      long shift = books.clocks.resume(sale);
+      books.history.add(sale, History.byStaff(Event.Type.RESUMED, command).setShiftMs(shift));
+    }
+    return result(sale);
+  }
+
+  private Result result(Sale sale) {
+    return Result.newBuilder().setSale(Views.sale(books.shard, sale)).build();
+  }
+
+  private static SaleTerms withDefaults(SaleTerms given) {
+    return SaleTerms.newBuilder()
+        .setSoftCloseMs(DEFAULT_SOFT_CLOSE_MS)
+        .setFairWarningMs(DEFAULT_FAIR_WARNING_MS)
+        .setMaxKeysPerBidder(DEFAULT_MAX_KEYS)
+        .mergeFrom(given)
+        .build();
+  }
+
+  private static Problems check(SaleTerms terms) {
+    var problems = new Problems();
+    problems.title(terms.getTitle());
+    problems.text("description", terms.getDescription());
+    problems.line("time_zone", terms.getTimeZone());
+    problems.require(
+        CURRENCY.matcher(terms.getCurrency()).matches(),
+        "currency",
+        "must be three capital letters, such as GBP");
+    problems.require(terms.getKind() != SaleTerms.Kind.UNRECOGNIZED, "kind", "is unknown");
+    problems.require(
+        terms.getRegistration() != SaleTerms.Admission.UNRECOGNIZED, "registration", "is unknown");
+    problems.within("soft_close_ms", terms.getSoftCloseMs(), 0, DAY_MS);
+    problems.within("fair_warning_ms", terms.getFairWarningMs(), 1, DAY_MS);
+    problems.within("max_keys_per_bidder", terms.getMaxKeysPerBidder(), 1, Integer.MAX_VALUE);
+    problems.within("tax_bps", terms.getTaxBps(), 0, Money.WHOLE_BPS);
+    problems.amountOrZero("default_limit", terms.getDefaultLimit());
+
+    var increments = terms.getIncrementsList();
+    checkBands("increments", increments.stream().map(band -> band.getFrom()).toList(), problems);
+    increments.forEach(band -> problems.amount("increments.step", band.getStep()));
+    var tiers = terms.getPremiumList();
+    checkBands("premium", tiers.stream().map(tier -> tier.getFrom()).toList(), problems);
+    tiers.forEach(tier -> problems.within("premium.bps", tier.getBps(), 0, Money.WHOLE_BPS));
+
+    problems.require(terms.getTaxCodesCount() <= MAX_BANDS, "tax_codes", "has too many entries");
+    Set<String> codes = new HashSet<>();
+    for (var code : terms.getTaxCodesList()) {
+      problems.require(Limits.isId(code.getCode()), "tax_codes.code", Limits.ID_RULE);
+      problems.require(codes.add(code.getCode()), "tax_codes.code", "is listed twice");
+      problems.within("tax_codes.hammer_bps", code.getHammerBps(), 0, Money.WHOLE_BPS);
+      problems.within("tax_codes.premium_bps", code.getPremiumBps(), 0, Money.WHOLE_BPS);
+    }
+    return problems;
+  }
+
+  private static void checkBands(String field, List<Long> starts, Problems problems) {
+    boolean ascending = starts.isEmpty() || starts.getFirst() == 0;
+    for (int i = 1; i < starts.size(); i++) {
+      ascending &= starts.get(i) > starts.get(i - 1) && Limits.isAmount(starts.get(i));
+    }
+    problems.require(ascending, field, "must start from 0 and ascend");
+    problems.require(starts.size() <= MAX_BANDS, field, "may have " + MAX_BANDS + " bands");
+  }
+
+  private static void checkFixed(Sale sale, SaleTerms terms, Problems problems) {
+    SaleTerms present = sale.terms();
+    if (sale.state.getLots() > 0) {
+      String reason = "cannot change once the sale has lots";
+      if (!terms.getCurrency().equals(present.getCurrency())) {
+        problems.conflict(Code.TERMS_FIXED, "currency", reason);
+      }
+      if (terms.getKind() != present.getKind()) {
+        problems.conflict(Code.TERMS_FIXED, "kind", reason);
+      }
+      if (!present.getTaxCodesList().stream().allMatch(code -> hasCode(terms, code.getCode()))) {
+        problems.conflict(
+            Code.TERMS_FIXED, "tax_codes", "cannot be removed once the sale has lots");
+      }
+    }
+    if (sale.state.getHasBids() && !terms.getIncrementsList().equals(present.getIncrementsList())) {
+      problems.conflict(Code.TERMS_FIXED, "increments", "cannot change once the sale has a bid");
+    }
+  }
+
+  /** Limits are kept in minor units, so 50,000 pounds would become 5,000,000 yen. */
+  private void checkLimitsKeepTheirWorth(Sale sale, SaleTerms terms, Problems problems) {
+    int digits = Money.minorDigits(sale.terms().getCurrency());
+    if (digits == Money.minorDigits(terms.getCurrency()) || sale.state.getLots() > 0) {
+      return;
+    }
+    String rule = "cannot change to one with other decimal places ";
+    if (sale.state.getBidders() > MAX_BIDDERS_SEARCHED) {
+      problems.conflict(
+          Code.TERMS_FIXED, "currency", rule + "with over " + MAX_BIDDERS_SEARCHED + " bidders");
+      return;
+    }
+    books.records.scanAfter(
+        Keys.paddles(sale.id),
+        Keys.paddles(sale.id).number(0),
+        (_, id) -> {
+          Bidder bidder = books.bidder(sale, Records.id(id));
+          if (bidder.state.hasLimit()) {
+            problems.conflict(
+                Code.TERMS_FIXED,
+                "currency",
+                rule
+                    + "while bidders have limits; remove them first, such as that of "
+                    + Limits.quote(bidder.id));
+          }
+          return !bidder.state.hasLimit();
+        });
+  }
+
+  static boolean hasCode(SaleTerms terms, String taxCode) {
+    return terms.getTaxCodesList().stream().anyMatch(code -> code.getCode().equals(taxCode));
+  }
+}

@@ -1,0 +1,87 @@
+package gavel.auction.query;
+
+import gavel.auction.state.Books;
+import gavel.auction.state.Lot;
+import gavel.auction.state.Sale;
+import gavel.protocol.auction.Actor.Role;
+import gavel.protocol.auction.BidKind;
+import gavel.protocol.auction.Event;
+import gavel.protocol.auction.MyBid;
+import gavel.protocol.auction.Query;
+import gavel.protocol.auction.Registration;
+import gavel.protocol.auction.Result;
+
+/** Keeps bidders' maximums from viewers for as long as someone could bid against them. */
+final class Maximums {
+  private final Books books;
+
+  Maximums(Books books) {
+    this.books = books;
+  }
+
+  /** A query's answer, as its asker may see it. */
+  Result withhold(Sale sale, Query query, Result answer) {
+    if (query.getActor().getRole() != Role.VIEWER) {
+      return answer;
+    }
+    Result.Builder seen = answer.toBuilder();
+    switch (answer.getBodyCase()) {
+      case HISTORY -> {
+        if (!query.getLot().isEmpty() && isOnOffer(sale, query.getLot())) {
+          seen.getHistoryBuilder().getEventsBuilderList().forEach(Maximums::withhold);
+        }
+      }
+      case MY_BIDS ->
+          seen.getMyBidsBuilder().getBidsBuilderList().forEach(it -> withhold(sale, it));
+      case REGISTRATION -> withhold(sale, seen.getRegistrationBuilder());
+      case REGISTRATIONS ->
+          seen.getRegistrationsBuilder()
+              .getRegistrationsBuilderList()
+              .forEach(it -> withhold(sale, it));
+      case INVOICE -> withhold(sale, seen.getInvoiceBuilder().getBuyerBuilder());
+      case INVOICES ->
+          seen.getInvoicesBuilder()
+              .getInvoicesBuilderList()
+              .forEach(it -> withhold(sale, it.getBuyerBuilder()));
+      default -> {}
+    }
+    return seen.build();
+  }
+
+  /** The key goes too, since a client may have made it from the amount. */
+  private static void withhold(Event.Builder event) {
+    if (event.getKind() == BidKind.MAX
+        || event.getType() == Event.Type.MAXIMUM_CUT
+        || event.getType() == Event.Type.MAXIMUM_LOWERED) {
+      event.clearAmount().clearKey();
+    }
+  }
+
+  private void withhold(Sale sale, MyBid.Builder bid) {
+    if (bid.getKind() == BidKind.MAX && isOnOffer(sale, bid.getView().getLot())) {
+      bid.clearAmount();
+      if (bid.hasCut()) {
+        bid.getCutBuilder().clearMaximum();
+      }
+    }
+    if (bid.getDropped().getKind() == BidKind.MAX && isOnOffer(sale, bid.getView().getLot())) {
+      bid.getDroppedBuilder().clearAmount();
+    }
+  }
+
+  /** What a bidder has committed includes the maximums on the lots that they lead. */
+  private static void withhold(Sale sale, Registration.Builder registration) {
+    if (sale.closedLots() < sale.state.getLots()) {
+      registration.clearCommitted().setCommittedWithheld(true);
+    }
+  }
+
+  /** A void lot's maximums are as telling while its goods are offered again. */
+  private boolean isOnOffer(Sale sale, String id) {
+    Lot lot = books.findLot(sale, id);
+    while (lot != null && lot.isClosed() && !lot.state.getReofferedAs().isEmpty()) {
+      lot = books.findLot(sale, lot.state.getReofferedAs());
+    }
+    return lot != null && !lot.isClosed();
+  }
+}

@@ -1,0 +1,353 @@
+package gavel.auction.query;
+
+import gavel.auction.Access;
+import gavel.auction.bidding.Eligibility;
+import gavel.auction.bidding.Moves;
+import gavel.auction.bidding.OnlineBids;
+import gavel.auction.catalogue.ImportSteps;
+import gavel.auction.catalogue.Limits;
+import gavel.auction.catalogue.Revisions;
+import gavel.auction.catalogue.Staging;
+import gavel.auction.settlement.Disputes;
+import gavel.auction.settlement.Settlements;
+import gavel.auction.state.Bidder;
+import gavel.auction.state.Books;
+import gavel.auction.state.Code;
+import gavel.auction.state.Keys;
+import gavel.auction.state.Lot;
+import gavel.auction.state.LotOrder;
+import gavel.auction.state.Records;
+import gavel.auction.state.Sale;
+import gavel.protocol.auction.Actor;
+import gavel.protocol.auction.Actor.Role;
+import gavel.protocol.auction.Event;
+import gavel.protocol.auction.EventPage;
+import gavel.protocol.auction.LotEntry;
+import gavel.protocol.auction.LotPage;
+import gavel.protocol.auction.MaximumCut;
+import gavel.protocol.auction.MyBid;
+import gavel.protocol.auction.MyBidPage;
+import gavel.protocol.auction.Query;
+import gavel.protocol.auction.Registration;
+import gavel.protocol.auction.RegistrationPage;
+import gavel.protocol.auction.Result;
+import gavel.protocol.auction.SettlementView;
+import gavel.protocol.auction.store.LotRecord;
+import gavel.protocol.auction.store.OwnBid;
+import java.util.Arrays;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+
+/** Answers queries from the applied state. Nothing here writes to the store. */
+public final class Queries {
+  private static final Pattern NUMBER = Pattern.compile("[0-9]{0,18}");
+
+  private final Books books;
+  private final Records records;
+  private final Settlements settlements;
+  private final Views views;
+  private final Invoices invoices;
+  private final Maximums maximums;
+  private final Eligibility eligibility;
+  private final Revisions revisions;
+  private final Disputes disputes;
+
+  public Queries(Books books, Settlements settlements, Views views) {
+    this.books = books;
+    this.records = books.records;
+    this.settlements = settlements;
+    this.views = views;
+    invoices = new Invoices(books, settlements);
+    maximums = new Maximums(books);
+    eligibility = new Eligibility(books);
+    revisions = new Revisions(books);
+    disputes = new Disputes(books);
+  }
+
+  public Result answer(Query query) {
+    Sale sale = books.findSale(query.getSale());
+    if (sale == null) {
+      return Access.noSuchSale(query.getSale());
+    }
+    if (sale.isInstalling()
+        && query.getKind() != Query.Kind.IMPORT
+        && query.getKind() != Query.Kind.BID_ANSWER) {
+      return ImportSteps.WAITING;
+    }
+    if (!query.getAfter().isEmpty() && !Limits.isId(query.getAfter())) {
+      return badCursor();
+    }
+    return maximums.withhold(sale, query, answer(sale, query));
+  }
+
+  private Result answer(Sale sale, Query query) {
+    Actor actor = query.getActor();
+    boolean staff = Access.hasRole(actor, Role.VIEWER) && Access.isOfHouse(actor, sale);
+    return switch (query.getKind()) {
+      case SALE -> Result.newBuilder().setSale(Views.sale(books.shard, sale)).build();
+      case LOT -> lot(sale, query.getLot(), staff);
+      case LOTS -> lots(sale, query, lot -> Views.adjusted(views.entry(sale, lot, staff), lot));
+      case RESULTS -> asStaff(sale, query, () -> atMoment(query, dated -> results(sale, dated)));
+      case HISTORY -> asStaff(sale, query, () -> byNumber(query, n -> history(sale, query, n)));
+      case BIDS -> asStaff(sale, query, () -> byNumber(query, n -> bids(sale, query, n)));
+      case SETTLEMENT -> asStaff(sale, query, () -> settlement(sale, query.getLot()));
+      case INVOICES ->
+          asStaff(sale, query, () -> atMoment(query, dated -> invoices.page(sale, dated)));
+      case REGISTRATIONS ->
+          asStaff(sale, query, () -> byNumber(query, n -> registrations(sale, query, n)));
+      case SUMMARY -> asStaff(sale, query, () -> summary(sale));
+      case HOLD ->
+          asStaff(sale, query, () -> Result.newBuilder().setHold(disputes.view(sale.id)).build());
+      case IMPORT -> asStaff(sale, query, () -> Staging.progress(sale));
+      case INVOICE ->
+          asBidder(
+              sale, query, bidder -> atMoment(query, dated -> invoices.one(sale, bidder, dated)));
+      case REGISTRATION -> asBidder(sale, query, bidder -> registration(sale, bidder));
+      case MY_BIDS -> asBidder(sale, query, bidder -> myBids(sale, bidder, query));
+      case BID_ANSWER -> {
+        Result refusal = Access.check(actor, Role.BIDDER, sale);
+        yield refusal == null ? OnlineBids.storedAnswer(records, sale, query) : refusal;
+      }
+      case UNRECOGNIZED -> Code.INVALID.result("the kind of query is unknown");
+    };
+  }
+
+  private static Result asStaff(Sale sale, Query query, Supplier<Result> answer) {
+    Result refusal = Access.check(query.getActor(), Role.VIEWER, sale);
+    return refusal == null ? answer.get() : refusal;
+  }
+
+  /** Bidders may ask about themselves, and staff about anyone. */
+  private Result asBidder(Sale sale, Query query, Function<Bidder, Result> answer) {
+    Actor actor = query.getActor();
+    String id = query.getBidder().isEmpty() ? actor.getSubject() : query.getBidder();
+    boolean self = actor.getRole() == Role.BIDDER && id.equals(actor.getSubject());
+    Result refusal = Access.check(actor, self ? Role.BIDDER : Role.VIEWER, sale);
+    if (refusal != null) {
+      return refusal;
+    }
+    return Limits.isId(id) ? answer.apply(books.bidder(sale, id)) : Code.noSuchBidder();
+  }
+
+  /** Answers as of the query's moment, or else of the present one, and says which it was. */
+  private Result atMoment(Query query, Function<Query, Result> answer) {
+    long moment = query.getMoment() == 0 ? settlements.moment() : query.getMoment();
+    if (moment <= books.shard.version(0) || moment > settlements.moment()) {
+      return Code.INVALID.result("after is from before a recovery; read the list from its start");
+    }
+    Query dated = query.toBuilder().setMoment(moment).build();
+    return answer.apply(dated).toBuilder().setMoment(moment).build();
+  }
+
+  private Result summary(Sale sale) {
+    var summary = Views.summary(books.shard, sale).toBuilder();
+    summary.getSaleBuilder().setRevision(revisions.of(sale));
+    return Result.newBuilder().setSummary(summary.setChargesHeld(disputes.hold(sale.id))).build();
+  }
+
+  private Result results(Sale sale, Query query) {
+    return lots(sale, query, lot -> views.outcome(sale, lot, query.getMoment()));
+  }
+
+  private static Result byNumber(Query query, LongFunction<Result> pageAfter) {
+    String after = query.getAfter();
+    return NUMBER.matcher(after).matches()
+        ? pageAfter.apply(after.isEmpty() ? 0 : Long.parseLong(after))
+        : badCursor();
+  }
+
+  private static Result badCursor() {
+    return Code.INVALID.result("after is not a cursor of this list");
+  }
+
+  private Result lot(Sale sale, String id, boolean staff) {
+    Lot lot = views.topic(sale, id);
+    if (lot == null) {
+      return Code.noSuchLot(id);
+    }
+    LotEntry.Builder entry = Views.adjusted(views.entry(sale, lot, staff), lot);
+    entry.getViewBuilder().setTurn(views.turn(sale, id));
+    return Result.newBuilder().setLot(entry).build();
+  }
+
+  private Result lots(Sale sale, Query query, Function<Lot, LotEntry.Builder> entry) {
+    var page = new Page<LotEntry>(query);
+    var filter = new Filter(query);
+    if (!filter.wantsNoLotOf(sale)) {
+      scanLots(
+          sale,
+          query.getAfter(),
+          filter.onlyOpen(),
+          lot -> {
+            if (!filter.wants(lot)) {
+              return page.skip(lot.id(), filter.isSpent());
+            }
+            books.clocks.fold(sale, lot);
+            return page.add(lot.id(), entry.apply(lot).build());
+          });
+    }
+    return Result.newBuilder()
+        .setLots(LotPage.newBuilder().addAllLots(page.items).setNext(page.next()))
+        .build();
+  }
+
+  /** Reads past the cache, so that an export does not push hot lots out of it. */
+  private void scanLots(Sale sale, String after, boolean mayOmitClosed, Predicate<Lot> goOn) {
+    boolean fromFirstOpen =
+        mayOmitClosed && new LotOrder(after).compareTo(new LotOrder(sale.closedThrough)) <= 0;
+    boolean[] allClosed = {fromFirstOpen};
+    records.scanAfter(
+        Keys.lots(sale.id),
+        Keys.lots(sale.id).lot(fromFirstOpen ? sale.closedThrough : after),
+        (_, value) -> {
+          var lot = new Lot(Records.parse(value, LotRecord.parser()).toBuilder());
+          allClosed[0] &= lot.isClosed();
+          if (allClosed[0]) {
+            sale.closedThrough = lot.id();
+          }
+          return goOn.test(lot);
+        });
+  }
+
+  private Result history(Sale sale, Query query, long after) {
+    String lot = query.getLot();
+    if (!lot.isEmpty() && books.findLot(sale, lot) == null) {
+      return Code.noSuchLot(lot);
+    }
+    var page = new Page<Event>(query);
+    books.history.read(sale.id, lot, after, page);
+    return Result.newBuilder()
+        .setHistory(EventPage.newBuilder().addAllEvents(page.items).setNext(page.next()))
+        .build();
+  }
+
+  private Result bids(Sale sale, Query query, long before) {
+    Lot lot = books.findLot(sale, query.getLot());
+    if (lot == null) {
+      return Code.noSuchLot(query.getLot());
+    }
+    var page = new Page<Event>(query);
+    Predicate<Event> add =
+        move ->
+            (move.getType() != Event.Type.BID_ACCEPTED && move.getType() != Event.Type.ASK_SET)
+                || (before != 0 && move.getSequence() >= before)
+                || page.add(Long.toString(move.getSequence()), move);
+    if (!Moves.walk(records, sale, lot, add)) {
+      return Code.TOO_LARGE.result("the lot has too many bids to list; read its history");
+    }
+    return Result.newBuilder()
+        .setHistory(EventPage.newBuilder().addAllEvents(page.items).setNext(page.next()))
+        .build();
+  }
+
+  private Result settlement(Sale sale, String id) {
+    Lot lot = books.findLot(sale, id);
+    if (lot == null) {
+      return Code.noSuchLot(id);
+    }
+    return lot.isClosed()
+        ? Result.newBuilder().setSettlement(settlements.view(lot)).build()
+        : Code.NOT_CLOSED.result("a lot has no settlement until it closes");
+  }
+
+  private static Result registration(Sale sale, Bidder bidder) {
+    return bidder.isRegistered()
+        ? Result.newBuilder().setRegistration(Views.registration(sale, bidder)).build()
+        : Code.noSuchBidder();
+  }
+
+  private Result registrations(Sale sale, Query query, long after) {
+    var page = new Page<Registration>(query);
+    var filter = new Filter(query);
+    records.scanAfter(
+        Keys.paddles(sale.id),
+        Keys.paddles(sale.id).number(after),
+        (_, id) -> {
+          Bidder bidder = books.bidder(sale, Records.id(id));
+          String paddle = Integer.toString(bidder.state.getPaddle());
+          return filter.wants(bidder)
+              ? page.add(paddle, Views.registration(sale, bidder))
+              : page.skip(paddle, filter.isSpent());
+        });
+    return Result.newBuilder()
+        .setRegistrations(
+            RegistrationPage.newBuilder().addAllRegistrations(page.items).setNext(page.next()))
+        .build();
+  }
+
+  private Result myBids(Sale sale, Bidder bidder, Query query) {
+    var page = new Page<MyBid>(query);
+    Keys after = Keys.ownBids(sale.id, bidder.id).lot(query.getAfter());
+    NavigableMap<byte[], OwnBid> bids = new TreeMap<>(Arrays::compareUnsigned);
+    records.scanAfter(
+        Keys.ownBids(sale.id, bidder.id),
+        after,
+        (key, value) -> {
+          bids.put(key, Records.parse(value, OwnBid.parser()));
+          return bids.size() <= page.limit;
+        });
+    if (bidder.state.hasLastBid()) {
+      OwnBid last = bidder.state.getLastBid();
+      bids.put(Keys.ownBids(sale.id, bidder.id).lot(last.getLot()).bytes(), last);
+    }
+    addPurchases(sale, bidder, query.getAfter(), page.limit, bids);
+    for (OwnBid bid : bids.tailMap(after.end()).values()) {
+      if (!page.add(bid.getLot(), myBid(sale, bidder, bid))) {
+        break;
+      }
+    }
+    return Result.newBuilder()
+        .setMyBids(MyBidPage.newBuilder().addAllBids(page.items).setNext(page.next()))
+        .build();
+  }
+
+  /** An adjustment can give a lot to someone who never bid on it. */
+  private void addPurchases(
+      Sale sale, Bidder bidder, String after, int limit, NavigableMap<byte[], OwnBid> bids) {
+    int[] read = {0};
+    records.scanAfter(
+        Keys.purchases(sale.id).text(bidder.id),
+        Keys.purchases(sale.id).text(bidder.id).lot(after),
+        (_, value) -> {
+          String id = Records.id(value);
+          SettlementView owed = settlements.view(books.lot(sale, id));
+          if (!owed.getBuyer().equals(bidder.id)) {
+            return true;
+          }
+          bids.computeIfAbsent(
+              Keys.ownBids(sale.id, bidder.id).lot(id).bytes(),
+              _ -> OwnBid.newBuilder().setLot(id).setAmount(owed.getAmounts().getHammer()).build());
+          return ++read[0] <= limit;
+        });
+  }
+
+  private MyBid myBid(Sale sale, Bidder bidder, OwnBid bid) {
+    Lot lot = books.lot(sale, bid.getLot());
+    MyBid.Standing standing;
+    if (lot.isClosed()) {
+      boolean won = settlements.view(lot).getBuyer().equals(bidder.id);
+      standing = won ? MyBid.Standing.WON : MyBid.Standing.LOST;
+    } else {
+      boolean leads = lot.state.getLeader().equals(bidder.id);
+      standing = leads ? MyBid.Standing.LEADING : MyBid.Standing.OUTBID;
+    }
+    MaximumCut due = standing == MyBid.Standing.LEADING ? eligibility.dueCut(sale, lot) : null;
+    var mine = MyBid.newBuilder();
+    if (due != null || bid.hasCut()) {
+      mine.setCut(due == null ? bid.getCut() : due);
+    }
+    if (bid.hasDropped()) {
+      mine.setDropped(bid.getDropped());
+    }
+    return mine.setView(views.lot(sale, lot))
+        .setStanding(standing)
+        .setAmount(bid.getAmount())
+        .setKind(bid.getKind())
+        .build();
+  }
+}

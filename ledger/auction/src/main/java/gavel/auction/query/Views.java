@@ -1,0 +1,206 @@
+package gavel.auction.query;
+
+import gavel.auction.catalogue.Limits;
+import gavel.auction.settlement.Money;
+import gavel.auction.settlement.Settlements;
+import gavel.auction.state.Bidder;
+import gavel.auction.state.Books;
+import gavel.auction.state.Editions;
+import gavel.auction.state.Keys;
+import gavel.auction.state.Lot;
+import gavel.auction.state.Sale;
+import gavel.auction.state.Shard;
+import gavel.protocol.auction.Adjustment;
+import gavel.protocol.auction.LotEntry;
+import gavel.protocol.auction.LotSpec;
+import gavel.protocol.auction.LotStatus;
+import gavel.protocol.auction.LotView;
+import gavel.protocol.auction.Registration;
+import gavel.protocol.auction.Result;
+import gavel.protocol.auction.SaleSummary;
+import gavel.protocol.auction.SaleView;
+import org.jspecify.annotations.Nullable;
+
+/** Records as callers see them. A secret is in a view only if it is put there by name. */
+public final class Views {
+  private final Books books;
+  private final Settlements settlements;
+
+  public Views(Books books, Settlements settlements) {
+    this.books = books;
+    this.settlements = settlements;
+  }
+
+  /** A lot, or with no id, the sale's current one. */
+  @Nullable Lot topic(Sale sale, String lot) {
+    return books.findLot(sale, lot.isEmpty() ? sale.state.getCurrentLot() : lot);
+  }
+
+  /** What orders the views of a topic that moves from lot to lot. */
+  long turn(Sale sale, String lot) {
+    return lot.isEmpty() ? books.shard.version(sale.state.getTurn()) : 0;
+  }
+
+  /** The public state. */
+  LotView.Builder lot(Sale sale, Lot lot) {
+    var state = lot.state;
+    return LotView.newBuilder()
+        .setHouse(sale.record().getHouse())
+        .setSale(sale.id)
+        .setLot(lot.id())
+        .setTitle(state.getTitle())
+        .setVersion(books.shard.version(lot))
+        .setStatus(state.getStatus())
+        .setPrice(state.getPrice())
+        .setAsk(lot.ask(sale))
+        .setBids(state.getBids())
+        .setReserveMet(lot.reserveMet())
+        .setEndsAt(state.getEndsAt())
+        .setPausedAt(lot.isClosed() ? 0 : sale.state.getPausedAt())
+        .setFairWarningEndsAt(state.getFairWarningEndsAt())
+        .setBidsCarried(state.getBidsCarried())
+        .setNumber(state.getNumber())
+        .setReofferedAs(state.getReofferedAs())
+        .setReofferOf(state.getReofferOf());
+  }
+
+  private LotView.Builder lotWithLeader(Sale sale, Lot lot) {
+    return lot(sale, lot).setLeader(lot.state.getLeader());
+  }
+
+  /** What gateways are told of a topic, or null if there is no such lot. */
+  public @Nullable LotView watched(Sale sale, String id) {
+    if (id.equals(Editions.TOPIC)) {
+      return Editions.view(books.shard, sale);
+    }
+    Lot lot = topic(sale, id);
+    if (lot == null) {
+      return null;
+    }
+    var view = lotWithLeader(sale, lot).setTurn(turn(sale, id));
+    view.addAllDroppedBids(lot.state.getDroppedBidsList());
+    if (lot.state.getAdjustmentsCount() > 0) {
+      Adjustment last = lot.state.getAdjustmentsList().getLast();
+      view.setAdjustments(lot.state.getAdjustmentsCount())
+          .setLeader(last.getBuyer())
+          .setAdjustedHammer(last.getAmounts().getHammer());
+    } else {
+      for (String bidder : lot.state.getTakenBackFromList()) {
+        if (!bidder.equals(lot.state.getLeader())) {
+          view.addTakenBackFrom(bidder);
+        }
+      }
+    }
+    return view.build();
+  }
+
+  /** Adds the hammer price that an adjustment has set, since a lot's own price never changes. */
+  static LotEntry.Builder adjusted(LotEntry.Builder entry, Lot lot) {
+    return lot.state.getAdjustmentsCount() == 0
+        ? entry
+        : entry.setAdjustedHammer(
+            lot.state.getAdjustmentsList().getLast().getAmounts().getHammer());
+  }
+
+  /** The whole catalogue entry, with the reserve that is now in force. */
+  public LotSpec.Builder spec(Sale sale, Lot lot) {
+    return books.records.get(Keys.spec(sale.id, lot.id()), LotSpec.parser()).toBuilder()
+        .setReserve(lot.state.getReserve());
+  }
+
+  public LotEntry.Builder entry(Sale sale, Lot lot, boolean staff) {
+    return staff
+        ? outcome(sale, lot).setSpec(spec(sale, lot))
+        : LotEntry.newBuilder()
+            .setView(lot(sale, lot))
+            .setSpec(spec(sale, lot).clearReserve().clearConsignor());
+  }
+
+  /** A row of results, without any close or adjustment since the moment. */
+  LotEntry.Builder outcome(Sale sale, Lot lot, long moment) {
+    var entry = outcome(sale, lot);
+    if (Settlements.wasClosed(lot, moment)) {
+      var owed = settlements.view(lot, moment);
+      if (owed.getAdjustmentsCount() > 0) {
+        entry.setAdjustedHammer(owed.getAmounts().getHammer());
+      }
+      entry.setSettlement(owed);
+    } else if (lot.isClosed()) {
+      entry.clearSettlement().getViewBuilder().setStatus(LotStatus.OPEN);
+    }
+    return entry;
+  }
+
+  /** For staff. It needs no read beyond the lot's own record. */
+  private LotEntry.Builder outcome(Sale sale, Lot lot) {
+    var entry =
+        LotEntry.newBuilder()
+            .setView(lotWithLeader(sale, lot))
+            .setSpec(
+                LotSpec.newBuilder()
+                    .setLot(lot.id())
+                    .setTitle(lot.state.getTitle())
+                    .setOpening(lot.state.getOpening())
+                    .setReserve(lot.state.getReserve())
+                    .setTaxCode(lot.state.getTaxCode()));
+    return lot.isClosed() ? entry.setSettlement(settlements.view(lot)) : entry;
+  }
+
+  public Result forStaff(Sale sale, Lot lot) {
+    return Result.newBuilder().setLot(entry(sale, lot, true)).build();
+  }
+
+  public static SaleView sale(Shard shard, Sale sale) {
+    var state = sale.state;
+    long lots = Math.max(state.getLots(), state.getImport().getLotsAfter());
+    return SaleView.newBuilder()
+        .setSale(sale.id)
+        .setHouse(sale.record().getHouse())
+        .setTerms(sale.terms())
+        .setMinorDigits(Money.minorDigits(sale.terms().getCurrency()))
+        .setPaused(sale.isPaused())
+        .setPausedAt(state.getPausedAt())
+        .setCurrentLot(state.getCurrentLot())
+        .setLots(lots)
+        .setOpenLots(lots - sale.closedLots())
+        .setCreatedAt(sale.record().getCreatedAt())
+        .setEdition(
+            shard.rules().outranksLostCounts()
+                ? shard.version(state.getEdition())
+                : state.getEdition())
+        .build();
+  }
+
+  static SaleSummary summary(Shard shard, Sale sale) {
+    var state = sale.state;
+    var summary =
+        SaleSummary.newBuilder()
+            .setSale(sale(shard, sale).toBuilder().setKeepsReadings(shard.rules().keepsReadings()))
+            .setSold(state.getSold())
+            .setPassed(state.getPassed())
+            .setWithdrawn(state.getWithdrawn())
+            .setVoided(state.getVoided())
+            .setUnsettled(state.getUnsettled())
+            .setBidders(state.getBidders())
+            .setPendingBidders(state.getPendingBidders())
+            .setApprovedBidders(state.getApprovedBidders());
+    return (state.getTotalsOverflowed() ? summary : summary.setTotals(state.getTotals())).build();
+  }
+
+  public static Registration registration(Sale sale, Bidder bidder) {
+    var state = bidder.state;
+    var registration =
+        Registration.newBuilder()
+            .setSale(sale.id)
+            .setBidder(bidder.id)
+            .setName(state.getName())
+            .setEmail(state.getEmail())
+            .setStatus(state.getStatus())
+            .setPaddle(state.getPaddle())
+            .setConsignor(state.getConsignor())
+            .setCommitted(state.getCommitted())
+            .setRegisteredAt(state.getRegisteredAt());
+    long limit = bidder.limit(sale);
+    return (limit == Limits.MAX_COMMITTED ? registration : registration.setLimit(limit)).build();
+  }
+}

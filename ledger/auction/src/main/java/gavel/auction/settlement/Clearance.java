@@ -1,0 +1,100 @@
+package gavel.auction.settlement;
+
+import gavel.auction.state.Books;
+import gavel.auction.state.Lot;
+import gavel.auction.state.Shard;
+import gavel.protocol.auction.BooksGiven;
+import gavel.protocol.auction.BooksPosition;
+import gavel.protocol.auction.Dispute;
+import gavel.protocol.auction.LotStatus;
+import gavel.protocol.auction.Settlement;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What an owner reads to decide which settlements may go to the receiver. It changes nothing. */
+public final class Clearance {
+  private final Shard shard;
+  private final Outbox outbox;
+  private final Disputes disputes;
+  private final Reoffers reoffers;
+  private final LostVoids lostVoids;
+
+  public Clearance(Books books, Outbox outbox) {
+    shard = books.shard;
+    this.outbox = outbox;
+    disputes = new Disputes(books);
+    reoffers = new Reoffers(books);
+    lostVoids = new LostVoids(books, outbox);
+  }
+
+  /** Whether the shard's format has disputes, and takes {@link SettlementCommands}. */
+  public boolean holdsDisputedCharges() {
+    return shard.rules().holdsDisputedCharges();
+  }
+
+  public boolean mustWait(Settlement pending) {
+    return disputes.holdUp(pending) || awaitsItsSettlement(pending);
+  }
+
+  /**
+   * What the books must have passed through to take this. A re-offer needs them to have its void.
+   */
+  public List<BooksPosition> presumedBy(Settlement pending) {
+    return pending.getOutcome() == LotStatus.SOLD && lostVoids.mayHaveReoffers(pending.getSale())
+        ? booksPositions()
+        : List.of();
+  }
+
+  /** Whether a 422 for this would raise a dispute. */
+  public boolean isUndisputed(Settlement pending) {
+    return holdsDisputedCharges() && !disputes.isKnown(Disputes.refusalOf(pending));
+  }
+
+  /** Some of those that are open, for the status. */
+  public List<Dispute> disputes() {
+    return disputes.sample();
+  }
+
+  /** When this changes, settlements may no longer have to wait. */
+  public long disputesEnded() {
+    return shard.state.getDisputesEnded();
+  }
+
+  /** The epoch of the last restore whose fence was doubted, or 0. */
+  public long lastDoubt() {
+    return shard.state.getFenceDoubted();
+  }
+
+  /** That restore, if the doubt stands and a sale has been made under it. */
+  public @Nullable BooksGiven doubtedFence() {
+    return disputes.doubtedFence();
+  }
+
+  /** Books that have passed through these have all that the shard has settled. */
+  public List<BooksPosition> booksPositions() {
+    return new BooksPositions(shard.state).all();
+  }
+
+  /**
+   * Whether this follows a settlement that is still to be delivered: the one that it adjusts, or
+   * the close of a lot that it may re-offer. A recovery that found only the re-offer in the books
+   * would sell the same goods again.
+   */
+  private boolean awaitsItsSettlement(Settlement pending) {
+    String sale = pending.getSale();
+    String first =
+        pending.getAdjusts().isEmpty() ? reoffers.voidOf(sale, pending.getLot()) : pending.getLot();
+    if (first.isEmpty() || !outbox.hasCloseOf(sale, first)) {
+      return lostVoids.holdUp(pending);
+    }
+    // Charges wait for voids, so a void waits for no charge, and no wait is circular.
+    return pending.getOutcome() != LotStatus.VOID
+        || (isUnsold(sale, first) && !reoffers.isCircular(sale, first));
+  }
+
+  private boolean isUnsold(String sale, String id) {
+    Lot lot = reoffers.find(sale, id);
+    return lostVoids.pendingVoid(sale, id) != null
+        || (lot != null && lot.isLeftUnsold() && !lot.state.getReofferedAs().isEmpty());
+  }
+}

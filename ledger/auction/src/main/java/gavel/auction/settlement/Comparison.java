@@ -1,0 +1,79 @@
+package gavel.auction.settlement;
+
+import gavel.auction.catalogue.Installer;
+import gavel.auction.catalogue.Limits;
+import gavel.auction.state.Books;
+import gavel.auction.state.Code;
+import gavel.auction.state.Lot;
+import gavel.protocol.auction.Dispute;
+import gavel.protocol.auction.LotStatus;
+import gavel.protocol.auction.Result;
+import gavel.protocol.auction.Settlement;
+import gavel.protocol.auction.SettlementView;
+import java.util.List;
+import java.util.Set;
+
+/** Gives a booking to the {@link Reconciliation}, and raises a dispute if the ledgers disagreed. */
+public final class Comparison {
+  private static final Set<String> CONTRADICTIONS =
+      Set.of(Code.BOOKING_DIFFERS.word(), Code.NOT_SOLD.word());
+
+  private final Reconciliation reconciliation;
+  private final Reoffers reoffers;
+  private final KeptBookings kept;
+  private final Disputes disputes;
+
+  public Comparison(Books books, Reconciliation reconciliation) {
+    this.reconciliation = reconciliation;
+    reoffers = new Reoffers(books);
+    kept = new KeptBookings(books);
+    disputes = new Disputes(books);
+  }
+
+  public Result booked(Settlement booking, Installer installer) {
+    List<Settlement> all = known(booking.getSale(), booking.getLot());
+    if (all.isEmpty()) {
+      return reconciliation.booked(booking, installer);
+    }
+    Settlement known =
+        all.stream()
+            .filter(it -> it.getId().equals(booking.getId()))
+            .findFirst()
+            .orElse(all.getLast());
+    String lastOffer = reoffers.chain(booking.getSale(), booking.getLot()).getLast();
+    Result result = reconciliation.booked(booking, installer);
+    if (!result.hasRefusal() && areDifferentVoids(known, booking)) {
+      result =
+          Result.newBuilder()
+              .setSettlement(SettlementView.newBuilder().setSettlement(known))
+              .build();
+    }
+    if (result.hasSettlement() || CONTRADICTIONS.contains(result.getRefusal().getCode())) {
+      disputes.raise(
+          Dispute.newBuilder()
+              .setKind(result.hasRefusal() ? Dispute.Kind.BOOKED_TWICE : Dispute.Kind.OVERRULED)
+              .setSale(booking.getSale())
+              .setLedgers(Disputes.asBooked(known))
+              .setBooks(Disputes.asBooked(booking))
+              .setReofferedAs(lastOffer.equals(booking.getLot()) ? "" : lastOffer)
+              .build());
+    }
+    return result;
+  }
+
+  /** They charge alike, but each history may have sold the goods under another lot. */
+  private static boolean areDifferentVoids(Settlement known, Settlement booking) {
+    return known.getOutcome() == LotStatus.VOID
+        && booking.getOutcome() == LotStatus.VOID
+        && known.getClosedAt() != booking.getClosedAt();
+  }
+
+  /** A lot's close and its adjustments, whether the sale has the lot or only its bookings. */
+  private List<Settlement> known(String sale, String id) {
+    if (!Limits.isId(sale) || !Limits.isId(id)) {
+      return List.of();
+    }
+    Lot lot = reoffers.find(sale, id);
+    return lot != null && lot.isClosed() ? Settlements.asSent(lot).toList() : kept.of(sale, id);
+  }
+}

@@ -1,0 +1,476 @@
+package gavel.auction.settlement;
+
+import gavel.auction.Access;
+import gavel.auction.catalogue.Installer;
+import gavel.auction.catalogue.Limits;
+import gavel.auction.catalogue.Registry;
+import gavel.auction.state.Books;
+import gavel.auction.state.Code;
+import gavel.auction.state.Lot;
+import gavel.auction.state.Sale;
+import gavel.auction.state.Shard;
+import gavel.auction.state.Timers;
+import gavel.protocol.auction.Actor.Role;
+import gavel.protocol.auction.Adjustment;
+import gavel.protocol.auction.Amounts;
+import gavel.protocol.auction.Command;
+import gavel.protocol.auction.Event;
+import gavel.protocol.auction.LotStatus;
+import gavel.protocol.auction.Result;
+import gavel.protocol.auction.SaleTerms;
+import gavel.protocol.auction.Settlement;
+import gavel.protocol.auction.SettlementView;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings a shard that has lost history into line with what the accounts system booked meanwhile.
+ */
+public final class Reconciliation {
+  public static final Result AWAITING_BOOKS =
+      Code.RECOVERING.result(
+          "the sale is held until an operator has finished a recovery; retry with the same key");
+
+  private static final Pattern ADJUSTMENT_SUFFIX =
+      Pattern.compile("(_[1-9][0-9]{0,6})?_[1-9][0-9]{0,2}");
+  private static final Result DONE = Result.getDefaultInstance();
+
+  private final Books books;
+  private final Shard shard;
+  private final Timers timers;
+  private final Registry registry;
+  private final Settlements settlements;
+  private final Outbox outbox;
+  private final KeptBookings kept;
+  private final Reoffers reoffers;
+  private final Withdrawals withdrawals;
+
+  public Reconciliation(
+      Books books, Timers timers, Registry registry, Settlements settlements, Outbox outbox) {
+    this.books = books;
+    this.shard = books.shard;
+    this.timers = timers;
+    this.registry = registry;
+    this.settlements = settlements;
+    this.outbox = outbox;
+    kept = new KeptBookings(books);
+    reoffers = new Reoffers(books);
+    withdrawals = new Withdrawals(books, timers, settlements);
+  }
+
+  /** Refuses a client's command that could contradict the books. The refusal is not recorded. */
+  public @Nullable Result check(Command command) {
+    if (command.hasBid()) {
+      // While the books are awaited, every sale is paused.
+      return null;
+    }
+    if (shard.state.getAwaitsBooks()) {
+      return AWAITING_BOOKS;
+    }
+    boolean makesLots =
+        command.hasPutLot() || command.hasPutLots() || command.getImportStep().hasLots();
+    Settlement booking = command.hasPutSale() || makesLots ? kept.any(command.getSale()) : null;
+    if (booking == null || !Access.hasRole(command.getActor(), Role.ADMIN)) {
+      return null;
+    }
+    Sale sale = books.findSale(command.getSale());
+    if (!booking.getHouse().equals(command.getActor().getHouse())) {
+      return sale == null && command.hasPutSale()
+          ? Code.SALE_ID_TAKEN.result("another house has a sale with this id")
+          : null;
+    }
+    SaleTerms terms = makesLots && sale != null ? sale.terms() : command.getPutSale();
+    return (makesLots && sale == null) || terms.getCurrency().equals(booking.getCurrency())
+        ? null
+        : Code.TERMS_FIXED.result(
+            "lots of this sale have been booked in %s, so that must be its currency"
+                .formatted(booking.getCurrency()));
+  }
+
+  public Result booked(Settlement booking, Installer installer) {
+    Sale sale = books.findSaleToChange(booking.getSale());
+    if (sale == null) {
+      return shard.rules().defersToBooks() ? keep(booking) : Access.noSuchSale(booking.getSale());
+    }
+    if (shard.rules().defersToBooks() && !booking.getHouse().equals(sale.record().getHouse())) {
+      return Code.SALE_ID_TAKEN.result("another house has a sale with this id");
+    }
+    installer.finish(sale);
+    Lot lot = books.findLot(sale, booking.getLot());
+    if (lot == null) {
+      return shard.rules().defersToBooks() ? keep(booking) : Code.noSuchLot(booking.getLot());
+    }
+    return isSound(booking) ? apply(sale, lot, booking) : unsound();
+  }
+
+  /** A lot that was booked before it was lost closes as soon as it is created again. */
+  public void created(Sale sale, Lot lot) {
+    kept.take(sale, lot).forEach(booking -> apply(sale, lot, booking));
+    // Whichever of a lost void and its re-offer is entered first.
+    if (shard.rules().guessesReoffers() && lot.is(LotStatus.VOID)) {
+      lot.state.setReofferLost(true);
+    }
+  }
+
+  /** A sale that staff had paused before the history was lost stays so. */
+  public void reconciled(String id) {
+    Sale sale = books.findSaleToChange(id);
+    long pausedAt = shard.rules().datesRecoveries() ? shard.pausedAllAt() : shard.now();
+    if (sale != null
+        && sale.isPaused()
+        && isFinished(sale)
+        && sale.state.getPausedAt() == pausedAt) {
+      books.clocks.resume(sale);
+      timers.reindex(sale);
+    }
+  }
+
+  private Result keep(Settlement booking) {
+    if (!Limits.isId(booking.getSale()) || !Limits.isId(booking.getLot()) || !isSound(booking)) {
+      return unsound();
+    }
+    if (shard.rules().followsLostLots()) {
+      for (Settlement known : kept.of(booking.getSale(), booking.getLot())) {
+        if (known.getId().equals(booking.getId())
+            && (!chargesAlike(known, booking) || differsInForm(known, booking))) {
+          return outbox.hasKeptCopy(known.getId()) ? overruleKept(known, booking) : differs();
+        }
+      }
+    }
+    kept.keep(booking);
+    return Code.NO_SUCH_LOT.result("it was lost; if it is entered again, it closes as booked");
+  }
+
+  /** A kept booking that is being sent again gives way, with the adjustments that follow it. */
+  private Result overruleKept(Settlement known, Settlement booking) {
+    String last = reoffers.chain(known.getSale(), known.getLot()).getLast();
+    withdrawals.forgetKept(known.getSale(), known.getLot(), Outbox.told(known));
+    kept.keep(booking);
+    if (booking.getOutcome() != LotStatus.VOID && !last.equals(known.getLot())) {
+      withdrawReoffer(known.getSale(), last);
+    }
+    var view = SettlementView.newBuilder().setSettlement(known).setBuyer(known.getBuyer());
+    return Result.newBuilder().setSettlement(view).build();
+  }
+
+  private Result apply(Sale sale, Lot lot, Settlement booking) {
+    if (shard.rules().holdsDisputedCharges()) {
+      compareUnnumberedCopies(sale, lot, booking);
+    }
+    if (shard.rules().overrulesFully() && hasAnotherBody(lot, booking)) {
+      takeUpResentCopies(sale, lot, booking.getId());
+    }
+    if (!booking.getAdjusts().isEmpty()) {
+      return adjusted(sale, lot, booking);
+    }
+    if (!lot.isClosed()) {
+      close(sale, lot, booking);
+      return DONE;
+    }
+    Settlement known = lot.state.getSettlement();
+    if (!chargesAlike(known, booking)) {
+      return mayOverrule(known) ? overrule(sale, lot, booking) : differs();
+    }
+    if (takesBookedForm(known, booking)) {
+      // The receiver would let the close stand against an adjustment with a lower sequence.
+      settlements.dropAdjustments(
+          sale,
+          lot,
+          it ->
+              mayOverrule(asSent(lot, it)) && Outbox.told(asSent(lot, it)) <= Outbox.told(booking));
+      lot.state.setSettlement(recover(sale, booking));
+      sale.changed(lot);
+    }
+    outbox.delivered(List.of(known.getSequence()));
+    return DONE;
+  }
+
+  /**
+   * A copy whose sequence was lost is refused by any books that have its id. It is settled if they
+   * prove to have the same charge, and otherwise gives way to them.
+   */
+  private void compareUnnumberedCopies(Sale sale, Lot lot, Settlement booking) {
+    if (!lot.isClosed() || Settlements.asSent(lot).allMatch(it -> Outbox.told(it) != 0)) {
+      return;
+    }
+    for (Settlement copy : outbox.pendingOf(sale, lot)) {
+      if (copy.getSequenceLost() && copy.getId().equals(booking.getId())) {
+        if (chargesAlike(copy, booking) && copy.getClosedAt() == booking.getClosedAt()) {
+          outbox.delivered(List.of(copy.getSequence()));
+        } else {
+          takeUpResentCopies(sale, lot, booking.getId());
+        }
+      }
+    }
+  }
+
+  private boolean hasAnotherBody(Lot lot, Settlement booking) {
+    return Settlements.asSent(lot)
+        .filter(known -> known.getId().equals(booking.getId()) && !mayOverrule(known))
+        .filter(known -> Outbox.told(known) != 0)
+        .anyMatch(known -> !chargesAlike(known, booking) || differsInForm(known, booking));
+  }
+
+  /**
+   * One that is being sent again, and that these books would refuse, counts as undelivered. Its
+   * last copy stands for it, and any other is dropped.
+   */
+  private void takeUpResentCopies(Sale sale, Lot lot, String id) {
+    Set<String> seen = new HashSet<>();
+    for (Settlement copy : outbox.pendingOf(sale, lot).reversed()) {
+      if (copy.getSequenceLost() && !shard.rules().holdsDisputedCharges()) {
+        continue;
+      }
+      if (!seen.add(copy.getId())) {
+        outbox.delivered(List.of(copy.getSequence()));
+        continue;
+      }
+      long told = Outbox.told(copy);
+      if (copy.getId().equals(id) && copy.getAdjusts().isEmpty()) {
+        lot.state.getSettlementBuilder().setSequence(copy.getSequence()).setPublicSequence(told);
+      }
+      for (Adjustment.Builder adjustment : lot.state.getAdjustmentsBuilderList()) {
+        if (adjustment.getId().equals(copy.getId())) {
+          adjustment.setSequence(copy.getSequence()).setPublicSequence(told);
+        }
+      }
+      sale.changed(lot);
+    }
+  }
+
+  /**
+   * What was never delivered gives way to the books. It was in a tail of the log that a later owner
+   * had replaced, or was decided anew in ignorance of a booking.
+   */
+  private boolean mayOverrule(Settlement known) {
+    return shard.rules().defersToBooks() && !outbox.isDelivered(known.getSequence());
+  }
+
+  /** Whether the books have the same charge in other bytes, or have a sequence that was lost. */
+  private boolean takesBookedForm(Settlement known, Settlement booking) {
+    if (Outbox.told(known) == 0) {
+      return shard.rules().defersToBooks() && known.getClosedAt() == booking.getClosedAt();
+    }
+    return mayOverrule(known) && differsInForm(known, booking);
+  }
+
+  private static boolean differsInForm(Settlement known, Settlement booking) {
+    return known.getClosedAt() != booking.getClosedAt()
+        || Outbox.told(known) != Outbox.told(booking)
+        || known.getPaddle() != booking.getPaddle();
+  }
+
+  private Result overrule(Sale sale, Lot lot, Settlement booking) {
+    Result overruled = overruled(lot);
+    String last = reoffers.chain(sale.id, lot.id()).getLast();
+    settlements.takeBack(sale, lot);
+    close(sale, lot, booking);
+    if (!last.equals(lot.id())) {
+      lot.state.clearReofferedAs().clearBidsCarried().clearDroppedBids();
+      withdrawReoffer(sale.id, last);
+    }
+    return overruled;
+  }
+
+  private Result overruled(Lot lot) {
+    return Result.newBuilder().setSettlement(settlements.view(lot)).build();
+  }
+
+  /** The void that made it does not stand, so it would sell the same goods again. */
+  void withdrawReoffer(String sale, String id) {
+    Lot lot = reoffers.find(sale, id);
+    if (lot != null && lot.is(LotStatus.SOLD) && !shard.rules().followsLostLots()) {
+      takeBackIfUnsent(books.saleToChange(sale), lot);
+    }
+    String why = "the accounts system has booked the lot that this re-offers";
+    withdrawals.withdraw(sale, id, Event.newBuilder().setReason(why));
+  }
+
+  /** For entries that format 3 logged at first. */
+  private void takeBackIfUnsent(Sale sale, Lot lot) {
+    if (!outbox.isDelivered(lot.state.getResentAs())) {
+      takeUpResentCopies(sale, lot, lot.state.getSettlement().getId());
+    }
+    if ((shard.rules().overrulesFully() || shard.state.getAwaitsBooks())
+        && mayOverrule(lot.state.getSettlement())) {
+      settlements.takeBack(sale, lot);
+    }
+  }
+
+  private static boolean isSound(Settlement booking) {
+    return hasId(booking, Settlements.id(booking.getSale(), booking.getLot())) && addsUp(booking);
+  }
+
+  private static Result unsound() {
+    return Code.INVALID.result("the booking is not a settlement of this lot");
+  }
+
+  /** The history shows it at the booking's time, unless that would be before a recorded event. */
+  private void record(Settlement booking, Runnable change) {
+    long at =
+        shard.rules().defersToBooks() ? Math.max(shard.now(), booking.getClosedAt()) : shard.now();
+    shard.asOf(
+        at,
+        () -> {
+          change.run();
+          return DONE;
+        });
+  }
+
+  private static boolean isFinished(Sale sale) {
+    return !sale.isInstalling()
+        && sale.closedLots() > 0
+        && sale.closedLots() == sale.state.getLots();
+  }
+
+  private void close(Sale sale, Lot lot, Settlement booking) {
+    if (booking.getOutcome() == LotStatus.SOLD) {
+      lot.state.setPrice(booking.getHammer());
+      lot.state.setReserve(Math.min(lot.state.getReserve(), booking.getHammer()));
+    }
+    // A lot that the sale had before the void is not its re-offer.
+    lot.state.setReofferLost(
+        shard.rules().guessesReoffers()
+            && booking.getOutcome() == LotStatus.VOID
+            && books.findLot(sale, Reoffers.usualId(lot.id())) == null);
+    record(booking, () -> settlements.recordClose(sale, lot, recover(sale, booking), event()));
+    timers.reindex(sale);
+  }
+
+  private Result adjusted(Sale sale, Lot lot, Settlement booking) {
+    // If it overtook the settlement, that is lost. It replaces that charge, so nothing is owed.
+    Settlement standIn =
+        booking.toBuilder()
+            .setId(booking.getAdjusts())
+            .clearAdjusts()
+            .clearSequence()
+            .clearPublicSequence()
+            .build();
+    Settlement close = lot.state.getSettlement();
+    Result result = DONE;
+    if (!lot.isClosed()) {
+      close(sale, lot, standIn);
+    } else if (mayOverrule(close)
+        && (!lot.is(LotStatus.SOLD) || Outbox.told(close) >= Outbox.told(booking))) {
+      result = overrule(sale, lot, standIn);
+    }
+    if (!lot.is(LotStatus.SOLD)) {
+      return Code.NOT_SOLD.result("the booking adjusts a lot that is not sold");
+    }
+    for (Adjustment first : List.copyOf(lot.state.getAdjustmentsList())) {
+      if (contradicts(asSent(lot, first), booking)) {
+        result = overruled(lot);
+        settlements.dropAdjustments(
+            sale,
+            lot,
+            it -> it.getSequence() >= first.getSequence() && mayOverrule(asSent(lot, it)));
+        break;
+      }
+    }
+    for (int i = 0; i < lot.state.getAdjustmentsCount(); i++) {
+      if (lot.state.getAdjustments(i).getId().equals(booking.getId())) {
+        return confirmAdjustment(sale, lot, i, booking);
+      }
+    }
+    // One that a later adjustment has replaced no longer says who owes what.
+    if (replacesTheLast(lot, booking)) {
+      record(
+          booking, () -> settlements.recordAdjustment(sale, lot, recover(sale, booking), event()));
+    }
+    return result;
+  }
+
+  /** The books go by sequences. Ids decide only where those were lost. */
+  private boolean replacesTheLast(Lot lot, Settlement booking) {
+    var known = lot.state.getAdjustmentsList();
+    long told = known.isEmpty() ? 0 : Outbox.told(asSent(lot, known.getLast()));
+    return (shard.rules().overrulesFully() && told != 0)
+        ? Outbox.told(booking) > told
+        : Settlements.adjustmentRank(booking.getId()) > Settlements.lastAdjustment(lot);
+  }
+
+  /** Whether this adjustment has a booked one's id, or is earlier and would yet replace it. */
+  private boolean contradicts(Settlement known, Settlement booking) {
+    if (!mayOverrule(known)) {
+      return false;
+    }
+    return known.getId().equals(booking.getId())
+        ? !chargesAlike(known, booking) || takesBookedForm(known, booking)
+        : Settlements.adjustmentRank(known.getId()) < Settlements.adjustmentRank(booking.getId())
+            && Outbox.told(known) >= Outbox.told(booking);
+  }
+
+  private Result confirmAdjustment(Sale sale, Lot lot, int index, Settlement booking) {
+    Adjustment adjustment = lot.state.getAdjustments(index);
+    Settlement known = asSent(lot, adjustment);
+    if (!chargesAlike(known, booking)) {
+      return differs();
+    }
+    if (takesBookedForm(known, booking)) {
+      lot.state.setAdjustments(
+          index, adjustment.toBuilder().setPublicSequence(Outbox.told(booking)));
+      sale.changed(lot);
+    }
+    outbox.delivered(List.of(known.getSequence()));
+    return DONE;
+  }
+
+  private static Settlement asSent(Lot lot, Adjustment adjustment) {
+    return Settlements.asSent(lot.state.getSettlement(), adjustment);
+  }
+
+  private boolean chargesAlike(Settlement known, Settlement booking) {
+    return booking.getBuyer().equals(known.getBuyer())
+        && Settlements.amounts(booking).equals(Settlements.amounts(known))
+        && (booking.getOutcome() == known.getOutcome() || !shard.rules().defersToBooks());
+  }
+
+  private static Result differs() {
+    return Code.BOOKING_DIFFERS.result("the lot closed with another buyer or other amounts");
+  }
+
+  /** The booking as the lot keeps it. With no sequence, it counts as delivered. */
+  private Settlement recover(Sale sale, Settlement booking) {
+    if (booking.getOutcome() == LotStatus.SOLD) {
+      registry.recover(sale, booking.getBuyer(), booking.getPaddle());
+    }
+    long told = shard.rules().numbersSettlementsBySale() ? Outbox.told(booking) : 0;
+    outbox.outrank(sale, told);
+    return booking.toBuilder().clearSequence().setPublicSequence(told).build();
+  }
+
+  private Event.Builder event() {
+    String after = shard.isHeldByAVouch() ? "a vouch" : "a restore";
+    return Event.newBuilder().setReason("recovered from the accounts system after " + after);
+  }
+
+  private static boolean hasId(Settlement booking, String id) {
+    if (booking.getAdjusts().isEmpty()) {
+      return booking.getId().equals(id);
+    }
+    return booking.getAdjusts().equals(id)
+        && booking.getOutcome() == LotStatus.SOLD
+        && booking.getId().startsWith(id)
+        && ADJUSTMENT_SUFFIX.matcher(booking.getId().substring(id.length())).matches();
+  }
+
+  private static boolean addsUp(Settlement booking) {
+    long hammer = booking.getHammer();
+    return switch (booking.getOutcome()) {
+      case SOLD ->
+          Limits.isId(booking.getBuyer())
+              && Limits.isAmount(hammer)
+              && LongStream.of(booking.getPremium(), booking.getTax())
+                  .allMatch(line -> line >= 0 && line <= 2 * hammer)
+              && booking.getTotal() == hammer + booking.getPremium() + booking.getTax();
+      case PASSED, WITHDRAWN, VOID ->
+          booking.getBuyer().isEmpty()
+              && Settlements.amounts(booking).equals(Amounts.getDefaultInstance());
+      case OPEN, UPCOMING, HAMMERED, UNRECOGNIZED -> false;
+    };
+  }
+}

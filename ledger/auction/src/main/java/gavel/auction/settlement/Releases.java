@@ -1,0 +1,48 @@
+package gavel.auction.settlement;
+
+import gavel.auction.bidding.FirstLot;
+import gavel.auction.state.Books;
+import gavel.auction.state.Code;
+import gavel.auction.state.History;
+import gavel.auction.state.Sale;
+import gavel.auction.state.Timers;
+import gavel.protocol.auction.Command;
+import gavel.protocol.auction.Event;
+import gavel.protocol.auction.Release;
+import gavel.protocol.auction.Result;
+
+/** Staff's decision on a sale's {@link Disputes}: which lots to withdraw before charges go out. */
+public final class Releases {
+  private final Books books;
+  private final Disputes disputes;
+  private final Withdrawals withdrawals;
+
+  public Releases(Books books, Timers timers, Settlements settlements) {
+    this.books = books;
+    disputes = new Disputes(books);
+    withdrawals = new Withdrawals(books, timers, settlements);
+  }
+
+  public Result release(Sale sale, Command command) {
+    Release release = command.getRelease();
+    if (!disputes.hold(sale.id)) {
+      return Code.NOT_HELD.result("the sale's charges are not held");
+    }
+    if (release.getVersion() != disputes.view(sale.id).getVersion()) {
+      return Code.STALE_VERSION.result("the hold has another version; read it again");
+    }
+    for (String lot : release.getWithdrawList()) {
+      Result refusal = withdrawals.check(sale.id, lot);
+      if (refusal != null) {
+        return refusal;
+      }
+    }
+    for (String lot : release.getWithdrawList()) {
+      withdrawals.withdraw(sale.id, lot, History.byStaff(Event.Type.CLOSED, command));
+      FirstLot.passWithdrawn(books, sale);
+    }
+    disputes.decide(sale.id);
+    books.history.add(sale, History.byStaff(Event.Type.CHARGES_RELEASED, command));
+    return Result.newBuilder().setHold(disputes.view(sale.id)).build();
+  }
+}

@@ -1,0 +1,86 @@
+package gavel.auction.settlement;
+
+import gavel.auction.state.Books;
+import gavel.auction.state.Lot;
+import gavel.auction.state.Sale;
+import gavel.protocol.auction.LotStatus;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which lot re-offers which. A booking names no other lot, so a void that is known only from its
+ * booking has no known re-offer. Entries of format 3 took it to be the lot with the usual id.
+ */
+public final class Reoffers {
+  private static final String SUFFIX = "-R";
+
+  private final Books books;
+  private final KeptBookings kept;
+
+  public Reoffers(Books books) {
+    this.books = books;
+    kept = new KeptBookings(books);
+  }
+
+  /** The id of a lot's re-offer, unless staff give another. */
+  public static String usualId(String lot) {
+    return lot + SUFFIX;
+  }
+
+  /** The lot that this one re-offers, or "". */
+  String voidOf(String sale, String id) {
+    Lot lot = find(sale, id);
+    if (lot != null && !lot.state.getReofferOf().isEmpty()) {
+      return lot.state.getReofferOf();
+    }
+    String stem = id.endsWith(SUFFIX) ? id.substring(0, id.length() - SUFFIX.length()) : "";
+    return !stem.isEmpty() && reofferOf(sale, stem).equals(id) ? stem : "";
+  }
+
+  /** The lot that re-offers this one, or "". */
+  String reofferOf(String sale, String id) {
+    Lot lot = find(sale, id);
+    if (lot != null && !lot.state.getReofferedAs().isEmpty()) {
+      return lot.state.getReofferedAs();
+    }
+    return books.shard.rules().guessesReoffers() ? guess(sale, id, lot) : "";
+  }
+
+  private String guess(String sale, String id, @Nullable Lot lot) {
+    if (!(lot != null && lot.state.getReofferLost()) && !isKeptVoid(sale, id)) {
+      return "";
+    }
+    String usual = usualId(id);
+    Lot next = find(sale, usual);
+    boolean fits =
+        next == null ? !kept.of(sale, usual).isEmpty() : next.state.getReofferOf().isEmpty();
+    return fits ? usual : "";
+  }
+
+  /** The lot among all that offered the same goods, first to last. */
+  public SequencedSet<String> chain(String sale, String lot) {
+    SequencedSet<String> chain = new LinkedHashSet<>();
+    for (String id = lot; !id.isEmpty() && !chain.contains(id); id = voidOf(sale, id)) {
+      chain.addFirst(id);
+    }
+    for (String id = reofferOf(sale, lot); !id.isEmpty() && chain.add(id); ) {
+      id = reofferOf(sale, id);
+    }
+    return chain;
+  }
+
+  /** Whether no lot of the chain is its first, as when a re-offer was given a lost void's id. */
+  boolean isCircular(String sale, String lot) {
+    return !voidOf(sale, chain(sale, lot).getFirst()).isEmpty();
+  }
+
+  @Nullable Lot find(String saleId, String lot) {
+    Sale sale = books.findSale(saleId);
+    return sale == null ? null : books.findLot(sale, lot);
+  }
+
+  private boolean isKeptVoid(String sale, String lot) {
+    return kept.of(sale, lot).stream().anyMatch(it -> it.getOutcome() == LotStatus.VOID);
+  }
+}

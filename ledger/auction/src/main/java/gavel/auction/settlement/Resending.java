@@ -1,0 +1,157 @@
+package gavel.auction.settlement;
+
+import gavel.auction.catalogue.Limits;
+import gavel.auction.state.Books;
+import gavel.auction.state.Keys;
+import gavel.auction.state.Lot;
+import gavel.auction.state.Records;
+import gavel.auction.state.Sale;
+import gavel.protocol.auction.LotPage;
+import gavel.protocol.auction.OwnerCommand;
+import gavel.protocol.auction.Result;
+import gavel.protocol.auction.Settlement;
+import gavel.protocol.auction.store.LotRecord;
+import gavel.protocol.auction.store.LotRecordOrBuilder;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Delivers a sale's settlements again, for an accounts system that has lost some. */
+public final class Resending {
+  private static final int LOTS_A_STEP = 200;
+
+  /** Begins a cursor that is among the kept bookings. No lot's id has a control character. */
+  private static final String AMONG_KEPT = "\t";
+
+  private final Books books;
+  private final Outbox outbox;
+  private final Set<String> queued = new HashSet<>();
+
+  public Resending(Books books, Outbox outbox) {
+    this.books = books;
+    this.outbox = outbox;
+  }
+
+  /** Kept bookings come first, so that none is missed if its lot is entered between two steps. */
+  public Result step(OwnerCommand.Resend resend) {
+    if (!books.shard.rules().resendsSettlements() || !Limits.isId(resend.getSale())) {
+      return Result.getDefaultInstance();
+    }
+    String after = resend.getAfter();
+    if (!after.isEmpty() && !after.startsWith(AMONG_KEPT)) {
+      return resendLots(resend.getSale(), after);
+    }
+    var lostVoids = new LostVoids(books, outbox);
+    if (after.isEmpty() && resend.getLostVoidsFirst() && lostVoids.mayHaveAny()) {
+      lostVoids.note(resend.getSale()).forEach(lot -> resendChain(resend.getSale(), lot));
+    }
+    List<Settlement> kept =
+        new KeptBookings(books).after(resend.getSale(), after.replace(AMONG_KEPT, ""), LOTS_A_STEP);
+    if (books.shard.rules().followsLostLots()) {
+      kept.forEach(booking -> resendChain(resend.getSale(), booking.getLot()));
+    } else {
+      kept.forEach(outbox::addKept);
+    }
+    return kept.size() < LOTS_A_STEP
+        ? resendLots(resend.getSale(), "")
+        : goOnAfter(AMONG_KEPT + kept.getLast().getLot());
+  }
+
+  private Result resendLots(String saleId, String after) {
+    Sale sale = books.findSaleToChange(saleId);
+    if (sale == null) {
+      return Result.getDefaultInstance();
+    }
+    List<LotRecord> lots = new ArrayList<>();
+    books.records.scanAfter(
+        Keys.lots(sale.id),
+        Keys.lots(sale.id).lot(after),
+        (_, value) -> {
+          lots.add(Records.parse(value, LotRecord.parser()));
+          return lots.size() < LOTS_A_STEP;
+        });
+    lots.stream().filter(LotRecord::hasSettlement).forEach(lot -> resendLot(sale, lot));
+    return goOnAfter(lots.size() < LOTS_A_STEP ? "" : lots.getLast().getLot());
+  }
+
+  /**
+   * Restores before format 3 kept no sequences. The substitutes are the least that the lost ones
+   * can have been, except that a standing adjustment outranks all from before this epoch.
+   */
+  private void resendLot(Sale sale, LotRecord lot) {
+    Settlement close = lot.getSettlement();
+    if (books.shard.rules().followsLostLots()) {
+      resendChain(sale.id, lot.getLot());
+    } else if (books.shard.rules().overrulesFully()) {
+      resendWithItsVoids(sale, books.lot(sale, lot.getLot()));
+    } else if (!isStandIn(lot)) {
+      outbox.addAgain(sale, close, 1);
+    }
+    int count = lot.getAdjustmentsCount();
+    for (int number = 1; number <= count; number++) {
+      outbox.addAgain(
+          sale,
+          Settlements.asSent(close, lot.getAdjustments(number - 1)),
+          number == count ? books.shard.version(0) : number + 1);
+    }
+  }
+
+  /**
+   * Queues the closes of all lots that offered the same goods in one step. A re-offer waits only
+   * for a void whose copy is queued, and goes with an overruled void only if its own copy is.
+   */
+  void resendChain(String saleId, String lotId) {
+    if (queued.contains(lotId)) {
+      return;
+    }
+    Sale sale = books.findSaleToChange(saleId);
+    for (String id : new Reoffers(books).chain(saleId, lotId)) {
+      queued.add(id);
+      new KeptBookings(books)
+          .of(saleId, id).stream()
+              .filter(booking -> !outbox.hasKeptCopy(booking.getId()))
+              .toList()
+              .forEach(outbox::addKept);
+      Lot lot = sale == null ? null : books.findLot(sale, id);
+      if (sale != null && lot != null && lot.isClosed() && !outbox.hasCloseOf(lot)) {
+        resendClose(sale, lot);
+      }
+    }
+  }
+
+  private void resendClose(Sale sale, Lot lot) {
+    if (!isStandIn(lot.state)) {
+      outbox.addAgain(sale, lot.state.getSettlement(), 1);
+      lot.state.setResentAs(books.shard.state.getSettlements());
+      sale.changed(lot);
+    }
+  }
+
+  /** As format 3 did at first, for entries that were logged then. */
+  private void resendWithItsVoids(Sale sale, Lot last) {
+    Lot lot = last;
+    while (lot != null && lot.isClosed() && !outbox.hasCloseOf(lot)) {
+      resendClose(sale, lot);
+      String voided = lot.state.getReofferOf();
+      lot = voided.isEmpty() ? null : books.findLot(sale, voided);
+    }
+  }
+
+  /** Whether a recovery made the close from an adjustment, so that it was never booked. */
+  private static boolean isStandIn(LotRecordOrBuilder lot) {
+    Settlement close = lot.getSettlement();
+    return Outbox.told(close) == 0
+        && lot.getAdjustmentsList().stream()
+            .limit(1)
+            .anyMatch(
+                first ->
+                    first.getAt() == close.getClosedAt()
+                        && first.getBuyer().equals(close.getBuyer())
+                        && first.getAmounts().equals(Settlements.amounts(close)));
+  }
+
+  private static Result goOnAfter(String next) {
+    return Result.newBuilder().setLots(LotPage.newBuilder().setNext(next)).build();
+  }
+}

@@ -1,0 +1,45 @@
+package gavel.auction.settlement;
+
+import static gavel.auction.AuctionMachine.command;
+
+import com.google.protobuf.ByteString;
+import gavel.auction.AuctionMachine;
+import gavel.protocol.auction.BooksPosition;
+import gavel.protocol.auction.OwnerCommand;
+import java.util.List;
+
+/** What an owner logs of its receiver. */
+public final class SettlementCommands {
+  /** In an older format, every replica ignores what is new here. */
+  public static final int FORMAT = 4;
+
+  private SettlementCommands() {}
+
+  /** {@link AuctionMachine#settled}, with where the books stood. */
+  public static ByteString settled(
+      List<Long> sequences, List<BooksPosition> reached, List<BooksPosition> passed) {
+    var settled = OwnerCommand.Settled.newBuilder().addAllSequences(sequences);
+    return command(
+        OwnerCommand.newBuilder().setSettled(settled.addAllReached(reached).addAllPassed(passed)));
+  }
+
+  /** The receiver has answered 422 to this pending settlement. */
+  public static ByteString refused(long sequence) {
+    return command(OwnerCommand.newBuilder().setRefused(sequence));
+  }
+
+  /** A resend of every sale begins, or all of it has been queued. */
+  public static ByteString resending(boolean begins) {
+    return command(OwnerCommand.newBuilder().setResending(begins));
+  }
+
+  /** The restore of this epoch may not have shut out the shards that its backup lacks. */
+  public static ByteString fenceDoubted(long epoch) {
+    return command(OwnerCommand.newBuilder().setFenceDoubted(epoch));
+  }
+
+  /** No webhook from before this epoch can be booked any more. */
+  public static ByteString fenceShown(long epoch) {
+    return command(OwnerCommand.newBuilder().setFenceShown(epoch));
+  }
+}

@@ -1,0 +1,92 @@
+package gavel.auction.settlement;
+
+import gavel.auction.catalogue.Limits;
+import gavel.auction.state.Books;
+import gavel.auction.state.Code;
+import gavel.auction.state.Lot;
+import gavel.auction.state.Sale;
+import gavel.auction.state.Timers;
+import gavel.protocol.auction.Event;
+import gavel.protocol.auction.LotStatus;
+import gavel.protocol.auction.Result;
+import gavel.protocol.auction.Settlement;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Withdraws a lot that would sell goods a second time, unless its sale has been delivered. */
+final class Withdrawals {
+  private final Books books;
+  private final Timers timers;
+  private final Settlements settlements;
+  private final Outbox outbox;
+  private final KeptBookings kept;
+  private final Reoffers reoffers;
+
+  Withdrawals(Books books, Timers timers, Settlements settlements) {
+    this.books = books;
+    this.timers = timers;
+    this.settlements = settlements;
+    outbox = new Outbox(books);
+    kept = new KeptBookings(books);
+    reoffers = new Reoffers(books);
+  }
+
+  /** Why withdrawing the lot might leave its goods charged, or null. */
+  @Nullable Result check(String sale, String id) {
+    Lot lot = reoffers.find(sale, id);
+    List<Settlement> bookings = Limits.isId(id) ? kept.of(sale, id) : List.of();
+    if (lot == null && bookings.isEmpty()) {
+      return Code.noSuchLot(id);
+    }
+    LotStatus status = lot == null ? bookings.getFirst().getOutcome() : lot.state.getStatus();
+    if (status == LotStatus.VOID) {
+      return Code.CLOSED.result(
+          "lot %s is void; name the lot that re-offered it".formatted(Limits.quote(id)));
+    }
+    return status == LotStatus.SOLD && !outbox.hasCloseOf(sale, id)
+        ? Code.CLOSED.result(
+            "the accounts system has booked lot %s; if it has lost that, run 'gavel resend' first"
+                .formatted(Limits.quote(id)))
+        : null;
+  }
+
+  void withdraw(String saleId, String id, Event.Builder why) {
+    Lot lot = reoffers.find(saleId, id);
+    if (lot == null) {
+      kept.of(saleId, id).stream()
+          .filter(it -> it.getAdjusts().isEmpty() && it.getOutcome() == LotStatus.SOLD)
+          .filter(it -> outbox.hasKeptCopy(it.getId()))
+          .findFirst()
+          .ifPresent(this::withdrawKept);
+      return;
+    }
+    Sale sale = books.saleToChange(saleId);
+    if (books.shard.rules().marksDuplicates()) {
+      lot.state.setDuplicate(true);
+      sale.changed(lot);
+    }
+    if (lot.is(LotStatus.SOLD) && books.shard.rules().followsLostLots() && outbox.hasCloseOf(lot)) {
+      outbox.drop(saleId, id, 0);
+      settlements.takeBack(sale, lot);
+    }
+    if (!lot.isClosed()) {
+      settlements.close(sale, lot, LotStatus.WITHDRAWN, why);
+      timers.reindex(sale);
+    }
+  }
+
+  /** Forgets a lost lot's bookings from this sequence on, and sends them no more. */
+  void forgetKept(String sale, String lot, long from) {
+    kept.of(sale, lot).stream().filter(it -> Outbox.told(it) >= from).forEach(kept::forget);
+    outbox.drop(sale, lot, from);
+  }
+
+  /** Merely forgotten, the lot could be entered and sold again. */
+  private void withdrawKept(Settlement sold) {
+    var withdrawn = sold.toBuilder().setOutcome(LotStatus.WITHDRAWN).clearBuyer().clearPaddle();
+    withdrawn.clearHammer().clearPremium().clearTax().clearTotal();
+    forgetKept(sold.getSale(), sold.getLot(), 0);
+    kept.keep(withdrawn.build());
+    outbox.addKept(withdrawn.build());
+  }
+}

@@ -1,0 +1,196 @@
+package gavel.auction.state;
+
+import gavel.protocol.auction.store.ClockChange;
+import gavel.protocol.auction.store.Outage;
+
+/**
+ * Gives lost time back without visiting the lots. An outage is one record in the shard. A sale
+ * folds it in when next used, which may add a clock change to the sale; a lot folds those in when
+ * next used. Nothing changes a sale or a lot before it has folded, so the result does not depend on
+ * when, or how often, the folding is done. Folding never writes to the store.
+ */
+public final class Clocks {
+  private static final long MAX_GRACE_MS = 120_000;
+  private static final int MAX_HOLDS = 3;
+  private static final long NONE = Long.MAX_VALUE;
+
+  private final Shard shard;
+  private final Ends ends;
+
+  Clocks(Shard shard, Ends ends) {
+    this.shard = shard;
+    this.ends = ends;
+  }
+
+  void fold(Sale sale) {
+    var state = sale.state;
+    long last = shard.state.getOutages();
+    while (state.getOutages() < last) {
+      long number = sale.isPaused() ? NONE : Math.min(nextRestore(sale), nextNearGap(sale));
+      if (number <= last) {
+        fold(sale, number);
+      }
+      state.setOutages(Math.min(number, last));
+    }
+  }
+
+  public void fold(Sale sale, Lot lot) {
+    fold(sale, lot, sale.state.getClockChanges());
+  }
+
+  /** Folds in the clock changes up to this number. */
+  void fold(Sale sale, Lot lot, long through) {
+    while (!lot.isClosed() && lot.state.getClockChanges() < through) {
+      sale.clockChanges.skipFar(lot, through);
+      long number = lot.state.getClockChanges() + 1;
+      ClockChange change = sale.clockChanges.get(number);
+      if (apply(change, lot)) {
+        lot.state.setRevision(lot.state.getRevision() + 1);
+      }
+      lot.state.setClockChanges(number);
+    }
+  }
+
+  public void pause(Sale sale, long at) {
+    if (!sale.isPaused()) {
+      sale.state.setPausedAt(at);
+      sale.clockChanges.add(ClockChange.Kind.PAUSE, at, 0);
+    }
+  }
+
+  /** Whether one of the sale's running lots ends after the first time, and by the second. */
+  public boolean hasEndBetween(Sale sale, long after, long by) {
+    return after < by && ends.first(sale, after, by + 1, false).end() <= by;
+  }
+
+  /** Returns how far the lots move. */
+  public long resume(Sale sale) {
+    long from = sale.state.getPausedAt();
+    long lost = shard.now() - from;
+    long grace = Math.min(lost, MAX_GRACE_MS);
+    long first = ends.first(sale, from, from + grace, !shard.rules().tracksExtensions()).end();
+    long amount = lost + grace - (first - from);
+    sale.state.clearPausedAt();
+    shift(sale, ClockChange.Kind.RESUME, from, amount);
+    return amount;
+  }
+
+  /** The sale has no restore to fold in before the outage with this number. */
+  private long nextRestore(Sale sale) {
+    long folded = sale.state.getOutages();
+    long next = NONE;
+    for (long number = shard.state.getLastRestore(); number > folded; ) {
+      Outage restore = shard.outage(number);
+      if (!restore.hasPreviousRestore()) {
+        return folded + 1;
+      }
+      next = number;
+      number = restore.getPreviousRestore();
+    }
+    return next;
+  }
+
+  /** Gaps before the one with this number ended too early to concern any of the sale's lots. */
+  private long nextNearGap(Sale sale) {
+    long earliest = Ends.earliest(sale);
+    return earliest == Long.MAX_VALUE
+        ? NONE
+        : Search.first(
+            sale.state.getOutages() + 1,
+            shard.state.getOutages(),
+            number -> shard.outage(number).getTo() + MAX_GRACE_MS >= earliest);
+  }
+
+  private void fold(Sale sale, long number) {
+    Outage outage = shard.outage(number);
+    long from = outage.getFrom();
+    long to = outage.getTo();
+    long length = to - outage.getSince();
+    boolean isShort = length < Shard.LONG_GAP_MS;
+    if (!outage.getSale().isEmpty() && !outage.getSale().equals(sale.id)) {
+      return;
+    }
+    if (outage.getRestore()) {
+      pause(sale, Shard.pausesAt(outage));
+    } else if (isShort && !outage.getKeepsSpacing()) {
+      long until = to + Shard.LONG_GAP_MS;
+      if (Ends.earliest(sale) < until) {
+        var kind = outage.getUnlimited() ? ClockChange.Kind.UNLIMITED_HOLD : ClockChange.Kind.HOLD;
+        Ends.extend(sale, until);
+        sale.clockChanges.add(kind, from, until);
+      }
+    } else {
+      long grace = Math.clamp(length, Shard.LONG_GAP_MS, MAX_GRACE_MS);
+      // A read may have folded it already, so the rules are those of when it was recorded.
+      boolean firstRules =
+          !shard.rules().tracksExtensions() || number <= shard.state.getFirstRulesOutages();
+      long until = to + grace;
+      Ends.First first = ends.first(sale, from, until + 1, firstRules);
+      // The first lot gets its grace, and a long gap is given back whole.
+      long amount = Math.max(until - first.end(), isShort ? 0 : to - from);
+      if (first.end() > until || (isShort && amount == 0)) {
+        return;
+      }
+      if (!outage.getThirdRules()
+          || first.isSeen()
+          || ends.seesEndPastBacklog(sale, from, until + 1)) {
+        shift(sale, ClockChange.Kind.SHIFT, from, amount);
+      } else {
+        // Only a lot that was not read can have been due, and each can tell that for itself.
+        Ends.extend(sale, until + amount);
+        sale.clockChanges.add(ClockChange.Kind.SHIFT_DUE, from, amount, until);
+      }
+    }
+  }
+
+  /** Moves every timer at once. Those of lots whose time was up must still fire at once. */
+  private static void shift(Sale sale, ClockChange.Kind kind, long from, long amount) {
+    var state = sale.state;
+    long overdue = from - state.getShift();
+    state.setOverdueThrough(
+        state.hasOverdueThrough() ? Math.max(overdue, state.getOverdueThrough()) : overdue);
+    state.setShift(state.getShift() + amount).clearSweepFrom();
+    sale.clockChanges.add(kind, from, amount);
+  }
+
+  /** Returns whether watchers can see a difference. */
+  private static boolean apply(ClockChange change, Lot lot) {
+    var state = lot.state;
+    boolean running = state.getEndsAt() > change.getFrom();
+    return switch (change.getKind()) {
+      case PAUSE -> {
+        state.clearFairWarningEndsAt();
+        yield true;
+      }
+      case RESUME, SHIFT -> {
+        if (running) {
+          state.setEndsAt(state.getEndsAt() + change.getAmount());
+        }
+        yield running || change.getKind() == ClockChange.Kind.RESUME;
+      }
+      case SHIFT_DUE -> {
+        boolean due = running && state.getEndsAt() <= change.getUntil();
+        if (due) {
+          state.setEndsAt(state.getEndsAt() + change.getAmount());
+        }
+        yield due;
+      }
+      case HOLD -> {
+        boolean held =
+            running && state.getEndsAt() < change.getAmount() && state.getHolds() < MAX_HOLDS;
+        if (held) {
+          state.setEndsAt(change.getAmount()).setHolds(state.getHolds() + 1);
+        }
+        yield held;
+      }
+      case UNLIMITED_HOLD -> {
+        boolean held = running && state.getEndsAt() < change.getAmount();
+        if (held) {
+          state.setEndsAt(change.getAmount());
+        }
+        yield held;
+      }
+      case UNRECOGNIZED -> throw new IllegalStateException("unknown clock change " + change);
+    };
+  }
+}

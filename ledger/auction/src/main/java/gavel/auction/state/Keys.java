@@ -1,0 +1,289 @@
+package gavel.auction.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HexFormat;
+
+/**
+ * Where each record lives in the store. A key is a letter, then its parts: text ends with a zero
+ * byte, which no id contains, and numbers are big-endian, so keys sort as their parts do. A method
+ * that leaves out the last part gives a prefix, to which the caller adds it.
+ */
+public final class Keys {
+  private byte[] bytes = new byte[96];
+  private int length;
+
+  private Keys(char table) {
+    bytes[length++] = (byte) table;
+  }
+
+  /** Sorts as the lot does in every list. */
+  static byte[] lotOrder(String id) {
+    return new Keys('L').lot(id).bytes();
+  }
+
+  /** The ShardRecord. */
+  static Keys shard() {
+    return new Keys('A');
+  }
+
+  /** The LeaseTable. */
+  static Keys leases() {
+    return new Keys('l');
+  }
+
+  /** An Outage. */
+  static Keys outage(long number) {
+    return new Keys('O').number(number);
+  }
+
+  /** By time and sale: the sale's id. The sale has no lot due before that time. */
+  static Keys wakes() {
+    return new Keys('W');
+  }
+
+  /** By sequence: a Settlement that is still to be delivered. */
+  public static Keys pendingSettlements() {
+    return new Keys('P');
+  }
+
+  /** The id of a pending Settlement that is a kept booking, and so counts in no sale. */
+  public static Keys pendingKept(long sequence) {
+    return new Keys('p').number(sequence);
+  }
+
+  /** Present while a copy of the kept booking with this id is pending. */
+  public static Keys keptCopy(String id) {
+    return new Keys('r').text(id);
+  }
+
+  /** By lot, sequence and id: a booked Settlement of a lot that the sale does not have. */
+  public static Keys keptBookings(String sale) {
+    return new Keys('b').text(sale);
+  }
+
+  /** By lot: the id of a void whose re-offer a resend did not know. */
+  public static Keys lostVoids(String sale) {
+    return new Keys('v').text(sale);
+  }
+
+  /** By id: a SaleRecord. */
+  public static Keys sales() {
+    return new Keys('S');
+  }
+
+  /** By sale, lot and digest: a Dispute that is open. */
+  public static Keys disputes() {
+    return new Keys('x');
+  }
+
+  /** Likewise, one that staff have decided. */
+  public static Keys decidedDisputes() {
+    return new Keys('X');
+  }
+
+  /** A Hold, with only its version. */
+  public static Keys hold(String sale) {
+    return new Keys('y').text(sale);
+  }
+
+  public static Keys sale(String sale) {
+    return sales().text(sale);
+  }
+
+  /** A SaleState. */
+  static Keys saleState(String sale) {
+    return new Keys('s').text(sale);
+  }
+
+  /** The FormerCharges that were replaced after this many changes to the charges. */
+  public static Keys formerTerms(String sale, int changes) {
+    return new Keys('t').text(sale).number(changes);
+  }
+
+  /** A ClockChange. */
+  static Keys clockChange(String sale, long number) {
+    return new Keys('C').text(sale).number(number);
+  }
+
+  /** By sale time and lot: the lot's id. */
+  static Keys timers(String sale) {
+    return new Keys('T').text(sale);
+  }
+
+  /** By lot: a LotRecord. */
+  public static Keys lots(String sale) {
+    return new Keys('L').text(sale);
+  }
+
+  /** The LotSpec that staff last gave. */
+  public static Keys spec(String sale, String lot) {
+    return new Keys('D').text(sale).lot(lot);
+  }
+
+  /** By the sequence of its last event: an EventPage. The sale's own history has no lot. */
+  public static Keys history(String sale, String lot) {
+    return new Keys('H').text(sale).text(lot);
+  }
+
+  /** A BidderRecord. */
+  public static Keys bidder(String sale, String bidder) {
+    return new Keys('B').text(sale).text(bidder);
+  }
+
+  /** The BidderSpec that files have last given. */
+  public static Keys listed(String sale, String bidder) {
+    return new Keys('f').text(sale).text(bidder);
+  }
+
+  /** By paddle: the bidder's id. */
+  public static Keys paddles(String sale) {
+    return new Keys('N').text(sale);
+  }
+
+  /** By lot: an OwnBid. */
+  public static Keys ownBids(String sale, String bidder) {
+    return new Keys('M').text(sale).text(bidder);
+  }
+
+  /**
+   * By buyer and lot: the lot's id. From format 3 it outlasts an adjustment, for lists under way.
+   */
+  public static Keys purchases(String sale) {
+    return new Keys('I').text(sale);
+  }
+
+  /** An ImportRow, by the id of its lot or bidder. */
+  public static Keys importRow(String sale, String id) {
+    return new Keys('U').text(sale).text(id);
+  }
+
+  /** An ImportPart. */
+  public static Keys importPart(String sale, int number) {
+    return new Keys('u').text(sale).number(number);
+  }
+
+  /** The id of the bidder whose ImportRow names this paddle. */
+  public static Keys importPaddle(String sale, int paddle) {
+    return new Keys('V').text(sale).number(paddle);
+  }
+
+  /** A bid's Result. */
+  public static Keys bidKey(String sale, String bidder, String key) {
+    return new Keys('K').text(sale).text(bidder).text(key);
+  }
+
+  /** A CommandRecord. A bidder and a member of staff may have the same id. */
+  public static Keys commandKey(String sale, boolean staff, String subject, String key) {
+    return new Keys(staff ? 'Q' : 'R').text(sale).text(subject).text(key);
+  }
+
+  /** A StaffRecord. */
+  public static Keys staff(String sale, String subject) {
+    return new Keys('k').text(sale).text(subject);
+  }
+
+  /** A Result that holds only what the answers to several commands have in common. */
+  public static Keys bulk(String sale, ByteString digest) {
+    return new Keys('q').text(sale).text(HexFormat.of().formatHex(digest.toByteArray()));
+  }
+
+  public Keys text(String text) {
+    byte[] utf8 = text.getBytes(UTF_8);
+    makeRoom(utf8.length + 1);
+    System.arraycopy(utf8, 0, bytes, length, utf8.length);
+    length += utf8.length;
+    bytes[length++] = 0;
+    return this;
+  }
+
+  public Keys number(long number) {
+    makeRoom(Long.BYTES);
+    ByteBuffer.wrap(bytes).putLong(length, number ^ Long.MIN_VALUE);
+    length += Long.BYTES;
+    return this;
+  }
+
+  /**
+   * Adds a lot's id so that it sorts as 2, 10, 27, 27A. A run of digits is led by its length, and
+   * letters lose their case. The id itself follows, to tell 7 from 007.
+   */
+  public Keys lot(String id) {
+    return lotsLike(id).text(id);
+  }
+
+  /** Adds what a lot's id shares with those that differ only in case and leading zeros. */
+  public Keys lotsLike(String id) {
+    byte[] utf8 = id.getBytes(UTF_8);
+    makeRoom(3 * utf8.length + 1);
+    int at = 0;
+    while (at < utf8.length) {
+      if (isDigit(utf8[at])) {
+        at = digits(utf8, at);
+      } else {
+        byte next = utf8[at++];
+        bytes[length++] = next >= 'A' && next <= 'Z' ? (byte) (next + 'a' - 'A') : next;
+      }
+    }
+    bytes[length++] = 0;
+    return this;
+  }
+
+  public byte[] bytes() {
+    return Arrays.copyOf(bytes, length);
+  }
+
+  /** The least key above every key that starts with this one. */
+  public byte[] end() {
+    int last = length - 1;
+    while (bytes[last] == (byte) 0xff) {
+      last--;
+    }
+    byte[] end = Arrays.copyOf(bytes, last + 1);
+    end[last]++;
+    return end;
+  }
+
+  /** The number that follows this prefix in a whole key. */
+  long numberIn(byte[] key) {
+    return ByteBuffer.wrap(key).getLong(length) ^ Long.MIN_VALUE;
+  }
+
+  /** The text that follows this prefix in a whole key. */
+  public String textIn(byte[] key) {
+    int end = length;
+    while (key[end] != 0) {
+      end++;
+    }
+    return new String(key, length, end - length, UTF_8);
+  }
+
+  private int digits(byte[] utf8, int from) {
+    int end = from;
+    while (end < utf8.length && isDigit(utf8[end])) {
+      end++;
+    }
+    int start = from;
+    while (start < end && utf8[start] == '0') {
+      start++;
+    }
+    bytes[length++] = 1;
+    bytes[length++] = (byte) (end - start + 1);
+    System.arraycopy(utf8, start, bytes, length, end - start);
+    length += end - start;
+    return end;
+  }
+
+  private static boolean isDigit(byte character) {
+    return character >= '0' && character <= '9';
+  }
+
+  private void makeRoom(int more) {
+    if (length + more > bytes.length) {
+      bytes = Arrays.copyOf(bytes, 2 * (length + more));
+    }
+  }
+}

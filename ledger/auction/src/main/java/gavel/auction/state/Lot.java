@@ -1,0 +1,141 @@
+package gavel.auction.state;
+
+import gavel.protocol.auction.Event;
+import gavel.protocol.auction.LotSpec;
+import gavel.protocol.auction.LotStatus;
+import gavel.protocol.auction.store.LotRecord;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A lot in memory. */
+public final class Lot extends Cached {
+  public final LotRecord.Builder state;
+  public final List<Event> newEvents = new ArrayList<>();
+
+  /** Whether the entry being applied has changed it, and whether watchers can tell. */
+  boolean changed;
+
+  public boolean changedVisibly;
+
+  public Lot(LotRecord.Builder state) {
+    this.state = state;
+  }
+
+  /** A new lot, on a record that has its first status, as of this many clock changes. */
+  Lot(LotSpec spec, LotRecord.Builder record, long clockChanges) {
+    this(
+        record
+            .setLot(spec.getLot())
+            .setTitle(spec.getTitle())
+            .setOpening(spec.getOpening())
+            .setReserve(spec.getReserve())
+            .setTaxCode(spec.getTaxCode())
+            .setEndsAt(spec.getEndsAt())
+            .setClockChanges(clockChanges));
+    newVersion();
+  }
+
+  public static LotRecord.Builder blank(Sale sale) {
+    return LotRecord.newBuilder().setStatus(sale.isTimed() ? LotStatus.OPEN : LotStatus.UPCOMING);
+  }
+
+  /** Takes on what staff have changed in its entry. Doing so again changes nothing. */
+  public void revise(Sale sale, LotSpec before, LotSpec spec) {
+    List<Object> seen = catalogued(sale);
+    state.setTitle(spec.getTitle()).setOpening(spec.getOpening()).setTaxCode(spec.getTaxCode());
+    if (state.hasConsignor()) {
+      state.setConsignor(spec.getConsignor());
+    }
+    if (spec.getReserve() != before.getReserve()) {
+      state.setReserve(spec.getReserve());
+    }
+    if (spec.getEndsAt() != before.getEndsAt()) {
+      state.setEndsAt(Math.max(spec.getEndsAt(), state.getEndsAt()));
+    }
+    if (!seen.equals(catalogued(sale))) {
+      newVersion();
+    }
+  }
+
+  /** What watchers can see of its entry. */
+  private List<Object> catalogued(Sale sale) {
+    return List.of(state.getTitle(), ask(sale), reserveMet(), state.getEndsAt());
+  }
+
+  public String id() {
+    return state.getLot();
+  }
+
+  public boolean is(LotStatus status) {
+    return state.getStatus() == status;
+  }
+
+  public boolean isClosed() {
+    return state.hasSettlement();
+  }
+
+  public boolean isLeftUnsold() {
+    return is(LotStatus.PASSED) || is(LotStatus.WITHDRAWN);
+  }
+
+  /** Whether its close was read back from the accounts system, and so came without its terms. */
+  public boolean isRecovered() {
+    return isClosed() && state.getSettlement().getSequence() == 0;
+  }
+
+  /** Whether its time was up, even if the close is not in the log yet. A pause stops the clock. */
+  public boolean isOver(Sale sale, long now) {
+    long clock = sale.isPaused() ? sale.state.getPausedAt() : now;
+    return isClosed() || (sale.isTimed() && clock >= state.getEndsAt());
+  }
+
+  /** Whether its end has passed, but bids from before it may still be on their way. */
+  public boolean isEnding(Sale sale, Shard shard) {
+    return state.getEndsAt() > shard.heard() && !isClosed() && isOver(sale, shard.now());
+  }
+
+  public boolean hasBids() {
+    return state.getPrice() > 0;
+  }
+
+  public boolean reserveMet() {
+    return state.getPrice() >= state.getReserve();
+  }
+
+  public boolean wouldSell() {
+    return hasBids() && reserveMet();
+  }
+
+  public long ask(Sale sale) {
+    return state.getClerkAsk() > 0 ? state.getClerkAsk() : usualAsk(sale);
+  }
+
+  /** The ask, unless the clerk has set another. */
+  public long usualAsk(Sale sale) {
+    return hasBids() ? sale.increments().next(state.getPrice()) : state.getOpening();
+  }
+
+  public void setAsk(Sale sale, long ask) {
+    if (ask != ask(sale)) {
+      state.setClerkAsk(ask);
+      newVersion();
+    }
+  }
+
+  public boolean maximumCoversUnmetReserve() {
+    return !reserveMet() && state.getReserve() <= state.getMaximum();
+  }
+
+  /** Raises the price to a reserve that the leader's maximum covers. */
+  public void meetReserve() {
+    if (maximumCoversUnmetReserve()) {
+      state.setPrice(state.getReserve());
+    }
+  }
+
+  /** Gives a change that watchers can see its own version. */
+  public void newVersion() {
+    state.setRevision(state.getRevision() + 1);
+    changedVisibly = true;
+  }
+}

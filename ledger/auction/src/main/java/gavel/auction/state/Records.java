@@ -1,0 +1,97 @@
+package gavel.auction.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import gavel.ports.Store;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The store, read and written as messages. A record that is lost or damaged stops the node. */
+public record Records(Store store) {
+  public <T> @Nullable T find(Keys key, Parser<T> parser) {
+    byte[] value = store.get(key.bytes());
+    return value == null ? null : parse(value, parser);
+  }
+
+  public <T> T get(Keys key, Parser<T> parser) {
+    T record = find(key, parser);
+    if (record == null) {
+      throw new IllegalStateException("the store lacks " + Arrays.toString(key.bytes()));
+    }
+    return record;
+  }
+
+  public void put(Keys key, MessageLite record) {
+    store.put(key.bytes(), record.toByteArray());
+  }
+
+  /** Writes an index entry, whose value is the id of a sale, lot or bidder. */
+  public void putId(Keys key, String id) {
+    store.put(key.bytes(), id.getBytes(UTF_8));
+  }
+
+  /** An index entry's id, or "". */
+  public String findId(Keys key) {
+    byte[] value = store.get(key.bytes());
+    return value == null ? "" : id(value);
+  }
+
+  public void delete(Keys key) {
+    store.delete(key.bytes());
+  }
+
+  /** The first pair that has the prefix, at or after {@code floor}. An empty floor finds none. */
+  public Map.@Nullable Entry<byte[], byte[]> first(Keys prefix, ByteString floor) {
+    var found =
+        new Store.Visitor() {
+          Map.@Nullable Entry<byte[], byte[]> pair;
+
+          @Override
+          public boolean visit(byte[] key, byte[] value) {
+            pair = Map.entry(key, value);
+            return false;
+          }
+        };
+    scan(prefix, floor, found);
+    return found.pair;
+  }
+
+  /** Visits the keys that have the prefix, from {@code floor} on. An empty floor visits none. */
+  public void scan(Keys prefix, ByteString floor, Store.Visitor visitor) {
+    if (!floor.isEmpty()) {
+      store.scan(floor.toByteArray(), prefix.end(), visitor);
+    }
+  }
+
+  /** Visits the keys that have the prefix and come after all those that start with {@code last}. */
+  public void scanAfter(Keys prefix, Keys last, Store.Visitor visitor) {
+    store.scan(last.end(), prefix.end(), visitor);
+  }
+
+  public static String id(byte[] value) {
+    return new String(value, UTF_8);
+  }
+
+  public static <T> T parse(byte[] value, Parser<T> parser) {
+    try {
+      return parser.parseFrom(value);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("a stored record is damaged", e);
+    }
+  }
+
+  public static byte[] sha256(byte[] bytes) {
+    try {
+      return MessageDigest.getInstance("SHA-256").digest(bytes);
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError("every JDK has SHA-256", e);
+    }
+  }
+}

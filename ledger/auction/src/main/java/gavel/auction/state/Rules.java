@@ -1,0 +1,273 @@
+package gavel.auction.state;
+
+import gavel.auction.bidding.Moves;
+import gavel.ports.Release;
+import gavel.protocol.auction.store.ShardRecordOrBuilder;
+
+/**
+ * The features of a shard's format. An entry's answers may have been given before an upgrade, so
+ * every later release must apply it as the one that logged it did.
+ *
+ * <p>In format 3, commands of the owner switch on the last three. Format 4 always has them.
+ *
+ * @param overrulesFully whether what follows from an overruled close goes with it
+ * @param followsLostLots whether that holds for kept bookings too, and for a resend that stops
+ *     between two steps
+ * @param listsReserves whether a lot remembers its reserve in the last file
+ */
+public record Rules(
+    int format, boolean overrulesFully, boolean followsLostLots, boolean listsReserves) {
+  static final int OLDEST = 1;
+  public static final int NEWEST = Release.FORMAT;
+
+  public static Rules of(ShardRecordOrBuilder shard) {
+    boolean always = shard.getFormat() >= 4;
+    return new Rules(
+        shard.getFormat(),
+        always || shard.getOverrulesFully(),
+        always || shard.getFollowsLostLots(),
+        always || shard.getListsReserves());
+  }
+
+  /** An end is final only once every gateway has been heard, and a gap moves what was due in it. */
+  public boolean waitsForWatermarks() {
+    return format >= 2;
+  }
+
+  /** A sale tracks its extended lots, so that a pause or a gap finds its true first end. */
+  boolean tracksExtensions() {
+    return format >= 2;
+  }
+
+  /** A sweep for due lots counts every timer that it reads, and goes on where it stopped. */
+  boolean boundsSweeps() {
+    return format >= 2;
+  }
+
+  /** A seller may not bid on their own lot. */
+  public boolean barsSellers() {
+    return format >= 2;
+  }
+
+  /** A maximum is cut when its bidder may no longer bid that much. */
+  public boolean cutsMaximums() {
+    return format >= 2;
+  }
+
+  /** A sale counts the editions of its catalogue. */
+  boolean countsEditions() {
+    return format >= 2;
+  }
+
+  /** The refusal of a late bid says when the bid was received. */
+  public boolean datesLateBids() {
+    return format >= 2;
+  }
+
+  /** A shard enters its owner's epoch, and receipts carry it. */
+  public boolean followsEpochs() {
+    return format >= 2;
+  }
+
+  /** The search for a free paddle leaps over long runs of taken ones. */
+  public boolean skipsPaddlesInStrides() {
+    return format >= 2;
+  }
+
+  /** A key's record holds the request's digest as sent, and shares long answers. */
+  public boolean knowsRequestsAsSent() {
+    return format >= 3;
+  }
+
+  /** Each member of staff has an allowance of stored answers. */
+  public boolean capsStoredAnswers() {
+    return format >= 3;
+  }
+
+  /** A bidder cannot use one key for both a bid and a registration. */
+  public boolean sharesBiddersKeys() {
+    return format >= 3;
+  }
+
+  /** A sale keeps revisions, by which crossing edits are refused. */
+  public boolean keepsRevisions() {
+    return format >= 3;
+  }
+
+  /** An import refuses ids that a spreadsheet may have respelt. */
+  public boolean catchesRespellings() {
+    return format >= 3;
+  }
+
+  /** A file that repeats an old value does not undo what staff have set since. */
+  public boolean guardsEditsFromFiles() {
+    return format >= 3;
+  }
+
+  /** A lot keeps its reserve's cell in the last file as one value. */
+  public boolean keepsReserveCells() {
+    return format >= 4;
+  }
+
+  /** The answer to a file keeps how the file was read. */
+  public boolean keepsReadings() {
+    return format >= 4;
+  }
+
+  /** An import's timetable allows for the pauses and gaps since each end was given. */
+  public boolean shiftsTimetables() {
+    return format >= 3;
+  }
+
+  /** Lots close, and a sale can be paused, while a long list is being imported. */
+  public boolean runsDuringImports() {
+    return format >= 3;
+  }
+
+  /** A bid is refused if the premium or tax rose while it was on its way. */
+  public boolean guardsCharges() {
+    return format >= 3;
+  }
+
+  /** A bid may name an edition, keeps its own charges, and fixes its lot's title. */
+  public boolean bindsBids() {
+    return format >= 4;
+  }
+
+  /** A lot's {@link Moves} are linked, so that a re-offer can carry its bids over. */
+  public boolean linksMoves() {
+    return format >= 4;
+  }
+
+  /** A lot that a recovery withdraws is marked, so that staff cannot offer it again. */
+  public boolean marksDuplicates() {
+    return format >= 4;
+  }
+
+  /**
+   * A closed lot may be sent again with either of its reserves, and a refusal names its re-offer.
+   */
+  public boolean recognisesClosedLots() {
+    return format >= 4;
+  }
+
+  /** The rostrum opens a lot only if the clerk has seen how the last one ended. */
+  public boolean checksLastLot() {
+    return format >= 3;
+  }
+
+  /** A lot's history shows the bids that the rostrum turned away. */
+  public boolean recordsRostrumRefusals() {
+    return format >= 3;
+  }
+
+  /** A buyer who is named at the hammer is not recorded as having bid. */
+  public boolean marksNamedBuyers() {
+    return format >= 3;
+  }
+
+  /** A lot notes whose paddle a reopening took back, so that they are told why. */
+  public boolean explainsReopenings() {
+    return format >= 4;
+  }
+
+  /** A live sale that has not started moves on from a withdrawn lot. */
+  public boolean passesWithdrawnFirstLot() {
+    return format >= 3;
+  }
+
+  /** A correction during a pause reckons from the time at which the lots' clocks stopped. */
+  public boolean correctsByPausedClock() {
+    return format >= 3;
+  }
+
+  /** A seller is known by an id that begins or ends with a space. */
+  public boolean matchesSellersExactly() {
+    return format >= 3;
+  }
+
+  /** A maximum that is cut below the next bid falls to the price. */
+  public boolean cutsUselessMaximums() {
+    return format >= 3;
+  }
+
+  /** Staff's commands wait for an end that has passed but is not yet final. */
+  public boolean holdsStaffAtOpenEnds() {
+    return format >= 3;
+  }
+
+  /** A failover extends even a lot that has had its three short gaps. */
+  boolean extendsForEveryFailover() {
+    return format >= 3;
+  }
+
+  /** An outage shifts a whole sale only for a lot that is known to be due. */
+  boolean shiftsOnlyForKnownEnds() {
+    return format >= 3;
+  }
+
+  /** The log says which gateway lanes the shard's ends wait for, and a gap may concern one sale. */
+  public boolean keepsLeases() {
+    return format >= 4;
+  }
+
+  /** Even a short gap shifts all of a sale's lots equally. */
+  boolean keepsSpacing() {
+    return format >= 4;
+  }
+
+  /** Registering again cannot change a bidder's name or address, and staff can clear them. */
+  public boolean guardsBiddersDetails() {
+    return format >= 3;
+  }
+
+  /** Settlements have a public sequence in their sale. */
+  public boolean numbersSettlementsBySale() {
+    return format >= 3;
+  }
+
+  /** Public counts carry the epoch, so they outrank those that a recovery lost. */
+  public boolean outranksLostCounts() {
+    return format >= 3;
+  }
+
+  /** A recovery records its epoch, and pauses the sales from the last time that was final. */
+  public boolean datesRecoveries() {
+    return format >= 3;
+  }
+
+  /** A recovery keeps the bookings of lost lots, and lets bookings overrule undelivered closes. */
+  public boolean defersToBooks() {
+    return format >= 3;
+  }
+
+  /** A sale's charges wait for staff while the ledgers and the books may disagree about it. */
+  public boolean holdsDisputedCharges() {
+    return format >= 4;
+  }
+
+  /** A lost void is taken to have been re-offered as the lot that has the usual id. */
+  public boolean guessesReoffers() {
+    return followsLostLots && format < 4;
+  }
+
+  /** A recovered close is taken to have had any terms that give its amounts. */
+  public boolean guessesLostTerms() {
+    return format < 4;
+  }
+
+  /** Staff cannot add a bidder whose id is a registered one with spaces around it. */
+  public boolean refusesPaddedTwins() {
+    return format >= 4;
+  }
+
+  /** A sale's settlements can be delivered again. */
+  public boolean resendsSettlements() {
+    return format >= 3;
+  }
+
+  /** A lot stays on its buyer's invoice after an adjustment takes it away. */
+  public boolean keepsFormerPurchases() {
+    return format >= 3;
+  }
+}

@@ -1,0 +1,138 @@
+package gavel.auction.state;
+
+import gavel.auction.catalogue.Installer;
+import gavel.auction.settlement.Money;
+import gavel.protocol.auction.Event;
+import gavel.protocol.auction.SaleTerms;
+import gavel.protocol.auction.store.Import;
+import gavel.protocol.auction.store.SaleRecord;
+import gavel.protocol.auction.store.SaleState;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A sale in memory, with what the entry being applied has changed in it. */
+public final class Sale extends Cached {
+  public final String id;
+  public final SaleState.Builder state;
+
+  /** The state in the store. A read can fold outages into {@link #state} without saving them. */
+  SaleState saved;
+
+  final ClockChanges clockChanges;
+
+  /** They go with the sale: a lot may have folded changes that only this copy has worked out. */
+  final Cache.Shelf<String, Lot> lots;
+
+  final Cache.Shelf<String, Bidder> bidders;
+
+  public final List<Lot> changedLots = new ArrayList<>();
+  public final List<Bidder> changedBidders = new ArrayList<>();
+  final List<Event> newEvents = new ArrayList<>();
+  boolean inEntry;
+
+  /** A lot that has closed, as have all before it, or "". Lists of open lots learn and use it. */
+  public String closedThrough = "";
+
+  private SaleRecord record;
+  private Increments increments;
+
+  Sale(String id, SaleRecord record, SaleState saved, Records records, Cache cache) {
+    this.id = id;
+    this.record = record;
+    this.increments = Increments.of(record.getTerms());
+    this.saved = saved;
+    this.state = saved.toBuilder();
+    clockChanges = new ClockChanges(id, state, records, cache);
+    lots = cache.newShelf();
+    bidders = cache.newShelf();
+  }
+
+  public SaleRecord record() {
+    return record;
+  }
+
+  public SaleTerms terms() {
+    return record.getTerms();
+  }
+
+  public void setTerms(SaleTerms terms) {
+    record = record.toBuilder().setTerms(terms).build();
+    increments = Increments.of(terms);
+  }
+
+  public Increments increments() {
+    return increments;
+  }
+
+  public long closedLots() {
+    return state.getSold() + state.getPassed() + state.getWithdrawn() + state.getVoided();
+  }
+
+  public boolean isTimed() {
+    return terms().getKind() == SaleTerms.Kind.TIMED;
+  }
+
+  public boolean isPaused() {
+    return state.hasPausedAt();
+  }
+
+  public boolean isStaging() {
+    return state.hasImport() && state.getImportOrBuilder().getPhase() == Import.Phase.STAGING;
+  }
+
+  public boolean isInstalling() {
+    return state.hasImport() && state.getImportOrBuilder().getPhase() == Import.Phase.INSTALLING;
+  }
+
+  /** When an edit to a lot takes effect. An import's rows all do at its commit. */
+  public long timeOfEdit(Shard shard) {
+    return isInstalling() ? state.getImport().getCommittedAt() : shard.now();
+  }
+
+  /** When the {@link Installer} next has work here, or {@code Long.MAX_VALUE}. */
+  public long importDue(Shard shard) {
+    if (!state.hasImport()) {
+      return Long.MAX_VALUE;
+    }
+    return isStaging() ? state.getImport().getExpiresAt() : shard.previousHeard();
+  }
+
+  /** No imported lot that still lacks its timer ends before this, or {@code Long.MAX_VALUE}. */
+  long firstUnfiledEnd() {
+    Import open = state.getImport();
+    return isInstalling() && open.hasFirstNewEnd()
+        ? open.getFirstNewEnd() + state.getShift() - open.getShift()
+        : Long.MAX_VALUE;
+  }
+
+  /** Whether it was created in format 1. */
+  public boolean isFromFirstRules() {
+    return !state.hasExtendedThrough();
+  }
+
+  public String money(long amount) {
+    return Money.format(amount, terms().getCurrency());
+  }
+
+  public void setCurrentLot(String lot) {
+    if (!lot.equals(state.getCurrentLot())) {
+      state.setCurrentLot(lot).setTurn(state.getTurn() + 1);
+    }
+  }
+
+  /** Has the lot saved at the end of the entry. */
+  public void changed(Lot lot) {
+    if (!lot.changed) {
+      lot.changed = true;
+      changedLots.add(lot);
+    }
+  }
+
+  /** Has the bidder saved at the end of the entry. */
+  public void changed(Bidder bidder) {
+    if (!bidder.changed) {
+      bidder.changed = true;
+      changedBidders.add(bidder);
+    }
+  }
+}

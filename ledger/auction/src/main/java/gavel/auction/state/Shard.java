@@ -1,0 +1,302 @@
+package gavel.auction.state;
+
+import gavel.ports.Deadlines;
+import gavel.protocol.Epoch;
+import gavel.protocol.auction.BooksGiven;
+import gavel.protocol.auction.LeaseTable;
+import gavel.protocol.auction.OwnerCommand;
+import gavel.protocol.auction.store.Outage;
+import gavel.protocol.auction.store.ShardRecord;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** What all of a shard's sales share: its time, its outages and its epoch. */
+public final class Shard {
+  /** A gap this long counts as a pause. A shorter one is an ordinary failover. */
+  public static final long LONG_GAP_MS = Deadlines.GAP;
+
+  /** An owner whose last entry came this soon after its first has hardly served a bid. */
+  private static final long FLEETING_OWNER_MS = 100;
+
+  public final ShardRecord.Builder state;
+
+  /** The sales that the entry's outages concern. "" stands for all. */
+  public final Set<String> salesWithOutages = new TreeSet<>();
+
+  private final Records records;
+  private long previousStamp;
+  private long previousHeard;
+  private boolean gapInEntry;
+
+  /** How far {@link #now} is put back for the command being applied. */
+  private long backdated;
+
+  Shard(Records records) {
+    this.records = records;
+    ShardRecord saved = records.find(Keys.shard(), ShardRecord.parser());
+    state = saved == null ? ShardRecord.newBuilder().setFormat(Rules.OLDEST) : saved.toBuilder();
+    if (state.getFormat() < Rules.OLDEST || state.getFormat() > Rules.NEWEST) {
+      throw new IllegalStateException(
+          "the shard is stored in format "
+              + state.getFormat()
+              + ", which this version cannot read");
+    }
+  }
+
+  public Rules rules() {
+    return Rules.of(state);
+  }
+
+  public void overruleFully(boolean followLostLots) {
+    state.setOverrulesFully(rules().defersToBooks());
+    if (followLostLots) {
+      state.setFollowsLostLots(rules().defersToBooks());
+    }
+  }
+
+  public void listReserves() {
+    state.setListsReserves(rules().guardsEditsFromFiles());
+  }
+
+  public void upgrade(int format) {
+    if (format <= state.getFormat() || format > Rules.NEWEST) {
+      return;
+    }
+    if (!rules().tracksExtensions()) {
+      state.setFirstRulesOutages(state.getOutages());
+    }
+    state.setFormat(format);
+  }
+
+  /** The stamp of the entry being applied, or between entries, of the last one. */
+  public long now() {
+    return state.getStamp() - backdated;
+  }
+
+  /** Ends up to this time are final: no bid from before them is still on its way. */
+  public long heard() {
+    return state.getStamp() - state.getUnheardMs();
+  }
+
+  /** {@link #heard} as of the entry before, which is committed. */
+  public long previousHeard() {
+    return previousHeard;
+  }
+
+  /** Applies a rule as if the entry had an earlier stamp. */
+  public <T> T asOf(long time, Supplier<T> rule) {
+    backdated = state.getStamp() - time;
+    T result = rule.get();
+    backdated = 0;
+    return result;
+  }
+
+  /** The public form of a count that must outrank every count from before a restore. */
+  public long version(long revision) {
+    return Epoch.start(state.getEpoch()) + revision;
+  }
+
+  /** The next of a count that clients see as it is stored, and which must outrank lost ones. */
+  public long next(long count) {
+    return (rules().outranksLostCounts() ? Math.max(count, version(0)) : count) + 1;
+  }
+
+  public long version(Lot lot) {
+    return version(lot.state.getRevision());
+  }
+
+  public void countOpenLots(Sale sale, int more) {
+    state.setOpenLots(state.getOpenLots() + more);
+    if (sale.isTimed()) {
+      state.setOpenTimedLots(state.getOpenTimedLots() + more);
+    }
+  }
+
+  public void beginEntry(long stamp, long heard) {
+    if (stamp < now()) {
+      throw new IllegalStateException("time went back from " + now() + " to " + stamp);
+    }
+    previousStamp = now();
+    previousHeard = heard();
+    state.setStamp(stamp).setUnheardMs(stamp - Math.clamp(heard, previousHeard, stamp));
+    gapInEntry = false;
+    // An owner ticks every second, so it was frozen or its time has jumped.
+    if (stamp - previousStamp >= LONG_GAP_MS) {
+      recordGap();
+    }
+  }
+
+  public void endEntry() {
+    records.put(Keys.shard(), state.build());
+  }
+
+  /** Records that no bid could be taken between the last entry and this one. */
+  public void recordGap() {
+    if (gapInEntry || state.getOpenTimedLots() == 0) {
+      return;
+    }
+    gapInEntry = true;
+    // Owners that fall one after another make one long outage, not many ordinary failovers.
+    Outage last = state.getLastGap();
+    boolean runsOn =
+        state.hasLastGap()
+            && last.getTo() - last.getSince() < LONG_GAP_MS
+            && previousStamp - last.getTo() < FLEETING_OWNER_MS;
+    long since = runsOn ? Math.min(last.getSince(), previousHeard) : previousHeard;
+    var gap = Outage.newBuilder().setFrom(previousHeard).setTo(now()).setSince(since);
+    state.setLastGap(gap.setUnlimited(rules().extendsForEveryFailover()));
+    recordGap(state.getLastGap());
+  }
+
+  /** Records a gap that the owner saw for itself. */
+  public void recordGap(OwnerCommand.Gap gap) {
+    if (rules().keepsLeases()) {
+      state.setGivenBackAt(now());
+    }
+    if (state.getOpenTimedLots() > 0) {
+      recordGap(
+          Outage.newBuilder()
+              .setFrom(Math.clamp(gap.getFrom(), state.getMovedThrough(), now()))
+              .setTo(now())
+              .setSince(Math.clamp(gap.getSince(), 0, now()))
+              .setUnlimited(gap.getUnlimited())
+              .setSale(rules().keepsLeases() ? gap.getSale() : "")
+              .build());
+    }
+  }
+
+  private void recordGap(Outage gap) {
+    record(gap);
+    if (rules().waitsForWatermarks()
+        && gap.getSale().isEmpty()
+        && (gap.getUnlimited() || gap.getTo() - gap.getSince() >= LONG_GAP_MS)) {
+      state.setMovedThrough(now()).clearUnheardMs();
+    }
+  }
+
+  public @Nullable LeaseTable leases() {
+    return records.find(Keys.leases(), LeaseTable.parser());
+  }
+
+  public void setLeases(LeaseTable table) {
+    if (rules().keepsLeases()) {
+      records.put(Keys.leases(), table);
+    }
+  }
+
+  public void recordRestore(long epoch) {
+    // Ends that were not final at the backup fell in an outage, whose bids are gone.
+    // A gap in this entry has already given that time back.
+    pauseAll(rules().datesRecoveries() && !gapInEntry ? previousHeard : 0);
+    enterEpoch(epoch);
+    if (rules().datesRecoveries()) {
+      state.setRecovered(epoch);
+    }
+  }
+
+  /**
+   * Enters the epoch of an entry's token, and returns whether that is a later one. After a vouch
+   * the shard may have forgotten closes, so nothing is sold until it has been given the bookings.
+   */
+  public boolean followToken(long token) {
+    long epoch = Epoch.of(token);
+    if (epoch > Epoch.MAX) {
+      return false;
+    }
+    if (isNewVouch(token)) {
+      upgrade(3);
+      pauseAll(heard());
+      BooksGiven given = state.getBooksGiven();
+      if (given.getId() != 0 && (given.getRestored() || given.hasRestore())) {
+        BooksGiven restore = given.getRestored() ? given : given.getRestore();
+        state.setHeldRestore(restore.toBuilder().setByMark(given.getByMark()));
+      }
+      state.setRecovered(epoch).setAwaitsBooks(true).clearBooksGiven();
+    }
+    boolean later = rules().followsEpochs() && epoch > state.getEpoch();
+    if (later) {
+      enterEpoch(epoch);
+    }
+    return later;
+  }
+
+  public boolean isNewVouch(long token) {
+    return Epoch.isVouched(token) && Epoch.of(token) > state.getRecovered();
+  }
+
+  /** Bookings that were gathered before the last vouch do not count. */
+  public void booksRead(long epoch) {
+    if (epoch >= state.getRecovered()) {
+      state.clearAwaitsBooks().clearBooksGiven().clearHeldRestore();
+    }
+  }
+
+  /** Holds the sales until the receiver has confirmed these books. A late copy changes nothing. */
+  public void booksGiven(BooksGiven given) {
+    boolean ofThisRestore =
+        given.getRestored() && given.getEpoch() != 0 && given.getEpoch() == state.getRecovered();
+    if (ofThisRestore) {
+      state.setAwaitsBooks(true).setBooksGiven(given).clearHeldRestore();
+    } else if (state.getAwaitsBooks() && given.getEpoch() >= state.getRecovered()) {
+      state.setBooksGiven(inPlaceOf(state.getBooksGiven(), given));
+    }
+  }
+
+  /** The receiver may know the recovery already, by its id or by its marks, so those stay. */
+  private BooksGiven.Builder inPlaceOf(BooksGiven earlier, BooksGiven given) {
+    var next = (earlier.getId() == 0 ? given : earlier).toBuilder();
+    if (state.hasHeldRestore()) {
+      next.setRestore(state.getHeldRestore());
+    }
+    return next.setEpoch(state.getRecovered())
+        .setBookings(given.getBookings())
+        .setDigest(given.getDigest())
+        .setRestored(given.getRestored() || earlier.getRestored())
+        .setByMark(given.getByMark() || earlier.getByMark() || next.getRestore().getByMark());
+  }
+
+  /** Whether this is a restore that the receiver has yet to confirm, so another may be selling. */
+  public boolean holdsBids() {
+    return state.getBooksGiven().getHoldsBids() || state.getHeldRestore().getHoldsBidsInAVouch();
+  }
+
+  public boolean isHeldByAVouch() {
+    return state.getAwaitsBooks() && !state.getBooksGiven().getRestored();
+  }
+
+  /** When the last restore or vouch paused the sales. */
+  public long pausedAllAt() {
+    return state.getLastRestore() == 0 ? 0 : pausesAt(outage(state.getLastRestore()));
+  }
+
+  static long pausesAt(Outage restore) {
+    return restore.getFrom() == 0 ? restore.getTo() : restore.getFrom();
+  }
+
+  private void pauseAll(long from) {
+    var restore = Outage.newBuilder().setFrom(from).setTo(now()).setRestore(true);
+    record(restore.setPreviousRestore(state.getLastRestore()).build());
+    state.setLastRestore(state.getOutages());
+  }
+
+  private void enterEpoch(long epoch) {
+    state.setEpoch(epoch).setSettlements(version(0));
+  }
+
+  Outage outage(long number) {
+    return records.get(Keys.outage(number), Outage.parser());
+  }
+
+  private void record(Outage outage) {
+    salesWithOutages.add(outage.getSale());
+    state.setOutages(state.getOutages() + 1);
+    records.put(
+        Keys.outage(state.getOutages()),
+        outage.toBuilder()
+            .setThirdRules(rules().shiftsOnlyForKnownEnds())
+            .setKeepsSpacing(rules().keepsSpacing())
+            .build());
+  }
+}

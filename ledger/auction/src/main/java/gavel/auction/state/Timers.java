@@ -1,0 +1,229 @@
+package gavel.auction.state;
+
+import com.google.protobuf.ByteString;
+import gavel.auction.catalogue.Installer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/**
+ * The index of deadlines, in two levels. Each sale files its lots by sale time, so a pause moves
+ * them all without a write. The shard files each sale by the real time of its first timer. Both
+ * times are lower bounds: extensions and outages leave them alone, and a timer that fires early is
+ * filed again. Each level remembers its first key, so that scans start past the deleted ones.
+ */
+public final class Timers {
+  private final Books books;
+  private final Records records;
+  private final Shard shard;
+
+  public Timers(Books books) {
+    this.books = books;
+    this.records = books.records;
+    this.shard = books.shard;
+  }
+
+  public long nextDeadline() {
+    ByteString first = shard.state.getFirstWake();
+    return first.isEmpty() ? Long.MAX_VALUE : Keys.wakes().numberIn(first.toByteArray());
+  }
+
+  /** Files a lot under its present end. {@link #reindex} must follow. */
+  public void file(Sale sale, Lot lot) {
+    lot.state.setTimer(saleTime(sale, lot));
+    Keys key = key(sale, lot);
+    records.putId(key, lot.id());
+    sale.state.setFirstTimer(lower(sale.state.getFirstTimer(), key));
+    sale.changed(lot);
+  }
+
+  public void unfile(Sale sale, Lot lot) {
+    records.delete(key(sale, lot));
+  }
+
+  public void refile(Sale sale, Lot lot) {
+    unfile(sale, lot);
+    file(sale, lot);
+  }
+
+  /** Brings a sale's current lot and wake-up into line with its timers. */
+  public void reindex(Sale sale) {
+    reindex(sale, 0);
+  }
+
+  /**
+   * Handles up to {@code max} timers, closing the lots whose time was up at the previous entry.
+   * That entry is committed, so no outage recorded later can give them their time back.
+   *
+   * @param installer takes a step of a sale's import if one is due, which fills the batch
+   */
+  public void closeDue(int max, BiConsumer<Sale, Lot> close, Installer installer) {
+    long cutoff = shard.previousHeard();
+    Keys wakes = Keys.wakes();
+    List<String> sales = new ArrayList<>();
+    records.scan(
+        wakes,
+        shard.state.getFirstWake(),
+        (key, sale) ->
+            sales.size() < max && wakes.numberIn(key) <= cutoff && sales.add(Records.id(sale)));
+    int left = max;
+    for (int i = 0; i < sales.size() && left > 0; i++) {
+      Sale sale = books.saleToChange(sales.get(i));
+      if (sale.isInstalling() && !sale.isPaused() && shard.rules().runsDuringImports()) {
+        sweepDuringImport(sale, cutoff, left, close, installer);
+      }
+      boolean held = sale.isPaused() || sale.isInstalling();
+      left -= held ? 1 : Math.max(1, sweep(sale, cutoff, left, close));
+      if (installer.advance(sale)) {
+        left = 0;
+      }
+      // A sale with a backlog goes to the back of the queue, so that others close on time.
+      reindex(sale, cutoff);
+    }
+    var first = records.first(wakes, shard.state.getFirstWake());
+    shard.state.setFirstWake(
+        first == null ? ByteString.EMPTY : ByteString.copyFrom(first.getKey()));
+  }
+
+  private int sweep(Sale sale, long cutoff, int max, BiConsumer<Sale, Lot> close) {
+    var state = sale.state;
+    long due = cutoff - state.getShift();
+    long through = state.hasOverdueThrough() ? Math.max(due, state.getOverdueThrough()) : due;
+    Keys timers = Keys.timers(sale.id);
+    List<Lot> fired = new ArrayList<>();
+    // Those that count toward the batch. In format 1, a lot that is left alone did not.
+    List<byte[]> handled = new ArrayList<>();
+    boolean resumes = state.hasOverdueThrough() && !state.getSweepFrom().isEmpty();
+    records.scan(
+        timers,
+        resumes ? state.getSweepFrom() : state.getFirstTimer(),
+        (key, id) -> {
+          if (timers.numberIn(key) > through) {
+            return false;
+          }
+          Lot lot = books.peekLot(sale, Records.id(id));
+          boolean fires =
+              lot.state.getEndsAt() <= cutoff || lot.state.getTimer() != saleTime(sale, lot);
+          if (fires) {
+            fired.add(books.keep(sale, lot));
+          }
+          if (fires || shard.rules().boundsSweeps()) {
+            handled.add(key);
+          }
+          return handled.size() < max;
+        });
+    for (Lot lot : fired) {
+      if (lot.state.getEndsAt() <= cutoff) {
+        close.accept(sale, lot);
+      } else {
+        refile(sale, lot);
+      }
+    }
+    if (handled.size() < max) {
+      state.clearOverdueThrough().clearSweepFrom();
+    } else if (state.hasOverdueThrough() && shard.rules().boundsSweeps()) {
+      markSwept(sale, handled.getLast());
+    }
+    return handled.size();
+  }
+
+  /** A row can move its lot's timer, so the timers are listed before any is handled. */
+  private void sweepDuringImport(
+      Sale sale, long cutoff, int max, BiConsumer<Sale, Lot> close, Installer installer) {
+    Keys timers = Keys.timers(sale.id);
+    long due = cutoff - sale.state.getShift();
+    List<String> ids = new ArrayList<>();
+    records.scan(
+        timers,
+        sale.state.getFirstTimer(),
+        (key, id) -> ids.size() < max && timers.numberIn(key) <= due && ids.add(Records.id(id)));
+    for (String id : ids) {
+      installer.prepareForClose(sale, id);
+      Lot lot = books.lot(sale, id);
+      if (lot.state.getEndsAt() > cutoff) {
+        refile(sale, lot);
+      } else {
+        close.accept(sale, lot);
+      }
+    }
+  }
+
+  /** Lots that are not yet due may lie among the overdue, and must not be read in every batch. */
+  private static void markSwept(Sale sale, byte[] timer) {
+    var state = sale.state;
+    if (Keys.timers(sale.id).numberIn(timer) > state.getOverdueThrough()) {
+      state.clearOverdueThrough().clearSweepFrom();
+    } else {
+      state.setSweepFrom(ByteString.copyFrom(Arrays.copyOf(timer, timer.length + 1)));
+    }
+  }
+
+  private void reindex(Sale sale, long notBefore) {
+    long due = sale.isInstalling() ? Long.MAX_VALUE : findFirst(sale);
+    due = Math.min(due, sale.importDue(shard));
+    if (due == Long.MAX_VALUE) {
+      cancelWake(sale);
+    } else {
+      wakeAt(sale, Math.max(due, notBefore));
+    }
+  }
+
+  /** Notes the sale's first timer, and returns when it fires, or {@code Long.MAX_VALUE}. */
+  private long findFirst(Sale sale) {
+    var state = sale.state;
+    Keys timers = Keys.timers(sale.id);
+    var first = records.first(timers, state.getFirstTimer());
+    if (first == null) {
+      state.clearFirstTimer().clearOverdueThrough();
+      return Long.MAX_VALUE;
+    }
+    state.setFirstTimer(ByteString.copyFrom(first.getKey()));
+    sale.setCurrentLot(Records.id(first.getValue()));
+    long time = timers.numberIn(first.getKey());
+    if (time > state.getOverdueThrough()) {
+      state.clearOverdueThrough();
+    }
+    if (sale.isPaused()) {
+      return Long.MAX_VALUE;
+    }
+    long due = time + state.getShift();
+    return state.hasOverdueThrough() ? Math.min(due, shard.now()) : due;
+  }
+
+  private void wakeAt(Sale sale, long time) {
+    if (!sale.state.hasWakeAt() || sale.state.getWakeAt() != time) {
+      cancelWake(sale);
+      sale.state.setWakeAt(time);
+      Keys key = wakeKey(sale);
+      records.putId(key, sale.id);
+      shard.state.setFirstWake(lower(shard.state.getFirstWake(), key));
+    }
+  }
+
+  private void cancelWake(Sale sale) {
+    if (sale.state.hasWakeAt()) {
+      records.delete(wakeKey(sale));
+      sale.state.clearWakeAt();
+    }
+  }
+
+  private static long saleTime(Sale sale, Lot lot) {
+    return lot.state.getEndsAt() - sale.state.getShift();
+  }
+
+  private static Keys key(Sale sale, Lot lot) {
+    return Keys.timers(sale.id).number(lot.state.getTimer()).lot(lot.id());
+  }
+
+  private static Keys wakeKey(Sale sale) {
+    return Keys.wakes().number(sale.state.getWakeAt()).text(sale.id);
+  }
+
+  private static ByteString lower(ByteString floor, Keys key) {
+    byte[] bytes = key.bytes();
+    return floor.isEmpty() || Arrays.compareUnsigned(bytes, floor.toByteArray()) < 0
+        ? ByteString.copyFrom(bytes)
+        : floor;
+  }
+}

@@ -1,0 +1,45 @@
+package gavel.auction.state;
+
+import gavel.protocol.auction.SaleTerms;
+import gavel.protocol.auction.store.BidderRecord;
+import gavel.protocol.auction.store.LotRecord;
+
+/**
+ * How much heap a decoded record takes in the {@link Cache}, erring high. References take eight
+ * bytes under the ledger's collector, and text up to twice its stored length.
+ */
+final class Weights {
+  static final int CLOCK_CHANGE = 300;
+
+  private static final int SALE = 8_000;
+  private static final int LOT = 600;
+  private static final int BIDDER = 600;
+  private static final int SETTLEMENT = 600;
+  private static final int BAND = 150;
+
+  private Weights() {}
+
+  /** Without its lots and bidders. Its state may list an import's faults, in many short texts. */
+  static int of(Sale sale) {
+    SaleTerms terms = sale.terms();
+    int bands = terms.getIncrementsCount() + terms.getPremiumCount() + terms.getTaxCodesCount();
+    return SALE
+        + 2 * sale.record().getSerializedSize()
+        + 8 * sale.saved.getSerializedSize()
+        + BAND * bands
+        + CLOCK_CHANGE * sale.clockChanges.unsaved();
+  }
+
+  static int of(LotRecord lot) {
+    return LOT
+        + 2 * lot.getSerializedSize()
+        + SETTLEMENT * ((lot.hasSettlement() ? 1 : 0) + lot.getAdjustmentsCount())
+        + BAND * lot.getCharges().getPremiumCount();
+  }
+
+  static int of(Bidder bidder, BidderRecord record) {
+    KeyHashes hashes = bidder.keyHashes;
+    int text = bidder.id.length() * 2 + record.getSerializedSize();
+    return BIDDER + 2 * text + (hashes == null ? 0 : hashes.bytes());
+  }
+}

@@ -1,0 +1,175 @@
+package gavel.auction.bidding;
+
+import static gavel.auction.Saleroom.SECOND;
+import static gavel.auction.Saleroom.accepted;
+import static gavel.auction.Saleroom.at;
+import static gavel.auction.Saleroom.code;
+import static gavel.auction.Saleroom.lot;
+import static gavel.auction.Saleroom.parse;
+import static gavel.auction.Saleroom.pounds;
+import static gavel.auction.Saleroom.terms;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import gavel.auction.AuctionMachine;
+import gavel.auction.LeaseCommands;
+import gavel.auction.Saleroom;
+import gavel.auction.catalogue.ImportSteps;
+import gavel.protocol.auction.BidKind;
+import gavel.protocol.auction.Event;
+import gavel.protocol.auction.LowerReserve;
+import gavel.protocol.auction.OwnerCommand;
+import gavel.protocol.auction.Pause;
+import gavel.protocol.auction.Result;
+import gavel.protocol.disk.Batch;
+import org.junit.jupiter.api.Test;
+
+/** Entries that are logged after a lot's end, while bids from before it are still on their way. */
+class DelayedBidsTest {
+  private static final long END = at("20:00:00");
+  private static final long HEARD = END - 200;
+
+  private Saleroom room = open(0);
+
+  @Test
+  void aBidThatWasReadInTimeIsStampedJustBeforeTheEnd() {
+    room = open(5 * SECOND);
+    Result answer = accepted(parse(apply(END + 300, HEARD, bid("A", 200), END - 150)));
+
+    assertThat(answer.getReceipt().getAt()).isEqualTo(END - 1);
+    assertThat(room.end("1")).isEqualTo(END - 1 + 5 * SECOND);
+    assertThat(room.machine.lastStamp()).isEqualTo(END + 300);
+  }
+
+  @Test
+  void aLateBidIsNotRecordedUntilTheEndIsFinal() {
+    ByteString late = bid("A", 200);
+    assertThat(AuctionMachine.isUndecided(apply(END + 300, HEARD, late, END))).isTrue();
+    assertThat(room.history("1")).noneMatch(event -> event.getBidder().equals("A"));
+
+    Result answer = parse(apply(END + 400, END, late, END));
+    assertThat(code(answer)).isEqualTo("closed");
+    assertThat(answer.getRefusal().getReceivedAt()).isEqualTo(END);
+  }
+
+  @Test
+  void aLateBidCountsIfAnEarlierOneThenExtendsTheLot() {
+    room = open(5 * SECOND);
+    ByteString late = bid("B", 300);
+    apply(END + 100, HEARD, late, END + 50);
+    apply(END + 200, HEARD, bid("A", 200), END - 150);
+
+    assertThat(parse(apply(END + 300, END, late, END + 50)).getReceipt().getLeading()).isTrue();
+  }
+
+  @Test
+  void anImportThatIsInstalledAheadOfADelayedBidLeavesTheHistoryInOrder() {
+    var lots = Saleroom.list(lot("1").setTitle("Corrected"), lot("2"), lot("3"));
+    ImportSteps.of(room.staff().setPutLots(lots).build(), 1).forEach(room::entry);
+    accepted(parse(apply(END + 200, HEARD, bid("A", 200), END - 150)));
+
+    room.closeDue();
+    assertThat(room.history("1").subList(0, 3)).map(Event::getAt).isSorted();
+  }
+
+  @Test
+  void aFinalEndTakesNoMoreBidsHoweverEarlyTheyWereRead() {
+    apply(END, END, AuctionMachine.closeDue(1), END);
+    assertThat(code(parse(apply(END + 1, HEARD, bid("A", 200), END - 50)))).isEqualTo("closed");
+  }
+
+  @Test
+  void aLotClosesOnlyAfterAnEntryHasMadeItsEndFinal() {
+    apply(END + 100, HEARD, AuctionMachine.closeDue(9), END);
+    apply(END + 200, END, AuctionMachine.closeDue(9), END);
+    assertThat(room.machine.openLots()).isOne();
+
+    apply(END + 300, END, AuctionMachine.closeDue(9), END);
+    assertThat(room.machine.openLots()).isZero();
+  }
+
+  @Test
+  void aFailoverGivesTimeBackToALotWhoseEndWasNotFinal() {
+    apply(END + 100, HEARD, AuctionMachine.closeDue(9), END);
+    apply(END + 500, HEARD, AuctionMachine.takeOver(false), END);
+    assertThat(room.end("1")).isEqualTo(END + 2500);
+  }
+
+  @Test
+  void aPauseThatCameBeforeAnEndCatchesTheLot() {
+    var pause = room.staff().setPause(Pause.getDefaultInstance());
+    apply(END + 100, HEARD, pause.build().toByteString(), END - 1);
+    room.runUntil(END + 10 * SECOND);
+    room.resume();
+
+    assertThat(room.end("1")).isGreaterThanOrEqualTo(END + 20 * SECOND);
+  }
+
+  @Test
+  void everyFailoverGivesTimeBackHoweverManyCameBefore() {
+    for (int gap = 0; gap < 5; gap++) {
+      room.tickUntil(room.end("1") - 500);
+      room.failOver(300);
+      assertThat(room.end("1")).isEqualTo(room.now + 2 * SECOND);
+    }
+  }
+
+  @Test
+  void aLimitedGapThatAnEarlierReleaseLoggedExtendsALotOnlyThreeTimes() {
+    Saleroom room = Saleroom.inFormat(3).open(terms(), lot("1"));
+    for (int gap = 0; gap < 4; gap++) {
+      room.tickUntil(room.end("1") - 500);
+      var limited = OwnerCommand.Gap.newBuilder().setFrom(room.now).setSince(room.now);
+      room.entry(AuctionMachine.command(OwnerCommand.newBuilder().setGap(limited)));
+    }
+    assertThat(room.end("1")).isEqualTo(room.now + 500);
+
+    room.entry(LeaseCommands.gap("", room.now, room.now));
+    assertThat(room.end("1")).isEqualTo(room.now + 2 * SECOND);
+  }
+
+  @Test
+  void staffAreToldThatALotHasClosedOnlyOnceItsEndIsFinal() {
+    var lower = LowerReserve.newBuilder().setLot("1");
+    ByteString command = room.staff().setLowerReserve(lower).build().toByteString();
+    assertThat(AuctionMachine.isUndecided(apply(END + 100, HEARD, command, END + 100))).isTrue();
+    assertThat(code(parse(apply(END + 200, END, command, END + 100)))).isEqualTo("closed");
+  }
+
+  @Test
+  void aPauseThatCameAfterAnEndWaitsUntilThatIsFinal() {
+    ByteString pause = room.staff().setPause(Pause.getDefaultInstance()).build().toByteString();
+    assertThat(AuctionMachine.isUndecided(apply(END + 100, HEARD, pause, END + 100))).isTrue();
+    assertThat(parse(apply(END + 200, END, pause, END + 100)).hasSale()).isTrue();
+    room.runUntil(END + 10 * SECOND);
+    room.resume();
+
+    assertThat(room.end("1")).isEqualTo(END);
+  }
+
+  @Test
+  void timeIsNotGivenBackTwice() {
+    long from = room.now;
+    apply(from + 60 * SECOND, from, AuctionMachine.takeOver(false), from);
+    long end = room.end("1");
+    apply(from + 61 * SECOND, from, LeaseCommands.gap("", from, from), from);
+
+    assertThat(room.end("1")).isBetween(end + SECOND, end + 2 * SECOND);
+  }
+
+  private static Saleroom open(long softClose) {
+    Saleroom room = Saleroom.of(terms().setSoftCloseMs(softClose), lot("1"));
+    room.tickUntil(END - 500);
+    return room;
+  }
+
+  private ByteString bid(String bidder, long amount) {
+    return room.bid(bidder, "1", pounds(amount), BidKind.EXACT).build().toByteString();
+  }
+
+  private ByteString apply(long stamp, long heard, ByteString command, long readAt) {
+    room.now = stamp;
+    var entry = Batch.newBuilder().setStamp(stamp).setUnheardMs(stamp - heard).addCommands(command);
+    return room.machine.apply(1, entry.addWaitedMs((int) (stamp - readAt)).build()).getFirst();
+  }
+}

@@ -1,0 +1,79 @@
+package gavel.auction.bidding;
+
+import static gavel.auction.Saleroom.accepted;
+import static gavel.auction.Saleroom.lot;
+import static gavel.auction.Saleroom.terms;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import gavel.auction.AuctionMachine;
+import gavel.auction.Saleroom;
+import gavel.protocol.auction.LotSpec;
+import gavel.protocol.auction.Reoffer;
+import gavel.protocol.auction.Rostrum;
+import gavel.protocol.auction.SaleTerms;
+import gavel.protocol.auction.Withdraw;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Until a live sale starts, its current lot is the first that is still to be offered. */
+class FirstLotTest {
+  private Saleroom room = new Saleroom();
+
+  private void catalogue(String... lots) {
+    room.open(
+        terms().setKind(SaleTerms.Kind.LIVE),
+        Stream.of(lots).map(id -> lot(id).clearEndsAt()).toArray(LotSpec.Builder[]::new));
+  }
+
+  private ByteString withdraw(String lot) {
+    return room.staff().setWithdraw(Withdraw.newBuilder().setLot(lot)).build().toByteString();
+  }
+
+  private ByteString add(String lot) {
+    return room.staff().setPutLot(lot(lot).clearEndsAt()).build().toByteString();
+  }
+
+  private String currentAfter(ByteString... entry) {
+    room.entry(entry).stream().map(Saleroom::parse).forEach(Saleroom::accepted);
+    return room.view("").getLot();
+  }
+
+  @Test
+  void withdrawnLotsArePassedOver() {
+    catalogue("1", "2", "3", "10", "11");
+    assertThat(currentAfter(withdraw("2"))).isEqualTo("1");
+    assertThat(currentAfter(withdraw("3"), withdraw("1"))).isEqualTo("10");
+    assertThat(currentAfter(add("10A"), withdraw("10"))).isEqualTo("10A");
+  }
+
+  @Test
+  void aNewLotFollowsWhenAllWereWithdrawn() {
+    catalogue("1");
+    assertThat(currentAfter(withdraw("1"))).isEqualTo("1");
+    assertThat(currentAfter(add("2"))).isEqualTo("2");
+  }
+
+  @Test
+  void aLotThatIsOfferedAgainKeepsItsPlace() {
+    catalogue("1", "2");
+    accepted(room.send(room.staff().setReoffer(Reoffer.newBuilder().setLot("1"))));
+    assertThat(currentAfter()).isEqualTo("1-R");
+  }
+
+  @Test
+  void aLotThatWasOnTheBlockStaysUntilTheNextIsOpened() {
+    catalogue("1", "2");
+    var open = Rostrum.newBuilder().setLot("1").setAction(Rostrum.Action.OPEN);
+    accepted(room.send(room.staff().setRostrum(open.setVersion(room.view("1").getVersion()))));
+    assertThat(currentAfter(withdraw("1"), add("3"))).isEqualTo("1");
+  }
+
+  @Test
+  void earlierRulesKeepTheWithdrawnLot() {
+    room = Saleroom.withFirstRules();
+    room.entry(AuctionMachine.upgrade(2));
+    catalogue("1", "2");
+    assertThat(currentAfter(withdraw("1"), add("3"))).isEqualTo("1");
+  }
+}

@@ -1,0 +1,76 @@
+package gavel.ledger.closing;
+
+import gavel.auction.AuctionMachine;
+import gavel.ledger.replication.Replica;
+import gavel.ledger.replication.Replicas;
+import gavel.ledger.requests.Owner;
+import gavel.ports.Deadlines;
+import gavel.ports.Loop;
+
+/**
+ * An owner's timer. It proposes a close only after an entry that makes the lot's end final has
+ * committed, so an owner that is cut off can never log a close ahead of the outage's record.
+ */
+public final class Closer {
+  /** Few enough that a backlog of closes shares the log, and the loop, with bids. */
+  private static final int CLOSES_PER_ENTRY = 200;
+
+  /** In a backlog, one batch is applied while the next is replicated. */
+  private static final int BATCHES_IN_FLIGHT = 2;
+
+  private final AuctionMachine auction;
+  private final Finality finality;
+  private final Replica replica;
+  private final Loop loop;
+  private int closing;
+  private boolean backlog;
+  private boolean alarmSet;
+
+  public Closer(AuctionMachine auction, Finality finality, Replica replica, Loop loop) {
+    this.finality = finality;
+    this.auction = auction;
+    this.replica = replica;
+    this.loop = loop;
+  }
+
+  /**
+   * Proposes the closes that are due, and returns whether the log needs an entry stamped now.
+   *
+   * @param lastStamp the stamp of the last entry proposed
+   * @param lastHeard how far that entry makes ends final
+   */
+  public boolean drive(Owner owner, long lastStamp, long lastHeard) {
+    long deadline = auction.nextDeadline();
+    long now = replica.clock().now();
+    if (deadline <= auction.heard()) {
+      if (closing < (backlog ? BATCHES_IN_FLIGHT : 1)) {
+        closing++;
+        owner.enqueue(AuctionMachine.closeDue(CLOSES_PER_ENTRY), (_, _) -> closed());
+      }
+    } else if (deadline <= Math.min(now, finality.through())) {
+      return lastHeard < deadline;
+    } else {
+      // The watermarks are asked for first, and the close follows on time.
+      long ask = deadline - Deadlines.SLACK;
+      wakeIn((ask > now ? ask : deadline) - now);
+    }
+    return auction.needsTicks() && now - lastStamp >= Deadlines.IDLE_ENTRY;
+  }
+
+  private void wakeIn(long millis) {
+    if (millis > 0 && millis <= Replicas.TICK_MILLIS && !alarmSet) {
+      alarmSet = true;
+      loop.schedule(
+          millis * 1_000_000,
+          () -> {
+            alarmSet = false;
+            replica.wake();
+          });
+    }
+  }
+
+  private void closed() {
+    closing--;
+    backlog = auction.nextDeadline() <= auction.heard();
+  }
+}

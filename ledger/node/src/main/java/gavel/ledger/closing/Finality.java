@@ -1,0 +1,282 @@
+package gavel.ledger.closing;
+
+import static gavel.ledger.leases.LaneReport.NEVER;
+
+import com.google.protobuf.ByteString;
+import gavel.auction.AuctionMachine;
+import gavel.auction.LeaseCommands;
+import gavel.ledger.Services;
+import gavel.ledger.leases.Gap;
+import gavel.ledger.leases.LaneReport;
+import gavel.ledger.leases.Leases;
+import gavel.ledger.publishing.Publisher;
+import gavel.ledger.replication.Replica;
+import gavel.ledger.replication.Replicas;
+import gavel.ledger.requests.Owner;
+import gavel.ports.Deadlines;
+import gavel.ports.Loop;
+import gavel.protocol.auction.LeaseTable;
+import gavel.protocol.directory.SickGateway;
+import gavel.protocol.wire.Beat;
+import gavel.protocol.wire.Reply.Status;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/**
+ * Says which of a shard's ends are final. It feeds an owner's {@link Leases} with the lanes'
+ * watermarks and the shard's state, and carries out what they decide.
+ */
+public final class Finality implements Leases.Host {
+  private static final Logger LOG = LoggerFactory.getLogger(Finality.class);
+  private static final long REVIEW_MILLIS = 100;
+
+  /** Lanes go on turning bids away for a while after the owner was full or slow. */
+  private static final long STRAINED_MILLIS = 2 * Deadlines.SICKNESS;
+
+  /** Further than gaps can move an end before the lane that earns them loses its lease. */
+  private static final long CLOSING_MILLIS = 4 * Deadlines.SICKNESS;
+
+  private final Owner owner;
+  private final AuctionMachine auction;
+  private final int shard;
+  private final ShardClock clock;
+  private final Loop loop;
+  private final Publisher publisher;
+  private final Leases leases;
+
+  /** On the shard's clock. The other times are the loop's. */
+  private long through;
+
+  private final long ownedAt;
+  private final long inheritedRetriesUntil;
+  private long followed;
+  private long strainedAt = NEVER;
+  private long hammerWaitedAt = NEVER;
+  private long reviewedAt = NEVER;
+  private long reviewedChanges;
+  private long reviewedWanted;
+
+  /** While the shard's time is in doubt no timed end becomes final. Hammers need no clock. */
+  private boolean disputed;
+
+  /**
+   * In format 3 leases are only in memory, and an owner starts from the lanes that its node knows.
+   */
+  private boolean logsLeases;
+
+  private final boolean mayLackLanes;
+
+  public Finality(Owner owner, AuctionMachine auction, Replica replica, Services services) {
+    this.owner = owner;
+    this.auction = auction;
+    shard = replica.shard();
+    clock = replica.clock();
+    loop = services.loop();
+    publisher = services.publisher();
+    ownedAt = loop.millis();
+    through = auction.heard();
+    inheritedRetriesUntil = auction.givenBackAt() - offset() + Deadlines.GAP;
+    LeaseTable logged = auction.leases();
+    logsLeases = logged != null;
+    mayLackLanes = logged == null && auction.openLots() > 0;
+    boolean shut = auction.lastStamp() - through >= Deadlines.SILENCE;
+    LeaseTable table = logged == null ? presumedLeases() : logged;
+    leases = new Leases(this, table, ownedAt, through() - offset(), shut);
+    followed = leases.watermark();
+  }
+
+  private LeaseTable presumedLeases() {
+    LeaseTable.Builder table = LeaseTable.newBuilder();
+    for (LaneReport lane : reports()) {
+      if (lane.stage() != LaneReport.Stage.STARTING
+          && lane.stage() != LaneReport.Stage.STOPPED
+          && ownedAt - lane.heardAt() < Deadlines.SILENCE + Deadlines.GAP) {
+        table.addLeasesBuilder().setLane(lane.lane()).setGateway(lane.gateway());
+      }
+    }
+    return table.build();
+  }
+
+  /** Timed ends up to this time of the shard's may be made final. */
+  public long through() {
+    if (!hasTimedLots()) {
+      through = Math.max(through, clock.now());
+    }
+    return through;
+  }
+
+  /** A hammer that was due by this time may fall. */
+  long watermark() {
+    return isGathering() ? NEVER : leases.watermark();
+  }
+
+  /** Until this time the sale's bidders may be retrying, or moving to another gateway. */
+  long retriesUntil(String sale) {
+    return Math.max(inheritedRetriesUntil, leases.retriesUntil(sale));
+  }
+
+  /** Whether the next timed end is so near that the watermarks are wanted now. */
+  public boolean isUrgent() {
+    long deadline = auction.nextDeadline();
+    return hasTimedLots() && through < deadline && deadline - Deadlines.SLACK <= clock.now();
+  }
+
+  public boolean isGivingBack() {
+    return leases.isGivingBack();
+  }
+
+  public void oweShortGap(String sale) {
+    leases.oweShortGap(sale);
+    reviewedAt = NEVER;
+  }
+
+  /** Notes that the owner is slow, so that no lane is to blame for turning bids away. */
+  void strained() {
+    strainedAt = loop.millis();
+  }
+
+  public Beat.Lease leaseOf(long lane) {
+    return leases.leaseOf(lane);
+  }
+
+  public boolean isBarred(long lane) {
+    return leases.isBarred(lane);
+  }
+
+  public Collection<SickGateway> sickGateways() {
+    return leases.sickGateways(loop.millis());
+  }
+
+  /**
+   * Call on each turn. A review costs a look at every lane, so there is one only when it may
+   * matter.
+   *
+   * @param hammerAt the time that a hammer is waiting for the watermark to reach, or {@code NEVER}
+   */
+  public void drive(long hammerAt, boolean hammerWaits) {
+    long now = loop.millis();
+    hammerWaitedAt = hammerWaits ? now : hammerWaitedAt;
+    long wanted = Math.max(hammerAt, isUrgent() ? auction.nextDeadline() - offset() : NEVER);
+    long changes = publisher.lanes().changes();
+    boolean isNews = changes != reviewedChanges || wanted != reviewedWanted;
+    long period = wanted == NEVER ? REVIEW_MILLIS : isNews ? 1 : Replicas.TICK_MILLIS;
+    if (now >= reviewedAt + period) {
+      reviewedAt = now;
+      reviewedChanges = changes;
+      reviewedWanted = wanted;
+      review(now, wanted);
+    }
+  }
+
+  private void review(long now, long wanted) {
+    if (!logsLeases && auction.keepsLeases()) {
+      logsLeases = true;
+      leases.logTable();
+    }
+    strainedAt = owner.isFull() ? now : strainedAt;
+    through = Math.max(through(), auction.movedThrough());
+    if (disputed && !clock.isDisputed()) {
+      leases.oweOutage(through - offset());
+    }
+    disputed = clock.isDisputed() && hasTimedLots();
+    long stamp = clock.now();
+    leases.review(
+        new Leases.Situation(
+            now,
+            stamp,
+            through - offset(),
+            wanted,
+            auction.openLots() > 0,
+            auction.nextDeadline() - stamp < CLOSING_MILLIS || now - hammerWaitedAt < Deadlines.GAP,
+            now - strainedAt < STRAINED_MILLIS,
+            logsLeases),
+        reports());
+    followWatermark();
+  }
+
+  /** An old watermark says nothing of the time that the shard's clock has since stepped over. */
+  private void followWatermark() {
+    if (watermark() > followed) {
+      followed = watermark();
+      through = disputed ? through : Math.max(through, followed + offset());
+    }
+  }
+
+  @Override
+  public void log(List<Gap> gaps, @Nullable LeaseTable table) {
+    followWatermark();
+    List<ByteString> commands = new ArrayList<>();
+    for (Gap gap : gaps) {
+      long from = Math.max(through, gap.from() + offset());
+      String sale = logsLeases ? gap.sale() : Gap.EVERY_SALE;
+      commands.add(LeaseCommands.gap(sale, from, gap.since() + offset()));
+    }
+    if (table != null && logsLeases) {
+      commands.add(LeaseCommands.table(table));
+    }
+    if (commands.isEmpty()) {
+      leases.committed();
+      return;
+    }
+    ByteString last = commands.removeLast();
+    commands.forEach(command -> owner.enqueue(command, (_, _) -> {}));
+    owner.enqueue(
+        last,
+        (status, _) -> {
+          if (status == Status.OK) {
+            reviewedAt = NEVER;
+            leases.committed();
+          }
+        });
+  }
+
+  @Override
+  public void ask(long lane) {
+    publisher.ask(lane);
+  }
+
+  @Override
+  public void tell(long lane) {
+    publisher.tell(lane);
+  }
+
+  @Override
+  public void note(Leases.Event event, String gateway, String symptom) {
+    LOG.atLevel(event == Leases.Event.READMITTED ? Level.INFO : Level.WARN)
+        .addKeyValue("shard", shard)
+        .addKeyValue("gateway", gateway)
+        .addKeyValue("symptom", symptom)
+        .log(
+            switch (event) {
+              case HOLDS_AN_END -> "a gateway is holding up a close or a hammer";
+              case REVOKED -> "revoked a gateway's lease";
+              case EXPIRED -> "a gateway's lease expired";
+              case READMITTED -> "a gateway regained its lease";
+            });
+  }
+
+  private List<LaneReport> reports() {
+    return publisher.lanes().all().stream()
+        .map(link -> link.report(shard, ownedAt, auction::hasSale))
+        .toList();
+  }
+
+  private boolean hasTimedLots() {
+    return auction.waitsForWatermarks() && auction.needsTicks();
+  }
+
+  /** Whether the log names no lanes, and this node is so new that some may be yet to reach it. */
+  private boolean isGathering() {
+    return mayLackLanes && loop.millis() - Deadlines.GAP < publisher.lanes().firstHeardAt();
+  }
+
+  /** What to add to a time of the loop's, to get the shard's. */
+  private long offset() {
+    return clock.now() - loop.millis();
+  }
+}

@@ -1,0 +1,125 @@
+package gavel.ledger.closing;
+
+import static gavel.ledger.leases.LaneReport.NEVER;
+
+import gavel.ledger.leases.Gap;
+import gavel.ledger.leases.LaneReport;
+import gavel.ledger.leases.LaneReport.Stage;
+import gavel.ports.Deadlines;
+import gavel.ports.Link;
+import gavel.protocol.wire.Echo;
+import gavel.protocol.wire.Message;
+import gavel.protocol.wire.Request;
+import gavel.protocol.wire.Watermark;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** One link from a gateway lane, and what the lane last said on it. Times are the loop's. */
+public final class LaneLink {
+  /** What all of one lane's links share. */
+  private static final class History {
+    /** The highest route seen for each shard. */
+    final Map<Integer, Integer> routes = new HashMap<>();
+
+    long firstHeardAt = Long.MAX_VALUE;
+    long laggedAt = NEVER;
+    long beat = NEVER;
+  }
+
+  public final Link link;
+  public @Nullable Watermark watermark;
+  public long heardAt;
+  public long askedAt = NEVER;
+  public boolean closed;
+  private History history = new History();
+  private long reportedAt;
+  private boolean owedAnEcho;
+
+  public LaneLink(Link link) {
+    this.link = link;
+  }
+
+  /** The lane's id, or until its first watermark 0, which holds no lease. */
+  public long id() {
+    return watermark == null ? 0 : watermark.getLane();
+  }
+
+  /** Whether a later copy of a request has come, whose answer may have left no record. */
+  public boolean isOvertaken(Request request) {
+    int route = request.getRoute();
+    return history.routes.merge(request.getShard(), route, Math::max) > route;
+  }
+
+  /**
+   * Takes a watermark, and returns whether it is the lane's latest.
+   *
+   * @param last the link that has spoken for the lane until now
+   */
+  boolean reported(Watermark mark, @Nullable LaneLink last, long now) {
+    watermark = mark;
+    reportedAt = now;
+    owedAnEcho = mark.hasSentAt();
+    history = last == null ? history : last.history;
+    history.firstHeardAt = Math.min(history.firstHeardAt, now);
+    if (mark.getBeat() > history.beat && now - mark.getBeat() > Deadlines.LAG) {
+      history.laggedAt = now;
+    }
+    history.beat = Math.max(history.beat, mark.getBeat());
+    return mark.getBeat() == history.beat;
+  }
+
+  /** Tells the lane when its last watermark came, which bounds the error in its dates. */
+  public void echo() {
+    if (owedAnEcho && watermark != null) {
+      owedAnEcho = false;
+      var echo = Echo.newBuilder().setSentAt(watermark.getSentAt()).setReceivedAt(reportedAt);
+      link.send(Message.newBuilder().setEcho(echo).build());
+    }
+  }
+
+  /**
+   * Reads the watermark. One that answers a beat from before {@code ownedAt} vouches for nothing.
+   */
+  LaneReport report(int shard, long ownedAt, Predicate<String> hasSale) {
+    Watermark mark = Objects.requireNonNull(watermark);
+    long beat = mark.getBeat() > ownedAt ? mark.getBeat() : NEVER;
+    long answered = mark.hasLocating() ? Math.min(beat, mark.getLocating()) : beat;
+    Map<String, Long> turnedAway = new HashMap<>();
+    boolean leaseLost = false;
+    for (Watermark.Shard own : mark.getShardsList()) {
+      if (own.getShard() == shard) {
+        answered = own.hasOldest() ? Math.min(answered, own.getOldest()) : answered;
+        leaseLost = own.getLeaseLost();
+        if (own.hasTurnedAwayAt()) {
+          turnedAway.put(Gap.EVERY_SALE, own.getTurnedAwayAt());
+        }
+      }
+    }
+    for (Watermark.Sale sale : mark.getSalesList()) {
+      if (hasSale.test(sale.getSale())) {
+        turnedAway.merge(sale.getSale(), sale.getTurnedAwayAt(), Math::max);
+      }
+    }
+    return new LaneReport(
+        mark.getLane(),
+        link.peer(),
+        stage(mark),
+        history.firstHeardAt,
+        heardAt,
+        history.laggedAt,
+        beat,
+        answered,
+        turnedAway,
+        leaseLost);
+  }
+
+  private Stage stage(Watermark mark) {
+    if (mark.getStopping()) {
+      return closed ? Stage.STOPPED : Stage.ASIDE;
+    }
+    return mark.getStarting() ? Stage.STARTING : mark.getLeaving() ? Stage.ASIDE : Stage.WAY_IN;
+  }
+}

@@ -1,0 +1,53 @@
+package gavel.ledger.closing;
+
+import gavel.ports.Loop;
+import gavel.protocol.wire.Watermark;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** For each gateway lane, the link with its latest watermark. Leases say which of them count. */
+public final class LaneLinks {
+  /** Long enough for every owner to have read a closed link's last word. */
+  private static final long FORGET_MILLIS = 10_000;
+
+  private final Loop loop;
+  private final Map<Long, LaneLink> byLane = new LinkedHashMap<>();
+  private long firstHeardAt = Long.MAX_VALUE;
+  private long changes;
+
+  public LaneLinks(Loop loop) {
+    this.loop = loop;
+  }
+
+  public void reported(LaneLink link, Watermark mark) {
+    firstHeardAt = Math.min(firstHeardAt, loop.millis());
+    if (link.reported(mark, byLane.get(mark.getLane()), loop.millis())) {
+      byLane.put(mark.getLane(), link);
+      changes++;
+    }
+  }
+
+  public void tidy() {
+    byLane.values().removeIf(link -> link.closed && link.heardAt + FORGET_MILLIS < loop.millis());
+  }
+
+  Collection<LaneLink> all() {
+    return byLane.values();
+  }
+
+  public @Nullable LaneLink of(long lane) {
+    return byLane.get(lane);
+  }
+
+  /** Rises with each watermark. */
+  long changes() {
+    return changes;
+  }
+
+  /** When this node first heard any lane, or {@code Long.MAX_VALUE}. */
+  long firstHeardAt() {
+    return firstHeardAt;
+  }
+}

@@ -1,0 +1,84 @@
+package gavel.ledger.closing;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import gavel.auction.AuctionMachine;
+import gavel.ledger.requests.Backlog;
+import gavel.ports.Deadlines;
+import gavel.protocol.auction.Receipt;
+import gavel.protocol.auction.Result;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+
+/**
+ * Gives time back when an accepted bid takes so long to commit that its lot could end before rivals
+ * have seen it. Each price of a lot counts once, so a leader who only raises their maximum cannot
+ * keep it open.
+ */
+public final class SlowNews {
+  /** Sound disks and followers take a small part of this. */
+  private static final long SLOW_COMMIT_MILLIS = 500;
+
+  /** A price is remembered for this long after the end that it was bid against. */
+  private static final long MEMORY_MILLIS = 60_000;
+
+  private record Lot(String sale, String id) {}
+
+  /** The last slow receipt of each lot that was ending, oldest first. */
+  private final SequencedMap<Lot, Receipt> lastSlow = new LinkedHashMap<>();
+
+  private final Finality finality;
+  private final ShardClock clock;
+
+  public SlowNews(Finality finality, ShardClock clock) {
+    this.finality = finality;
+    this.clock = clock;
+  }
+
+  /**
+   * Call for each of the owner's entries, before its commands are answered.
+   *
+   * @param now on the loop's clock, like {@code proposedAt}
+   */
+  public void applied(
+      List<Backlog.Waiting> commands, List<ByteString> results, long proposedAt, long now) {
+    boolean slow = now - proposedAt >= SLOW_COMMIT_MILLIS;
+    if (slow) {
+      finality.strained();
+    }
+    for (int i = 0; i < results.size(); i++) {
+      long age = now - commands.get(i).readAt();
+      if (slow || (age >= Deadlines.SILENCE && !commands.get(i).sender().barred())) {
+        Receipt receipt = receiptIn(results.get(i));
+        if (isFreshOnAnEndingLot(receipt, age) && hasANewPrice(receipt)) {
+          finality.oweShortGap(receipt.getSale());
+        }
+      }
+    }
+  }
+
+  /** A receipt from before its command was read is only a retry's. */
+  private boolean isFreshOnAnEndingLot(Receipt receipt, long age) {
+    long now = clock.now();
+    return receipt.getEndsAt() > finality.through()
+        && receipt.getEndsAt() < now + AuctionMachine.OUTAGE_MILLIS
+        && receipt.getAt() >= now - age - Deadlines.SLACK;
+  }
+
+  private boolean hasANewPrice(Receipt receipt) {
+    Receipt last = lastSlow.putLast(new Lot(receipt.getSale(), receipt.getLot()), receipt);
+    while (lastSlow.firstEntry().getValue().getEndsAt() < receipt.getEndsAt() - MEMORY_MILLIS) {
+      lastSlow.pollFirstEntry();
+    }
+    return last == null || last.getPrice() != receipt.getPrice();
+  }
+
+  private static Receipt receiptIn(ByteString result) {
+    try {
+      return Result.parseFrom(result).getReceipt();
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("a result cannot be decoded", e);
+    }
+  }
+}

@@ -1,0 +1,139 @@
+package gavel.ledger.health;
+
+import gavel.ledger.replication.Replicas;
+import gavel.protocol.wire.Pulse;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Judges whether a node's disk is fit to own shards. It counts ticks, so that a pause of this
+ * process does not pass for a stalled disk.
+ */
+public final class DiskHealth {
+  private static final Logger LOG = LoggerFactory.getLogger(DiskHealth.class);
+  private static final int STALL_TICKS = 1000 / Replicas.TICK_MILLIS;
+  private static final int SUSPECT_TICKS = 60_000 / Replicas.TICK_MILLIS;
+  private static final int REPORT_TICKS = 500 / Replicas.TICK_MILLIS;
+
+  private static final int BEHIND_TICKS = 2000 / Replicas.TICK_MILLIS;
+
+  private record Report(int syncTicks, long expires) {}
+
+  private final SyncRace race = new SyncRace();
+  private final Map<String, Report> reports = new HashMap<>();
+  private final Map<String, Long> lastBehind = new HashMap<>();
+  private int ticksBehind;
+  private long now;
+  private long suspectUntil;
+  private boolean outrun;
+
+  /** Takes the journal's state, and the least {@link #quorumTicks} among this node's shards. */
+  public void tick(boolean syncing, long syncs, IntSupplier rival) {
+    now++;
+    reports.values().removeIf(report -> report.expires() <= now);
+    boolean wasStalled = isStalled();
+    outrun = race.tick(syncing, syncs, rival);
+    boolean onRecord = now < suspectUntil;
+    if (isStalled() != wasStalled) {
+      LOG.warn(wasStalled ? "the disk is syncing again" : "the disk has stalled; giving up shards");
+    } else if (outrun && !onRecord) {
+      LOG.warn("the disk is far slower than the other replicas'; giving up shards");
+    }
+    if (isStalled() || outrun || (onRecord && race.ticksInThisSync() >= SyncRace.SLOW_TICKS)) {
+      suspectUntil = now + SUSPECT_TICKS;
+    }
+  }
+
+  /** Call in each tick, with whether the state database is too far behind to take work. */
+  public void tickDatabase(boolean behind) {
+    ticksBehind = behind ? Math.min(ticksBehind + 1, BEHIND_TICKS) : 0;
+    if (ticksBehind == BEHIND_TICKS) {
+      suspectUntil = now + SUSPECT_TICKS;
+    }
+  }
+
+  /**
+   * Whether the database has long been behind, while those of a quorum among these peers were not.
+   * Replicas compact together, so being behind is not enough.
+   */
+  public boolean isAloneBehind(int voters, Supplier<List<String>> peers) {
+    return ticksBehind == BEHIND_TICKS
+        && peers.get().stream().filter(this::keepsUp).count() > voters / 2;
+  }
+
+  private boolean keepsUp(String peer) {
+    return reports.containsKey(peer) && now - lastBehind.getOrDefault(peer, 0L) >= BEHIND_TICKS;
+  }
+
+  private boolean isStalled() {
+    return hasBeenInOneSyncFor(STALL_TICKS);
+  }
+
+  public boolean hasBeenInOneSyncFor(long ticks) {
+    return race.ticksInThisSync() >= ticks;
+  }
+
+  /**
+   * Whether the disk has stalled, while a quorum of the other voters is heard to sync in under half
+   * the time. Without such a quorum the shard has nothing to gain by doing without this node.
+   */
+  public boolean isAloneStalled(List<String> voters) {
+    return isStalled() && quorumTicks(voters.size(), voters) < race.ticksInThisSync() / 2;
+  }
+
+  /**
+   * Whether that may be so, if the voters that it cannot hear are well. A leader must assume it,
+   * since its heartbeats keep those that it does hear from electing another.
+   */
+  public boolean mayBeAloneStalled(List<String> voters) {
+    int half = race.ticksInThisSync() / 2;
+    long slow =
+        voters.stream().map(reports::get).filter(r -> r != null && r.syncTicks() >= half).count();
+    return isStalled() && voters.size() - 1 - slow > voters.size() / 2;
+  }
+
+  /** Whether a leader should resign in this tick, to a quorum that syncs in this many. */
+  public boolean yieldsTo(IntSupplier rival) {
+    return outrun && race.isOutrunBy(rival.getAsInt());
+  }
+
+  /** Whether it is falling behind, or was unfit and has not gone a minute without a slow sync. */
+  public boolean isSuspect() {
+    return race.isBehind() || now < suspectUntil;
+  }
+
+  public boolean wantsSync() {
+    return race.wantsSync();
+  }
+
+  public void describe(Pulse.Builder pulse) {
+    pulse.setSuspectDisk(isSuspect()).setSyncMillis(race.syncTicks() * Replicas.TICK_MILLIS);
+    pulse.setDatabaseBehind(ticksBehind > 0);
+  }
+
+  public void heard(String peer, Pulse pulse) {
+    if (pulse.getDatabaseBehind()) {
+      lastBehind.put(peer, now);
+    }
+    if (pulse.hasSyncMillis()) {
+      int ticks = pulse.getSyncMillis() / Replicas.TICK_MILLIS;
+      reports.put(peer, new Report(ticks, now + REPORT_TICKS));
+    }
+  }
+
+  /** How long the fastest quorum of so many voters takes to sync, if only these peers are in it. */
+  public int quorumTicks(int voters, List<String> peers) {
+    return peers.stream()
+        .map(reports::get)
+        .mapToInt(report -> report == null ? SyncRace.NO_RIVAL : report.syncTicks())
+        .sorted()
+        .skip(voters / 2)
+        .findFirst()
+        .orElse(SyncRace.NO_RIVAL);
+  }
+}

@@ -1,0 +1,39 @@
+package gavel.ledger.publishing;
+
+import gavel.ports.Link;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * How often each gateway's link may be written to, at either end. Over hundreds of links nearly
+ * every bid would have a packet to itself each way, and a packet costs more than a bid does. So
+ * when requests come faster than a node should take packets, the busy links share that budget.
+ */
+public final class Pace {
+  public static final long PERIOD_MILLIS = 50;
+
+  /** The budget: one write in this time, over all the busy links. */
+  private static final int MICROS_PER_WRITE = 50;
+
+  private static final int LONGEST_GAP_MICROS = 16_000;
+
+  private final Set<Link> busy = new HashSet<>();
+  private long requests;
+  private int gapMicros;
+
+  void count(Link link) {
+    requests++;
+    busy.add(link);
+  }
+
+  void endPeriod() {
+    boolean overBudget = requests * MICROS_PER_WRITE > PERIOD_MILLIS * 1000;
+    gapMicros = overBudget ? Math.min(LONGEST_GAP_MICROS, busy.size() * MICROS_PER_WRITE) : 0;
+    requests = 0;
+    busy.clear();
+  }
+
+  int gapMicros() {
+    return gapMicros;
+  }
+}

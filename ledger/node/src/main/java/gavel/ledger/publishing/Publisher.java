@@ -1,0 +1,333 @@
+package gavel.ledger.publishing;
+
+import gavel.ledger.closing.LaneLink;
+import gavel.ledger.closing.LaneLinks;
+import gavel.ledger.publishing.Watches.Watch;
+import gavel.ledger.requests.Credits;
+import gavel.ports.Link;
+import gavel.ports.Loop;
+import gavel.protocol.wire.Beat;
+import gavel.protocol.wire.Message;
+import gavel.protocol.wire.Node;
+import gavel.protocol.wire.Roster;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends gateways the newest state of the lots that they watch. Gateways take turns within a fixed
+ * budget of writes, so however many there are, publishing takes a bounded share of the node, and
+ * the versions that pass between a gateway's turns are merged.
+ */
+public final class Publisher {
+  /** The budget: one write to one gateway in this time, on average. */
+  private static final long NANOS_PER_WRITE = 60_000;
+
+  private static final int BURST_WRITES = 32;
+  private static final int UPDATES_PER_WRITE = 128;
+
+  /** Between two requests to one lane, or longer if they would take over half of the budget. */
+  private static final long ASK_MILLIS = 20;
+
+  /** The heap for all of a node's watches. One sale may have three quarters. */
+  private static final long WATCH_BYTES = 160L << 20;
+
+  /** Updates that stay encoded, for the gateways whose turn is still to come. */
+  static final int ENCODED_UPDATES = 4096;
+
+  private static final int OWED_A_TURN = 8192;
+  private static final int ENDED_A_TURN = 2048;
+
+  /** What the owner of one of the node's shards tells a lane. */
+  public interface LeaseLookup {
+    Beat.Lease of(int shard, long lane);
+  }
+
+  /** A link to a gateway, and what it is owed. */
+  public static final class Gateway {
+    public final LaneLink lane;
+
+    /** By shard, its account with the latest owner that it has sent a command. */
+    public final Map<Integer, Credits.Account> accounts = new HashMap<>();
+
+    /** From a beat to the last watermark, which answered it. */
+    public long roundTripMillis;
+
+    private final Link link;
+    private final SequencedSet<Watch> watches = new LinkedHashSet<>();
+    private final SequencedSet<Watch> owed = new LinkedHashSet<>();
+    private boolean queued;
+    private boolean closed;
+    private int gapMicros;
+
+    private Gateway(Link link) {
+      this.link = link;
+      lane = new LaneLink(link);
+    }
+
+    boolean isClosed() {
+      return closed;
+    }
+
+    void remember(Watch watch) {
+      watches.add(watch);
+    }
+
+    void forget(Watch watch) {
+      watches.remove(watch);
+      owed.remove(watch);
+    }
+
+    /** Sends a reply. Updates ride along, since they cost no further write. */
+    public void reply(Message reply) {
+      link.send(reply);
+      pay();
+    }
+
+    private void pay() {
+      for (int i = 0; i < UPDATES_PER_WRITE && !owed.isEmpty() && link.isWritable(); i++) {
+        Message update = owed.removeFirst().update();
+        if (update != null) {
+          link.send(update);
+        }
+      }
+    }
+  }
+
+  private final Loop loop;
+  private final Supplier<Beat.Builder> beat;
+  private final LeaseLookup leases;
+  private final LaneLinks lanes;
+  private final Pace pace = new Pace();
+  private final Map<Link, Gateway> gateways = new LinkedHashMap<>();
+  private final Deque<Gateway> turns = new ArrayDeque<>();
+  private final SequencedSet<Watch> encoded = new LinkedHashSet<>();
+  private final SequencedSet<Watch> changing = new LinkedHashSet<>();
+
+  /** Closed, with watches that have yet to end. */
+  private final Deque<Gateway> departed = new ArrayDeque<>();
+
+  private long watchBytes;
+
+  /** When the writes made so far will have been paid for. */
+  private long budgetSpentUntil;
+
+  private boolean running;
+  private @Nullable Beat question;
+  private Message roster = Message.getDefaultInstance();
+
+  public Publisher(Loop loop, Supplier<Beat.Builder> beat, LeaseLookup leases) {
+    this.loop = loop;
+    this.beat = beat;
+    this.leases = leases;
+    lanes = new LaneLinks(loop);
+    budgetSpentUntil = loop.nanos();
+  }
+
+  public void opened(Link link) {
+    var gateway = new Gateway(link);
+    gateways.put(link, gateway);
+    link.send(roster);
+    send(beat(), gateway.lane);
+  }
+
+  /** Tells gateways of any change in the cluster's nodes, to all of which they must link. */
+  public void name(List<Node> nodes) {
+    if (!nodes.equals(roster.getRoster().getNodesList())) {
+      roster = Message.newBuilder().setRoster(Roster.newBuilder().addAllNodes(nodes)).build();
+      gateways.keySet().forEach(link -> link.send(roster));
+    }
+  }
+
+  public void closed(Link link) {
+    Gateway gateway = gateways.remove(link);
+    if (gateway != null) {
+      gateway.closed = true;
+      gateway.lane.closed = true;
+      departed.add(gateway);
+      if (departed.size() == 1) {
+        endSomeWatches();
+      }
+    }
+  }
+
+  private void endSomeWatches() {
+    for (int ended = 0; ended < ENDED_A_TURN && !departed.isEmpty(); ended++) {
+      Gateway gateway = departed.element();
+      if (gateway.watches.isEmpty()) {
+        departed.remove();
+      } else {
+        gateway.watches.getFirst().remove(gateway);
+      }
+    }
+    if (!departed.isEmpty()) {
+      loop.schedule(0, this::endSomeWatches);
+    }
+  }
+
+  public @Nullable Gateway gateway(Link link) {
+    return gateways.get(link);
+  }
+
+  public int gatewayCount() {
+    return gateways.size();
+  }
+
+  /** Tells every gateway which shards this node owns, and resumes any whose link had backed up. */
+  public void announce() {
+    if (gateways.isEmpty()) {
+      return;
+    }
+    Beat common = beat();
+    for (Gateway gateway : gateways.values()) {
+      gateway.lane.echo();
+      send(common, gateway.lane);
+      if (gateway.gapMicros > 0) {
+        // It carries the time.
+        gateway.link.flush();
+      }
+      if (gateway.gapMicros != pace.gapMicros()) {
+        gateway.gapMicros = pace.gapMicros();
+        gateway.link.pace(gateway.gapMicros);
+      }
+      requeue(gateway);
+    }
+  }
+
+  public LaneLinks lanes() {
+    return lanes;
+  }
+
+  /** Asks a lane for its watermark ahead of the next beat, if it has answered the last request. */
+  public void ask(long id) {
+    LaneLink lane = lanes.of(id);
+    long now = loop.millis();
+    if (lane != null
+        && lane.watermark != null
+        && lane.watermark.getBeat() >= lane.askedAt
+        && now
+            >= lane.askedAt
+                + Math.max(ASK_MILLIS, 2L * gateways.size() * NANOS_PER_WRITE / 1_000_000)) {
+      lane.askedAt = now;
+      if (question == null || question.getClock() != now) {
+        question = beat();
+      }
+      send(question, lane);
+    }
+  }
+
+  /** Tells a lane of its leases ahead of the next beat. */
+  public void tell(long id) {
+    LaneLink lane = lanes.of(id);
+    if (lane != null) {
+      send(beat(), lane);
+    }
+  }
+
+  /** Counts a gateway's request toward the pace. */
+  public void requested(Gateway gateway) {
+    pace.count(gateway.link);
+  }
+
+  /** A storm is announced at once, and its end with the next beat. */
+  public void reviewPace() {
+    boolean wasPaced = pace.gapMicros() > 0;
+    pace.endPeriod();
+    if (!wasPaced && pace.gapMicros() > 0) {
+      announce();
+    }
+  }
+
+  private Beat beat() {
+    return beat.get().setWriteGapMicros(pace.gapMicros()).setClock(loop.millis()).build();
+  }
+
+  private void send(Beat common, LaneLink to) {
+    long lane = to.id();
+    Beat.Builder own = common.toBuilder();
+    own.getOwnedBuilderList().forEach(owned -> owned.setLease(leases.of(owned.getShard(), lane)));
+    to.link.send(Message.newBuilder().setBeat(own).build());
+  }
+
+  /**
+   * Whether a sale whose watches take this much may have another. Anyone can name lots that do not
+   * exist, so those are followed only while there is plenty of room.
+   */
+  boolean hasRoomForWatches(long saleBytes, boolean lotIsMissing) {
+    return watchBytes < (lotIsMissing ? WATCH_BYTES / 16 : WATCH_BYTES)
+        && saleBytes < WATCH_BYTES / 4 * 3;
+  }
+
+  void chargeWatches(long bytes) {
+    watchBytes += bytes;
+  }
+
+  /** Makes room for this watch's new update, never at the cost of that update itself. */
+  void encoded(Watch watch) {
+    encoded.addLast(watch);
+    if (encoded.size() > ENCODED_UPDATES) {
+      encoded.removeFirst().forgetUpdate();
+    }
+  }
+
+  /** Takes a change to one of many topics, whose gateways need not all be told in this turn. */
+  void changeSoon(Watch watch) {
+    watch.forgetUpdate();
+    if (changing.isEmpty()) {
+      loop.schedule(0, this::changeSome);
+    }
+    changing.add(watch);
+  }
+
+  private void changeSome() {
+    for (int owed = 0; owed < OWED_A_TURN && !changing.isEmpty(); owed++) {
+      owed += changing.removeFirst().changed();
+    }
+    if (!changing.isEmpty()) {
+      loop.schedule(0, this::changeSome);
+    }
+  }
+
+  /** Notes that a gateway lacks a topic's newest state. */
+  void owe(Gateway gateway, Watch watch) {
+    gateway.owed.add(watch);
+    requeue(gateway);
+  }
+
+  private void requeue(Gateway gateway) {
+    if (gateway.queued || gateway.closed || gateway.owed.isEmpty() || !gateway.link.isWritable()) {
+      return;
+    }
+    gateway.queued = true;
+    turns.add(gateway);
+    if (!running) {
+      running = true;
+      loop.execute(this::run);
+    }
+  }
+
+  private void run() {
+    long now = loop.nanos();
+    budgetSpentUntil = Math.max(budgetSpentUntil, now - BURST_WRITES * NANOS_PER_WRITE);
+    while (!turns.isEmpty() && budgetSpentUntil < now) {
+      Gateway gateway = turns.remove();
+      gateway.queued = false;
+      if (!gateway.owed.isEmpty()) {
+        gateway.pay();
+        budgetSpentUntil += NANOS_PER_WRITE;
+        requeue(gateway);
+      }
+    }
+    running = !turns.isEmpty();
+    if (running) {
+      loop.schedule(BURST_WRITES / 4 * NANOS_PER_WRITE, this::run);
+    }
+  }
+}

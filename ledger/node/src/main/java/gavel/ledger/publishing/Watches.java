@@ -1,0 +1,182 @@
+package gavel.ledger.publishing;
+
+import com.google.protobuf.ByteString;
+import gavel.auction.AuctionMachine;
+import gavel.protocol.wire.Message;
+import gavel.protocol.wire.Topic;
+import gavel.protocol.wire.Update;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Which gateways watch which of a shard's lots. It is empty except on the owner. */
+public final class Watches implements AuctionMachine.Listener {
+  /** The heap that a topic takes beside its names, and that each of its gateways adds. */
+  private static final int TOPIC_BYTES = 500;
+
+  private static final int GATEWAY_BYTES = 140;
+
+  /** More topics than this that change together are passed to their gateways over several turns. */
+  private static final int TOPICS_AT_ONCE = 256;
+
+  private final int shard;
+  private final Publisher publisher;
+  private final Map<String, Map<String, Watch>> bySale = new LinkedHashMap<>();
+  private final Map<String, Long> bytesBySale = new HashMap<>();
+  private @Nullable AuctionMachine auction;
+  private Runnable onSettlement = () -> {};
+  private long token;
+
+  /** One topic. Its update is encoded when a gateway is about to be sent it, once a version. */
+  final class Watch {
+    private final Topic topic;
+    private final Set<Publisher.Gateway> gateways = new LinkedHashSet<>();
+    private @Nullable Message update;
+
+    private Watch(Topic topic) {
+      this.topic = topic;
+    }
+
+    /** The newest state, or null if there is none to send. */
+    @Nullable Message update() {
+      if (update == null && !gateways.isEmpty()) {
+        ByteString view = view(topic);
+        if (!view.isEmpty()) {
+          var body = Update.newBuilder().setShard(shard).setToken(token).setTopic(topic);
+          update = Message.newBuilder().setUpdate(body.setView(view)).build();
+          publisher.encoded(this);
+        }
+      }
+      return update;
+    }
+
+    void forgetUpdate() {
+      update = null;
+    }
+
+    /** Returns how many gateways are now owed it. */
+    int changed() {
+      update = null;
+      gateways.forEach(gateway -> publisher.owe(gateway, this));
+      return gateways.size();
+    }
+
+    private int ownBytes() {
+      return TOPIC_BYTES + topic.getSerializedSize();
+    }
+
+    void remove(Publisher.Gateway gateway) {
+      gateway.forget(this);
+      if (gateways.remove(gateway)) {
+        charge(topic.getSale(), -GATEWAY_BYTES - (gateways.isEmpty() ? ownBytes() : 0));
+      }
+      Map<String, Watch> lots = bySale.get(topic.getSale());
+      if (gateways.isEmpty() && lots != null && lots.remove(topic.getLot(), this)) {
+        bySale.remove(topic.getSale(), Map.of());
+      }
+    }
+  }
+
+  public Watches(int shard, Publisher publisher) {
+    this.shard = shard;
+    this.publisher = publisher;
+  }
+
+  /** Starts publishing for a new owner. */
+  public void serve(AuctionMachine auction, long token, Runnable onSettlement) {
+    this.auction = auction;
+    this.token = token;
+    this.onSettlement = onSettlement;
+  }
+
+  /** Ends every subscription, as the owner's token has ended. */
+  public void clear() {
+    for (Map<String, Watch> lots : bySale.values()) {
+      for (Watch watch : lots.values()) {
+        watch.gateways.forEach(gateway -> gateway.forget(watch));
+        watch.gateways.clear();
+      }
+    }
+    bySale.clear();
+    bytesBySale.values().forEach(bytes -> publisher.chargeWatches(-bytes));
+    bytesBySale.clear();
+    auction = null;
+    onSettlement = () -> {};
+  }
+
+  /** Returns false if the node, or the sale's share of it, has no room for another watch. */
+  public boolean add(Topic topic, Publisher.Gateway gateway, boolean missing) {
+    Watch watch = lotsOf(topic.getSale()).get(topic.getLot());
+    if (gateway.isClosed() || (watch != null && watch.gateways.contains(gateway))) {
+      return true;
+    }
+    if (!publisher.hasRoomForWatches(bytesBySale.getOrDefault(topic.getSale(), 0L), missing)) {
+      return false;
+    }
+    if (watch == null) {
+      watch = new Watch(topic);
+      bySale
+          .computeIfAbsent(topic.getSale(), _ -> new LinkedHashMap<>())
+          .put(topic.getLot(), watch);
+      charge(topic.getSale(), watch.ownBytes());
+    }
+    watch.gateways.add(gateway);
+    gateway.remember(watch);
+    charge(topic.getSale(), GATEWAY_BYTES);
+    return true;
+  }
+
+  private void charge(String sale, long bytes) {
+    bytesBySale.merge(sale, bytes, (held, more) -> held + more == 0 ? null : held + more);
+    publisher.chargeWatches(bytes);
+  }
+
+  public void remove(Topic topic, Publisher.Gateway gateway) {
+    Watch watch = lotsOf(topic.getSale()).get(topic.getLot());
+    if (watch != null) {
+      watch.remove(gateway);
+    }
+  }
+
+  /** Whether no watch may begin. That can be so only from the start of an owner's term. */
+  public boolean areWithheld() {
+    return auction != null && auction.awaitsBooks();
+  }
+
+  /** A topic's LotView, or no bytes if there is no such lot. */
+  public ByteString view(Topic topic) {
+    ByteString view = auction == null ? null : auction.view(topic.getSale(), topic.getLot());
+    return view == null ? ByteString.EMPTY : view;
+  }
+
+  @Override
+  public void lotChanged(String sale, String lot) {
+    Watch watch = lotsOf(sale).get(lot);
+    if (watch != null) {
+      watch.changed();
+    }
+  }
+
+  @Override
+  public void saleChanged(String sale) {
+    Map<String, Watch> lots = lotsOf(sale);
+    lots.values().forEach(lots.size() > TOPICS_AT_ONCE ? publisher::changeSoon : Watch::changed);
+  }
+
+  @Override
+  public void everythingChanged() {
+    bySale.keySet().forEach(this::saleChanged);
+  }
+
+  @Override
+  public void settlementCreated() {
+    onSettlement.run();
+  }
+
+  private Map<String, Watch> lotsOf(String sale) {
+    return bySale.getOrDefault(sale, Map.of());
+  }
+}

@@ -1,0 +1,415 @@
+package gavel.ledger.replication;
+
+import com.google.protobuf.ByteString;
+import gavel.consensus.Raft;
+import gavel.consensus.RaftSettings;
+import gavel.consensus.Ready;
+import gavel.consensus.Role;
+import gavel.ledger.Services;
+import gavel.ledger.closing.ShardClock;
+import gavel.ledger.disk.DamagedDiskException;
+import gavel.ledger.disk.Recovered;
+import gavel.ledger.disk.Space;
+import gavel.ledger.health.DiskHealth;
+import gavel.ledger.publishing.Watches;
+import gavel.ledger.requests.Owner;
+import gavel.protocol.Epoch;
+import gavel.protocol.disk.ShardSave;
+import gavel.protocol.raft.Entry;
+import gavel.protocol.raft.RaftMessage;
+import gavel.protocol.raft.Save;
+import gavel.protocol.wire.Message;
+import gavel.protocol.wire.Replication;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One shard on one node: does the saving, sending and applying that its Raft core asks for. */
+public final class Replica {
+  private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+  private static final int HEARTBEAT_TICKS = 2;
+  private static final int MAX_APPEND_BYTES = 256 << 10;
+  private static final int MAX_INFLIGHT = 64;
+
+  /** A backlog is applied this much at a time, with heartbeats answered in between. */
+  private static final int APPLY_BYTES = 48 << 10;
+
+  /** An owner serves every gateway's link between turns, so its turn must grow with them. */
+  private static final int APPLY_BYTES_A_LINK = 512;
+
+  /** A follower of a busy shard always has some committed entries still to apply. */
+  private static final int USUAL_LAG = 256;
+
+  /** A faster quorum that has elected nobody in this time may hold a node that cannot vote. */
+  private static final int DEFER_TICKS = 5000 / Replicas.TICK_MILLIS;
+
+  private final int shard;
+  private final Services services;
+  private final Consumer<Replica> scheduler;
+  private final Raft raft;
+  private final ShardClock clock;
+  private final Watches watches;
+  private final SnapshotReceiver receiver;
+
+  /** Spaces that stay until a save that names their successor is synced. */
+  private final List<Space> replaced = new ArrayList<>();
+
+  private final Set<String> strays = new HashSet<>();
+
+  private ShardState state;
+  private @Nullable Owner owner;
+  private long leaderCommit;
+  private long appliedTerm;
+  private long commandTerm;
+  private long commands;
+  private long leaderlessTicks;
+  private boolean suspectWhenElected;
+  private boolean wasProven;
+  private boolean crammed;
+  private boolean abandoned;
+
+  Replica(int shard, Recovered.Shard saved, Services services, Consumer<Replica> scheduler) {
+    this.shard = shard;
+    this.services = services;
+    this.scheduler = scheduler;
+    clock = new ShardClock(services.loop());
+    watches = new Watches(shard, services.publisher());
+    state = new ShardState(shard, services.spaces().open(saved.space()), watches, services.cache());
+    if (state.index() < saved.state().baseIndex() || state.index() > saved.state().lastIndex()) {
+      throw new DamagedDiskException(
+          "shard %d has applied entry %d, but its log runs from %d to %d"
+              .formatted(
+                  shard, state.index(), saved.state().baseIndex(), saved.state().lastIndex()));
+    }
+    var settings =
+        new RaftSettings(
+            services.settings().name(),
+            services.random().nextLong() | 1,
+            services.settings().electionMillis() / Replicas.TICK_MILLIS,
+            HEARTBEAT_TICKS,
+            MAX_APPEND_BYTES,
+            MAX_INFLIGHT);
+    raft = new Raft(settings, saved.state(), state.index(), services.random());
+    wasProven = raft.proven();
+    receiver = new SnapshotReceiver(shard, services);
+  }
+
+  /** Asks for a turn. */
+  public void wake() {
+    scheduler.accept(this);
+  }
+
+  /** Calls the core, and asks for the turn that must follow. */
+  public void drive(Consumer<Raft> call) {
+    call.accept(raft);
+    forgetIfRemoved();
+    wake();
+  }
+
+  /** A replica that applies more slowly than the log grows lets appends go, to be sent again. */
+  public void receive(String from, RaftMessage message) {
+    if (isFromAnotherHistory(from, message)) {
+      return;
+    }
+    if (message.hasAppend()) {
+      leaderCommit = message.getAppend().getCommit();
+    }
+    if (!(crammed && raft.hasUnapplied() && message.hasAppend())) {
+      long before = raft.lastIndex();
+      drive(core -> core.step(from, message));
+      if (message.hasAppend() && raft.lastIndex() > before) {
+        // The leader's log reaches this one after all.
+        receiver.abandon();
+      }
+    }
+    receiver.heard(from, message.getIncarnation(), !raft.isSurveying(), this::install);
+  }
+
+  /**
+   * Only a vouch or a restore gives up commits, and either starts an epoch. So a history of a later
+   * epoch is the cluster's, and this disk is one that was given up. Any other is a stray.
+   */
+  private boolean isFromAnotherHistory(String from, RaftMessage message) {
+    if (!raft.contradicts(message)) {
+      return false;
+    }
+    long term =
+        switch (message.getBodyCase()) {
+          case SNAPSHOT -> message.getSnapshot().getTerm();
+          case REMOVAL -> message.getRemoval().getTerm();
+          default -> message.getTerm();
+        };
+    if (Epoch.of(term) > Epoch.of(raft.committedTerm())) {
+      throw new DamagedDiskException(
+          "shard %d went on without commits that this disk holds, as %s shows"
+              .formatted(shard, from));
+    }
+    if (strays.add(from)) {
+      LOG.atError()
+          .addKeyValue("shard", shard)
+          .addKeyValue("node", from)
+          .log("ignoring a node whose log contradicts what is committed here");
+    }
+    return true;
+  }
+
+  /** Says whether the node holds as many entries as it can that have yet to be applied. */
+  void setCrammed(boolean crammed) {
+    this.crammed = crammed;
+  }
+
+  /** Says whether the directory has given the shard up, so that it needs no leader. */
+  public void setAbandoned(boolean abandoned) {
+    this.abandoned = abandoned;
+  }
+
+  void tick(DiskHealth disk, int electionTicks) {
+    if (abandoned && raft.leader() == null) {
+      wake();
+      return;
+    }
+    int grace = services.crowding().graceFor(raft.leader(), raft.membership().getVotersList());
+    int withGrace = (services.settings().electionMillis() + grace) / Replicas.TICK_MILLIS;
+    raft.setElectionTicks(Math.max(electionTicks, withGrace));
+    List<String> voters = raft.membership().getVotersList();
+    leaderlessTicks = raft.leader() == null ? leaderlessTicks + 1 : 0;
+    suspectWhenElected = raft.role() == Role.LEADER ? suspectWhenElected : disk.isSuspect();
+    // That it won shows that the voters which it cannot hear may be gone.
+    boolean mayGuess = !suspectWhenElected || disk.hasBeenInOneSyncFor(DEFER_TICKS);
+    raft.setStalled(
+        (disk.isAloneStalled(voters) && leaderlessTicks < DEFER_TICKS)
+            || disk.isAloneBehind(voters.size(), this::countingVoters)
+            || (raft.role() == Role.LEADER
+                && ((mayGuess && disk.mayBeAloneStalled(voters))
+                    || disk.yieldsTo(() -> rivalTicks(disk)))));
+    receiver.tick(!raft.isSurveying());
+    drive(Raft::tick);
+  }
+
+  /** How long a quorum takes to sync without this node. */
+  int rivalTicks(DiskHealth disk) {
+    return disk.quorumTicks(raft.membership().getVotersCount(), countingVoters());
+  }
+
+  /** Only a leader knows of any that do not count. */
+  private List<String> countingVoters() {
+    List<String> counting = new ArrayList<>(raft.membership().getVotersList());
+    raft.peers().stream()
+        .filter(peer -> !peer.proven() || !peer.active())
+        .forEach(peer -> counting.remove(peer.name()));
+    return counting;
+  }
+
+  public void adjustClock() {
+    List<String> voters = raft.membership().getVotersList();
+    clock.adjust(
+        services.wallClocks().offsets(voters), voters.size(), services.wallClocks().majority());
+  }
+
+  /** Whether the last owner handed straight over. A leader that never served may lie between. */
+  public boolean wasHandedOver() {
+    return raft.ledByTransfer() && commandTerm == raft.term() - 1;
+  }
+
+  /**
+   * The first half of a turn. A leader that will serve applies its share even with no room left.
+   */
+  Ready saveAndSend(long roomBytes, boolean electing) {
+    if (owner != null) {
+      owner.propose();
+    }
+    boolean serves = owner != null || (raft.canPropose() && raft.hasCommittedInTerm());
+    // While the database is behind, or an election needs short turns, applying waits for a tick.
+    boolean mayApply = !services.spaces().isBehind() && (serves || !electing);
+    int links = owner == null ? 0 : services.publisher().gatewayCount();
+    int share =
+        serves ? APPLY_BYTES + links * APPLY_BYTES_A_LINK : Math.clamp(roomBytes, 0, APPLY_BYTES);
+    Ready ready = raft.poll(mayApply ? share : 0);
+    if (mayApply && raft.hasUnapplied()) {
+      wake();
+    }
+    if (ready.save() != null) {
+      List<Space> unused = List.copyOf(replaced);
+      replaced.clear();
+      services
+          .journal()
+          .add(
+              describe(ready.save()),
+              () -> {
+                unused.forEach(services.spaces()::discard);
+                drive(core -> core.saved(ready.saveId()));
+              });
+    }
+    for (Ready.Outgoing outgoing : ready.messages()) {
+      if (FormatGate.canRead(services.peers().format(outgoing.to()), state, outgoing.message())) {
+        var replication = Replication.newBuilder().setShard(shard).setRaft(outgoing.message());
+        services
+            .peers()
+            .send(outgoing.to(), Message.newBuilder().setReplication(replication).build());
+      }
+    }
+    return ready;
+  }
+
+  /** The second half of a turn. */
+  void applyAndAnswer(Ready ready) {
+    for (Entry entry : ready.committed()) {
+      services.expectEntry().accept(entry.getCommand().size());
+      long start = services.loop().nanos();
+      List<ByteString> results = state.apply(entry);
+      services.allowance().measured(results.size(), services.loop().nanos() - start);
+      appliedTerm = entry.getTerm();
+      if (entry.hasCommand()) {
+        commandTerm = appliedTerm;
+      }
+      commands += results.size();
+      if (owner != null) {
+        owner.applied(entry, results);
+      }
+    }
+    followRole();
+    if (owner != null) {
+      owner.confirmed(ready.reads());
+    }
+    for (String peer : ready.snapshotsWanted()) {
+      RaftMessage install = raft.snapshotMessage();
+      if (FormatGate.canRead(services.peers().format(peer), state, install)) {
+        services.snapshots().start(shard, peer, state, install, isRepair(peer));
+      }
+    }
+  }
+
+  /** Whether a peer's snapshot makes up for a voter that does not count, which may be itself. */
+  private boolean isRepair(String peer) {
+    return raft.role() != Role.LEADER
+        || raft.peers().stream()
+            .anyMatch(p -> p.voter() && (p.name().equals(peer) || !p.proven() || !p.active()));
+  }
+
+  /** A leader becomes the owner once it has applied all earlier terms and knows the time. */
+  private void followRole() {
+    boolean leads = raft.role() == Role.LEADER;
+    if (owner != null && !(leads && owner.token() == raft.term())) {
+      resign();
+    }
+    if (owner == null && leads && appliedTerm == raft.term()) {
+      adjustClock();
+      if (clock.isSet()) {
+        clock.continueFrom(state.stamp());
+        owner = new Owner(this, raft, state, services);
+        LOG.atInfo().addKeyValue("shard", shard).addKeyValue("token", raft.term()).log("owning");
+        services.publisher().announce();
+        wake();
+      }
+    }
+    if (raft.proven() != wasProven) {
+      wasProven = raft.proven();
+      LOG.atInfo().addKeyValue("shard", shard).log(wasProven ? "proven" : "unproven");
+    }
+  }
+
+  private void resign() {
+    Owner deposed = owner;
+    if (deposed != null) {
+      owner = null;
+      LOG.atInfo()
+          .addKeyValue("shard", shard)
+          .addKeyValue("token", deposed.token())
+          .log("no longer owning");
+      watches.clear();
+      deposed.depose();
+    }
+  }
+
+  private void install(String from, RaftMessage snapshot, Space data) {
+    if (!isFromAnotherHistory(from, snapshot) && raft.install(from, snapshot)) {
+      switchTo(data);
+      LOG.atInfo()
+          .addKeyValue("shard", shard)
+          .addKeyValue("index", state.index())
+          .addKeyValue("from", from)
+          .log("installed a snapshot");
+    } else {
+      services.spaces().discard(data);
+    }
+    drive(_ -> {});
+  }
+
+  private void forgetIfRemoved() {
+    if (raft.removed() && state.index() > 0) {
+      switchTo(services.spaces().open(services.spaces().newId()));
+      LOG.atInfo().addKeyValue("shard", shard).log("removed");
+    }
+  }
+
+  private void switchTo(Space space) {
+    resign();
+    replaced.add(state.space());
+    state = new ShardState(shard, space, watches, services.cache());
+    if (state.index() != raft.appliedIndex()) {
+      throw new IllegalStateException(
+          "state at " + state.index() + " stands in for entry " + raft.appliedIndex());
+    }
+  }
+
+  ShardSave checkpoint() {
+    return describe(raft.checkpoint(state.index()));
+  }
+
+  private ShardSave describe(Save save) {
+    return ShardSave.newBuilder()
+        .setShard(shard)
+        .setSpace(state.space().id())
+        .setSave(save)
+        .build();
+  }
+
+  /** Whether it is copying what it missed. */
+  public boolean isCatchingUp() {
+    return receiver.isReceiving()
+        || (raft.leader() != null && (!raft.proven() || leaderCommit - state.index() > USUAL_LAG));
+  }
+
+  public int shard() {
+    return shard;
+  }
+
+  /** For questions only; anything else goes through {@link #drive}. */
+  public Raft raft() {
+    return raft;
+  }
+
+  long logBytes() {
+    return raft.logBytes();
+  }
+
+  public ShardState state() {
+    return state;
+  }
+
+  public ShardClock clock() {
+    return clock;
+  }
+
+  public Watches watches() {
+    return watches;
+  }
+
+  public SnapshotReceiver receiver() {
+    return receiver;
+  }
+
+  public @Nullable Owner owner() {
+    return owner;
+  }
+
+  /** The commands applied since the node started. */
+  public long commands() {
+    return commands;
+  }
+}

@@ -1,0 +1,142 @@
+package gavel.ledger.replication;
+
+import gavel.consensus.Ready;
+import gavel.consensus.SavedState;
+import gavel.ledger.Services;
+import gavel.ledger.disk.Recovered;
+import gavel.ledger.health.DiskHealth;
+import gavel.ledger.health.SyncRace;
+import gavel.protocol.raft.Entry;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All of a node's replicas. They take their turns together, so that they share syncs and writes.
+ */
+public final class Replicas {
+  public static final int TICK_MILLIS = 25;
+
+  private final Services services;
+  private final SortedMap<Integer, Replica> byShard = new TreeMap<>();
+  private final Set<Replica> awake = new LinkedHashSet<>();
+  private final DiskHealth diskHealth = new DiskHealth();
+  private final TurnBudget budget = new TurnBudget();
+  private final Elections elections = new Elections();
+  private final LogMemory logMemory;
+  private boolean turnQueued;
+
+  public Replicas(Services services, Recovered recovered) {
+    this.services = services;
+    logMemory = new LogMemory(services.settings().logMemoryBytes(), services.snapshots());
+    services.spaces().numberFrom(services.loop().wallMillis());
+    recovered.shards().forEach(this::open);
+  }
+
+  /** Every replica takes part in the first turn, so the first sync records which are unproven. */
+  public void start(LongConsumer stalled) {
+    byShard.values().forEach(this::wake);
+    new Ticker(services.loop(), stalled, this::tick).start();
+  }
+
+  public Collection<Replica> all() {
+    return Collections.unmodifiableCollection(byShard.values());
+  }
+
+  public DiskHealth diskHealth() {
+    return diskHealth;
+  }
+
+  public @Nullable Replica get(int shard) {
+    return byShard.get(shard);
+  }
+
+  /** The shard's replica. A node that has none may have lost it, so it starts an unproven one. */
+  public Replica getOrCreate(int shard) {
+    Replica replica = byShard.get(shard);
+    return replica != null
+        ? replica
+        : open(shard, new Recovered.Shard(SavedState.empty(), services.spaces().newId()));
+  }
+
+  private Replica open(int shard, Recovered.Shard saved) {
+    var replica = new Replica(shard, saved, services, this::wake);
+    byShard.put(shard, replica);
+    return replica;
+  }
+
+  /** The disk is charged one tick at most, since it is not to blame for a late loop. */
+  private void tick(int ticks) {
+    diskHealth.tick(services.journal().isSyncing(), services.journal().syncs(), this::rivalTicks);
+    diskHealth.tickDatabase(services.spaces().isBehind());
+    if (diskHealth.wantsSync()) {
+      services.journal().probe();
+    }
+    int electionTicks = services.patience().electionMillis() / TICK_MILLIS;
+    for (int i = 0; i < ticks; i++) {
+      byShard.values().forEach(replica -> replica.tick(diskHealth, electionTicks));
+    }
+    services.snapshots().tick();
+    logMemory.trim(byShard.values());
+  }
+
+  private int rivalTicks() {
+    return byShard.values().stream()
+        .mapToInt(replica -> replica.rivalTicks(diskHealth))
+        .min()
+        .orElse(SyncRace.NO_RIVAL);
+  }
+
+  private void wake(Replica replica) {
+    awake.add(replica);
+    if (!turnQueued) {
+      turnQueued = true;
+      services.loop().execute(this::turn);
+    }
+  }
+
+  /** Starts the disk and the followers on new entries first, and applies old ones meanwhile. */
+  private void turn() {
+    List<Replica> batch = List.copyOf(awake);
+    awake.clear();
+    LateLeaders.handOver(batch, services.peers(), budget.bytes());
+    boolean electing = elections.areUnderWay(batch, services.loop().millis());
+    List<Ready> work = new ArrayList<>(batch.size());
+    long bytes = 0;
+    List<Replica> served = new ArrayList<>();
+    for (Replica replica : batch) {
+      Ready ready = replica.saveAndSend(budget.bytes() - bytes, electing);
+      work.add(ready);
+      for (Entry entry : ready.committed()) {
+        bytes += entry.getCommand().size();
+      }
+      if (!ready.committed().isEmpty()) {
+        served.add(replica);
+      }
+    }
+    if (bytes >= budget.bytes()) {
+      // Those who had to wait go first next time.
+      served.stream().filter(awake::remove).forEach(awake::add);
+    }
+    services.journal().sync(() -> byShard.values().stream().map(Replica::checkpoint).toList());
+    for (Ready ready : work) {
+      ready.messages().forEach(message -> services.peers().flush(message.to()));
+    }
+    long start = services.loop().nanos();
+    for (int i = 0; i < batch.size(); i++) {
+      batch.get(i).applyAndAnswer(work.get(i));
+    }
+    budget.measured(bytes, services.loop().nanos() - start);
+    turnQueued = !awake.isEmpty();
+    if (turnQueued) {
+      services.loop().schedule(0, this::turn);
+    }
+  }
+}

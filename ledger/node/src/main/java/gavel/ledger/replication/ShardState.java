@@ -1,0 +1,90 @@
+package gavel.ledger.replication;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import gavel.auction.AuctionMachine;
+import gavel.auction.state.Cache;
+import gavel.directory.DirectoryMachine;
+import gavel.directory.Shards;
+import gavel.ledger.disk.Space;
+import gavel.ports.StateMachine;
+import gavel.protocol.disk.Applied;
+import gavel.protocol.disk.Batch;
+import gavel.protocol.raft.Entry;
+import java.util.List;
+
+/** What one replica has applied: a state machine over a space, and how far it has got. */
+public final class ShardState {
+  /** The key of the {@link Applied} record in every space. */
+  public static final byte[] APPLIED = Space.APPLIED.toByteArray();
+
+  private final Space space;
+  private final StateMachine machine;
+  private long index;
+  private long stamp;
+
+  public ShardState(int shard, Space space, AuctionMachine.Listener listener, Cache cache) {
+    this.space = space;
+    machine =
+        shard == Shards.DIRECTORY
+            ? new DirectoryMachine(space)
+            : new AuctionMachine(space, listener, cache);
+    byte[] saved = space.get(APPLIED);
+    if (saved != null) {
+      try {
+        Applied applied = Applied.parseFrom(saved);
+        index = applied.getIndex();
+        stamp = applied.getStamp();
+      } catch (InvalidProtocolBufferException e) {
+        throw new IllegalStateException("shard " + shard + " has an unreadable applied index", e);
+      }
+    }
+  }
+
+  /** Applies the next entry, and returns its commands' results. */
+  public List<ByteString> apply(Entry entry) {
+    if (entry.getIndex() != index + 1) {
+      throw new IllegalStateException("entry " + entry.getIndex() + " follows " + index);
+    }
+    List<ByteString> results = List.of();
+    if (entry.hasCommand()) {
+      Batch batch = batchOf(entry);
+      if (batch.getStamp() < stamp) {
+        throw new IllegalStateException("time goes back at entry " + entry.getIndex());
+      }
+      stamp = batch.getStamp();
+      results =
+          machine instanceof AuctionMachine auction
+              ? auction.apply(entry.getTerm(), batch)
+              : machine.apply(entry.getTerm(), stamp, batch.getCommandsList());
+    }
+    index = entry.getIndex();
+    space.put(APPLIED, Applied.newBuilder().setIndex(index).setStamp(stamp).build().toByteArray());
+    return results;
+  }
+
+  static Batch batchOf(Entry entry) {
+    try {
+      return Batch.parseFrom(entry.getCommand());
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("entry " + entry.getIndex() + " is unreadable", e);
+    }
+  }
+
+  public Space space() {
+    return space;
+  }
+
+  public StateMachine machine() {
+    return machine;
+  }
+
+  public long index() {
+    return index;
+  }
+
+  /** The stamp of the last batch applied. */
+  public long stamp() {
+    return stamp;
+  }
+}

@@ -1,0 +1,45 @@
+package gavel.ledger.replication;
+
+import static gavel.ledger.replication.Replicas.TICK_MILLIS;
+
+import gavel.ports.Loop;
+import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
+
+/**
+ * Ticks in step with the clock on a busy loop, so that load does not stretch every timeout. Of a
+ * real stall it makes up only the start, because the peers' messages are then waiting unread.
+ */
+final class Ticker {
+  private static final int MOST_AT_ONCE = 4;
+
+  private final Loop loop;
+  private final LongConsumer late;
+  private final IntConsumer pass;
+  private long due;
+
+  /** Each time, {@code late} gets the loop's delay in milliseconds, and {@code pass} the ticks. */
+  Ticker(Loop loop, LongConsumer late, IntConsumer pass) {
+    this.loop = loop;
+    this.late = late;
+    this.pass = pass;
+  }
+
+  void start() {
+    due = loop.millis();
+    await(1);
+  }
+
+  private void await(long ticks) {
+    due += ticks * TICK_MILLIS;
+    loop.schedule((due - loop.millis()) * 1_000_000, this::ring);
+  }
+
+  private void ring() {
+    long millis = Math.max(0, loop.millis() - due);
+    long owed = 1 + millis / TICK_MILLIS;
+    await(owed);
+    late.accept(millis);
+    pass.accept((int) Math.min(owed, MOST_AT_ONCE));
+  }
+}

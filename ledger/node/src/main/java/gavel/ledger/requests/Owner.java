@@ -1,0 +1,360 @@
+package gavel.ledger.requests;
+
+import com.google.protobuf.ByteString;
+import gavel.auction.AuctionMachine;
+import gavel.auction.Formats;
+import gavel.auction.settlement.SettlementCommands;
+import gavel.consensus.Raft;
+import gavel.consensus.Role;
+import gavel.ledger.Services;
+import gavel.ledger.closing.Closer;
+import gavel.ledger.closing.Finality;
+import gavel.ledger.closing.HammerQueue;
+import gavel.ledger.closing.SlowNews;
+import gavel.ledger.replication.Replica;
+import gavel.ledger.replication.ShardState;
+import gavel.ledger.settlement.Settler;
+import gavel.ports.Release;
+import gavel.protocol.directory.SickGateway;
+import gavel.protocol.disk.Batch;
+import gavel.protocol.raft.Entry;
+import gavel.protocol.raft.Membership;
+import gavel.protocol.wire.Beat;
+import gavel.protocol.wire.Reply.Status;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard's leader for one term, which is its fencing token. It stamps and batches commands, and
+ * answers only from committed entries or after a quorum has confirmed it.
+ */
+public final class Owner {
+  /** With this many batches in flight, commands gather until one commits or a batch is full. */
+  private static final int PIPELINE = 3;
+
+  private static final int MAX_IN_FLIGHT = 32;
+
+  /** The most by which a command's stamp follows its arrival, outages apart. */
+  private static final long STAMP_SLACK_MILLIS = 20;
+
+  private record Proposal(long index, List<Backlog.Waiting> commands, boolean endsBatch, long at) {}
+
+  private final Replica replica;
+  private final Raft raft;
+  private final Services services;
+  private final long token;
+  private final Reads reads;
+  private final Backlog waiting;
+  private final Credits credits;
+  private final Deque<Proposal> inFlight = new ArrayDeque<>();
+  private final @Nullable Closer closer;
+  private final @Nullable Settler settler;
+  private final @Nullable Finality finality;
+  private final @Nullable Undecided undecided;
+  private final @Nullable SlowNews slowNews;
+  private final @Nullable HammerQueue hammers;
+  private long lastStamp;
+  private long lastHeard;
+  private int batchesInFlight;
+
+  /** Whether the entry that records this take-over has been applied. */
+  private boolean established;
+
+  /** The format in which a command that is queued now will be applied. */
+  private int format = AuctionMachine.FORMAT;
+
+  private long doubtedFence = Long.MAX_VALUE;
+  private boolean deposed;
+
+  public Owner(Replica replica, Raft raft, ShardState state, Services services) {
+    this.replica = replica;
+    this.raft = raft;
+    this.services = services;
+    token = raft.term();
+    reads = new Reads(services.readTurns());
+    waiting = new Backlog(services.loop(), services.queueRoom());
+    credits = new Credits(services.loop());
+    if (state.machine() instanceof AuctionMachine auction) {
+      finality = new Finality(this, auction, replica, services);
+      undecided = new Undecided(auction, finality, waiting, replica.clock(), services.loop());
+      slowNews = new SlowNews(finality, replica.clock());
+      hammers = new HammerQueue(finality, waiting, services.loop());
+      closer = new Closer(auction, finality, replica, services.loop());
+      settler = new Settler(auction, replica, services);
+      replica.watches().serve(auction, token, settler::created);
+      enqueue(
+          AuctionMachine.takeOver(
+              replica.wasHandedOver(), auction.format() >= 3 || auction.isNewVouch(token)),
+          (status, _) -> established = status == Status.OK);
+      if (auction.isNewVouch(token) || auction.awaitsBooks()) {
+        enqueue(AuctionMachine.overruleFully(), (_, _) -> {});
+      }
+      format = auction.format();
+      // No node that can link is older, so no client's command meets the rules before these.
+      stepTo(Release.PREVIOUS_FORMAT);
+      upgrade();
+      doubtedFence = auction.clearance().lastDoubt();
+      doubtFence();
+    } else {
+      finality = null;
+      undecided = null;
+      slowNews = null;
+      hammers = null;
+      closer = null;
+      settler = null;
+      established = true;
+    }
+  }
+
+  public long token() {
+    return token;
+  }
+
+  Credits credits() {
+    return credits;
+  }
+
+  public boolean isEstablished() {
+    return established;
+  }
+
+  public int shard() {
+    return replica.shard();
+  }
+
+  /** Bookings have been applied, so a settlement may no longer have another to wait for. */
+  void reconciled() {
+    if (settler != null) {
+      settler.reconciled();
+    }
+  }
+
+  /** It comes before any sale is made, also in a shard that is new. See {@code FenceProbe}. */
+  private void doubtFence() {
+    long epoch = services.restoredByMark().getAsLong();
+    if (epoch > doubtedFence && format >= SettlementCommands.FORMAT) {
+      doubtedFence = epoch;
+      enqueue(SettlementCommands.fenceDoubted(epoch), (_, _) -> {});
+    }
+  }
+
+  /** Why settlements are not being booked, or "". */
+  public String settlementTrouble() {
+    return settler == null ? "" : settler.trouble();
+  }
+
+  boolean awaitsWatermarks() {
+    return (finality != null && finality.isUrgent()) || (hammers != null && hammers.isHolding());
+  }
+
+  public Beat.Lease leaseOf(long lane) {
+    return finality == null ? Beat.Lease.UNSTATED : finality.leaseOf(lane);
+  }
+
+  boolean isBarred(long lane) {
+    return finality != null && finality.isBarred(lane);
+  }
+
+  public Collection<SickGateway> sickGateways() {
+    return finality == null ? List.of() : finality.sickGateways();
+  }
+
+  /** Whether it has more commands than it can log. */
+  public boolean isFull() {
+    return waiting.isFull() || services.spaces().isBehind();
+  }
+
+  public void submit(ByteString command, Answer answer) {
+    submit(command, Long.MAX_VALUE, Backlog.Sender.UNKNOWN, answer);
+  }
+
+  /**
+   * Logs a client's command, unless too many are waiting.
+   *
+   * @param readAt when a gateway read it, on the loop's clock
+   */
+  void submit(ByteString command, long readAt, Backlog.Sender sender, Answer answer) {
+    if (deposed || services.spaces().isBehind()) {
+      answer.fail(deposed ? Status.NOT_OWNER : Status.OVERLOADED);
+    } else if (format < AuctionMachine.FORMAT && Formats.neededBy(command) > format) {
+      answer.give(Status.OK, Formats.TOO_NEW);
+    } else if (hammers != null && readAt == Long.MAX_VALUE && hammers.offer(command, answer)) {
+      replica.wake();
+    } else {
+      waiting.offer(command, readAt, sender, answer);
+      replica.wake();
+    }
+  }
+
+  /** Logs one of the owner's own commands, which are few, whatever else is waiting. */
+  public void enqueue(ByteString command, Answer answer) {
+    if (deposed) {
+      answer.fail(Status.NOT_OWNER);
+      return;
+    }
+    waiting.addOwn(command, answer);
+    replica.wake();
+  }
+
+  /** Looks at the state once a quorum has confirmed that nothing newer can exist. */
+  public void read(Supplier<ByteString> look, Answer answer) {
+    read(Reads.Reader.NODE, 0, look, answer);
+  }
+
+  void read(Reads.Reader reader, int requestBytes, Supplier<ByteString> look, Answer answer) {
+    if (deposed) {
+      answer.fail(Status.NOT_OWNER);
+    } else {
+      reads.add(reader, requestBytes, look, answer);
+      replica.wake();
+    }
+  }
+
+  /** Hands the core everything that has built up since the last turn. */
+  public void propose() {
+    if (raft.term() != token || raft.role() != Role.LEADER) {
+      return;
+    }
+    boolean tickWanted = false;
+    upgrade();
+    doubtFence();
+    if (undecided != null && hammers != null && finality != null) {
+      undecided.expire();
+      if (established) {
+        finality.drive(hammers.wanted(), hammers.isHolding());
+      }
+      hammers.drive();
+    }
+    if (established) {
+      if (closer != null && settler != null) {
+        tickWanted = closer.drive(this, lastStamp, lastHeard);
+        settler.drive(this);
+      }
+      tickWanted |= undecided != null && undecided.wantsEntry(lastHeard);
+      reads.ask(raft);
+    }
+    if (!raft.canPropose()) {
+      waiting.hold();
+    }
+    while (raft.canPropose() && (tickWanted || !waiting.isEmpty()) && hasRoom()) {
+      proposeBatch();
+      tickWanted = false;
+    }
+    waiting.turnEnded();
+    credits.review();
+  }
+
+  /**
+   * Moves the shard to the newest rules, once the cluster has agreed on them. A member that is away
+   * does not hold that up, since {@code FormatGate} shuts it out if it returns on an old release.
+   */
+  private void upgrade() {
+    int agreed = Math.min(services.agreedFormat().getAsInt(), services.settings().format());
+    if (agreed <= format) {
+      return;
+    }
+    Membership members = raft.membership();
+    if (Stream.concat(members.getVotersList().stream(), members.getLearnersList().stream())
+        .map(services.peers()::lastPulse)
+        .allMatch(pulse -> pulse == null || pulse.getFormat() >= agreed)) {
+      stepTo(agreed);
+    }
+  }
+
+  private void stepTo(int next) {
+    if (next > format) {
+      format = next;
+      enqueue(AuctionMachine.upgrade(next), (_, _) -> {});
+    }
+  }
+
+  private boolean hasRoom() {
+    if (services.allowance().isSpent()) {
+      return inFlight.isEmpty();
+    }
+    return batchesInFlight < (waiting.hasFullBatch() ? MAX_IN_FLIGHT : PIPELINE);
+  }
+
+  /**
+   * Logs a batch. One that had to wait becomes several entries, each stamped with when its commands
+   * arrived, so that the wait makes no bid late.
+   */
+  private void proposeBatch() {
+    long now = replica.clock().now();
+    long toShardTime = now - services.loop().millis();
+    // A wait as long as an outage must show in the stamps, so that its time is given back.
+    boolean outage = now - lastStamp >= AuctionMachine.OUTAGE_MILLIS;
+    List<Backlog.Waiting> batch = waiting.takeBatch();
+    services.allowance().take(batch.size());
+    batchesInFlight++;
+    int next = 0;
+    do {
+      long arrived = outage || batch.isEmpty() ? now : batch.get(next).since() + toShardTime;
+      lastStamp = Math.clamp(arrived + STAMP_SLACK_MILLIS, lastStamp, now);
+      lastHeard = finality == null ? lastStamp : Math.min(lastStamp, finality.through());
+      Batch.Builder entry =
+          Batch.newBuilder().setStamp(lastStamp).setUnheardMs(lastStamp - lastHeard);
+      int first = next;
+      while (next < batch.size()
+          && Math.min(batch.get(next).since() + toShardTime, now) <= lastStamp) {
+        Backlog.Waiting command = batch.get(next++);
+        entry.addCommands(command.command());
+        entry.addWaitedMs(
+            Math.clamp(lastStamp - toShardTime - command.readAt(), 0, Integer.MAX_VALUE));
+      }
+      long index = raft.propose(entry.build().toByteString());
+      inFlight.add(
+          new Proposal(index, batch.subList(first, next), next == batch.size(), now - toShardTime));
+    } while (next < batch.size());
+  }
+
+  /** Answers an entry's commands, if this owner logged it. */
+  public void applied(Entry entry, List<ByteString> results) {
+    Proposal oldest = inFlight.peek();
+    if (oldest == null || oldest.index() != entry.getIndex() || entry.getTerm() != token) {
+      return;
+    }
+    inFlight.remove();
+    if (oldest.endsBatch()) {
+      batchesInFlight--;
+    }
+    services.allowance().giveBack(oldest.commands().size());
+    if (undecided != null && slowNews != null) {
+      slowNews.applied(oldest.commands(), results, oldest.at(), services.loop().millis());
+      undecided.release();
+    }
+    for (int i = 0; i < results.size(); i++) {
+      Backlog.Waiting command = oldest.commands().get(i);
+      if (undecided != null && AuctionMachine.isUndecided(results.get(i))) {
+        undecided.add(command, results.get(i));
+      } else {
+        command.answer().give(Status.OK, results.get(i));
+      }
+    }
+    replica.wake();
+  }
+
+  public void confirmed(List<Long> rounds) {
+    if (!rounds.isEmpty()) {
+      reads.confirmed(rounds.getLast());
+    }
+  }
+
+  /** Tells everyone still waiting whether their command may yet commit. */
+  public void depose() {
+    deposed = true;
+    inFlight.forEach(entry -> entry.commands().forEach(each -> each.answer().fail(Status.UNKNOWN)));
+    if (undecided != null && hammers != null) {
+      undecided.abandon();
+      hammers.abandon();
+    }
+    waiting.abandon();
+    reads.abandon();
+    inFlight.forEach(entry -> services.allowance().giveBack(entry.commands().size()));
+  }
+}

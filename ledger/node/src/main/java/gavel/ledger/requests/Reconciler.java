@@ -1,0 +1,152 @@
+package gavel.ledger.requests;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import gavel.auction.AuctionMachine;
+import gavel.auction.settlement.SettlementCommands;
+import gavel.ledger.Restore;
+import gavel.ledger.replication.Replica;
+import gavel.ledger.replication.Replicas;
+import gavel.ledger.settlement.Marks;
+import gavel.ports.Link;
+import gavel.protocol.auction.BooksGiven;
+import gavel.protocol.auction.Result;
+import gavel.protocol.auction.Settlement;
+import gavel.protocol.auction.SettlementView;
+import gavel.protocol.directory.Answer;
+import gavel.protocol.directory.Control;
+import gavel.protocol.directory.Reconcile;
+import gavel.protocol.wire.Message;
+import gavel.protocol.wire.Reply.Status;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** Logs the bookings that an operator gives a shard's owner after a vouch, or a resend. */
+public final class Reconciler {
+  private final AuctionMachine auction;
+  private final Reconcile request;
+  private final Consumer<Answer> reply;
+  private final Answer.Builder answer = Answer.newBuilder();
+  private int unanswered;
+
+  private Reconciler(AuctionMachine auction, Reconcile request, Consumer<Answer> reply) {
+    this.auction = auction;
+    this.request = request;
+    this.reply = reply;
+  }
+
+  public static void serve(Replicas replicas, Link link, Control control) {
+    Reconcile request = control.getAsk().getReconcile();
+    Control.Builder back = Control.newBuilder().setId(control.getId());
+    Consumer<Answer> reply =
+        answer -> link.send(Message.newBuilder().setControl(back.setAnswer(answer)).build());
+    Replica replica = replicas.get(request.getShard());
+    Owner owner = replica == null ? null : replica.owner();
+    if (replica == null
+        || owner == null
+        || !(replica.state().machine() instanceof AuctionMachine auction)) {
+      reply.accept(unavailable(request, "has no owner"));
+    } else if (auction.format() < 3) {
+      reply.accept(unavailable(request, "waits until every ledger node has been upgraded"));
+    } else if (request.hasResending()) {
+      owner.enqueue(
+          SettlementCommands.resending(request.getResending()),
+          (status, _) ->
+              reply.accept(
+                  status == Status.OK
+                      ? Answer.getDefaultInstance()
+                      : unavailable(request, "changed its owner")));
+    } else if (!request.getResend().isEmpty()) {
+      owner.enqueue(AuctionMachine.overruleFully(), (_, _) -> {});
+      owner.enqueue(
+          AuctionMachine.resend(request.getResend(), request.getAfter()),
+          (status, result) ->
+              reply.accept(
+                  status == Status.OK
+                      ? Answer.newBuilder().setNext(parse(result).getLots().getNext()).build()
+                      : unavailable(request, "changed its owner")));
+    } else {
+      new Reconciler(auction, request, reply).log(owner);
+    }
+  }
+
+  /** What an operator is told of a booking that was given to its shard, if anything. */
+  public static Optional<String> remark(Settlement booking, ByteString result) {
+    Result answer = parse(result);
+    String lot = "lot %s of sale %s".formatted(booking.getLot(), booking.getSale());
+    if (answer.hasRefusal()) {
+      return Optional.of(
+          "%s%s (%s)".formatted(Restore.NOT_RESTORED, lot, answer.getRefusal().getDetail()));
+    }
+    return Optional.of(answer)
+        .filter(Result::hasSettlement)
+        .map(
+            it ->
+                "Overruled by the books: %s (the ledgers had it as %s)"
+                    .formatted(lot, describe(it.getSettlement())));
+  }
+
+  private static String describe(SettlementView close) {
+    return close.getBuyer().isEmpty()
+        ? close.getSettlement().getOutcome().name().toLowerCase(Locale.ROOT)
+        : "sold to " + close.getBuyer();
+  }
+
+  private static Result parse(ByteString result) {
+    try {
+      return Result.parseFrom(result);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("a result is unreadable", e);
+    }
+  }
+
+  private void log(Owner owner) {
+    List<Settlement> bookings = request.getBookingsList();
+    owner.enqueue(AuctionMachine.overruleFully(), (_, _) -> {});
+    List<ByteString> commands = new ArrayList<>();
+    bookings.forEach(booking -> commands.add(AuctionMachine.booked(booking)));
+    commands.add(AuctionMachine.reconciled(request.getSale()));
+    commands.add(
+        request.hasToConfirm() && !hasOwnMark()
+            ? AuctionMachine.booksGiven(
+                request.getToConfirm().toBuilder().setEpoch(request.getEpoch()).build())
+            : AuctionMachine.booksRead(request.getEpoch()));
+    if (request.getReceiverDrained()) {
+      commands.add(SettlementCommands.fenceShown(auction.clearance().lastDoubt()));
+    }
+    unanswered = commands.size();
+    for (int i = 0; i < commands.size(); i++) {
+      Optional<Settlement> booking =
+          i < bookings.size() ? Optional.of(bookings.get(i)) : Optional.empty();
+      owner.enqueue(commands.get(i), (status, result) -> applied(owner, booking, status, result));
+    }
+  }
+
+  private boolean hasOwnMark() {
+    BooksGiven given = auction.unconfirmedBooks();
+    return given != null && request.getMarksList().contains(Marks.of(given, request.getShard()));
+  }
+
+  private void applied(
+      Owner owner, Optional<Settlement> booking, Status status, ByteString result) {
+    if (status == Status.OK) {
+      booking.flatMap(it -> remark(it, result)).ifPresent(answer::addRemarks);
+    } else {
+      answer.mergeFrom(unavailable(request, "changed its owner"));
+    }
+    if (--unanswered == 0) {
+      owner.reconciled();
+      reply.accept(answer.setSettledLots(auction.settledLots(request.getSale())).build());
+    }
+  }
+
+  private static Answer unavailable(Reconcile request, String why) {
+    return Answer.newBuilder()
+        .setStatus(Answer.Status.UNAVAILABLE)
+        .setDetail("shard " + request.getShard() + " " + why)
+        .build();
+  }
+}

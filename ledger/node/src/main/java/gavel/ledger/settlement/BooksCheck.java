@@ -1,0 +1,117 @@
+package gavel.ledger.settlement;
+
+import com.google.protobuf.ByteString;
+import gavel.auction.AuctionMachine;
+import gavel.directory.Shards;
+import gavel.ledger.Services;
+import gavel.ledger.requests.Owner;
+import gavel.ports.SettlementSink.BooksRead;
+import gavel.ports.SettlementSink.Outcome;
+import gavel.protocol.Epoch;
+import gavel.protocol.auction.BooksGiven;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ends a recovered shard's hold, once the receiver has fenced the lost owners out and has booked
+ * nothing of theirs since its books were read. Only the bundled receiver can say so. Any other is
+ * sent {@link Marks}, and the hold ends when the operator brings books that have them.
+ */
+final class BooksCheck {
+  private static final long REST_MILLIS = 500;
+
+  /** No answer to a mark is final: the receiver may yet lose it, or be mended and take it. */
+  private static final long MARK_REST_MILLIS = 3000;
+
+  private static final String EPOCH_TAKEN =
+      "another recovery has reached this one's epoch; take a backup, and restore it with fresh bookings";
+
+  private final AuctionMachine auction;
+  private final Services services;
+  private final LongSupplier wallTime;
+  private final BooksWatch books;
+  private boolean asking;
+  private long restsUntil = Long.MIN_VALUE;
+  private @Nullable BooksGiven answered;
+  private Outcome answer = Outcome.FAILED;
+
+  BooksCheck(AuctionMachine auction, Services services, LongSupplier wallTime, BooksWatch books) {
+    this.books = books;
+    this.auction = auction;
+    this.services = services;
+    this.wallTime = wallTime;
+  }
+
+  void drive(Owner owner) {
+    BooksGiven given = auction.unconfirmedBooks();
+    if (given == null || asking || services.loop().millis() < restsUntil) {
+      return;
+    }
+    asking = true;
+    Consumer<Outcome> done = outcome -> answered(owner, given, outcome);
+    if (!given.getRestored() && !given.hasRestore()) {
+      shutOut(given, given, owner.shard(), owner.token(), done);
+      return;
+    }
+    // The lost cluster may have had shards that this one lacks.
+    BooksGiven restore = given.getRestored() ? given : given.getRestore();
+    shutOut(
+        given,
+        restore,
+        Shards.DIRECTORY,
+        Epoch.start(restore.getEpoch()),
+        outcome -> {
+          // Another receiver may not know that one number stands for every shard.
+          if (outcome == Outcome.BOOKED && (given.getByMark() || given.hasRestore())) {
+            shutOut(given, given, owner.shard(), owner.token(), done);
+          } else {
+            done.accept(outcome);
+          }
+        });
+  }
+
+  /** Why the books that were given are not known to be whole, or "". */
+  String trouble() {
+    if (answered == null || !answered.equals(auction.unconfirmedBooks())) {
+      return "";
+    }
+    return switch (answer) {
+      case BOOKED -> answered.getByMark() ? Marks.AWAITS_EXPORT : "";
+      case CONFLICT ->
+          answered.getByMark()
+              ? "the receiver answers 422 to a mark. If it cannot take marks, mend it. If it can, "
+                  + EPOCH_TAKEN
+              : "the receiver has booked more since the bookings were read, or they are not a copy of its books";
+      case FENCED -> EPOCH_TAKEN;
+      case FAILED -> Troubles.failed(services.accounts().lastFailure());
+    };
+  }
+
+  private void shutOut(
+      BooksGiven given, BooksGiven recovery, int shard, long token, Consumer<Outcome> then) {
+    Consumer<Outcome> done = books.hearing(then);
+    long time = wallTime.getAsLong();
+    if (given.getByMark()) {
+      ByteString mark = Marks.of(recovery, shard).toByteString();
+      services.accounts().deliver(shard, token, time, mark, done);
+    } else {
+      long firstToken = Epoch.start(recovery.getEpoch());
+      var read =
+          new BooksRead(recovery.getId(), firstToken, given.getBookings(), given.getDigest());
+      services.accounts().fence(shard, token, time, read, done);
+    }
+  }
+
+  private void answered(Owner owner, BooksGiven given, Outcome outcome) {
+    answered = given;
+    answer = outcome;
+    boolean markAnswered = given.getByMark() && outcome != Outcome.FAILED;
+    restsUntil = services.loop().millis() + (markAnswered ? MARK_REST_MILLIS : REST_MILLIS);
+    if (outcome == Outcome.BOOKED && !given.getByMark()) {
+      owner.enqueue(AuctionMachine.booksRead(given.getEpoch()), (_, _) -> asking = false);
+    } else {
+      asking = false;
+    }
+  }
+}

@@ -1,0 +1,132 @@
+package gavel.ledger.settlement;
+
+import com.google.protobuf.ByteString;
+import gavel.auction.settlement.Clearance;
+import gavel.auction.settlement.SettlementCommands;
+import gavel.ledger.Services;
+import gavel.ledger.requests.Owner;
+import gavel.ports.Deadlines;
+import gavel.ports.SettlementSink.Outcome;
+import gavel.ports.SettlementSink.Position;
+import gavel.protocol.auction.BooksPosition;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Notices when the bundled receiver loses what it has confirmed. The entry that settles a lot also
+ * logs where the books stood, and the owner keeps asking whether they have passed through there.
+ * Other receivers give no position, so their losses go unnoticed.
+ */
+public final class BooksWatch {
+  /** Begins the trouble that a shard reports meanwhile. */
+  public static final String LOST =
+      "the receiver's books were emptied or put back, and lack settled lots until 'gavel resend' is run";
+
+  private static final Logger LOG = LoggerFactory.getLogger(BooksWatch.class);
+
+  private final Clearance clearance;
+  private final Services services;
+  private final LongSupplier wallTime;
+
+  /** By run, the most bookings in an answer that has yet to be logged. */
+  private final Map<Long, Long> reached = new TreeMap<>();
+
+  private List<BooksPosition> passed = List.of();
+  private boolean lost;
+  private long restsUntil = Long.MIN_VALUE;
+
+  BooksWatch(Clearance clearance, Services services, LongSupplier wallTime) {
+    this.clearance = clearance;
+    this.services = services;
+    this.wallTime = wallTime;
+  }
+
+  /** Takes a call's outcome to the loop, and notes where a confirmation left the books. */
+  Consumer<Outcome> hearing(Consumer<Outcome> then) {
+    return outcome -> {
+      Position position = outcome == Outcome.BOOKED ? services.accounts().position() : null;
+      services
+          .loop()
+          .execute(
+              () -> {
+                reached(position);
+                then.accept(outcome);
+              });
+    };
+  }
+
+  boolean hasNews() {
+    return !reached.isEmpty();
+  }
+
+  private void reached(@Nullable Position position) {
+    if (position != null && position.bookings() > 0 && clearance.holdsDisputedCharges()) {
+      reached.merge(position.run(), position.bookings(), Math::max);
+    }
+  }
+
+  /** The command that records these deliveries, with what has been learnt of the books. */
+  ByteString settled(List<Long> sequences) {
+    List<BooksPosition> positions =
+        reached.entrySet().stream()
+            .map(it -> BooksPosition.newBuilder().setRun(it.getKey()).setBookings(it.getValue()))
+            .map(BooksPosition.Builder::build)
+            .toList();
+    ByteString command = SettlementCommands.settled(sequences, positions, passed);
+    reached.clear();
+    passed = List.of();
+    return command;
+  }
+
+  /** It lasts until a check passes, as one does once a resend has replaced the positions. */
+  boolean areLost() {
+    return lost;
+  }
+
+  void drive(Owner owner) {
+    if (services.loop().millis() < restsUntil) {
+      return;
+    }
+    services.accounts().announce(wallTime.getAsLong());
+    List<BooksPosition> asked = clearance.booksPositions();
+    if (asked.isEmpty()) {
+      answered(asked, Outcome.BOOKED);
+      return;
+    }
+    restsUntil = Long.MAX_VALUE;
+    services
+        .accounts()
+        .check(
+            owner.shard(),
+            owner.token(),
+            wallTime.getAsLong(),
+            forSink(asked),
+            outcome -> services.loop().execute(() -> answered(asked, outcome)));
+  }
+
+  static List<Position> forSink(List<BooksPosition> positions) {
+    return positions.stream().map(it -> new Position(it.getRun(), it.getBookings())).toList();
+  }
+
+  private void answered(List<BooksPosition> asked, Outcome outcome) {
+    restsUntil = services.loop().millis() + Deadlines.BOOKS_POLL;
+    if (outcome == Outcome.BOOKED) {
+      lost = false;
+      // They lie on one history, so the furthest stands for all of them.
+      var furthestFirst = Comparator.comparingLong(BooksPosition::getBookings).reversed();
+      passed = asked.stream().sorted(furthestFirst).skip(1).toList();
+    } else if (outcome == Outcome.CONFLICT) {
+      if (!lost) {
+        LOG.error(LOST);
+      }
+      lost = true;
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package gavel.ledger.settlement;
+
+import gavel.ports.SettlementSink.Outcome;
+import gavel.protocol.auction.Settlement;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** Keeps the last settlement that met each kind of obstacle, to tell an operator of. */
+final class Troubles {
+  static final String FENCED = "the receiver has seen a higher token for this shard";
+
+  private final Map<Outcome, Settlement> last = new EnumMap<>(Outcome.class);
+
+  static String failed(String failure) {
+    return "the receiver is not taking calls (" + failure + ")";
+  }
+
+  /** Returns whether this obstacle is a new one. */
+  boolean note(Settlement settlement, Outcome outcome) {
+    last.entrySet().removeIf(it -> it.getKey() != outcome && it.getValue().equals(settlement));
+    return outcome != Outcome.BOOKED && last.put(outcome, settlement) == null;
+  }
+
+  /** Those that are still to be delivered and why, or "". */
+  String describe(Predicate<Settlement> isDelivered, String failure) {
+    last.values().removeIf(isDelivered);
+    return last.entrySet().stream()
+        .map(
+            it ->
+                switch (it.getKey()) {
+                  case FENCED -> FENCED;
+                  case CONFLICT ->
+                      "the receiver has booked %s with another body"
+                          .formatted(it.getValue().getId());
+                  case FAILED, BOOKED -> failed(failure);
+                })
+        .collect(Collectors.joining("; "));
+  }
+}

@@ -1,0 +1,58 @@
+package gavel.ledger.disk;
+
+import static gavel.ledger.disk.ScriptedDisk.MEBIBYTE;
+import static gavel.ledger.disk.ScriptedDisk.NODE;
+import static gavel.ledger.disk.ScriptedDisk.SHARD;
+import static gavel.ledger.disk.ScriptedDisk.entries;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.consensus.Raft;
+import gavel.consensus.RaftSettings;
+import gavel.protocol.disk.Checkpoint;
+import gavel.protocol.disk.ShardSave;
+import gavel.protocol.disk.WalBatch;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class RecoveredTest {
+  private final ScriptedDisk disk = new ScriptedDisk();
+
+  @BeforeEach
+  void startTheLog() {
+    var checkpoint = Checkpoint.newBuilder().setNode(NODE);
+    disk.batches.add(WalBatch.newBuilder().setCheckpoint(checkpoint).build());
+  }
+
+  @Test
+  void appliedEntriesAreKeptForLaggingReplicasIfTheyFit() {
+    log(entries(1, 1, 100));
+    disk.applied = 60;
+    Raft raft = restart();
+    assertThat(raft.baseIndex()).isZero();
+    assertThat(raft.logBytes()).isGreaterThan(99L * MEBIBYTE);
+  }
+
+  @Test
+  void ofALongLogOnlyWhatTheDatabaseLacksIsKept() {
+    log(entries(1, 1, 200));
+    log(entries(2, 150, 240));
+    disk.applied = 230;
+    Raft raft = restart();
+    assertThat(raft.baseIndex()).isEqualTo(230);
+    assertThat(raft.checkpoint(230).getCheckpoint().getTerm()).isEqualTo(2);
+    assertThat(raft.checkpoint(230).getEntriesList())
+        .isEqualTo(entries(2, 231, 240).getSave().getEntriesList());
+  }
+
+  private void log(ShardSave save) {
+    disk.batches.add(WalBatch.newBuilder().addSaves(save).build());
+  }
+
+  private Raft restart() {
+    var shard = new Recovered(NODE, disk.disk(), 64 * MEBIBYTE).shards().get(SHARD);
+    var settings = new RaftSettings(NODE, 1, 14, 2, MEBIBYTE, 1);
+    return new Raft(settings, requireNonNull(shard).state(), disk.applied, new SplittableRandom(1));
+  }
+}

@@ -1,0 +1,40 @@
+package gavel.ledger.health;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.ledger.replication.Replicas;
+import gavel.protocol.wire.Pulse;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class DiskHealthTest {
+  private static final List<String> PEERS = List.of("b", "c");
+
+  private final DiskHealth health = new DiskHealth();
+
+  @Test
+  void aDatabaseThatAloneStaysBehindYields() {
+    stayBehind(1500, "");
+    assertThat(health.isAloneBehind(3, () -> PEERS)).isFalse();
+    stayBehind(500, "");
+    assertThat(health.isAloneBehind(3, () -> PEERS)).isTrue();
+  }
+
+  @Test
+  void itStaysIfTheQuorumWithoutItHasLatelyBeenBehindToo() {
+    stayBehind(3000, "b");
+    stayBehind(1000, "");
+    assertThat(health.isAloneBehind(3, () -> PEERS)).isFalse();
+  }
+
+  private void stayBehind(int millis, String alsoBehind) {
+    for (int tick = 0; tick < millis / Replicas.TICK_MILLIS; tick++) {
+      for (String peer : PEERS) {
+        Pulse.Builder pulse = Pulse.newBuilder().setSyncMillis(1);
+        health.heard(peer, pulse.setDatabaseBehind(peer.equals(alsoBehind)).build());
+      }
+      health.tick(false, 0, () -> SyncRace.NO_RIVAL);
+      health.tickDatabase(true);
+    }
+  }
+}
