@@ -118,6 +118,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Halving the gate](halving-the-gate.md)
 - [Tests that passed with their own fault planted](tests-that-cannot-fail.md)
 - [Times that depend on each other](deadlines.md)
+- [One meaning for each name, and packages by subject](names.md)
 
 ## Bugs
 

@@ -524,14 +524,14 @@ A run's number is the newest that shows it, from [runs 43 to 49](#runs-43-to-49)
 | Fault or claim | From outside | Elsewhere | Not covered |
 |---|---|---|---|
 | An owner is killed, paused, cut off, or its disk stalls; no second election | 43, 46 | `gavel load --fault`, `NO_ERROR`, `SlowDiskTest` | Such times with 300,000 watchers; the 1.3 s for an idle node's slow disk, which is held only to 2 s |
-| No quorum: no close, retries resolve, time is given back | 43, 46 | `TIME_GIVEN_BACK`, `LostTimeTest` | Telling a planned hand-over from a failover, hence run 47's alarm |
+| No quorum: no close, retries resolve, time is given back | 43, 46 | `TIME_GIVEN_BACK`, `GapsTest` | Telling a planned hand-over from a failover, hence run 47's alarm |
 | Power loss on every replica | 43, 46 | The simulator, `SegmentLogTest` | Torn blocks on a real disk |
 | Two crash and one restarts | 43, 46 | `--fault two-crash` | |
 | The owner dies at each step of a close; the receiver fails | 43, 46, at arbitrary moments | The simulator kills at bookings and answers; `kill-owner-settling` | A list of the steps, each struck; death within one task |
 | A restart with 2 million timers and a backlog | 47 | `--fault restart` | A limit on bids' speed in the backlog: it is reported, and the gap is held to 1 s only from 8 s on |
 | Updates late, twice and out of order; a gateway dies | 43, 46; 44, **missed** with twice the clients | The simulator, the browser | The bundled clients under packet loss. No aim limits the lag of a watcher that stays connected |
 | Clocks jump | 43, 46 | `TRUE_TIME`, `ShardClockTest` | Most clocks wrong the same way, on real machines |
-| Saturated CPUs | 45 | `PatienceTest`, `HungerTest`, `CrowdingTest` | Saturated gateways; a container's CPU quota |
+| Saturated CPUs | 45 | `ElectionTimeoutTest`, `LoopLagTest`, `CpuContentionTest` | Saturated gateways; a container's CPU quota |
 | A full or failing disk stops the node | 43, 46, full only | | A disk that returns I/O errors. The stop is read from the logs, and no aim requires it |
 | `stale` notices | 43, 46 | | |
 | Prompt refusals under overload | | `BacklogTest`, `GatewayTest` | Any timetable past capacity |
@@ -556,8 +556,8 @@ load tool, without the server's code.
 | The simulator sends up to four steps of an import at once (ec56e17) | Yes. One at a time is still drawn, and reordering is new. Old seeds now give other runs |
 | A browser test waits 500 ms before its first tap (13cf89d) | Yes, and it names the amount. But the guard that it now avoids, a confirmation for a tap within 400 ms, has no test |
 | `CommandRoutingTest`: `no_quorum` after 1.9 to 2.1 s, not 2.2 to 2.4 | Yes. The window is as narrow, and a new test covers an owner that takes over late |
-| `SyncRaceTest`, `PacerTest`, `SlowDiskTest`, `SpacesOnRocksTest` | Yes. The first is stricter, and the others keep their assertions |
-| `PatienceTest`: the election timeout's ceiling is 525 ms, not 700 | Yes, as a unit test. But the higher ceiling was [measured to help](saturation.md#the-adaptive-timeout-stays), and run 30 is lighter than runs 3 and 12, which no page here repeats with 525 |
+| `SyncRaceTest`, `PacerTest`, `SlowDiskTest`, `KeyspacesOnRocksTest` | Yes. The first is stricter, and the others keep their assertions |
+| `ElectionTimeoutTest`: the election timeout's ceiling is 525 ms, not 700 | Yes, as a unit test. But the higher ceiling was [measured to help](saturation.md#the-adaptive-timeout-stays), and run 30 is lighter than runs 3 and 12, which no page here repeats with 525 |
 | `SimDatabase` has `load` and `inBackground` | **No**. A snapshot's chunks are durable at once, where a crash could take back ordinary writes, and background work runs inline. No seed can lose part of a load, or interleave a background read with the loop. Undoing chunks before the last in a crash, and running the work later, would restore it |
 
 **At efc11a8, nothing tested a crowd that retries without bound through an outage.** The old tool did by accident, and other people's clients
@@ -680,7 +680,7 @@ In run 46 it began 3 s ahead.
 
 **Run 47's violation of `lost time is given back` is the checker's mistake.** A sale was silent for 342 ms while its token rose from 3 to 4, and a lot due
 1 s after the silence began got no extra time. The record puts that sale on shard 2. The ledgers' logs have that shard `handing over` to `ledger-2` 13 ms into
-the silence, and `ledger-2` owning it with token 4 after another 92 ms. The [rules](../docs/rules.md#lost-time) give nothing back for a planned hand-over, and the
+the silence, and `ledger-2` owning it with token 4 after another 92 ms. The [rules](../docs/rules.md#gaps) give nothing back for a planned hand-over, and the
 lot's end followed its soft close exactly. The judge sees only the API, where a hand-over and a failover look alike. It has not been changed, so the run's
 report still fails. The cure is to give it the planned hand-overs that the drill already reads from the logs.
 

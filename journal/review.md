@@ -115,7 +115,7 @@ be exact again.
 |---|---|
 | The simulator asks no owner of a shard that the directory gave up | It hides no loss. Only an unformed shard is given up, only a formed one gets a sale, and every lot must still close and settle |
 | Imports, silent drops and slow disks joined the simulator | Three actions in 200 went from reads to imports, and bids kept their share. All 20 planted bugs were still caught, the slowest at seed 597 of the 5,000 allowed |
-| The outside check of time given back was widened twice | The check is new, and the older one, that an outage sells nothing, is unchanged. It catches time withheld after a silence of 4 s or more, but not an error of up to 3.5 s in the amount. It skips a short gap that has another within 2 s, and does not count how often. The exact amounts rest on `LostTimeTest` |
+| The outside check of time given back was widened twice | The check is new, and the older one, that an outage sells nothing, is unchanged. It catches time withheld after a silence of 4 s or more, but not an error of up to 3.5 s in the amount. It skips a short gap that has another within 2 s, and does not count how often. The exact amounts rest on `GapsTest` |
 
 ## Old and new side by side
 

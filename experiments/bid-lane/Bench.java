@@ -79,9 +79,9 @@ public final class Bench {
 
   /** Prints its port, and then what it has used so far for each line of input. */
   private static void serve(String owner) throws Exception {
-    Rehearsal.run(null);
-    Rehearsal.runOn(null, () -> {});
-    var gateway = Gateway.start(Rehearsal.config(owner, SECRET, 1, Limits.DEFAULT, null));
+    GatewayWarmUp.run(null);
+    GatewayWarmUp.runOn(null, () -> {});
+    var gateway = Gateway.start(GatewayWarmUp.config(owner, SECRET, 1, Limits.DEFAULT, null));
     long lane = Thread.getAllStackTraces().keySet().stream()
         .filter(thread -> thread.getName().startsWith("lane")).findAny().orElseThrow().threadId();
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();

@@ -2,7 +2,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import gavel.consensus.Raft;
 import gavel.consensus.RaftSettings;
 import gavel.consensus.Ready;
-import gavel.consensus.Role;
+import gavel.consensus.RaftRole;
 import gavel.consensus.SavedState;
 import gavel.ports.Link;
 import gavel.protocol.disk.Checkpoint;
@@ -186,7 +186,7 @@ public final class GavelNode implements Link.Listener {
   }
 
   private void followRole() {
-    long term = raft.role() == Role.LEADER ? raft.term() : 0;
+    long term = raft.role() == RaftRole.LEADER ? raft.term() : 0;
     if (term != ledTerm) {
       ledTerm = term;
       if (term == 0) {

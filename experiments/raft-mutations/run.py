@@ -12,17 +12,17 @@ import tempfile
 
 # name: (class, the rule as written, what replaces it)
 MUTATIONS = {
-    "plain Raft: trust any disk": ("Replica", "if (saved.distrusted)", "if (false)"),
-    "the vote is not spent": ("Replica", "setProven(true).setVote(self)", "setProven(true)"),
-    "an unproven replica votes": ("Replica", "        proven()\n", "        true\n"),
+    "plain Raft: trust any disk": ("RaftState", "if (saved.distrusted)", "if (false)"),
+    "the vote is not spent": ("RaftState", "setProven(true).setVote(self)", "setProven(true)"),
+    "an unproven replica votes": ("RaftState", "        proven()\n", "        true\n"),
     "an unproven copy counts": ("Peer", "proven ? match : 0", "match"),
     "an unproven replica confirms reads": ("Peer", "proven ? round : 0", "round"),
     "readmit before the commit": ("Peer", "readmitIndex <= commit", "readmitIndex <= match"),
-    "ignore the echo": ("Replica", "message.getEcho() == settings.incarnation()", "true"),
+    "ignore the echo": ("RaftState", "message.getEcho() == settings.incarnation()", "true"),
     "ask a quorum": (
         "Recovering",
         "!isAnswered(newest.last())",
-        "!Members.isQuorum(members, v -> !v.equals(replica.self) && answers.containsKey(v))",
+        "!Members.isQuorum(members, v -> !v.equals(state.self) && answers.containsKey(v))",
     ),
     "ask once": ("Recovering", "!sameIncarnations(members)", "false"),
     "ask the old disk's members": (
@@ -30,23 +30,23 @@ MUTATIONS = {
         "members = newest.last().getMembership()",
         "members = (own().knowsMembers() ? own() : newest).last().getMembership()",
     ),
-    "take one's own word": ("Recovering", "!hasBearings(newest.last())", "false"),
+    "take one's own word": ("Recovering", "!hasRecoveryHints(newest.last())", "false"),
     "ignore the directory's members": ("Recovering", "listed.getIndex() >", "0 >"),
-    "follow another history": ("Replica", "if (contradicts(message))", "if (false)"),
+    "follow another history": ("RaftState", "if (contradicts(message))", "if (false)"),
     "count blank answers": ("Recovering", "mostVotersRemember(members) ||", "true ||"),
     "a vouch excuses any silence": (
         "Recovering",
         "isLost(name) &&",
         "waiver.getLostCount() > 0 &&",
     ),
-    "a vouch keeps the term": ("Recovering", "replica.observeTerm(given.getTerm());", ""),
-    "acknowledge before the sync": ("Outbox", "index <= log.synced()", "true"),
+    "a vouch keeps the term": ("Recovering", "state.observeTerm(given.getTerm());", ""),
+    "acknowledge before the sync": ("RaftOutput", "index <= log.synced()", "true"),
     "the leader counts itself unsynced": (
         "Leader",
         "reachedByQuorum(log.synced(),",
         "reachedByQuorum(log.lastIndex(),",
     ),
-    "vote before the sync": ("Outbox", "sendAfter(hardStateSaveId,", "sendAfter(0,"),
+    "vote before the sync": ("RaftOutput", "sendAfter(hardStateSaveId,", "sendAfter(0,"),
     "pre-votes pass for late votes": ("Candidate", "preVote ? lateVotes : granted", "granted"),
     "commit earlier terms by counting": ("Leader", "index >= firstIndex", "true"),
 }

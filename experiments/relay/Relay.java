@@ -166,8 +166,8 @@ public final class Relay {
           var update = message.getUpdate();
           unsent.put(new Key(update.getShard(), update.getTopic()), message);
         }
-        case BEAT -> {
-          for (var owned : out.getBeatBuilder().getOwnedBuilderList()) {
+        case HEARTBEAT -> {
+          for (var owned : out.getHeartbeatBuilder().getOwnedBuilderList()) {
             List<Node> replicas = owned.getReplicasList().stream().map(n -> standIn(n)).toList();
             owned.clearReplicas().addAllReplicas(replicas);
           }

@@ -1,6 +1,6 @@
 import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
-import gavel.ledger.disk.Spaces;
+import gavel.ledger.disk.Keyspaces;
 import gavel.ports.Loop;
 import gavel.ports.Store;
 import gavel.protocol.auction.*;
@@ -12,7 +12,7 @@ static final int BATCH = 256;
 final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
 final SplittableRandom random = new SplittableRandom(1);
 long now = 1_800_000_000_000L;
-Spaces spaces;
+Keyspaces spaces;
 Store store;
 AuctionMachine machine;
 
@@ -20,7 +20,7 @@ void main(String[] args) throws Exception {
   RocksDatabase.loadLibrary();
   Path folder = Files.createTempDirectory("rules-speed");
   try (var database = new RocksDatabase(folder, tasks::add, Throwable::printStackTrace)) {
-    spaces = new Spaces(new QueueLoop(tasks), database, List.of());
+    spaces = new Keyspaces(new QueueLoop(tasks), database, List.of());
     store = spaces.open(1);
     machine = new AuctionMachine(store, AuctionMachine.Listener.NONE);
     switch (args[0]) {

@@ -96,7 +96,7 @@ public final class JdkSink implements SettlementSink, AutoCloseable {
 
   private HttpRequest request(Charge charge, Fence fence) {
     String id = charge.id();
-    String body = Json.MAPPER.writeValueAsString(charge);
+    String body = AccountsJson.MAPPER.writeValueAsString(charge);
     long now = Instant.now().getEpochSecond();
     return HttpRequest.newBuilder(url)
         .header("Content-Type", "application/json")

@@ -10,4 +10,4 @@ A real link loses nothing, but by reading, the first pulse is also ignored while
 
 **Fix.** While any replica is blank, the node also pulses to those who have answered its survey with a log. **Cost.** Those pulses.
 
-**Test.** `UpgradeTest.aBlankNodeWhoseFirstPulsesWereLostIsNotTakenForAnOldOne`. The seed itself takes another course after the fix, so it shows nothing.
+**Test.** `UpgradeTest.aBlankNodeWhoseFirstPeerHeartbeatsWereLostIsNotTakenForAnOldOne`. The seed itself takes another course after the fix, so it shows nothing.

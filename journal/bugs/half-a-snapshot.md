@@ -14,4 +14,4 @@ cut leaves an earlier state and not a part of one. That includes a restore, whos
 
 **Cost.** None found. A snapshot that 0.3.0 loaded stays in several records until RocksDB next rewrites its manifest, at the next start.
 
-**Test.** `SpacesOnRocksTest.aManifestThatLosesItsEndLeavesNoPartOfALoad`.
+**Test.** `KeyspacesOnRocksTest.aManifestThatLosesItsEndLeavesNoPartOfALoad`.

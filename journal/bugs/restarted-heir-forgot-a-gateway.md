@@ -24,4 +24,4 @@ the old owner would have logged a gap. It closed a lot 0.3 s later, and the gate
 
 **Fix.** The lanes that a shard waits for are leases in its log, so every owner knows them.
 
-**Test.** `RestartedHeirTest`. Before the fix it failed, and passed with either the restart or the hand-over left out.
+**Test.** `RestartedSuccessorTest`. Before the fix it failed, and passed with either the restart or the hand-over left out.

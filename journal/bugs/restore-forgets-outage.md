@@ -9,9 +9,9 @@
 **Fix.** It pauses them at that time, as a vouch does. The step to format 3 shares the restore's entry, since an entry before it would have made those ends final.
 
 The first version of the fix gave the time back twice if the restore's entry also recorded a gap: once for the gap, and once for a pause that began with it.
-`LostTimeTest.aRestoreOutranksEveryVersionAndHoldsSalesUntilStaffResume` caught that. Such a pause now begins where the gap ends.
+`GapsTest.aRestoreOutranksEveryVersionAndHoldsSalesUntilStaffResume` caught that. Such a pause now begins where the gap ends.
 `gavel restore` could not reach it, since its entry has the backup's own stamp.
 
 **Cost.** None.
 
-**Tests.** `LostHistoryTest.aLotThatFellDueInAnOutageAtTheBackupGetsItsTimeBack`.
+**Tests.** `LostHistoryTest.aLotThatFellDueInAGapAtTheBackupGetsItsTimeBack`.

@@ -18,4 +18,4 @@ the folder's format rose too, at the first sync, and older releases refuse it.
 **Cost.** If gateways are upgraded before the last ledger, against the changelog's order, imports and conditional edits wait for it.
 Going back to an older release on one node now needs an empty folder. The walk runs only in a shard that has yet to step.
 
-**Tests.** `FormatsTest`, `UpgradeTest`, and `JournalTest.anOlderFolderTakesOnThisFormatWithItsFirstSync`.
+**Tests.** `FormatsTest`, `UpgradeTest`, and `WalWriterTest.anOlderFolderTakesOnThisFormatWithItsFirstSync`.

@@ -24,13 +24,13 @@ mtype lease = HELD;
 byte revokedAt, ackedAt, givenAt, owners = 1;
 bit committing, withGap;
 
-typedef Beat { byte clock; bit lost }
-typedef Watermark { byte beat, answered, turnedAwayAt; bit refusing }
-Beat slowBeat;
+typedef Heartbeat { byte clock; bit lost }
+typedef Watermark { byte heartbeat, answered, turnedAwayAt; bit refusing }
+Heartbeat slowHeartbeat;
 Watermark slowMark, mark;
 
 /* The lane. */
-byte lastBeat, readAt, turnedAwayAt;
+byte lastHeartbeat, readAt, turnedAwayAt;
 bit refusing;
 mtype bid = UNREAD;
 
@@ -40,19 +40,19 @@ byte owedUntil;
 
 #define LOST (!logged || lease == REVOKED || (committing && revokedAt > 0))
 
-inline hearBeat(sentAt, isLost) {
+inline hearHeartbeat(sentAt, isLost) {
 #ifdef ANY_BEAT
   refusing = isLost;
 #endif
   if
-  :: sentAt >= lastBeat -> lastBeat = sentAt; refusing = isLost
+  :: sentAt >= lastHeartbeat -> lastHeartbeat = sentAt; refusing = isLost
   :: else
   fi
 }
 
 inline report(into) {
-  into.beat = lastBeat;
-  into.answered = (bid == OPEN && readAt < lastBeat -> readAt : lastBeat);
+  into.heartbeat = lastHeartbeat;
+  into.answered = (bid == OPEN && readAt < lastHeartbeat -> readAt : lastHeartbeat);
   into.turnedAwayAt = turnedAwayAt;
   into.refusing = refusing
 }
@@ -67,13 +67,13 @@ inline report(into) {
 #ifdef OLD_ANSWER
 #define ACKED mark.refusing
 #else
-#define ACKED (mark.refusing && mark.beat > revokedAt)
+#define ACKED (mark.refusing && mark.heartbeat > revokedAt)
 #endif
 
 #if defined(RELEASE_AT_ONCE)
 #define RELEASED (ackedAt > 0)
 #elif defined(OLD_ANSWER)
-#define RELEASED (ackedAt > 0 && mark.answered == mark.beat)
+#define RELEASED (ackedAt > 0 && mark.answered == mark.heartbeat)
 #else
 #define RELEASED (ackedAt > 0 && mark.answered > ackedAt)
 #endif
@@ -88,15 +88,15 @@ active proctype shard() {
   do
   :: d_step { now < TIME -> now++ }
 
-  /* Beats and watermarks. */
-  :: d_step { hearBeat(now, LOST) }
-  :: d_step { slowBeat.clock == 0 -> slowBeat.clock = now; slowBeat.lost = LOST }
-  :: d_step { slowBeat.clock > 0 -> hearBeat(slowBeat.clock, slowBeat.lost) }
+  /* Heartbeats and watermarks. */
+  :: d_step { hearHeartbeat(now, LOST) }
+  :: d_step { slowHeartbeat.clock == 0 -> slowHeartbeat.clock = now; slowHeartbeat.lost = LOST }
+  :: d_step { slowHeartbeat.clock > 0 -> hearHeartbeat(slowHeartbeat.clock, slowHeartbeat.lost) }
   :: d_step { report(mark) }
-  :: d_step { slowMark.beat == 0 && lastBeat > 0 -> report(slowMark) }
+  :: d_step { slowMark.heartbeat == 0 && lastHeartbeat > 0 -> report(slowMark) }
   :: d_step {
-       slowMark.beat > 0 ->
-       mark.beat = slowMark.beat; mark.answered = slowMark.answered;
+       slowMark.heartbeat > 0 ->
+       mark.heartbeat = slowMark.heartbeat; mark.answered = slowMark.answered;
        mark.turnedAwayAt = slowMark.turnedAwayAt; mark.refusing = slowMark.refusing
      }
 
@@ -149,11 +149,11 @@ active proctype shard() {
        committing = 0; withGap = 0
      }
 
-  /* A planned hand-over logs no gap. The heir has only the log. */
+  /* A planned hand-over logs no gap. The successor has only the log. */
   :: d_step {
        owners < OWNERS ->
        owners++; committing = 0; withGap = 0; revokedAt = 0; ackedAt = 0; givenAt = 0;
-       mark.beat = 0; mark.answered = 0; mark.turnedAwayAt = 0; mark.refusing = 0;
+       mark.heartbeat = 0; mark.answered = 0; mark.turnedAwayAt = 0; mark.refusing = 0;
 #ifdef LEASES_IN_MEMORY
        lease = NONE
 #else

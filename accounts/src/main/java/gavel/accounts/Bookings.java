@@ -18,7 +18,7 @@ import java.util.List;
 /** What an accounts system has booked, for reconciling a cluster that has lost history with it. */
 public final class Bookings {
   private interface Question<T> {
-    T put(Database database) throws SQLException;
+    T put(SqliteDatabase database) throws SQLException;
   }
 
   private Bookings() {}
@@ -51,16 +51,16 @@ public final class Bookings {
     return rows(folder, "SELECT body FROM bookings", row -> parse(row.getString(1)));
   }
 
-  private static <T> List<T> rows(Path folder, String sql, Database.RowReader<T> reader)
+  private static <T> List<T> rows(Path folder, String sql, SqliteDatabase.RowReader<T> reader)
       throws IOException {
     return ask(folder, database -> database.rows(sql, reader));
   }
 
   private static <T> T ask(Path folder, Question<T> question) throws IOException {
-    if (!Files.exists(folder.resolve(Database.FILE))) {
-      throw new NoSuchFileException(folder.resolve(Database.FILE).toString());
+    if (!Files.exists(folder.resolve(SqliteDatabase.FILE))) {
+      throw new NoSuchFileException(folder.resolve(SqliteDatabase.FILE).toString());
     }
-    try (Database database = Database.openToRead(folder)) {
+    try (SqliteDatabase database = SqliteDatabase.openToRead(folder)) {
       return question.put(database);
     } catch (SQLException | IllegalArgumentException e) {
       throw new IOException("cannot read the bookings in " + folder + ": " + e.getMessage(), e);

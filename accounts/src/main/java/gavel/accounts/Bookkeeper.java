@@ -20,17 +20,17 @@ final class Bookkeeper implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Bookkeeper.class);
   private static final int MAX_WAITING = 8192;
 
-  private record Job(Database.Work<Verdict> work, CompletableFuture<Verdict> answer) {}
+  private record Job(SqliteDatabase.Work<Verdict> work, CompletableFuture<Verdict> answer) {}
 
   private final BlockingQueue<Job> waiting = new ArrayBlockingQueue<>(MAX_WAITING);
-  private final Database database;
+  private final SqliteDatabase database;
   private final Books books;
   private final Runs runs;
   private final ServedCluster served;
   private volatile Position position;
   private final Thread thread = Thread.ofPlatform().name("bookkeeper").unstarted(this::run);
 
-  private Bookkeeper(Database database, String pinnedCluster) throws SQLException {
+  private Bookkeeper(SqliteDatabase database, String pinnedCluster) throws SQLException {
     this.database = database;
     this.books = new Books(database);
     runs = new Runs(database);
@@ -38,7 +38,7 @@ final class Bookkeeper implements AutoCloseable {
     position = runs.position();
   }
 
-  static Bookkeeper start(Database database, String pinnedCluster) throws IOException {
+  static Bookkeeper start(SqliteDatabase database, String pinnedCluster) throws IOException {
     try {
       var bookkeeper = new Bookkeeper(database, pinnedCluster);
       bookkeeper.thread.start();
@@ -79,11 +79,11 @@ final class Bookkeeper implements AutoCloseable {
     return submit(() -> served.hears(cluster) ? Verdict.WHOLE : Verdict.OTHER_CLUSTER);
   }
 
-  private CompletableFuture<Verdict> submit(String cluster, Database.Work<Verdict> work) {
+  private CompletableFuture<Verdict> submit(String cluster, SqliteDatabase.Work<Verdict> work) {
     return submit(() -> served.admits(cluster) ? work.run() : Verdict.OTHER_CLUSTER);
   }
 
-  private CompletableFuture<Verdict> submit(Database.Work<Verdict> work) {
+  private CompletableFuture<Verdict> submit(SqliteDatabase.Work<Verdict> work) {
     var job = new Job(work, new CompletableFuture<>());
     if (!waiting.offer(job)) {
       job.answer().completeExceptionally(new RejectedExecutionException("too many are waiting"));

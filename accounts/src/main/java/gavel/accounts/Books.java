@@ -24,12 +24,12 @@ final class Books {
 
   private record Posting(String account, String currency, long amount) {}
 
-  private final Database database;
+  private final SqliteDatabase database;
 
   /** Every held shard asks about the same bookings twice a second. */
   private BooksDigest lastDigest = BooksDigest.OF_NONE;
 
-  Books(Database database) {
+  Books(SqliteDatabase database) {
     this.database = database;
   }
 
@@ -180,7 +180,7 @@ final class Books {
     Charge standing =
         database.first(
             "SELECT body FROM bookings WHERE settlement = ? ORDER BY sequence DESC LIMIT 1",
-            row -> Json.MAPPER.readValue(row.getString(1), Charge.class),
+            row -> AccountsJson.MAPPER.readValue(row.getString(1), Charge.class),
             charge.settlement());
     var postings = new ArrayList<Posting>();
     if (standing != null) {

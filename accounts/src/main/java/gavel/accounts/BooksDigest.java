@@ -10,7 +10,7 @@ record BooksDigest(long bookings, long sum) {
   static final BooksDigest OF_NONE = new BooksDigest(0, 0);
 
   /** Of the first so many bookings, whatever order they were booked in. */
-  static BooksDigest of(Database database, long bookings) throws SQLException {
+  static BooksDigest of(SqliteDatabase database, long bookings) throws SQLException {
     MessageDigest sha = sha256();
     long sum =
         database

@@ -85,7 +85,7 @@ record Charge(
    */
   static Charge parse(String body) {
     try {
-      Charge it = Json.MAPPER.readValue(body, Charge.class);
+      Charge it = AccountsJson.MAPPER.readValue(body, Charge.class);
       if (it == null
           || Stream.of(it.id, it.house, it.sale, it.lot, it.outcome, it.currency, it.at)
               .anyMatch(Objects::isNull)) {

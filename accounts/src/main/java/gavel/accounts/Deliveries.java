@@ -91,7 +91,7 @@ final class Deliveries {
   }
 
   private void check(Signed request) {
-    requirePassed(request, List.of(Json.MAPPER.readValue(request.body, Position[].class)));
+    requirePassed(request, List.of(AccountsJson.MAPPER.readValue(request.body, Position[].class)));
   }
 
   private void requirePassed(Signed request, List<Position> positions) {
@@ -102,7 +102,7 @@ final class Deliveries {
   }
 
   private void fence(Signed request) {
-    BooksRead read = Json.MAPPER.readValue(request.body, BooksRead.class);
+    BooksRead read = AccountsJson.MAPPER.readValue(request.body, BooksRead.class);
     if (await(bookkeeper.fence(request.cluster, request.fence, read)) == Verdict.GROWN) {
       throw new Refused(BODY_DIFFERS, "books_grown", "earlier owners have booked more than that");
     }

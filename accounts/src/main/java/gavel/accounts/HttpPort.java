@@ -55,7 +55,7 @@ public final class HttpPort implements AutoCloseable {
   private static final int MAX_UNANSWERED_BYTES = 64 << 10;
 
   /** For a whole request to arrive, and its answer to be taken. */
-  private static final long PATIENCE_SECONDS = 60;
+  private static final long TIMEOUT_SECONDS = 60;
 
   /** {@code trust} keeps its connection from being closed to make room. */
   @SuppressWarnings("ArrayRecordComponent")
@@ -262,7 +262,7 @@ public final class HttpPort implements AutoCloseable {
     private void waitAfresh(ChannelHandlerContext context) {
       stopWaiting();
       deadline =
-          context.executor().schedule(() -> context.close(), PATIENCE_SECONDS, TimeUnit.SECONDS);
+          context.executor().schedule(() -> context.close(), TIMEOUT_SECONDS, TimeUnit.SECONDS);
     }
 
     private void stopWaiting() {

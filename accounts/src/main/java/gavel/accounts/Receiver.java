@@ -67,8 +67,8 @@ public final class Receiver implements AutoCloseable {
       Staff staff,
       int maxConnections)
       throws IOException {
-    Database writing = Database.open(data);
-    this.reports = new Reports(Database.open(data));
+    SqliteDatabase writing = SqliteDatabase.open(data);
+    this.reports = new Reports(SqliteDatabase.open(data));
     this.staff = staff;
     this.bookkeeper = Bookkeeper.start(writing, pinnedCluster);
     this.deliveries = new Deliveries(signatures, bookkeeper);
@@ -196,7 +196,7 @@ public final class Receiver implements AutoCloseable {
         new DefaultFullHttpResponse(
             HttpVersion.HTTP_1_1,
             HttpResponseStatus.valueOf(status),
-            Unpooled.wrappedBuffer(Json.MAPPER.writeValueAsBytes(body)));
+            Unpooled.wrappedBuffer(AccountsJson.MAPPER.writeValueAsBytes(body)));
     response.headers().set("Content-Type", type);
     return response;
   }

@@ -36,9 +36,9 @@ final class Reports implements AutoCloseable {
 
   record Balance(String account, String currency, BigInteger balance) {}
 
-  private final Database database;
+  private final SqliteDatabase database;
 
-  Reports(Database database) {
+  Reports(SqliteDatabase database) {
     this.database = database;
   }
 

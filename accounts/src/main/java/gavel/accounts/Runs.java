@@ -23,11 +23,11 @@ final class Runs {
   private static final Pattern FORM = Pattern.compile("run=(\\d{1,18}), bookings=(\\d{1,18})");
   private static final long ID_BOUND = 1_000_000_000_000_000_000L;
 
-  private final Database database;
+  private final SqliteDatabase database;
   private final long id = new SecureRandom().nextLong(ID_BOUND);
 
   /** Begins a run. */
-  Runs(Database database) throws SQLException {
+  Runs(SqliteDatabase database) throws SQLException {
     this.database = database;
     database.update("INSERT INTO runs (id, began_after) VALUES (?, ?)", id, bookings());
   }

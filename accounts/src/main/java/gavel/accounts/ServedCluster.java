@@ -29,13 +29,13 @@ final class ServedCluster {
 
   private record Newcomer(long calledAt, long waitedMillis) {}
 
-  private final Database database;
+  private final SqliteDatabase database;
   private final String pin;
   private final LongSupplier millis;
   private final Map<String, Newcomer> newcomers = new HashMap<>();
 
   /** {@code pin} is the only id to serve, or "". */
-  ServedCluster(Database database, String pin, LongSupplier millis) {
+  ServedCluster(SqliteDatabase database, String pin, LongSupplier millis) {
     this.database = database;
     this.pin = pin;
     this.millis = millis;

@@ -174,7 +174,7 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
 
   private FullHttpRequest request(String id, Object content, Fence fence, long time) {
     long now = time / 1000;
-    String body = Json.MAPPER.writeValueAsString(content);
+    String body = AccountsJson.MAPPER.writeValueAsString(content);
     FullHttpRequest request = poster.request(body.getBytes(UTF_8));
     request
         .headers()

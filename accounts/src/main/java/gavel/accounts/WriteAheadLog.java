@@ -18,7 +18,7 @@ final class WriteAheadLog {
   private WriteAheadLog() {}
 
   /** A crash can tear the last commit, which nobody was told of. It cannot tear an earlier one. */
-  static boolean hidesCommits(Path file, Database database) throws IOException, SQLException {
+  static boolean hidesCommits(Path file, SqliteDatabase database) throws IOException, SQLException {
     ByteBuffer log = read(file);
     if (log.limit() < HEADER) {
       return false;

@@ -17,7 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BookingsTest {
-  private static final String LOG = Database.FILE + "-wal";
+  private static final String LOG = SqliteDatabase.FILE + "-wal";
 
   @TempDir Path data;
   @TempDir Path copy;
@@ -33,7 +33,7 @@ class BookingsTest {
       }
       assertThat(Bookings.read(data)).as("while it runs").hasSize(5);
       assertThat(Bookings.highestToken(data)).isEqualTo(9);
-      Files.copy(data.resolve(Database.FILE), copy.resolve(Database.FILE));
+      Files.copy(data.resolve(SqliteDatabase.FILE), copy.resolve(SqliteDatabase.FILE));
       Files.copy(data.resolve(LOG), copy.resolve(LOG));
     }
     assertThat(Bookings.read(data)).as("once it has stopped").hasSize(5);
@@ -48,7 +48,7 @@ class BookingsTest {
 
   @Test
   void anEmptyFileIsNotTakenForEmptyBooks() throws Exception {
-    Files.createFile(copy.resolve(Database.FILE));
+    Files.createFile(copy.resolve(SqliteDatabase.FILE));
 
     assertThatIOException().isThrownBy(() -> Bookings.read(copy));
   }

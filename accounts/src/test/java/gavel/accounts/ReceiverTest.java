@@ -232,8 +232,8 @@ class ReceiverTest {
   @Test
   void booksThatWerePutBackAreKnownEvenOnceTheyHaveGrownAgain(@TempDir Path copy) throws Exception {
     Position first = book(1);
-    try (Database live = Database.open(data)) {
-      live.update("VACUUM INTO ?", copy.resolve(Database.FILE).toString());
+    try (SqliteDatabase live = SqliteDatabase.open(data)) {
+      live.update("VACUUM INTO ?", copy.resolve(SqliteDatabase.FILE).toString());
     }
     Position second = book(2);
     restartOn(data);
@@ -374,7 +374,7 @@ class ReceiverTest {
 
   @Test
   void aTokenAlteredOnTheWayFencesNobody() throws Exception {
-    String body = Json.MAPPER.writeValueAsString(Charge.of(sold(1).build()));
+    String body = AccountsJson.MAPPER.writeValueAsString(Charge.of(sold(1).build()));
     assertThat(call(signed(body).setHeader(Fence.HEADER, "shard=1, token=999")).statusCode())
         .isEqualTo(401);
     assertThat(call(signed(body)).statusCode()).isEqualTo(200);
@@ -429,7 +429,7 @@ class ReceiverTest {
 
   private JsonNode read(String path, String house) throws Exception {
     var request = HttpRequest.newBuilder(url(path)).header("Authorization", "Bearer " + house);
-    return Json.MAPPER.readTree(call(request).body());
+    return AccountsJson.MAPPER.readTree(call(request).body());
   }
 
   private static HttpResponse<String> call(HttpRequest.Builder request) throws Exception {

@@ -23,13 +23,13 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(120)
 class ServedClusterTest {
   @TempDir Path data;
-  private Database database;
+  private SqliteDatabase database;
   private ServedCluster served;
   private long now;
 
   @BeforeEach
   void serveTheLiveCluster() throws Exception {
-    database = Database.open(data);
+    database = SqliteDatabase.open(data);
     restart("");
     assertThat(served.admits("live")).isTrue();
   }
@@ -98,7 +98,7 @@ class ServedClusterTest {
   void aLedgerWithNoIdIsServedOnlyUntilAnIdIsKnown(@TempDir Path other) throws Exception {
     assertThat(keepsAsking("")).isFalse();
 
-    try (var fresh = Database.open(other)) {
+    try (var fresh = SqliteDatabase.open(other)) {
       assertThat(new ServedCluster(fresh, "", () -> now).admits("")).isTrue();
       assertThat(new ServedCluster(fresh, "live", () -> now).admits("")).isFalse();
     }

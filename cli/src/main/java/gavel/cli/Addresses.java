@@ -17,7 +17,7 @@ final class Addresses {
       URI uri = URI.create("tcp://" + text);
       return InetSocketAddress.createUnresolved(uri.getHost(), uri.getPort());
     } catch (IllegalArgumentException e) {
-      throw new Failure("'" + text + "' is not HOST:PORT", e);
+      throw new CommandFailure("'" + text + "' is not HOST:PORT", e);
     }
   }
 
@@ -25,7 +25,7 @@ final class Addresses {
     InetSocketAddress written = check(text);
     var address = new InetSocketAddress(written.getHostString(), written.getPort());
     if (address.isUnresolved()) {
-      throw new Failure("the host of '" + text + "' is unknown");
+      throw new CommandFailure("the host of '" + text + "' is unknown");
     }
     return address;
   }
@@ -33,7 +33,7 @@ final class Addresses {
   static InetSocketAddress convert(String text) {
     try {
       return parse(text);
-    } catch (Failure e) {
+    } catch (CommandFailure e) {
       throw new TypeConversionException(e.getMessage());
     }
   }

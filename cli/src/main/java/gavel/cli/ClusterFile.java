@@ -82,7 +82,7 @@ public record ClusterFile(
         .findAny()
         .orElseThrow(
             () ->
-                new Failure(
+                new CommandFailure(
                     "this cluster has no node '%s', only %s"
                         .formatted(name, nodes.stream().map(Node::name).toList())));
   }

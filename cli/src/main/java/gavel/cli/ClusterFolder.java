@@ -63,13 +63,13 @@ public final class ClusterFolder {
 
   public ClusterFile read() throws IOException {
     if (!exists()) {
-      throw new Failure(
+      throw new CommandFailure(
           "there is no cluster in " + path() + "; name one with --dir, or run: " + command("up"));
     }
     try {
       return Json.MAPPER.readValue(Files.readAllBytes(clusterFile()), ClusterFile.class);
     } catch (JacksonException e) {
-      throw new Failure(clusterFile() + " is damaged: " + e.getOriginalMessage(), e);
+      throw new CommandFailure(clusterFile() + " is damaged: " + e.getOriginalMessage(), e);
     }
   }
 

@@ -76,11 +76,11 @@ final class ClusterPlan {
     int wanted = Objects.requireNonNullElse(asked, nodes.isEmpty() ? initial : nodes.size());
     requireWithin("--" + role + "s", wanted, 1, most);
     if (wanted < nodes.size()) {
-      throw new Failure(
+      throw new CommandFailure(
           "this cluster has %d %ss, and 'up' only adds nodes".formatted(nodes.size(), role));
     }
     if (role == Role.LEDGER && !before.formed() && !nodes.isEmpty() && wanted > nodes.size()) {
-      throw new Failure("this cluster has not formed yet; run 'up' without --ledgers first");
+      throw new CommandFailure("this cluster has not formed yet; run 'up' without --ledgers first");
     }
     for (int number = nodes.size() + 1; number <= wanted; number++) {
       String name = role == Role.ACCOUNTS ? role.toString() : role + "-" + number;
@@ -92,13 +92,15 @@ final class ClusterPlan {
 
   private static void requireUnchanged(String option, @Nullable Integer asked, int actual) {
     if (asked != null && asked != actual) {
-      throw new Failure("this cluster was made with %s %d and keeps it".formatted(option, actual));
+      throw new CommandFailure(
+          "this cluster was made with %s %d and keeps it".formatted(option, actual));
     }
   }
 
   private static void requireWithin(String option, int value, int least, int most) {
     if (value < least || value > most) {
-      throw new Failure("%s must be from %d to %d, not %d".formatted(option, least, most, value));
+      throw new CommandFailure(
+          "%s must be from %d to %d, not %d".formatted(option, least, most, value));
     }
   }
 }

@@ -1,6 +1,6 @@
 package gavel.cli;
 
-import gavel.cli.Api.Answer;
+import gavel.cli.ApiClient.Answer;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -17,9 +17,9 @@ final class Demo {
   private static final int MAX_ROUNDS = 1000;
   private static final Set<String> CLOSED = Set.of("sold", "passed", "withdrawn", "void");
 
-  private final Api api;
+  private final ApiClient api;
 
-  Demo(Api api) {
+  Demo(ApiClient api) {
     this.api = api;
   }
 
@@ -68,7 +68,7 @@ final class Demo {
 
   private static boolean succeeded(Answer answer) {
     if (!answer.ok() && !answer.temporary()) {
-      throw new Failure("cannot set up the demo: " + answer.detail());
+      throw new CommandFailure("cannot set up the demo: " + answer.detail());
     }
     return answer.ok();
   }

@@ -133,13 +133,13 @@ final class GatewayCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (requestRate < 1 || requestRate > 1_000_000) {
-      throw new Failure("--max-request-rate must be from 1 to 1000000");
+      throw new CommandFailure("--max-request-rate must be from 1 to 1000000");
     }
     if (bidRate < 1 || bidRate > 1_000_000) {
-      throw new Failure("--max-bid-rate must be from 1 to 1000000");
+      throw new CommandFailure("--max-bid-rate must be from 1 to 1000000");
     }
     if (drainSeconds < 0 || drainSeconds > MAX_DRAIN_SECONDS) {
-      throw new Failure("--drain-seconds must be from 0 to " + MAX_DRAIN_SECONDS);
+      throw new CommandFailure("--drain-seconds must be from 0 to " + MAX_DRAIN_SECONDS);
     }
     String name =
         givenName != null
@@ -170,7 +170,7 @@ final class GatewayCommand implements Callable<Integer> {
   private @Nullable Supplier<SslContext> tls(Secrets secrets) throws IOException {
     if (tls != null) {
       if (http.plain || !http.names.isEmpty()) {
-        throw new Failure("--tls-cert goes with neither --plain-http nor --tls-name");
+        throw new CommandFailure("--tls-cert goes with neither --plain-http nor --tls-name");
       }
       return CertificateFiles.watch(tls.certificate, tls.key);
     }

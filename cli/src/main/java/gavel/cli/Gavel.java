@@ -116,7 +116,7 @@ public final class Gavel {
     Exception cause = error instanceof UncheckedIOException wrapper ? wrapper.getCause() : error;
     String line =
         switch (cause) {
-          case Failure e -> e.getMessage();
+          case CommandFailure e -> e.getMessage();
           case IllegalArgumentException e when e.getMessage() != null -> e.getMessage();
           case NoSuchFileException e -> e.getFile() + " does not exist";
           case AccessDeniedException e -> e.getFile() + ": permission denied";

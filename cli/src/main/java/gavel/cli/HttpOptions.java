@@ -41,7 +41,7 @@ final class HttpOptions {
   /** TLS with a certificate from the cluster's authority, or null for none. */
   @Nullable SslContext tls(InetSocketAddress listen, Secrets secrets) throws IOException {
     if (plain && !names.isEmpty()) {
-      throw new Failure("--tls-name does not go with --plain-http");
+      throw new CommandFailure("--tls-name does not go with --plain-http");
     }
     if (plain || !exposes(listen)) {
       return null;

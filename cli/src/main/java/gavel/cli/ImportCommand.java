@@ -2,7 +2,7 @@ package gavel.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import gavel.cli.Api.Answer;
+import gavel.cli.ApiClient.Answer;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.net.URLEncoder;
@@ -108,13 +108,13 @@ final class ImportCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (Files.isDirectory(file) || Files.size(file) > MAX_FILE_BYTES) {
-      throw new Failure(file + " must be a file of at most 32 MiB");
+      throw new CommandFailure(file + " must be a file of at most 32 MiB");
     }
     byte[] content = Files.readAllBytes(file);
     String salePath = "/v1/sales/" + encode(sale);
     // Two threads that initialise the same classes can deadlock.
     PRELOAD.join();
-    Api api = connect();
+    ApiClient api = connect();
     String path =
         salePath + (bidders ? "/bidders/import" : "/catalogue") + query(revision(api, salePath));
     // A virtual thread would start the JDK's poller, for which the JVM waits 0.3 s as it exits.
@@ -127,7 +127,7 @@ final class ImportCommand implements Callable<Integer> {
       if (answer.body().has("questions")) {
         printChoices(answer.body().get("questions"));
       }
-      throw new Failure(answer.detail());
+      throw new CommandFailure(answer.detail());
     }
     answer.body().path("preview").forEach(ImportCommand::printPreview);
     printChanges(answer.body().path("changes"), api, salePath);
@@ -139,7 +139,7 @@ final class ImportCommand implements Callable<Integer> {
    * The sale's revision, by which a copy that arrives late cannot undo later work. A cluster that
    * is still being upgraded has none.
    */
-  private @Nullable String revision(Api api, String salePath) throws InterruptedException {
+  private @Nullable String revision(ApiClient api, String salePath) throws InterruptedException {
     if (dryRun) {
       return null;
     }
@@ -149,20 +149,20 @@ final class ImportCommand implements Callable<Integer> {
       summary = api.get(salePath + "/summary");
     }
     if (!summary.ok()) {
-      throw new Failure(summary.detail());
+      throw new CommandFailure(summary.detail());
     }
     return summary.body().has("revision") ? summary.body().get("revision").asString() : null;
   }
 
   /** A gateway that is running holds a read for as long as another import is being saved. */
-  private static boolean isBusy(Api api, Answer answer) {
+  private static boolean isBusy(ApiClient api, Answer answer) {
     return answer.temporary() && (answer.hasCode() || api.get("/healthz").ok());
   }
 
   /** Outlasts a change of owner. The key gets the first answer back, if that was lost. */
-  private static Answer upload(Api api, String path, byte[] content, Runnable connected)
+  private static Answer upload(ApiClient api, String path, byte[] content, Runnable connected)
       throws InterruptedException {
-    Api keyed = api.keyed(Long.toHexString(ThreadLocalRandom.current().nextLong()));
+    ApiClient keyed = api.keyed(Long.toHexString(ThreadLocalRandom.current().nextLong()));
     Answer answer = keyed.send("POST", path, FILE_TYPE, content, connected);
     Answer reported = answer;
     for (int retry = 0; retry < MAX_RETRIES && answer.temporary() && answer.hasCode(); retry++) {
@@ -179,23 +179,23 @@ final class ImportCommand implements Callable<Integer> {
     JsonMapper.shared().readTree("{}");
   }
 
-  private Api connect() throws IOException {
+  private ApiClient connect() throws IOException {
     String token = System.getenv("GAVEL_TOKEN");
     if (gateway != null) {
       if (token == null) {
-        throw new Failure("--gateway needs a staff token in the variable GAVEL_TOKEN");
+        throw new CommandFailure("--gateway needs a staff token in the variable GAVEL_TOKEN");
       }
-      var api = new Api(gateway, token);
+      var api = new ApiClient(gateway, token);
       return caFile == null ? api : api.trusting(caFile);
     }
     ClusterFile cluster = folder.read();
     for (String url : cluster.gateways()) {
-      var api = new Api(url, token == null ? cluster.staffToken() : token);
+      var api = new ApiClient(url, token == null ? cluster.staffToken() : token);
       if (api.get("/healthz").ok()) {
         return api;
       }
     }
-    throw new Failure("no gateway answers; start the cluster with: " + folder.command("up"));
+    throw new CommandFailure("no gateway answers; start the cluster with: " + folder.command("up"));
   }
 
   private String query(@Nullable String revision) {
@@ -226,7 +226,7 @@ final class ImportCommand implements Callable<Integer> {
     return URLEncoder.encode(text, UTF_8).replace("+", "%20");
   }
 
-  private void showProgress(Api api, String salePath) {
+  private void showProgress(ApiClient api, String salePath) {
     try {
       for (int seconds = 1; ; seconds++) {
         Thread.sleep(Duration.ofSeconds(1));
@@ -283,13 +283,13 @@ final class ImportCommand implements Callable<Integer> {
         line.path("row").asInt(), line.path("about").asString(), line.path("text").asString());
   }
 
-  private void printChanges(JsonNode changes, Api api, String salePath) {
+  private void printChanges(JsonNode changes, ApiClient api, String salePath) {
     if (changes.isEmpty()) {
       return;
     }
     Answer terms = api.get(salePath);
     if (!terms.ok()) {
-      throw new Failure(terms.detail());
+      throw new CommandFailure(terms.detail());
     }
     for (JsonNode change : changes) {
       System.out.printf(

@@ -150,7 +150,7 @@ final class LedgerCommand implements Callable<Integer> {
 
   private String address() {
     if (advertise == null && listen.getAddress().isAnyLocalAddress()) {
-      throw new Failure("a node that listens on every address needs --advertise HOST:PORT");
+      throw new CommandFailure("a node that listens on every address needs --advertise HOST:PORT");
     }
     String address = advertise == null ? Addresses.format(listen) : advertise;
     Addresses.check(address);
@@ -162,10 +162,11 @@ final class LedgerCommand implements Callable<Integer> {
       return "";
     }
     if (!toJoin.matches(Secrets.CLUSTER_ID) || !founders.isEmpty()) {
-      throw new Failure("--join takes an id as 'gavel status' prints one, and excludes --found");
+      throw new CommandFailure(
+          "--join takes an id as 'gavel status' prints one, and excludes --found");
     }
     if (!List.of("", toJoin).contains(secrets.pinnedCluster())) {
-      throw new Failure("--join names another cluster than cluster_id in the secrets file");
+      throw new CommandFailure("--join names another cluster than cluster_id in the secrets file");
     }
     return toJoin;
   }
@@ -173,13 +174,14 @@ final class LedgerCommand implements Callable<Integer> {
   private Settings place(FoundersPeers peers) throws IOException {
     List<Node> founding = nodes(founders);
     if (founding.stream().anyMatch(founder -> founder.getName().isEmpty())) {
-      throw new Failure("--found takes NAME=HOST:PORT for each node");
+      throw new CommandFailure("--found takes NAME=HOST:PORT for each node");
     }
     if (!founding.isEmpty() && founding.stream().noneMatch(each -> each.getName().equals(name))) {
-      throw new Failure("--found does not list " + name + "; a node that joins takes --seed");
+      throw new CommandFailure(
+          "--found does not list " + name + "; a node that joins takes --seed");
     }
     if (seeds.isEmpty() && founding.isEmpty()) {
-      throw new Failure(
+      throw new CommandFailure(
           "give --seed to join a cluster or to wait for 'gavel init', or --found to start a new one");
     }
     List<Node> known = new ArrayList<>(seeds.isEmpty() ? founding : nodes(seeds));

@@ -29,7 +29,7 @@ public final class LocalCluster {
       var cluster = new LocalCluster(folder, folder.read());
       Node node = cluster.file.node(name);
       if (cluster.processes.isRunning(node)) {
-        throw new Failure(name + " is already running, as process " + node.pid());
+        throw new CommandFailure(name + " is already running, as process " + node.pid());
       }
       requireFreePorts(List.of(node));
       Node started = cluster.launch(List.of(node)).getFirst();
@@ -46,7 +46,7 @@ public final class LocalCluster {
 
   /** Whether a ledger node would serve a shard at full speed. */
   public static boolean isWarm(Node ledger) {
-    return new Api("http://" + ledger.monitorAddress(), "").get("/readyz").ok();
+    return new ApiClient("http://" + ledger.monitorAddress(), "").get("/readyz").ok();
   }
 
   ClusterFile file() {
@@ -72,7 +72,7 @@ public final class LocalCluster {
     try {
       Runtime.getRuntime().addShutdownHook(new Thread(this::launched));
     } catch (IllegalStateException shuttingDown) {
-      throw new Failure("interrupted");
+      throw new CommandFailure("interrupted");
     }
     List<String> ifEmpty = optionsForAnEmptyLedger();
     folder.write(file);

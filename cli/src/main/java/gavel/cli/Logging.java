@@ -35,7 +35,7 @@ public final class Logging extends ContextAwareBase implements Configurator {
     appender.setContext(context);
     appender.setTarget("System.err");
     appender.setEncoder(encoder);
-    appender.addFilter(new WithoutRehearsals());
+    appender.addFilter(new WithoutWarmUps());
     appender.start();
 
     Logger root = context.getLogger(Logger.ROOT_LOGGER_NAME);
@@ -74,10 +74,10 @@ public final class Logging extends ContextAwareBase implements Configurator {
     }
   }
 
-  private static final class WithoutRehearsals extends Filter<ILoggingEvent> {
+  private static final class WithoutWarmUps extends Filter<ILoggingEvent> {
     @Override
     public FilterReply decide(ILoggingEvent event) {
-      return event.getThreadName().startsWith(LedgerProcess.REHEARSAL_THREADS)
+      return event.getThreadName().startsWith(LedgerProcess.WARM_UP_THREADS)
           ? FilterReply.DENY
           : FilterReply.NEUTRAL;
     }

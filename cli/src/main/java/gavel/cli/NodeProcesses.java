@@ -82,9 +82,9 @@ final class NodeProcesses {
     try (var lines = Files.lines(log)) {
       String last =
           lines.filter(line -> !line.startsWith("\t")).reduce("", (earlier, later) -> later);
-      throw new Failure("%s stopped: %.300s (see %s)".formatted(node.name(), last, log));
+      throw new CommandFailure("%s stopped: %.300s (see %s)".formatted(node.name(), last, log));
     } catch (IOException e) {
-      throw new Failure(node.name() + " stopped, and " + log + " cannot be read", e);
+      throw new CommandFailure(node.name() + " stopped, and " + log + " cannot be read", e);
     }
   }
 
@@ -107,7 +107,7 @@ final class NodeProcesses {
     if (!Poll.until(GRACE, () -> running(nodes).isEmpty())) {
       running(nodes).forEach(ProcessHandle::destroyForcibly);
       if (!Poll.until(GRACE, () -> running(nodes).isEmpty())) {
-        throw new Failure("these processes outlive even SIGKILL: " + running(nodes));
+        throw new CommandFailure("these processes outlive even SIGKILL: " + running(nodes));
       }
     }
   }

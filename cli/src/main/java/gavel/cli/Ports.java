@@ -33,7 +33,7 @@ final class Ports {
   static void requireFree(InetSocketAddress address) throws InterruptedException {
     // A process that was just killed keeps its ports until its memory has been freed.
     if (!Poll.until(Duration.ofSeconds(2), () -> isFree(address))) {
-      throw new Failure(
+      throw new CommandFailure(
           "port %d on %s is in use or not available; free it or choose another"
               .formatted(address.getPort(), address.getHostString()));
     }

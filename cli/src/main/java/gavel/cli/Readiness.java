@@ -41,7 +41,7 @@ final class Readiness implements AutoCloseable {
   }
 
   boolean othersServe() {
-    while (!unready.isEmpty() && new Api(unready.element().url(), "").get("/readyz").ok()) {
+    while (!unready.isEmpty() && new ApiClient(unready.element().url(), "").get("/readyz").ok()) {
       unready.remove();
     }
     return unready.isEmpty();
@@ -52,7 +52,7 @@ final class Readiness implements AutoCloseable {
     for (NodeStatus status : survey.statuses().values()) {
       if (status.getHeld()
           && started.stream().anyMatch(node -> node.name().equals(status.getNode().getName()))) {
-        throw new Failure(status.getNode().getName() + " says: " + status.getWaiting());
+        throw new CommandFailure(status.getNode().getName() + " says: " + status.getWaiting());
       }
     }
     return survey.serving()

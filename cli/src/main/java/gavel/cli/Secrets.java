@@ -34,7 +34,7 @@ public final class Secrets {
     try (Reader reader = Files.newBufferedReader(file)) {
       secrets.entries.load(reader);
     } catch (CharacterCodingException | IllegalArgumentException e) {
-      throw new Failure(file + " is not a file of secrets, as 'gavel secrets' writes", e);
+      throw new CommandFailure(file + " is not a file of secrets, as 'gavel secrets' writes", e);
     }
     return secrets;
   }
@@ -63,7 +63,7 @@ public final class Secrets {
   public List<String> cluster() {
     List<String> secrets = entry("cluster");
     if (secrets.getFirst().length() < SECRET_BYTES) {
-      throw new Failure(
+      throw new CommandFailure(
           "%s has a 'cluster' secret of under %d characters, which could be guessed; 'gavel secrets' writes a random one"
               .formatted(file, SECRET_BYTES));
     }
@@ -92,7 +92,8 @@ public final class Secrets {
   public String pinnedCluster() {
     String id = entries.getProperty("cluster_id", "").strip();
     if (!id.isEmpty() && !id.matches(CLUSTER_ID)) {
-      throw new Failure(file + " has a cluster_id that is not an id, as 'gavel status' prints one");
+      throw new CommandFailure(
+          file + " has a cluster_id that is not an id, as 'gavel status' prints one");
     }
     return id;
   }
@@ -105,11 +106,12 @@ public final class Secrets {
   private List<String> entry(String name) {
     String value = entries.getProperty(name, "").strip();
     if (value.isEmpty()) {
-      throw new Failure(file + " has no '" + name + "' secret; 'gavel secrets' writes all three");
+      throw new CommandFailure(
+          file + " has no '" + name + "' secret; 'gavel secrets' writes all three");
     }
     List<String> values = List.of(value.split("\\s*,\\s*", 0));
     if (values.isEmpty() || values.contains("")) {
-      throw new Failure(file + " has an empty secret among those of '" + name + "'");
+      throw new CommandFailure(file + " has an empty secret among those of '" + name + "'");
     }
     return values;
   }

@@ -15,7 +15,8 @@ final class SecretsCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     if (Files.exists(file)) {
-      throw new Failure(file + " already exists; replacing it would lock a running cluster out");
+      throw new CommandFailure(
+          file + " already exists; replacing it would lock a running cluster out");
     }
     Secrets.generate(file);
     return 0;

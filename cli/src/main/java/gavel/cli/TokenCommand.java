@@ -35,7 +35,7 @@ final class TokenCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     if (hours < 1) {
-      throw new Failure("--hours must be at least 1");
+      throw new CommandFailure("--hours must be at least 1");
     }
     try {
       Fields.checkId("NAME", name);
@@ -44,7 +44,7 @@ final class TokenCommand implements Callable<Integer> {
         Fields.checkId("--sale", sale);
       }
     } catch (Problem notAnId) {
-      throw new Failure(notAnId.detail());
+      throw new CommandFailure(notAnId.detail());
     }
     System.out.println(
         new Tokens(secrets.read().token()).issue(house, name, role, sale, Duration.ofHours(hours)));

@@ -71,7 +71,7 @@ final class UpCommand implements Callable<Integer> {
     if (existing != null
         && existing.demo() != planned.demo()
         && existing.nodes(Role.GATEWAY).stream().anyMatch(processes::isRunning)) {
-      throw new Failure(
+      throw new CommandFailure(
           "the running gateways would go on signing guests in; before --no-demo, run: "
               + folder.command("down"));
     }
@@ -85,7 +85,7 @@ final class UpCommand implements Callable<Integer> {
     var cluster = new LocalCluster(folder, planned.withStaffToken(token));
     List<Node> stopped = cluster.stopped();
     if (stopped.isEmpty()) {
-      throw new Failure(
+      throw new CommandFailure(
           "the cluster in %s is already running at %s; stop it with: %s"
               .formatted(folder.path(), planned.gateways().getFirst(), folder.command("down")));
     }
@@ -107,7 +107,7 @@ final class UpCommand implements Callable<Integer> {
       }
     }
     if (planned.demo()) {
-      var demo = new Demo(new Api(planned.gateways().getFirst(), token));
+      var demo = new Demo(new ApiClient(planned.gateways().getFirst(), token));
       await(cluster, processes, "the demo sales", demo::install);
     }
     return cluster.file();
@@ -150,7 +150,7 @@ final class UpCommand implements Callable<Integer> {
       LocalCluster cluster, NodeProcesses processes, String what, Poll.Condition condition)
       throws InterruptedException {
     if (!Poll.until(LONGEST_START, whileAllRun(cluster, processes, condition))) {
-      throw new Failure(
+      throw new CommandFailure(
           "gave up waiting for %s; see the logs in %s".formatted(what, folder.logsDir()));
     }
   }

@@ -86,7 +86,7 @@ class ExposedNodesIT {
     staff = printed("token", "boss", "--role=admin", "--house=north");
     for (String url :
         List.of(https(GATEWAY), http(PLAIN_GATEWAY), https(ACCOUNTS), https(MONITOR))) {
-      Api anyone = api(url, "");
+      ApiClient anyone = api(url, "");
       assertThat(Poll.until(PATIENCE, () -> anyone.get("/readyz").ok())).as(url).isTrue();
     }
     var trust = HttpOptions.jdk(SslContextBuilder.forClient().trustManager(authority.toFile()));
@@ -145,7 +145,7 @@ class ExposedNodesIT {
 
   @Test
   void aProvidersStaffReadTheBooks() throws Exception {
-    Api books = api(https(ACCOUNTS), booksProvider.token("vera", "viewer"));
+    ApiClient books = api(https(ACCOUNTS), booksProvider.token("vera", "viewer"));
     assertThat(Poll.until(PATIENCE, () -> books.get("/v1/balances?sale=s").ok())).isTrue();
   }
 
@@ -174,7 +174,7 @@ class ExposedNodesIT {
     Run.of(command).succeeded();
 
     call(staff, "POST", "/v1/sales/live/lots/1/withdraw", Map.of("reason", "cracked"));
-    Api books = api(https(ACCOUNTS), staff);
+    ApiClient books = api(https(ACCOUNTS), staff);
     Poll.Condition booked =
         () -> books.get("/v1/settlements?sale=live").body().findValue("outcome") != null;
     assertThat(Poll.until(PATIENCE, booked)).isTrue();
@@ -202,14 +202,14 @@ class ExposedNodesIT {
     BlockingQueue<JsonNode> notices = new LinkedBlockingQueue<>();
     try (LotStream stream = client.stream(bob, listener(notices))) {
       stream.watch("s", "1");
-      Api once = api(https(GATEWAY), bob);
+      ApiClient once = api(https(GATEWAY), bob);
       Poll.Condition askedInVain =
           () -> {
             assertThat(once.get("/v1/me").status()).isEqualTo(503);
             return provider.failedFetches.get() > 0 && !notices.isEmpty();
           };
       assertThat(Poll.until(PATIENCE, askedInVain)).isTrue();
-      Api.Answer refusal =
+      ApiClient.Answer refusal =
           PatientApi.first(() -> once.get("/v1/me"), it -> it.hasCode() || it.ok());
       assertThat(refusal.body().path("code").asString()).isEqualTo("keys_unavailable");
 
@@ -242,7 +242,7 @@ class ExposedNodesIT {
   }
 
   private void call(String token, String method, String path, Object body) throws Exception {
-    Api.Answer answer = patient(https(GATEWAY), token).sendJson(method, path, body);
+    ApiClient.Answer answer = patient(https(GATEWAY), token).sendJson(method, path, body);
     assertThat(answer.status()).as(answer.detail()).isBetween(200, 201);
   }
 
@@ -268,8 +268,8 @@ class ExposedNodesIT {
     return gavel(all.toArray()).succeeded().strip();
   }
 
-  private Api api(String url, String token) throws IOException {
-    return new Api(url, token).trusting(authority);
+  private ApiClient api(String url, String token) throws IOException {
+    return new ApiClient(url, token).trusting(authority);
   }
 
   private PatientApi patient(String url, String token) throws IOException {

@@ -153,7 +153,7 @@ class LocalClusterIT {
     for (Duration lead = Duration.ofSeconds(1); ; lead = lead.multipliedBy(2)) {
       Instant end = Instant.now().plus(lead).truncatedTo(ChronoUnit.MILLIS);
       var spec = Map.of("title", "Jug", "opening", 10_000, "ends_at", end.toString());
-      Api.Answer answer = api.sendJson("PUT", TIMED_LOT, spec);
+      ApiClient.Answer answer = api.sendJson("PUT", TIMED_LOT, spec);
       if (answer.ok()) {
         return end;
       }
@@ -271,7 +271,7 @@ class LocalClusterIT {
 
   private void rostrum(String action) throws InterruptedException {
     var command = Map.of("action", action, "version", json(staff("GET", LOT, "")).get("version"));
-    Api.Answer answer =
+    ApiClient.Answer answer =
         new PatientApi(gateway(0), first.staffToken()).sendJson("POST", LOT + "/rostrum", command);
     assertThat(answer.ok()).as(answer.detail()).isTrue();
   }
@@ -305,7 +305,7 @@ class LocalClusterIT {
   }
 
   private JsonNode await(String url, Predicate<JsonNode> done) throws InterruptedException {
-    var api = new Api(url, first.staffToken());
+    var api = new ApiClient(url, first.staffToken());
     assertThat(Poll.until(PATIENCE, () -> done.test(api.get("").body()))).as(url).isTrue();
     return json(send("GET", url, first.staffToken(), ""));
   }

@@ -48,7 +48,7 @@ class OperationsGuideTest {
     var status = new StatusCommand();
     new CommandLine(status).setOut(new PrintWriter(out)).parseArgs("--json", "--dir=" + noCluster);
 
-    assertThatThrownBy(status::call).isInstanceOf(Failure.class);
+    assertThatThrownBy(status::call).isInstanceOf(CommandFailure.class);
 
     assertThat(JsonMapper.shared().readTree(out.toString()).path("healthy").asString())
         .isEqualTo("false");

@@ -146,7 +146,7 @@ class OperationsIT {
     awaitMetric("gavel_shard_books_lost.* 1\\.0");
     gavel("resend", "--dir", dir).succeeded();
     awaitStatus("Healthy");
-    var books = new Api(cluster.accounts(), cluster.staffToken());
+    var books = new ApiClient(cluster.accounts(), cluster.staffToken());
     Poll.Condition whole = () -> booked.equals(books.get("/v1/settlements?sale=spring").body());
     assertThat(Poll.until(PATIENCE, whole)).isTrue();
   }
@@ -204,7 +204,7 @@ class OperationsIT {
     JsonNode status = JsonMapper.shared().readTree(gavel("status", "--dir", dir, "--json").out());
     assertThat(status.findValuesAsString("up")).startsWith("true", "true", "false");
     assertThat(status.findValuesAsString("caught_up")).startsWith("false", "false", "false");
-    var ledger = new Api("http://" + cluster.node("ledger-1").monitorAddress(), "");
+    var ledger = new ApiClient("http://" + cluster.node("ledger-1").monitorAddress(), "");
     assertThat(new PatientApi(ledger).get("/healthz").status()).isEqualTo(200);
     assertThat(monitor("/readyz").statusCode()).isEqualTo(503);
     assertThat(monitor("/metrics").body()).contains("gavel_shard_proven{shard=\"0\"} 0.0");
@@ -299,7 +299,7 @@ class OperationsIT {
   }
 
   private JsonNode get(String path) throws InterruptedException {
-    return PatientApi.first(() -> staff.api().get(path), Api.Answer::ok).body();
+    return PatientApi.first(() -> staff.api().get(path), ApiClient.Answer::ok).body();
   }
 
   private String bid(String bidder, String lot, long amount, int status) throws Exception {

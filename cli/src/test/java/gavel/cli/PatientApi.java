@@ -2,7 +2,7 @@ package gavel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.cli.Api.Answer;
+import gavel.cli.ApiClient.Answer;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -15,11 +15,11 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Gives the first answer that is not temporary. Until then it repeats a request, under one key. */
-record PatientApi(Api api) {
+record PatientApi(ApiClient api) {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
   PatientApi(String url, String token) {
-    this(new Api(url, token));
+    this(new ApiClient(url, token));
   }
 
   Answer get(String path) throws InterruptedException {
@@ -27,12 +27,12 @@ record PatientApi(Api api) {
   }
 
   Answer sendJson(String method, String path, Object body) throws InterruptedException {
-    Api keyed = api.keyed(UUID.randomUUID().toString());
+    ApiClient keyed = api.keyed(UUID.randomUUID().toString());
     return lasting(() -> keyed.sendJson(method, path, body));
   }
 
   Answer send(String method, String path, String type, byte[] body) throws InterruptedException {
-    Api keyed = api.keyed(UUID.randomUUID().toString());
+    ApiClient keyed = api.keyed(UUID.randomUUID().toString());
     return lasting(() -> keyed.send(method, path, type, body));
   }
 

@@ -397,8 +397,8 @@ class RecoveryIT {
     awaitSettled(LOT);
   }
 
-  private Api.Answer reoffer() throws Exception {
-    Api keyed = staff.api().keyed("void");
+  private ApiClient.Answer reoffer() throws Exception {
+    ApiClient keyed = staff.api().keyed("void");
     return PatientApi.first(
         () -> keyed.sendJson("POST", LOT + "/reoffer", WHY), answer -> !answer.temporary());
   }
@@ -406,18 +406,18 @@ class RecoveryIT {
   private String bidAnswer() throws Exception {
     JsonNode token = staff.sendJson("POST", "/v1/tokens", Map.of("bidder", "ann")).body();
     var ann = new PatientApi(folder.read().gateways().getFirst(), token.get("token").asString());
-    Api keyed = ann.api().keyed("bid");
+    ApiClient keyed = ann.api().keyed("bid");
     return code(firstDecidedOrHeld(keyed, LOT + "/bids", Map.of("amount", 1000)));
   }
 
-  private static Api.Answer firstDecidedOrHeld(Api api, String path, Map<String, ?> body)
-      throws Exception {
+  private static ApiClient.Answer firstDecidedOrHeld(
+      ApiClient api, String path, Map<String, ?> body) throws Exception {
     return PatientApi.first(
         () -> api.sendJson("POST", path, body),
         it -> !it.temporary() || code(it).equals("recovering"));
   }
 
-  private static String code(Api.Answer answer) {
+  private static String code(ApiClient.Answer answer) {
     return answer.body().path("code").asString("");
   }
 

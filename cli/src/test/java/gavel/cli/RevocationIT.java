@@ -97,11 +97,11 @@ class RevocationIT {
   }
 
   private void awaitRefusal(String token) throws Exception {
-    var books = new Api(cluster.accounts(), token);
+    var books = new ApiClient(cluster.accounts(), token);
     assertThat(Poll.until(PATIENCE, () -> books.get("/v1/balances?sale=s").status() == 401))
         .as("the receiver refuses it")
         .isTrue();
-    var gateway = new Api(cluster.gateways().getFirst(), token);
+    var gateway = new ApiClient(cluster.gateways().getFirst(), token);
     assertThat(Poll.until(PATIENCE, () -> gateway.get("/v1/me").status() == 401))
         .as("the gateway refuses it")
         .isTrue();

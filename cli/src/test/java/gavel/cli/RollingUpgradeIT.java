@@ -106,9 +106,9 @@ class RollingUpgradeIT {
     var terms =
         Map.of(
             "title", "Spring", "currency", "GBP", "registration", "open", "increments", increments);
-    assertThat(staff.sendJson("PUT", SALE, terms)).matches(Api.Answer::ok);
-    assertThat(staff.sendJson("PUT", LOT, lot("Vase"))).matches(Api.Answer::ok);
-    assertThat(staff.sendJson("PUT", SALE + "/lots/2", lot("Jug"))).matches(Api.Answer::ok);
+    assertThat(staff.sendJson("PUT", SALE, terms)).matches(ApiClient.Answer::ok);
+    assertThat(staff.sendJson("PUT", LOT, lot("Vase"))).matches(ApiClient.Answer::ok);
+    assertThat(staff.sendJson("PUT", SALE + "/lots/2", lot("Jug"))).matches(ApiClient.Answer::ok);
     edition = staff.get(SALE).body().get("edition").asLong();
     bidders.add(new Bidder("ann", cluster.gateways().getFirst()));
     bidders.add(new Bidder("bob", cluster.gateways().getLast()));
@@ -149,14 +149,14 @@ class RollingUpgradeIT {
     awaitReceipts(60);
     await(survey -> survey.notUpgraded().equals(List.of("gateway-2")));
     await(survey -> survey.healthy() && survey.format() == Release.PREVIOUS_FORMAT);
-    Api early = staff.api().keyed("rename");
+    ApiClient early = staff.api().keyed("rename");
     PatientApi.first(
         () -> early.sendJson("PUT", RENAME, lot("Urn")),
         answer -> answer.body().path("code").asString("").equals("upgrading"));
 
     upgrade("gateway-2");
     await(survey -> survey.format() == Release.FORMAT && survey.notUpgraded().isEmpty());
-    PatientApi.first(() -> early.sendJson("PUT", RENAME, lot("Urn")), Api.Answer::ok);
+    PatientApi.first(() -> early.sendJson("PUT", RENAME, lot("Urn")), ApiClient.Answer::ok);
     awaitReceipts(5);
   }
 
@@ -210,7 +210,7 @@ class RollingUpgradeIT {
 
     awaitLog("ledger-1", "this cluster has begun format " + Release.FORMAT);
     awaitLog("gateway-2", "it speaks wire format 2 and this node speaks 1");
-    assertThat(new Api(cluster.gateways().getLast(), "").get(LOT).ok()).isFalse();
+    assertThat(new ApiClient(cluster.gateways().getLast(), "").get(LOT).ok()).isFalse();
   }
 
   private void awaitLog(String node, String text) throws Exception {

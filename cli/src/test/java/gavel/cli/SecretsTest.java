@@ -20,7 +20,7 @@ class SecretsTest {
 
     Files.writeString(file, "cluster=halloran1," + random);
     assertThatThrownBy(Secrets.read(file)::cluster)
-        .isInstanceOf(Failure.class)
+        .isInstanceOf(CommandFailure.class)
         .hasMessageContaining("could be guessed");
 
     Files.writeString(file, "cluster=" + random + ",halloran1");

@@ -44,7 +44,7 @@ class UnappliedLogIT {
       String path = then.get("path").asString();
       String bidder = then.get("bidder").asString();
       String key = then.get("key").asString();
-      Api api = as(bidder, cluster);
+      ApiClient api = as(bidder, cluster);
       JsonNode now =
           PatientApi.first(
                   () ->
@@ -58,14 +58,14 @@ class UnappliedLogIT {
     assertThat(differences).isEmpty();
   }
 
-  private static Api as(String bidder, ClusterFile cluster) throws InterruptedException {
+  private static ApiClient as(String bidder, ClusterFile cluster) throws InterruptedException {
     String gateway = cluster.gateways().getFirst();
     var staff = new PatientApi(gateway, cluster.staffToken());
     if (bidder.isEmpty()) {
       return staff.api();
     }
     JsonNode issued = staff.sendJson("POST", "/v1/tokens", Map.of("bidder", bidder)).body();
-    return new Api(gateway, issued.get("token").asString());
+    return new ApiClient(gateway, issued.get("token").asString());
   }
 
   /** A later release may add fields to an answer. */

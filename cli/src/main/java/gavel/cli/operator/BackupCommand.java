@@ -1,6 +1,6 @@
 package gavel.cli.operator;
 
-import gavel.cli.Failure;
+import gavel.cli.CommandFailure;
 import gavel.directory.Shards;
 import gavel.files.Draft;
 import gavel.protocol.directory.Answer;
@@ -38,7 +38,7 @@ public final class BackupCommand implements Callable<Integer> {
   static final int FORMAT = 2;
 
   @Spec CommandSpec spec;
-  @Mixin Target target;
+  @Mixin TargetCluster target;
 
   @Parameters(paramLabel = "FILE", description = "The file to create, with mode 0600.")
   Path file;
@@ -50,7 +50,7 @@ public final class BackupCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (Files.exists(file)) {
-      throw new Failure(file + " already exists");
+      throw new CommandFailure(file + " already exists");
     }
     Written written;
     try (var draft = new Draft(file)) {
@@ -89,7 +89,7 @@ public final class BackupCommand implements Callable<Integer> {
     BackupPart.newBuilder().setHeader(header).build().writeDelimitedTo(out);
     Survey survey = surveyWithOwners(ledgers);
     if (survey.cluster().getShardsCount() == 0) {
-      throw new Failure("no ledger node of a running cluster answered");
+      throw new CommandFailure("no ledger node of a running cluster answered");
     }
     for (ShardView shard : survey.cluster().getShardsList()) {
       ShardRecord record = shard.getRecord();
@@ -137,14 +137,14 @@ public final class BackupCommand implements Callable<Integer> {
         throw new BrokenOff(source);
       }
     }
-    throw new Failure("shard " + id + " could not be read to its end; try again");
+    throw new CommandFailure("shard " + id + " could not be read to its end; try again");
   }
 
   private static long copyDirectory(Ledgers ledgers, OutputStream out)
       throws IOException, InterruptedException {
     Survey survey = surveyWithOwners(ledgers);
     if (survey.cluster().getShardsCount() == 0) {
-      throw new Failure("the ledger nodes have stopped answering");
+      throw new CommandFailure("the ledger nodes have stopped answering");
     }
     NodeStatus owner = owner(survey, survey.cluster().getShards(Shards.DIRECTORY));
     long sales = 0;
@@ -177,7 +177,7 @@ public final class BackupCommand implements Callable<Integer> {
   private static NodeStatus owner(Survey survey, ShardView shard) {
     NodeStatus owner = survey.statuses().get(shard.getOwner());
     if (owner == null) {
-      throw new Failure(
+      throw new CommandFailure(
           "shard %d has no owner, so no replica is known to be current"
               .formatted(shard.getRecord().getShard()));
     }

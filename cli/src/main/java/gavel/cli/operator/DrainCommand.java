@@ -19,7 +19,7 @@ import picocli.CommandLine.Spec;
     description = "Moves every replica off a ledger node, live or dead, so that it can be retired.")
 public final class DrainCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
-  @Mixin Target target;
+  @Mixin TargetCluster target;
 
   @Parameters(paramLabel = "NODE", description = "The ledger node's name.")
   String node;

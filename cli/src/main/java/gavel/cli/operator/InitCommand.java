@@ -1,6 +1,6 @@
 package gavel.cli.operator;
 
-import gavel.cli.Failure;
+import gavel.cli.CommandFailure;
 import gavel.cli.Poll;
 import gavel.cli.Secrets;
 import gavel.ports.Affiliations;
@@ -49,7 +49,7 @@ public final class InitCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     Secrets secrets = Secrets.read(secretsFile);
     if (!secrets.pinnedCluster().isEmpty()) {
-      throw new Failure(
+      throw new CommandFailure(
           "%s pins cluster %s; to found another, take cluster_id out of it on every machine"
               .formatted(secretsFile, secrets.pinnedCluster()));
     }
@@ -69,10 +69,11 @@ public final class InitCommand implements Callable<Integer> {
           return last.silent().isEmpty() || !last.claims().isEmpty();
         });
     if (!last.claims().isEmpty()) {
-      throw new Failure("nothing was founded, since a cluster already exists: " + last.claims());
+      throw new CommandFailure(
+          "nothing was founded, since a cluster already exists: " + last.claims());
     }
     if (!last.silent().isEmpty()) {
-      throw new Failure(
+      throw new CommandFailure(
           "nothing was founded, since no ledger node answered at %s; check the addresses and the secrets"
               .formatted(String.join(", ", last.silent())));
     }
@@ -82,7 +83,8 @@ public final class InitCommand implements Callable<Integer> {
             .distinct()
             .toList();
     if (nodes.stream().map(NodeRecord::getName).distinct().count() < nodes.size()) {
-      throw new Failure("nothing was founded, since two of these ledger nodes have one name");
+      throw new CommandFailure(
+          "nothing was founded, since two of these ledger nodes have one name");
     }
     return Init.newBuilder().addAllFounders(nodes).build();
   }
@@ -98,7 +100,7 @@ public final class InitCommand implements Callable<Integer> {
               && last.replies().stream().allMatch(it -> Affiliations.isMember(it.affiliation()));
         };
     if (!Poll.until(PATIENCE, allJoined)) {
-      throw new Failure("not every node has joined a new cluster" + reasons(ledgers));
+      throw new CommandFailure("not every node has joined a new cluster" + reasons(ledgers));
     }
   }
 

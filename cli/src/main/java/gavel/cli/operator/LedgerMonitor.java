@@ -105,7 +105,7 @@ public final class LedgerMonitor implements AutoCloseable {
         gauge("directory_revision", "Of this node's copy", sample.status.getRevision()),
         gauge("owner", "Whether this node owns the shard", all, r -> r.getOwner() ? 1 : 0),
         gauge("proven", "Whether this replica is proven", all, r -> r.getProven() ? 1 : 0),
-        gauge("token", "The highest fencing token seen", all, ReplicaStatus::getToken),
+        gauge("token", "The highest fencing token seen", all, ReplicaStatus::getFencingToken),
         gauge("applied_index", "The last log entry applied", all, ReplicaStatus::getApplied),
         gauge("open_lots", "Lots not yet closed", owned, ReplicaStatus::getOpenLots),
         gauge("unsettled_lots", "Closes not yet booked", owned, ReplicaStatus::getUnsettledLots),

@@ -2,7 +2,7 @@ package gavel.cli.operator;
 
 import gavel.cli.ClusterFile;
 import gavel.cli.ClusterFolder;
-import gavel.cli.Failure;
+import gavel.cli.CommandFailure;
 import gavel.cli.Secrets;
 import gavel.ports.Canvass;
 import gavel.ports.Link;
@@ -77,7 +77,7 @@ public final class Ledgers implements AutoCloseable {
     Canvass first = ledgers.learnCluster();
     if (first.isDivided()) {
       ledgers.close();
-      throw new Failure(first.division());
+      throw new CommandFailure(first.division());
     }
     return ledgers;
   }
@@ -158,7 +158,7 @@ public final class Ledgers implements AutoCloseable {
 
   static Answer accepted(Answer answer) {
     if (answer.getStatus() != Answer.Status.OK) {
-      throw new Failure(answer.getDetail());
+      throw new CommandFailure(answer.getDetail());
     }
     return answer;
   }

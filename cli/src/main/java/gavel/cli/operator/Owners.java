@@ -8,7 +8,7 @@ import gavel.protocol.directory.ClusterStatus.ShardView;
 import gavel.protocol.directory.Fact;
 import gavel.protocol.directory.Facts;
 import gavel.protocol.directory.Pull;
-import gavel.protocol.directory.SaleRecord;
+import gavel.protocol.directory.SalePlacement;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -48,8 +48,8 @@ final class Owners {
   }
 
   /** Every sale that the directory has placed. */
-  List<SaleRecord> sales() throws InterruptedException {
-    List<SaleRecord> sales = new ArrayList<>();
+  List<SalePlacement> sales() throws InterruptedException {
+    List<SalePlacement> sales = new ArrayList<>();
     Facts page = Facts.getDefaultInstance();
     do {
       var pull = Ask.newBuilder().setPull(Pull.newBuilder().setSince(page.getThrough()));

@@ -3,7 +3,7 @@ package gavel.cli.operator;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
-import gavel.cli.Failure;
+import gavel.cli.CommandFailure;
 import gavel.directory.Vouching;
 import gavel.ledger.settlement.Marks;
 import gavel.protocol.auction.Settlement;
@@ -12,7 +12,7 @@ import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Fact;
 import gavel.protocol.directory.FindSale;
 import gavel.protocol.directory.Reconcile;
-import gavel.protocol.directory.SaleRecord;
+import gavel.protocol.directory.SalePlacement;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -51,8 +51,8 @@ final class Reconciling {
    * Returns the books once no shard is held. They are read and given again if the receiver books
    * more before it has been fenced.
    */
-  Books finish(Path source) throws IOException, InterruptedException {
-    Books books = Books.read(source);
+  ExportedBooks finish(Path source) throws IOException, InterruptedException {
+    ExportedBooks books = ExportedBooks.read(source);
     Set<Integer> told = give(books);
     long deadline = System.nanoTime() + Ledgers.OWNER_WAIT.toNanos();
     while (true) {
@@ -62,15 +62,15 @@ final class Reconciling {
         return books;
       }
       if (System.nanoTime() - deadline > 0) {
-        throw new Failure(obstacle(survey, held.isEmpty() ? told : held));
+        throw new CommandFailure(obstacle(survey, held.isEmpty() ? told : held));
       }
       if (!books.bundled() && awaitsAnotherExport(survey, held)) {
-        throw new Failure(Marks.AWAITS_EXPORT + ". Export them once more");
+        throw new CommandFailure(Marks.AWAITS_EXPORT + ". Export them once more");
       }
       Thread.sleep(LOOK_MILLIS);
       boolean refused = held.stream().anyMatch(shard -> !survey.settlementTrouble(shard).isEmpty());
       // A file that is being written may have a mark, and not yet all that came before it.
-      Books newer = refused && books.bundled() ? Books.read(source) : books;
+      ExportedBooks newer = refused && books.bundled() ? ExportedBooks.read(source) : books;
       if (newer.size() != books.size() || !told.containsAll(held)) {
         books = newer;
         told = give(books);
@@ -93,7 +93,7 @@ final class Reconciling {
   }
 
   /** Then tells each shard that was waiting for the bookings that it has had all of its own. */
-  private Set<Integer> give(Books books) throws InterruptedException {
+  private Set<Integer> give(ExportedBooks books) throws InterruptedException {
     List<Settlement> bookings = books.bookings();
     Survey survey = ledgers.survey();
     long epoch = Vouching.lastEpoch(survey.statuses());
@@ -108,7 +108,7 @@ final class Reconciling {
       }
     }
     Map<String, Long> settled = new TreeMap<>();
-    for (SaleRecord sale : owners.sales()) {
+    for (SalePlacement sale : owners.sales()) {
       if (vouched.contains(sale.getShard())) {
         var request = Reconcile.newBuilder().setShard(sale.getShard()).setSale(sale.getSale());
         settled.put(sale.getSale(), tell(request).getSettledLots());
@@ -126,7 +126,7 @@ final class Reconciling {
       }
     }
     if (!failures.isEmpty()) {
-      throw new Failure(String.join("; ", failures.values()));
+      throw new CommandFailure(String.join("; ", failures.values()));
     }
     return vouched;
   }
@@ -143,7 +143,7 @@ final class Reconciling {
         .stream()
         .filter(Fact::hasSale)
         .findFirst()
-        .orElseThrow(() -> new Failure("sale " + booking.getSale() + " could not be placed"))
+        .orElseThrow(() -> new CommandFailure("sale " + booking.getSale() + " could not be placed"))
         .getSale()
         .getShard();
   }
@@ -155,7 +155,7 @@ final class Reconciling {
         Answer answer = owners.ask(request.getShard(), Ask.newBuilder().setReconcile(request));
         answer.getRemarksList().stream().filter(remarks::add).forEach(out::println);
         return answer;
-      } catch (Failure failure) {
+      } catch (CommandFailure failure) {
         failures.put(request.getShard(), String.valueOf(failure.getMessage()));
       }
     }

@@ -17,7 +17,7 @@ import picocli.CommandLine.Spec;
         "Frees an identity provider's prefix that no gateway lists and no bidder's id has.")
 public final class ReleasePrefixCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
-  @Mixin Target target;
+  @Mixin TargetCluster target;
 
   @Parameters(paramLabel = "PREFIX", description = "As it was given after ids=.")
   String prefix;

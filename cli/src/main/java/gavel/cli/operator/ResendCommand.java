@@ -1,9 +1,9 @@
 package gavel.cli.operator;
 
-import gavel.cli.Failure;
+import gavel.cli.CommandFailure;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Reconcile;
-import gavel.protocol.directory.SaleRecord;
+import gavel.protocol.directory.SalePlacement;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -19,18 +19,18 @@ import picocli.CommandLine.Spec;
     })
 public final class ResendCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
-  @Mixin Target target;
+  @Mixin TargetCluster target;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (Ledgers ledgers = target.connect()) {
       Survey survey = ledgers.survey();
       if (!survey.serving()) {
-        throw new Failure("the cluster is not serving; see 'gavel status'");
+        throw new CommandFailure("the cluster is not serving; see 'gavel status'");
       }
       var owners = new Owners(ledgers, survey);
       announce(owners, true);
-      for (SaleRecord sale : owners.sales()) {
+      for (SalePlacement sale : owners.sales()) {
         resend(owners, sale);
       }
       announce(owners, false);
@@ -49,7 +49,7 @@ public final class ResendCommand implements Callable<Integer> {
     }
   }
 
-  private static void resend(Owners owners, SaleRecord sale) throws InterruptedException {
+  private static void resend(Owners owners, SalePlacement sale) throws InterruptedException {
     var step = Reconcile.newBuilder().setShard(sale.getShard()).setResend(sale.getSale());
     do {
       step.setAfter(owners.ask(sale.getShard(), Ask.newBuilder().setReconcile(step)).getNext());

@@ -2,7 +2,7 @@ package gavel.cli.operator;
 
 import gavel.cli.ClusterFile;
 import gavel.cli.ClusterFolder;
-import gavel.cli.Failure;
+import gavel.cli.CommandFailure;
 import gavel.cli.LocalCluster;
 import gavel.cli.Poll;
 import gavel.protocol.directory.ClusterStatus;
@@ -29,7 +29,7 @@ public final class RestartCommand implements Callable<Integer> {
     List<ClusterFile.Node> nodes = folder.read().nodes();
     try (Ledgers ledgers = Ledgers.of(folder)) {
       if (!ledgers.survey().serving()) {
-        throw new Failure("the cluster is not serving; see: " + folder.command("status"));
+        throw new CommandFailure("the cluster is not serving; see: " + folder.command("status"));
       }
       for (ClusterFile.Node node : nodes) {
         await("every replica to be current", () -> ledgers.survey().healthy());
@@ -57,7 +57,8 @@ public final class RestartCommand implements Callable<Integer> {
 
   private void await(String what, Poll.Condition condition) throws InterruptedException {
     if (!Poll.until(LONGEST_WAIT, condition)) {
-      throw new Failure("gave up waiting for " + what + "; see: " + folder.command("status"));
+      throw new CommandFailure(
+          "gave up waiting for " + what + "; see: " + folder.command("status"));
     }
   }
 }

@@ -3,10 +3,10 @@ package gavel.cli.operator;
 import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.cli.ClusterFile;
 import gavel.cli.ClusterFolder;
-import gavel.cli.Failure;
+import gavel.cli.CommandFailure;
 import gavel.cli.LocalCluster;
 import gavel.cli.Secrets;
-import gavel.directory.Epochs;
+import gavel.directory.Recoveries;
 import gavel.ledger.Restore;
 import gavel.protocol.auction.BooksGiven;
 import gavel.protocol.auction.Settlement;
@@ -67,7 +67,7 @@ public final class RestoreCommand implements Callable<Integer> {
   @Option(
       names = "--bookings",
       paramLabel = "PATH",
-      description = Books.HELP + " Required with --data.")
+      description = ExportedBooks.HELP + " Required with --data.")
   @Nullable Path bookings;
 
   @Option(
@@ -88,24 +88,24 @@ public final class RestoreCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (replicas != null && replicas < 1) {
-      throw new Failure("--replicas must be at least 1");
+      throw new CommandFailure("--replicas must be at least 1");
     }
     if (data != null && name != null && bookings != null) {
       restore(data, name, bookings);
     } else if (data != null || name != null || bookings != null) {
-      throw new Failure("--data, --name and --bookings go together");
+      throw new CommandFailure("--data, --name and --bookings go together");
     } else {
       ClusterFile cluster = folder.read();
       List<ClusterFile.Node> ledgers = cluster.nodes(ClusterFile.Role.LEDGER);
       for (ClusterFile.Node ledger : ledgers) {
         Path old = folder.dataDir(ledger.name());
         if (!RestoredFolder.isEmpty(old)) {
-          throw new Failure(
+          throw new CommandFailure(
               old + " holds data; move it away first, after: " + folder.command("down"));
         }
       }
       String first = ledgers.getFirst().name();
-      restore(folder.dataDir(first), first, Books.in(folder));
+      restore(folder.dataDir(first), first, ExportedBooks.in(folder));
       // A gateway keeps to the lost cluster for as long as it runs.
       for (ClusterFile.Node gateway : cluster.nodes(ClusterFile.Role.GATEWAY)) {
         LocalCluster.stop(folder, gateway.name());
@@ -121,14 +121,14 @@ public final class RestoreCommand implements Callable<Integer> {
   }
 
   private void restore(Path into, String node, Path bookedAt) throws IOException {
-    Books books = Books.read(bookedAt);
+    ExportedBooks books = ExportedBooks.read(bookedAt);
     List<Settlement> booked = books.bookings();
     long known = Math.max(afterEpoch, Math.max(books.lastEpoch(), notedEpoch()));
     PrintWriter out = spec.commandLine().getOut();
     try (var disk = new RestoredFolder(into, node)) {
       Contents backup = load(disk);
       long last = digest(() -> disk.restore().lastEpoch(backup.facts));
-      long epoch = Epochs.forRestore(Math.max(known, last), Instant.now());
+      long epoch = Recoveries.forRestore(Math.max(known, last), Instant.now());
       EpochLimit.check(epoch);
       Optional<BooksGiven> toConfirm = shortfall.toConfirm(books);
       boolean byMark = toConfirm.filter(BooksGiven::getByMark).isPresent();
@@ -178,7 +178,8 @@ public final class RestoreCommand implements Callable<Integer> {
     try {
       return Files.exists(notePath()) ? Long.parseLong(Files.readString(notePath()).strip()) : 0;
     } catch (NumberFormatException e) {
-      throw new Failure(notePath() + " should hold the epoch of this backup's last restore", e);
+      throw new CommandFailure(
+          notePath() + " should hold the epoch of this backup's last restore", e);
     }
   }
 
@@ -207,7 +208,7 @@ public final class RestoreCommand implements Callable<Integer> {
       BackupPart first = BackupPart.parseDelimitedFrom(in);
       int format = first == null ? 0 : first.getHeader().getFormat();
       if (first == null || format < 1 || format > BackupCommand.FORMAT) {
-        throw new Failure(file + " is not a backup that this version can read");
+        throw new CommandFailure(file + " is not a backup that this version can read");
       }
       BackupPart last = content.last();
       boolean complete = false;
@@ -254,8 +255,8 @@ public final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  private Failure damaged(Exception cause) {
-    return new Failure(
+  private CommandFailure damaged(Exception cause) {
+    return new CommandFailure(
         "%s is damaged or is not a backup (%s); nothing was restored".formatted(file, cause),
         cause);
   }

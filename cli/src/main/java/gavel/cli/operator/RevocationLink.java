@@ -108,7 +108,7 @@ public final class RevocationLink implements AutoCloseable {
       }
       List<String> known = seeds;
       return ledgers.ask(known.get(Math.floorMod(turn++, known.size())), ask);
-    } catch (gavel.cli.Failure seedsAreDivided) {
+    } catch (gavel.cli.CommandFailure seedsAreDivided) {
       return CompletableFuture.completedFuture(Ledgers.SILENCE);
     }
   }

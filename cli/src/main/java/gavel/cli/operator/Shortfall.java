@@ -4,7 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toSet;
 
-import gavel.cli.Failure;
+import gavel.cli.CommandFailure;
 import gavel.protocol.auction.BooksGiven;
 import gavel.protocol.auction.Settlement;
 import java.security.SecureRandom;
@@ -24,7 +24,7 @@ final class Shortfall {
   boolean accepted;
 
   /** What the receiver must confirm to be all, if it is to be asked. */
-  Optional<BooksGiven> toConfirm(Books books) {
+  Optional<BooksGiven> toConfirm(ExportedBooks books) {
     var given =
         BooksGiven.newBuilder()
             .setId(new SecureRandom().nextLong(1, Long.MAX_VALUE))
@@ -44,7 +44,7 @@ final class Shortfall {
         (sale, settled) -> {
           int found = booked.getOrDefault(sale, Set.of()).size();
           if (found < settled && !accepted) {
-            throw new Failure(
+            throw new CommandFailure(
                 ("the bookings are incomplete: they have %d lots of sale %s, of which %d were"
                         + " settled. Give whole ones, or if there are none, --incomplete-bookings")
                     .formatted(found, sale, settled));

@@ -1,7 +1,7 @@
 package gavel.cli.operator;
 
 import gavel.cli.ClusterFile;
-import gavel.cli.Failure;
+import gavel.cli.CommandFailure;
 import gavel.directory.Shards;
 import gavel.ledger.settlement.BooksWatch;
 import gavel.ports.Release;
@@ -40,7 +40,7 @@ public final class StatusCommand implements Callable<Integer> {
       new Status(null, false, false, 0, 0, List.of(), List.of(), List.of());
 
   @Spec CommandSpec spec;
-  @Mixin Target target;
+  @Mixin TargetCluster target;
 
   @Option(names = "--json", description = "Print one JSON object.")
   boolean json;
@@ -114,7 +114,7 @@ public final class StatusCommand implements Callable<Integer> {
       var others = CompletableFuture.supplyAsync(() -> probe(local));
       Survey survey = ledgers.survey();
       if (local.isEmpty() && survey.statuses().isEmpty()) {
-        throw new Failure("no ledger node answered; check the addresses and the secrets");
+        throw new CommandFailure("no ledger node answered; check the addresses and the secrets");
       }
       List<Node> nodes = new ArrayList<>();
       survey.cluster().getNodesList().forEach(view -> nodes.add(ledger(view, survey)));
@@ -189,7 +189,7 @@ public final class StatusCommand implements Callable<Integer> {
     return new Shard(
         record.getShard(),
         view.getOwner().isEmpty() ? null : view.getOwner(),
-        view.getToken(),
+        view.getFencingToken(),
         view.getLag(),
         record.getVotersCount() == 0 ? record.getWantedList() : record.getVotersList(),
         Shards.moving(record) ? record.getWantedList() : List.of(),

@@ -1,7 +1,7 @@
 package gavel.cli.operator;
 
 import gavel.auction.AuctionMachine;
-import gavel.cli.Failure;
+import gavel.cli.CommandFailure;
 import gavel.cli.Poll;
 import gavel.directory.Vouching;
 import gavel.protocol.directory.Ask;
@@ -36,7 +36,7 @@ public final class VouchCommand implements Callable<Integer> {
   private static final String NO_OLD_DISKS = "--no-old-disks";
 
   @Spec CommandSpec spec;
-  @Mixin Target target;
+  @Mixin TargetCluster target;
   @Mixin Shortfall shortfall;
 
   @Option(
@@ -50,7 +50,7 @@ public final class VouchCommand implements Callable<Integer> {
   @Option(
       names = "--bookings",
       paramLabel = "PATH",
-      description = Books.HELP + " Required with --ledger.")
+      description = ExportedBooks.HELP + " Required with --ledger.")
   @Nullable Path bookings;
 
   @Option(
@@ -73,11 +73,11 @@ public final class VouchCommand implements Callable<Integer> {
       return vouchForDisks();
     }
     if (bookings == null && !target.ledgers.isEmpty()) {
-      throw new Failure(
+      throw new CommandFailure(
           "give --bookings, so that no lot that the accounts system has booked is sold again");
     }
-    Path source = bookings == null ? Books.in(target.folder) : bookings;
-    Books books = Books.read(source);
+    Path source = bookings == null ? ExportedBooks.in(target.folder) : bookings;
+    ExportedBooks books = ExportedBooks.read(source);
     PrintWriter out = spec.commandLine().getOut();
     try (Ledgers ledgers = target.connect()) {
       Survey survey = withLostNodesBack(ledgers);
@@ -86,12 +86,12 @@ public final class VouchCommand implements Callable<Integer> {
           new Vouching(lost, statuses, survey.shards(), books.lastEpoch(), Instant.now());
       boolean waiting = !vouching.shards().isEmpty() || !Vouching.awaitingBooks(statuses).isEmpty();
       if (!waiting && (!lost.isEmpty() || !survey.serving())) {
-        throw new Failure("no shard on the nodes that answer is waiting to be vouched for");
+        throw new CommandFailure("no shard on the nodes that answer is waiting to be vouched for");
       }
       Optional<String> obstacle =
           Vouching.outdated(statuses).or(() -> vouching.absentees(statuses));
       if (obstacle.isPresent()) {
-        throw new Failure(obstacle.get());
+        throw new CommandFailure(obstacle.get());
       }
       if (!vouching.shards().isEmpty()) {
         vouch(vouching, ledgers, out);
@@ -126,7 +126,8 @@ public final class VouchCommand implements Callable<Integer> {
 
   private int vouchForDisks() throws IOException {
     if (!lost.isEmpty() || bookings != null) {
-      throw new Failure("--no-old-disks is no recovery, and takes neither --lost nor --bookings");
+      throw new CommandFailure(
+          "--no-old-disks is no recovery, and takes neither --lost nor --bookings");
     }
     Ask word = Ask.newBuilder().setNoOldDisks(Ask.Empty.getDefaultInstance()).build();
     try (Ledgers ledgers = target.connect()) {
@@ -134,7 +135,8 @@ public final class VouchCommand implements Callable<Integer> {
       // A founder and a sole node wait too, but their advice is another.
       if (survey.statuses().values().stream()
           .noneMatch(status -> status.getWaiting().contains(NO_OLD_DISKS))) {
-        throw new Failure("no node that answers is waiting for that word; see 'gavel status'");
+        throw new CommandFailure(
+            "no node that answers is waiting for that word; see 'gavel status'");
       }
       survey.statuses().values().stream()
           .filter(status -> status.getFormat() >= AuctionMachine.FORMAT)
@@ -155,7 +157,7 @@ public final class VouchCommand implements Callable<Integer> {
     EpochLimit.check(vouching.epoch());
     out.printf("Vouching for shards %s as epoch %d.%n", vouching.shards(), vouching.epoch());
     if (!Poll.until(Ledgers.OWNER_WAIT, () -> repeat(vouching, ledgers))) {
-      throw new Failure(
+      throw new CommandFailure(
           "a shard still has no owner: %s. Then vouch again"
               .formatted(vouching.obstacle(ledgers.survey().statuses())));
     }
@@ -174,11 +176,11 @@ public final class VouchCommand implements Callable<Integer> {
 
   private void reconcile(Path source, Ledgers ledgers, PrintWriter out)
       throws IOException, InterruptedException {
-    Books books;
+    ExportedBooks books;
     try {
       books = new Reconciling(ledgers, out, shortfall, receiverDrained).finish(source);
-    } catch (Failure failure) {
-      throw new Failure(
+    } catch (CommandFailure failure) {
+      throw new CommandFailure(
           "the vouch is not finished: %s. Then run it again, with no --lost"
               .formatted(failure.getMessage()),
           failure);

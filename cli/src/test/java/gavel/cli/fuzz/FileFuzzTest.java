@@ -3,7 +3,7 @@ package gavel.cli.fuzz;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.cli.Failure;
+import gavel.cli.CommandFailure;
 import gavel.cli.Secrets;
 import gavel.cli.operator.RestoreCommand;
 import java.io.ByteArrayOutputStream;
@@ -67,7 +67,7 @@ class FileFuzzTest {
             "--incomplete-bookings");
     try {
       return restore.call() == 0;
-    } catch (Failure refusal) {
+    } catch (CommandFailure refusal) {
       assertThat(refusal).hasMessageContaining("not a backup");
       assertThat(List.of(data.resolve("log"), data.resolve("state"))).noneMatch(Files::exists);
       return false;
@@ -94,7 +94,7 @@ class FileFuzzTest {
       Files.writeString(file, text, ISO_8859_1);
       try {
         assertThat(Secrets.read(file).cluster()).as(text).isNotEmpty().doesNotContain("");
-      } catch (Failure refusal) {
+      } catch (CommandFailure refusal) {
         assertThat(refusal).hasMessageContaining(file.toString());
       }
     }

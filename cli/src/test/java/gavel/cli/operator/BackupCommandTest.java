@@ -137,7 +137,7 @@ class BackupCommandTest {
                 .setShard(shard)
                 .setOwner(name.equals("owner"))
                 .setLeader("owner")
-                .setToken(1)
+                .setFencingToken(1)
                 .setProven(true)
                 .addAllVoters(NODES)
                 .addPeers(

@@ -156,7 +156,7 @@ class DrainAndVouchTest {
       inspection.getPolicyBuilder().setRestoredIn(epoch);
       boolean owner = looksBeforeTheElection-- <= 0;
       for (int shard : List.of(Shards.DIRECTORY, 1)) {
-        var replica = status.addReplicasBuilder().setShard(shard).setToken(first);
+        var replica = status.addReplicasBuilder().setShard(shard).setFencingToken(first);
         replica
             .setOwner(owner)
             .setLeader(name)

@@ -3,7 +3,7 @@ package gavel.cli.operator;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import gavel.cli.Failure;
+import gavel.cli.CommandFailure;
 import gavel.directory.Vouching;
 import java.time.Instant;
 import java.util.List;
@@ -15,7 +15,7 @@ class EpochLimitTest {
   void aVouchFromAClockBeyondTheLastEpochIsRefused() {
     assertThatNoException().isThrownBy(() -> EpochLimit.check(epochIn(2045)));
     assertThatThrownBy(() -> EpochLimit.check(epochIn(2046)))
-        .isInstanceOf(Failure.class)
+        .isInstanceOf(CommandFailure.class)
         .hasMessageContaining("clock");
   }
 

@@ -20,10 +20,10 @@ public final class Deadlines {
   private static final long IN_TIME = 100;
 
   /** How often a ledger node and a lane tell each other how they stand. */
-  public static final long BEAT = 200;
+  public static final long GATEWAY_HEARTBEAT = 200;
 
   /** How often ledger nodes tell each other how they stand. */
-  public static final long PULSE = 100;
+  public static final long PEER_HEARTBEAT = 100;
 
   /** The default election timeout. */
   public static final int ELECTION = 350;
@@ -34,7 +34,7 @@ public final class Deadlines {
   // Requests
 
   /** A lane gives up on a request, counted from when it was read. */
-  public static final long CALL = ANSWER - STEP - BEAT;
+  public static final long CALL = ANSWER - STEP - GATEWAY_HEARTBEAT;
 
   /** A lane gives up on a command whose shard has no owner. */
   public static final long FAILOVER = GAP;
@@ -64,7 +64,7 @@ public final class Deadlines {
   public static final long PEER_CALL = STEP;
 
   /** A ledger node gives up on the directory, over all its attempts. */
-  public static final long DIRECTORY_CALL = 2 * PEER_CALL + BEAT;
+  public static final long DIRECTORY_CALL = 2 * PEER_CALL + GATEWAY_HEARTBEAT;
 
   /** A node that lacks a sale may be waiting for the directory, so a lane asks others too. */
   public static final long LOCATE_AGAIN = DIRECTORY_CALL / 3;
@@ -75,7 +75,7 @@ public final class Deadlines {
   public static final long USUAL_FAILOVER = 2 * ELECTION;
 
   /** After this a shard without a leader is not merely electing one. */
-  public static final long ELECTING = USUAL_FAILOVER + PULSE / 2;
+  public static final long ELECTING = USUAL_FAILOVER + PEER_HEARTBEAT / 2;
 
   /** The most extra silence that a starved node may ask for, and still be replaced in time. */
   public static final long CPU_GRACE = FAILOVER - longestElection(ELECTION) - ELECTION;
@@ -94,23 +94,23 @@ public final class Deadlines {
   /** By now both ends have given a dead link up, and one that is running has dialled again. */
   public static final long RELINK = DEAD_LINK + STEP;
 
-  /** The longest wait between two beats of a node that is sound but busy. */
-  public static final long LATE_BEAT = BEAT + BEAT / 4;
+  /** The longest wait between two heartbeats of a node that is sound but busy. */
+  public static final long LATE_HEARTBEAT = GATEWAY_HEARTBEAT + GATEWAY_HEARTBEAT / 4;
 
   /** An owner that has been silent for this long is not merely busy. */
-  public static final long MISSED_BEATS = BEAT + LATE_BEAT;
+  public static final long MISSED_HEARTBEATS = GATEWAY_HEARTBEAT + LATE_HEARTBEAT;
 
   /** A node that has been silent for this long is a poor one to ask. */
-  public static final long QUIET_NODE = 3 * BEAT;
+  public static final long QUIET_NODE = 3 * GATEWAY_HEARTBEAT;
 
   /** A lane dials a silent node again, while there is time to repeat its calls. */
-  public static final long SECOND_LINK = QUIET_NODE + BEAT;
+  public static final long SECOND_LINK = QUIET_NODE + GATEWAY_HEARTBEAT;
 
   /** The second link has had its chance, so the lane tries relays before its owners give it up. */
-  public static final long RELAY = SECOND_LINK + BEAT;
+  public static final long RELAY = SECOND_LINK + GATEWAY_HEARTBEAT;
 
-  /** What a beat or a pulse said, of shards, clocks or its sender's name, no longer counts. */
-  public static final long STALE = 5 * BEAT;
+  /** What a heartbeat said, of shards, clocks or its sender's name, no longer counts. */
+  public static final long STALE = 5 * GATEWAY_HEARTBEAT;
 
   // Joining
 
@@ -142,7 +142,7 @@ public final class Deadlines {
   /** A lane whose round trip takes longer than this is lagging. */
   public static final long LAG = STEP / 2;
 
-  /** A lane that has said nothing for this long has missed a beat. */
+  /** A lane that has said nothing for this long has missed a heartbeat. */
   public static final long QUIET = STEP;
 
   /** A lane counts as sick for this long after each symptom. */
@@ -172,13 +172,21 @@ public final class Deadlines {
 
   static {
     requireRising(TURN, QUEUE, SILENCE, UNDECIDED, FAILOVER, CALL, ANSWER);
-    requireRising(BEAT, LAG, QUIET, SYMPTOM, SILENCE, NOTICE, CALL, REVOKE, SICKNESS);
+    requireRising(GATEWAY_HEARTBEAT, LAG, QUIET, SYMPTOM, SILENCE, NOTICE, CALL, REVOKE, SICKNESS);
     requireRising(SILENCE, FIRST_SPELL, SECOND_SPELL, FORGIVEN, LAST_SPELL, FORGOTTEN);
     requireRising(OUTAGE_CALL, USUAL_FAILOVER, FAILOVER, OUTAGE);
     requireRising(LOCATE_AGAIN, PEER_CALL, DIRECTORY_CALL, CALL);
-    requireRising(PULSE, ELECTION, longestElection(ELECTION), USUAL_FAILOVER, ELECTING, SILENCE);
-    requireRising(BEAT, LATE_BEAT, MISSED_BEATS, QUIET_NODE, SECOND_LINK, RELAY, SILENCE);
-    requireRising(PULSE, MISSED_BEATS, STALE, SILENCE, DEAD_LINK, RELINK);
+    requireRising(
+        PEER_HEARTBEAT, ELECTION, longestElection(ELECTION), USUAL_FAILOVER, ELECTING, SILENCE);
+    requireRising(
+        GATEWAY_HEARTBEAT,
+        LATE_HEARTBEAT,
+        MISSED_HEARTBEATS,
+        QUIET_NODE,
+        SECOND_LINK,
+        RELAY,
+        SILENCE);
+    requireRising(PEER_HEARTBEAT, MISSED_HEARTBEATS, STALE, SILENCE, DEAD_LINK, RELINK);
     requireRising(RECALL, LISTEN, LISTEN_AFTER_DIAL);
     requireRising(0, SLACK, IN_TIME);
     requireRising(0, CPU_GRACE, SILENCE);
@@ -189,8 +197,8 @@ public final class Deadlines {
   private Deadlines() {}
 
   /** How long a command may queue for the log, if its lane will wait for so long. */
-  public static long queueing(long patience) {
-    return Math.min(patience, CALL) * QUEUE / CALL;
+  public static long queueing(long timeout) {
+    return Math.min(timeout, CALL) * QUEUE / CALL;
   }
 
   /**

@@ -43,17 +43,18 @@ public interface SettlementSink {
    * @param settlement an auction Settlement
    * @param done called once, on any thread
    */
-  void deliver(int shard, long token, long time, ByteString settlement, Consumer<Outcome> done);
+  void deliver(
+      int shard, long fencingToken, long time, ByteString settlement, Consumer<Outcome> done);
 
   /** The same, but the bundled receiver takes it only into books that have passed through these. */
   default void deliver(
       int shard,
-      long token,
+      long fencingToken,
       long time,
       ByteString settlement,
       List<Position> after,
       Consumer<Outcome> done) {
-    deliver(shard, token, time, settlement, done);
+    deliver(shard, fencingToken, time, settlement, done);
   }
 
   /**
@@ -63,7 +64,8 @@ public interface SettlementSink {
    *
    * @param shard or 0 for every shard
    */
-  default void fence(int shard, long token, long time, BooksRead read, Consumer<Outcome> done) {
+  default void fence(
+      int shard, long fencingToken, long time, BooksRead read, Consumer<Outcome> done) {
     done.accept(Outcome.FAILED);
   }
 
@@ -72,7 +74,7 @@ public interface SettlementSink {
    * is a {@link Outcome#CONFLICT}. It changes nothing, and does not block.
    */
   default void check(
-      int shard, long token, long time, List<Position> positions, Consumer<Outcome> done) {
+      int shard, long fencingToken, long time, List<Position> positions, Consumer<Outcome> done) {
     done.accept(Outcome.FAILED);
   }
 

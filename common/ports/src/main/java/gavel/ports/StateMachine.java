@@ -18,11 +18,11 @@ public interface StateMachine {
    * Applies one committed entry, and has written all its changes to the store when it returns. A
    * command that makes no sense gets a refusal; an exception stops the node.
    *
-   * @param token the fencing token of the owner that logged the entry
+   * @param fencingToken the fencing token of the owner that logged the entry
    * @param stamp the owner's time in Unix milliseconds, never less than the last entry's
    * @return one result for each command, in order
    */
-  List<ByteString> apply(long token, long stamp, List<ByteString> commands);
+  List<ByteString> apply(long fencingToken, long stamp, List<ByteString> commands);
 
   /** Answers from the applied state, without writing to the store. */
   ByteString query(ByteString query);

@@ -31,7 +31,7 @@ public final class Epoch {
     return count + start(Math.max(0, epoch - of(count)));
   }
 
-  public static boolean isVouched(long token) {
-    return (token & VOUCHED) != 0;
+  public static boolean isVouched(long fencingToken) {
+    return (fencingToken & VOUCHED) != 0;
   }
 }

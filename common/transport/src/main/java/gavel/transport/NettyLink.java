@@ -47,7 +47,7 @@ final class NettyLink implements Link {
 
   private static final WriteBufferWaterMark KEEPING_UP = new WriteBufferWaterMark(MIB / 2, MIB);
 
-  // Patience is counted in ticks, not time, so that our own pause is not taken for the peer's.
+  // The timeout is counted in ticks, not time, so that our own pause is not taken for the peer's.
   static final int TICK_MILLIS = Deadlines.LINK_TICK;
   private static final long KEEP_ALIVE_NANOS = TICK_MILLIS * 1_000_000L / 2;
   private static final int OPENING_TICKS = 4;

@@ -56,12 +56,14 @@ final class ReleaseCheck {
 
   private static Verdict judge(Link.Role role, Message message) {
     return switch (role) {
-      // Since 0.4.0, it begins with a pulse to a ledger, and with its roster, if any, to a gateway.
+      // Since 0.4.0, it begins with a peer heartbeat to a ledger, and with its list of ledgers, if
+      // any, to a gateway.
       // Only to a tool does it begin with an answer.
       case LEDGER ->
           switch (message.getBodyCase()) {
-            case PULSE -> recentIf(message.getPulse().getFormat() >= Release.PREVIOUS_FORMAT);
-            case ROSTER, BODY_NOT_SET -> Verdict.RECENT;
+            case PEER_HEARTBEAT ->
+                recentIf(message.getPeerHeartbeat().getFormat() >= Release.PREVIOUS_FORMAT);
+            case LEDGER_LIST, BODY_NOT_SET -> Verdict.RECENT;
             default -> message.getControl().hasAnswer() ? Verdict.UNKNOWN : Verdict.TOO_OLD;
           };
       // Since 0.4.0, it dates its watermarks, and sends one before any request.

@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import gavel.ports.Link.Role;
 import gavel.ports.Release;
 import gavel.protocol.handshake.Greeting;
-import gavel.protocol.wire.Beat;
+import gavel.protocol.wire.GatewayHeartbeat;
+import gavel.protocol.wire.LedgerList;
 import gavel.protocol.wire.Locate;
 import gavel.protocol.wire.Message;
-import gavel.protocol.wire.Pulse;
+import gavel.protocol.wire.PeerHeartbeat;
 import gavel.protocol.wire.Replication;
 import gavel.protocol.wire.Request;
-import gavel.protocol.wire.Roster;
 import gavel.protocol.wire.Watermark;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -19,24 +19,25 @@ import org.junit.jupiter.api.Test;
 /** Each case is what a release sends first on a link. */
 class ReleaseCheckTest {
   private static final Message REQUEST = message().setRequest(Request.getDefaultInstance()).build();
-  private static final Message BEAT = message().setBeat(Beat.getDefaultInstance()).build();
+  private static final Message HEARTBEAT =
+      message().setHeartbeat(GatewayHeartbeat.getDefaultInstance()).build();
   private static final Message ENTRIES =
       message().setReplication(Replication.getDefaultInstance()).build();
 
   @Test
   void aLedgerHearsAnotherOnlyFromTheThirdFormatOn() {
-    assertThat(delivered(Role.LEDGER, pulse(3), ENTRIES)).isEqualTo(2);
-    assertThat(delivered(Role.LEDGER, pulse(2), ENTRIES)).isZero();
-    assertThat(delivered(Role.LEDGER, ENTRIES, pulse(0))).isZero();
+    assertThat(delivered(Role.LEDGER, peerHeartbeat(3), ENTRIES)).isEqualTo(2);
+    assertThat(delivered(Role.LEDGER, peerHeartbeat(2), ENTRIES)).isZero();
+    assertThat(delivered(Role.LEDGER, ENTRIES, peerHeartbeat(0))).isZero();
   }
 
   @Test
-  void aGatewayHearsALedgerOnlyIfItsRosterComesFirst() {
-    Message roster = message().setRoster(Roster.getDefaultInstance()).build();
+  void aGatewayHearsALedgerOnlyIfItsLedgerListComesFirst() {
+    Message ledgerList = message().setLedgerList(LedgerList.getDefaultInstance()).build();
 
-    assertThat(delivered(Role.LEDGER, roster, BEAT)).isEqualTo(2);
-    assertThat(delivered(Role.LEDGER, Message.getDefaultInstance(), BEAT)).isEqualTo(2);
-    assertThat(delivered(Role.LEDGER, BEAT, BEAT)).isZero();
+    assertThat(delivered(Role.LEDGER, ledgerList, HEARTBEAT)).isEqualTo(2);
+    assertThat(delivered(Role.LEDGER, Message.getDefaultInstance(), HEARTBEAT)).isEqualTo(2);
+    assertThat(delivered(Role.LEDGER, HEARTBEAT, HEARTBEAT)).isZero();
   }
 
   @Test
@@ -65,8 +66,8 @@ class ReleaseCheckTest {
     return Stream.of(messages).filter(message -> check.passes(sender, message)).count();
   }
 
-  private static Message pulse(int format) {
-    return message().setPulse(Pulse.newBuilder().setFormat(format)).build();
+  private static Message peerHeartbeat(int format) {
+    return message().setPeerHeartbeat(PeerHeartbeat.newBuilder().setFormat(format)).build();
   }
 
   private static Message.Builder message() {

@@ -1,6 +1,6 @@
 package gavel.catalogue;
 
-import gavel.auction.catalogue.Limits;
+import gavel.auction.catalogue.SizeLimits;
 import gavel.protocol.auction.SaleView;
 import java.math.BigDecimal;
 import java.util.HashMap;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class Amounts {
   static final Field CURRENCY = Field.of("currency", Field.Use.CHECKED, "Currency, Currency Code");
 
-  private static final BigDecimal MOST = BigDecimal.valueOf(Limits.MAX_AMOUNT);
+  private static final BigDecimal MOST = BigDecimal.valueOf(SizeLimits.MAX_AMOUNT);
   private static final int MAX_CHARS = 50;
   private static final Pattern PARTS =
       Pattern.compile(

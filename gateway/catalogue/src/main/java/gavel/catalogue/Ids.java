@@ -1,7 +1,7 @@
 package gavel.catalogue;
 
-import gavel.auction.catalogue.Limits;
 import gavel.auction.catalogue.Respellings;
+import gavel.auction.catalogue.SizeLimits;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -82,8 +82,8 @@ final class Ids {
   }
 
   private String read(Cell cell, Row row) throws Unreadable {
-    if (cell.text().codePointCount(0, cell.text().length()) > Limits.MAX_ID) {
-      throw new Unreadable("is over " + Limits.MAX_ID + " characters");
+    if (cell.text().codePointCount(0, cell.text().length()) > SizeLimits.MAX_ID) {
+      throw new Unreadable("is over " + SizeLimits.MAX_ID + " characters");
     }
     String id = table.isExport() ? unchanged(cell, cell.text()) : code(cell);
     if (NOT_AN_ID.matcher(id).matches()

@@ -1,6 +1,6 @@
 package gavel.catalogue;
 
-import gavel.auction.catalogue.Limits;
+import gavel.auction.catalogue.SizeLimits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -33,8 +33,8 @@ final class Layout {
         data.add(row);
       }
     }
-    if (data.size() > Limits.MAX_IMPORT) {
-      throw Rows.tooMany(data.get(Limits.MAX_IMPORT).number());
+    if (data.size() > SizeLimits.MAX_IMPORT) {
+      throw Rows.tooMany(data.get(SizeLimits.MAX_IMPORT).number());
     }
     for (int above = 0; above < place && !data.isEmpty(); above++) {
       Row row = all.get(above);

@@ -1,6 +1,6 @@
 package gavel.catalogue;
 
-import gavel.auction.catalogue.Limits;
+import gavel.auction.catalogue.SizeLimits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -18,7 +18,7 @@ final class Rows {
   private static final int MAX_PLACES = 32 << 20;
 
   /** Leaves room for titles and repeated headers. */
-  private static final int MAX_ROWS = Limits.MAX_IMPORT + Limits.MAX_IMPORT / 4;
+  private static final int MAX_ROWS = SizeLimits.MAX_IMPORT + SizeLimits.MAX_IMPORT / 4;
 
   private final List<Row> rows = new ArrayList<>();
   private final List<Cell> cells = new ArrayList<>();
@@ -29,7 +29,8 @@ final class Rows {
   private long places;
 
   static BadFile tooMany(int row) {
-    return tooLarge(row, "a file may have %,d rows under its header; split it", Limits.MAX_IMPORT);
+    return tooLarge(
+        row, "a file may have %,d rows under its header; split it", SizeLimits.MAX_IMPORT);
   }
 
   static BadFile tooLarge(int row, String message, int most) {

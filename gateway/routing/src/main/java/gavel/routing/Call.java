@@ -40,15 +40,15 @@ final class Call {
 
   long serial;
 
-  /** When its request was read. The lane's patience runs from then. */
+  /** When its request was read. The lane's timeout runs from then. */
   long cameAt;
 
-  /** Whether the lane's own queues have used up much of that patience. */
+  /** Whether the lane's own queues have used up much of that timeout. */
   boolean delayed;
 
   Window.Place place = Window.Place.OUTSIDE;
   boolean finished;
-  @Nullable Shard shard;
+  @Nullable ShardRoute shard;
 
   /** The first of its sale's {@link Locator} attempts that was sent after this call was made. */
   long firstLookup;
@@ -59,7 +59,7 @@ final class Call {
   @Nullable Link link;
 
   /** The token under which the latest forwarding was sent. */
-  long token;
+  long fencingToken;
 
   /** Some forwarding before the latest may have been appended. */
   boolean earlierInDoubt;

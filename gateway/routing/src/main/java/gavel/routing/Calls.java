@@ -33,8 +33,8 @@ final class Calls implements Locator.Listener {
   private static final int FORWARDING_BITS = 16;
 
   private final Loop loop;
-  private final Ledgers ledgers;
-  private final Shards shards;
+  private final LedgerLinks ledgers;
+  private final ShardRoutes shards;
   private final Locator locator;
   private final Watermarks watermarks;
   private final BulkWindow bulk = new BulkWindow();
@@ -50,7 +50,7 @@ final class Calls implements Locator.Listener {
   /** The links have been read up to this time. Any silence since may be the lane's own. */
   private long tickedAt;
 
-  Calls(Loop loop, Ledgers ledgers, Shards shards, Watermarks watermarks) {
+  Calls(Loop loop, LedgerLinks ledgers, ShardRoutes shards, Watermarks watermarks) {
     this.watermarks = watermarks;
     this.loop = loop;
     this.ledgers = ledgers;
@@ -69,7 +69,7 @@ final class Calls implements Locator.Listener {
 
   void start(Call call, @Nullable Permit permit) {
     // A sale that is known here may yet be missing from this house's list.
-    Shard shard = call.house == null ? shards.holding(call.sale) : null;
+    ShardRoute shard = call.house == null ? shards.holding(call.sale) : null;
     long now = loop.millis();
     call.cameAt = watermarks.intake.cameAt();
     call.delayed = watermarks.intake.queuedFor() >= DELAYED_MILLIS;
@@ -104,7 +104,7 @@ final class Calls implements Locator.Listener {
 
   @Override
   public void found(String sale, int id, List<Node> replicas, List<Call> waiting) {
-    Shard shard = shards.located(sale, id, replicas);
+    ShardRoute shard = shards.located(sale, id, replicas);
     for (Call call : waiting) {
       if (!call.finished) {
         route(call, shard, loop.millis());
@@ -120,7 +120,7 @@ final class Calls implements Locator.Listener {
   }
 
   /** Sends the shard's owner every call that it does not already have, oldest first. */
-  void owned(Shard shard) {
+  void owned(ShardRoute shard) {
     List<Call> unsent =
         bySerial.values().stream()
             .filter(call -> shard.equals(call.shard) && !isAtOwner(call, shard))
@@ -130,7 +130,7 @@ final class Calls implements Locator.Listener {
   }
 
   /** Tells those whose bids have no answer yet, since the time given back is already running. */
-  void leaseLost(Shard shard) {
+  void leaseLost(ShardRoute shard) {
     bySerial.values().stream()
         .filter(call -> call.isBid && shard.equals(call.shard))
         .forEach(this::sendElsewhere);
@@ -142,10 +142,10 @@ final class Calls implements Locator.Listener {
   }
 
   void granted(Link link, Credit credit) {
-    Shard shard = shards.get(credit.getShard());
-    if (shards.admit(shard, link, credit.getToken())
+    ShardRoute shard = shards.get(credit.getShard());
+    if (shards.admit(shard, link, credit.getFencingToken())
         && (shard.owner == null || link.equals(shard.owner))) {
-      shard.window.grant(link, credit.getToken(), credit.getCommands());
+      shard.window.grant(link, credit.getFencingToken(), credit.getCommands());
       sendWaiting(shard);
     }
   }
@@ -155,13 +155,13 @@ final class Calls implements Locator.Listener {
     if (call == null || call.shard == null || reply.getId() != requestId(call)) {
       return;
     }
-    Shard shard = call.shard;
+    ShardRoute shard = call.shard;
     switch (reply.getStatus()) {
       case OK -> {
-        if (reply.getToken() >= shard.token) {
-          call.token = reply.getToken();
+        if (reply.getFencingToken() >= shard.fencingToken) {
+          call.fencingToken = reply.getFencingToken();
           remove(call);
-          shards.admit(shard, link, reply.getToken());
+          shards.admit(shard, link, reply.getFencingToken());
           call.end(new Outcome.Done<>(reply.getResult()));
         }
       }
@@ -176,8 +176,8 @@ final class Calls implements Locator.Listener {
       case NOT_OWNER, UNKNOWN, UNRECOGNIZED -> {
         call.earlierInDoubt |= reply.getStatus() != Reply.Status.NOT_OWNER;
         call.link = null;
-        Shards.disown(shard, link);
-        // If the hint is right, that node's first Beat will say so.
+        ShardRoutes.disown(shard, link);
+        // If the hint is right, that node's first heartbeat will say so.
         ledgers.want(List.of(reply.getOwner()));
       }
     }
@@ -207,8 +207,8 @@ final class Calls implements Locator.Listener {
     if (age < Deadlines.OUTAGE_CALL) {
       return false;
     }
-    Shard shard = call.shard;
-    return age >= patience(call, now)
+    ShardRoute shard = call.shard;
+    return age >= timeout(call, now)
         || (call.place == Window.Place.WAITING
             && shard != null
             && hasLiveOwner(shard)
@@ -222,12 +222,12 @@ final class Calls implements Locator.Listener {
     return sound && queued ? Failure.OVERLOADED : Failure.NO_QUORUM;
   }
 
-  private boolean hasLiveOwner(Shard shard) {
-    return shard.owner != null && tickedAt - shard.claimedAt <= Deadlines.MISSED_BEATS;
+  private boolean hasLiveOwner(ShardRoute shard) {
+    return shard.owner != null && tickedAt - shard.claimedAt <= Deadlines.MISSED_HEARTBEATS;
   }
 
-  private long patience(Call call, long now) {
-    Shard shard = call.shard;
+  private long timeout(Call call, long now) {
+    ShardRoute shard = call.shard;
     if (call.isBid && isCutOff(shard) && !watermarks.intake.isCatchingUp()) {
       return Deadlines.OUTAGE_CALL;
     }
@@ -237,17 +237,17 @@ final class Calls implements Locator.Listener {
     return isInOutage(shard, now) ? Deadlines.OUTAGE_CALL : Deadlines.FAILOVER;
   }
 
-  private boolean isCutOff(@Nullable Shard shard) {
+  private boolean isCutOff(@Nullable ShardRoute shard) {
     return shard == null
         ? ledgers.isCutOff()
         : shard.owner == null && ledgers.isCutOffFrom(shard.replicas);
   }
 
-  private static boolean isInOutage(Shard shard, long now) {
+  private static boolean isInOutage(ShardRoute shard, long now) {
     return shard.owner == null && now - shard.claimedAt >= Deadlines.OUTAGE;
   }
 
-  private boolean hasRoomFor(Call call, @Nullable Shard shard, long now) {
+  private boolean hasRoomFor(Call call, @Nullable ShardRoute shard, long now) {
     if (counts[slot(call)] >= MAX_CALLS || bytes + call.size() > MAX_BYTES) {
       return false;
     }
@@ -267,7 +267,7 @@ final class Calls implements Locator.Listener {
     return shard.window.hasRoomFor(call) || !hasLiveOwner(shard);
   }
 
-  private void route(Call call, Shard shard, long now) {
+  private void route(Call call, ShardRoute shard, long now) {
     call.shard = shard;
     shard.commands += call.kind == Call.Kind.COMMAND ? 1 : 0;
     if (call.isBid) {
@@ -295,39 +295,39 @@ final class Calls implements Locator.Listener {
   }
 
   /** Sends a call to the owner, if there is one, unless it must wait for a recheck or credit. */
-  private void offer(Call call, Shard shard) {
+  private void offer(Call call, ShardRoute shard) {
     if (rechecks.holds(call)) {
       return;
     }
     Link owner = shard.owner;
     boolean needsCredit = call.kind == Call.Kind.COMMAND && !call.isBulk();
-    if (owner != null && (!needsCredit || shard.window.enter(call, owner, shard.token))) {
+    if (owner != null && (!needsCredit || shard.window.enter(call, owner, shard.fencingToken))) {
       forward(call, shard, owner);
     }
   }
 
-  private void sendWaiting(Shard shard) {
+  private void sendWaiting(ShardRoute shard) {
     Link owner = shard.owner;
     if (owner == null) {
       return;
     }
-    for (Call call; (call = shard.window.next(owner, shard.token)) != null; ) {
+    for (Call call; (call = shard.window.next(owner, shard.fencingToken)) != null; ) {
       call.delayed |= loop.millis() - call.cameAt >= DELAYED_MILLIS;
       forward(call, shard, owner);
     }
   }
 
-  private static boolean isAtOwner(Call call, Shard shard) {
+  private static boolean isAtOwner(Call call, ShardRoute shard) {
     return call.place != Window.Place.WAITING
         && call.link != null
         && call.link.equals(shard.owner)
-        && call.token == shard.token;
+        && call.fencingToken == shard.fencingToken;
   }
 
-  private void forward(Call call, Shard shard, Link owner) {
+  private void forward(Call call, ShardRoute shard, Link owner) {
     call.earlierInDoubt |= call.link != null;
     call.link = owner;
-    call.token = shard.token;
+    call.fencingToken = shard.fencingToken;
     call.forwardings++;
     Request.Builder request =
         call.request().setId(requestId(call)).setShard(shard.id).setRoute(shard.route);
@@ -336,7 +336,7 @@ final class Calls implements Locator.Listener {
     }
     long age = loop.millis() - call.cameAt;
     if (call.kind == Call.Kind.COMMAND && age >= DELAYED_MILLIS) {
-      request.setPatienceMs((int) Math.max(0, Deadlines.CALL - age));
+      request.setTimeoutMs((int) Math.max(0, Deadlines.CALL - age));
     }
     owner.send(Message.newBuilder().setRequest(request).build());
   }
@@ -353,14 +353,14 @@ final class Calls implements Locator.Listener {
     call.end(new Outcome.Failed<>(call.inDoubt() ? Failure.OUTCOME_UNKNOWN : ifUnrecorded));
   }
 
-  private void turnedAway(Call call, @Nullable Shard shard) {
+  private void turnedAway(Call call, @Nullable ShardRoute shard) {
     if (call.isBid) {
       turnedAway(call.sale, shard);
     }
   }
 
   /** Has the sale's owner told that a bid got no answer but "try again". */
-  void turnedAway(String sale, @Nullable Shard shard) {
+  void turnedAway(String sale, @Nullable ShardRoute shard) {
     if (shard != null) {
       shard.turnedAway.add(sale, loop.millis());
     } else {

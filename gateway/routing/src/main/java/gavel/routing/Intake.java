@@ -28,7 +28,7 @@ public final class Intake {
    * A request that was put off gets this long, however late it is. Decoding it was most of its
    * cost, so a lane that refused all late requests would stay late, and decide none.
    */
-  private static final long LEAST_PATIENCE_MILLIS = Deadlines.ANSWER - Deadlines.CALL;
+  private static final long LEAST_TIMEOUT_MILLIS = Deadlines.ANSWER - Deadlines.CALL;
 
   private static final class Stall {
     final long from;
@@ -94,7 +94,7 @@ public final class Intake {
       resumed = reading;
       deferred = this;
       try {
-        since(Math.max(began, loop.millis() + LEAST_PATIENCE_MILLIS - Deadlines.CALL), step);
+        since(Math.max(began, loop.millis() + LEAST_TIMEOUT_MILLIS - Deadlines.CALL), step);
       } finally {
         resumed = null;
         deferred = null;

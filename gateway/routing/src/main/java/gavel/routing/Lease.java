@@ -1,27 +1,30 @@
 package gavel.routing;
 
-import gavel.protocol.wire.Beat;
+import gavel.protocol.wire.GatewayHeartbeat;
 
 /** The newest word of a shard's owners on whether its ends wait for this lane. */
 final class Lease {
-  private Beat.Lease state = Beat.Lease.PENDING;
-  private long token;
+  private GatewayHeartbeat.Lease state = GatewayHeartbeat.Lease.PENDING;
+  private long fencingToken;
   private long clock = Long.MIN_VALUE;
 
-  /** Takes what a beat says, unless a later one has come. The first on a new link says nothing. */
-  void heard(Beat.Owned owned, long beatClock) {
-    if (owned.getToken() > token || (owned.getToken() == token && beatClock >= clock)) {
-      token = owned.getToken();
-      clock = beatClock;
-      state = owned.getLease() == Beat.Lease.PENDING ? state : owned.getLease();
+  /**
+   * Takes what a heartbeat says, unless a later one has come. The first on a new link says nothing.
+   */
+  void heard(GatewayHeartbeat.Owned owned, long heartbeatClock) {
+    if (owned.getFencingToken() > fencingToken
+        || (owned.getFencingToken() == fencingToken && heartbeatClock >= clock)) {
+      fencingToken = owned.getFencingToken();
+      clock = heartbeatClock;
+      state = owned.getLease() == GatewayHeartbeat.Lease.PENDING ? state : owned.getLease();
     }
   }
 
   boolean isHeld() {
-    return state == Beat.Lease.HELD;
+    return state == GatewayHeartbeat.Lease.HELD;
   }
 
   boolean isLost() {
-    return state == Beat.Lease.LOST;
+    return state == GatewayHeartbeat.Lease.LOST;
   }
 }

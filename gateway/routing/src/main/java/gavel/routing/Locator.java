@@ -47,13 +47,13 @@ final class Locator {
   }
 
   private final Loop loop;
-  private final Ledgers ledgers;
+  private final LedgerLinks ledgers;
   private final Listener listener;
   private final Map<Question, Lookup> open = new LinkedHashMap<>();
   private final Map<Long, Lookup> bySerial = new HashMap<>();
   private long serials;
 
-  Locator(Loop loop, Ledgers ledgers, Listener listener) {
+  Locator(Loop loop, LedgerLinks ledgers, Listener listener) {
     this.loop = loop;
     this.ledgers = ledgers;
     this.listener = listener;

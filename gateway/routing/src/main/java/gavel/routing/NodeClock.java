@@ -3,9 +3,9 @@ package gavel.routing;
 import gavel.protocol.wire.Echo;
 
 /**
- * Bounds on a ledger node's monotonic clock, as one link shows it. A beat was sent before it came,
- * and a watermark came after it was sent. The tightest bounds are kept while the link is slow, and
- * loosen only as fast as two clocks drift, or when a newer message contradicts them.
+ * Bounds on a ledger node's monotonic clock, as one link shows it. A heartbeat was sent before it
+ * came, and a watermark came after it was sent. The tightest bounds are kept while the link is
+ * slow, and loosen only as fast as two clocks drift, or when a newer message contradicts them.
  */
 final class NodeClock {
   private static final double DRIFT = 100e-6;
@@ -20,7 +20,7 @@ final class NodeClock {
     boundedAt = now;
   }
 
-  void beat(long clock, long now) {
+  void heartbeat(long clock, long now) {
     drift(now);
     least = Math.max(least, (double) (clock - now));
     most = Math.max(most, least);

@@ -31,11 +31,11 @@ final class Questions {
   }
 
   private final Loop loop;
-  private final Ledgers ledgers;
+  private final LedgerLinks ledgers;
   private final Map<Long, Question> byId = new LinkedHashMap<>();
   private long ids;
 
-  Questions(Loop loop, Ledgers ledgers) {
+  Questions(Loop loop, LedgerLinks ledgers) {
     this.loop = loop;
     this.ledgers = ledgers;
   }

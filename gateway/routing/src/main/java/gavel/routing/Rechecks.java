@@ -11,7 +11,7 @@ import java.util.function.Consumer;
  */
 final class Rechecks {
   /** Ledgers that answer but give no list must not stop the bidding. */
-  static final long PATIENCE_MILLIS = Deadlines.SILENCE;
+  static final long TIMEOUT_MILLIS = Deadlines.SILENCE;
 
   private final SequencedMap<Call, Permit> held = new LinkedHashMap<>();
   private final Consumer<Call> send;
@@ -38,7 +38,7 @@ final class Rechecks {
   }
 
   void disconnectedAt(long now) {
-    patientUntil = now + PATIENCE_MILLIS;
+    patientUntil = now + TIMEOUT_MILLIS;
   }
 
   /** Lets go of those that need wait no longer, oldest first. */

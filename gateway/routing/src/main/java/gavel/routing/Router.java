@@ -23,14 +23,14 @@ public final class Router {
   private static final long SWEEP_MILLIS = 500;
 
   private final Loop loop;
-  private final Ledgers ledgers;
-  private final Shards shards;
+  private final LedgerLinks ledgers;
+  private final ShardRoutes shards;
   private final Watermarks watermarks;
   private final Calls calls;
-  private final Leases leases;
+  private final HeldLeases leases;
   private final Subscriptions subscriptions;
   private final Questions questions;
-  private final ServerClock clock;
+  private final ClusterClock clock;
   private long tickedAt;
   private @Nullable Permit permit;
   private Runnable onLeaseLost = () -> {};
@@ -49,14 +49,14 @@ public final class Router {
   public Router(Loop loop, Network network, List<String> seeds, long gateway) {
     this.loop = loop;
     long lane = newId(loop);
-    ledgers = new Ledgers(loop, network, lane, seeds, this::received, this::closed);
-    shards = new Shards(loop, ledgers, new Ownership());
+    ledgers = new LedgerLinks(loop, network, lane, seeds, this::received, this::closed);
+    shards = new ShardRoutes(loop, ledgers, new Ownership());
     watermarks = new Watermarks(loop, lane, gateway, shards::get);
     calls = new Calls(loop, ledgers, shards, watermarks);
-    leases = new Leases(loop, shards::get, this::leaseLost);
+    leases = new HeldLeases(loop, shards::get, this::leaseLost);
     subscriptions = new Subscriptions(loop, shards, calls);
     questions = new Questions(loop, ledgers);
-    clock = new ServerClock(loop);
+    clock = new ClusterClock(loop);
     loop.execute(
         () -> {
           ledgers.start();
@@ -110,7 +110,7 @@ public final class Router {
 
   /** What to say of a bid that the lane has no time for. In an outage its retries are the load. */
   public Failure whyNoTime(String sale) {
-    Shard shard = shards.holding(sale);
+    ShardRoute shard = shards.holding(sale);
     return shard != null && shard.stale ? Failure.NO_QUORUM : Failure.OVERLOADED;
   }
 
@@ -162,13 +162,13 @@ public final class Router {
   }
 
   /** What owners have said of this lane's leases. */
-  public Leases leases() {
+  public HeldLeases leases() {
     return leases;
   }
 
   /** Whether the sale's bids get {@link Failure#NO_LEASE}. */
   public boolean hasLostLease(String sale) {
-    Shard shard = shards.holding(sale);
+    ShardRoute shard = shards.holding(sale);
     return shard != null && shard.lease.isLost();
   }
 
@@ -196,7 +196,7 @@ public final class Router {
   }
 
   /** Yields the sale's owner, confirmed by a quorum. */
-  public void owner(String sale, Consumer<Outcome<Owner>> done) {
+  public void owner(String sale, Consumer<Outcome<ConfirmedOwner>> done) {
     calls.start(
         new Call(
             Call.Kind.QUERY,
@@ -248,7 +248,7 @@ public final class Router {
 
   /** The time by which a sale's lots close, or {@link #serverTime()} until that is known. */
   public long serverTime(String sale) {
-    Shard shard = shards.holding(sale);
+    ShardRoute shard = shards.holding(sale);
     return shard == null || shard.clock == null ? clock.now() : shard.clock.now();
   }
 
@@ -266,12 +266,12 @@ public final class Router {
     return (call, outcome) -> done.accept(outcome);
   }
 
-  private static Owner whoAnswered(Call call) {
-    Shard shard = Objects.requireNonNull(call.shard);
-    return new Owner(
+  private static ConfirmedOwner whoAnswered(Call call) {
+    ShardRoute shard = Objects.requireNonNull(call.shard);
+    return new ConfirmedOwner(
         shard.id,
         Objects.requireNonNull(call.link).peer(),
-        call.token,
+        call.fencingToken,
         shard.replicas.stream().map(Node::getName).toList());
   }
 
@@ -281,12 +281,12 @@ public final class Router {
       case UPDATE -> subscriptions.updated(link, message.getUpdate());
       case LOCATED -> calls.locator().answered(message.getLocated());
       case CONTROL -> questions.answered(message.getControl());
-      case BEAT -> {
-        clock.heard(link.peer(), message.getBeat().getTime());
-        link.pace(message.getBeat().getWriteGapMicros());
-        leases.heard(message.getBeat());
-        watermarks.answer(link, message.getBeat());
-        shards.beat(link, message.getBeat());
+      case HEARTBEAT -> {
+        clock.heard(link.peer(), message.getHeartbeat().getTime());
+        link.pace(message.getHeartbeat().getWriteGapMicros());
+        leases.heard(message.getHeartbeat());
+        watermarks.answer(link, message.getHeartbeat());
+        shards.heartbeat(link, message.getHeartbeat());
         questions.tick();
       }
       case CREDIT -> calls.granted(link, message.getCredit());
@@ -297,7 +297,7 @@ public final class Router {
     }
   }
 
-  private void leaseLost(Shard shard) {
+  private void leaseLost(ShardRoute shard) {
     calls.leaseLost(shard);
     onLeaseLost.run();
   }
@@ -312,7 +312,7 @@ public final class Router {
     boolean late = loop.millis() - tickedAt > 2 * TICK_MILLIS;
     tickedAt = loop.millis();
     if (late) {
-      // The answers and beats that came meanwhile are read first.
+      // The answers and heartbeats that came meanwhile are read first.
       loop.schedule(0, this::actOnSilences);
     } else {
       actOnSilences();
@@ -334,16 +334,16 @@ public final class Router {
     leases.sweep();
   }
 
-  private final class Ownership implements Shards.Listener {
+  private final class Ownership implements ShardRoutes.Listener {
     @Override
-    public void owned(Shard shard) {
+    public void owned(ShardRoute shard) {
       // Bids go ahead of watches.
       calls.owned(shard);
       subscriptions.owned(shard);
     }
 
     @Override
-    public void silent(Shard shard) {
+    public void silent(ShardRoute shard) {
       subscriptions.silent(shard);
     }
   }

@@ -53,7 +53,7 @@ final class Subscription {
   boolean subscribed;
 
   long updatedAt = Long.MIN_VALUE;
-  @Nullable Shard shard;
+  @Nullable ShardRoute shard;
 
   /** The link on which an owner was last asked. */
   @Nullable Link link;

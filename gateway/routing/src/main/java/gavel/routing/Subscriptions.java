@@ -31,7 +31,7 @@ final class Subscriptions {
   private static final int ENDS_A_TICK = 128;
 
   private final Loop loop;
-  private final Shards shards;
+  private final ShardRoutes shards;
   private final Calls calls;
   private final Rounds rounds;
   private final Map<Topic, Subscription> byTopic = new HashMap<>();
@@ -50,7 +50,7 @@ final class Subscriptions {
   /** Each round that ends adds one, so those that are leaving cannot pile up. */
   private int endsLeft = ENDS_A_TICK;
 
-  Subscriptions(Loop loop, Shards shards, Calls calls) {
+  Subscriptions(Loop loop, ShardRoutes shards, Calls calls) {
     this.loop = loop;
     this.shards = shards;
     this.calls = calls;
@@ -90,7 +90,7 @@ final class Subscriptions {
   }
 
   void updated(Link link, Update update) {
-    if (!shards.admit(shards.get(update.getShard()), link, update.getToken())) {
+    if (!shards.admit(shards.get(update.getShard()), link, update.getFencingToken())) {
       return;
     }
     Subscription subscription = byTopic.get(update.getTopic());
@@ -103,7 +103,7 @@ final class Subscriptions {
   }
 
   /** A subscription ends with its link or its owner's token, so each is made again. */
-  void owned(Shard shard) {
+  void owned(ShardRoute shard) {
     for (Subscription subscription : shard.subscriptions) {
       subscription.subscribed = false;
       if (!leaving.contains(subscription)) {
@@ -112,7 +112,7 @@ final class Subscriptions {
     }
   }
 
-  void silent(Shard shard) {
+  void silent(ShardRoute shard) {
     List.copyOf(shard.subscriptions).forEach(Subscription::goStale);
   }
 
@@ -152,7 +152,7 @@ final class Subscriptions {
     endsLeft++;
     endSome();
     subscription.subscribed = outcome instanceof Outcome.Done;
-    Shard shard = call.shard;
+    ShardRoute shard = call.shard;
     if (shard != null) {
       if (subscription.shard != null && !shard.equals(subscription.shard)) {
         subscription.shard.subscriptions.remove(subscription);

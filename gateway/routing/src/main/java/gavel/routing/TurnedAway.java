@@ -23,11 +23,12 @@ final class TurnedAway {
   }
 
   /** Lists the recent ones. Returns the last recent time for which it had no room, if any. */
-  OptionalLong report(Watermark.Builder mark, NodeClock clock, long now) {
+  OptionalLong report(Watermark.Builder watermark, NodeClock clock, long now) {
     long since = now - REPORT_MILLIS;
     sales.values().removeIf(at -> at <= since);
     sales.forEach(
-        (sale, at) -> mark.addSalesBuilder().setSale(sale).setTurnedAwayAt(clock.earliest(at)));
+        (sale, at) ->
+            watermark.addSalesBuilder().setSale(sale).setTurnedAwayAt(clock.earliest(at)));
     return unlistedAt > since ? OptionalLong.of(unlistedAt) : OptionalLong.empty();
   }
 }

@@ -2,8 +2,8 @@ package gavel.routing;
 
 import gavel.ports.Link;
 import gavel.ports.Loop;
-import gavel.protocol.wire.Beat;
 import gavel.protocol.wire.Echo;
+import gavel.protocol.wire.GatewayHeartbeat;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Request;
 import gavel.protocol.wire.Watermark;
@@ -22,7 +22,7 @@ final class Watermarks {
 
   private static final class Listener {
     final NodeClock clock;
-    Beat beat = Beat.getDefaultInstance();
+    GatewayHeartbeat heartbeat = GatewayHeartbeat.getDefaultInstance();
 
     Listener(long now) {
       clock = new NodeClock(now);
@@ -38,7 +38,7 @@ final class Watermarks {
   final Intake intake;
 
   private final Loop loop;
-  private final IntFunction<Shard> shards;
+  private final IntFunction<ShardRoute> shards;
   private final Map<Link, Listener> nodes = new LinkedHashMap<>();
 
   private final long lane;
@@ -48,7 +48,7 @@ final class Watermarks {
   private boolean leaving;
   private boolean stopping;
 
-  Watermarks(Loop loop, long lane, long gateway, IntFunction<Shard> shards) {
+  Watermarks(Loop loop, long lane, long gateway, IntFunction<ShardRoute> shards) {
     this.loop = loop;
     this.lane = lane;
     this.gateway = gateway;
@@ -56,14 +56,14 @@ final class Watermarks {
     intake = new Intake(loop);
   }
 
-  /** Call before acting on the beat, which may send bids on their way. */
-  void answer(Link link, Beat beat) {
-    if (!beat.hasClock()) {
+  /** Call before acting on the heartbeat, which may send bids on their way. */
+  void answer(Link link, GatewayHeartbeat heartbeat) {
+    if (!heartbeat.hasClock()) {
       return;
     }
     Listener node = nodes.computeIfAbsent(link, _ -> new Listener(loop.millis()));
-    node.beat = beat;
-    node.clock.beat(beat.getClock(), loop.millis());
+    node.heartbeat = heartbeat;
+    node.clock.heartbeat(heartbeat.getClock(), loop.millis());
     send(link, node);
   }
 
@@ -77,27 +77,30 @@ final class Watermarks {
   private void send(Link link, Listener node) {
     long now = loop.millis();
     NodeClock clock = node.clock;
-    var mark = Watermark.newBuilder().setLane(lane).setBeat(node.beat.getClock()).setSentAt(now);
-    mark.getWallClockBuilder().setGateway(gateway).setTime(loop.wallMillis());
+    var watermark =
+        Watermark.newBuilder().setLane(lane).setHeartbeat(node.heartbeat.getClock()).setSentAt(now);
+    watermark.getWallClockBuilder().setGateway(gateway).setTime(loop.wallMillis());
     Call unrouted = locating.oldest(call -> call.shard != null);
     long waiting =
         Math.min(intake.oldest(), unrouted == null ? Long.MAX_VALUE : unrouted.reading.from());
     if (waiting != Long.MAX_VALUE) {
-      mark.setLocating(clock.earliest(waiting));
+      watermark.setLocating(clock.earliest(waiting));
     }
-    unlocated.report(mark, clock, now);
-    for (Beat.Owned owned : node.beat.getOwnedList()) {
-      report(mark, shards.apply(owned.getShard()), clock, now);
+    unlocated.report(watermark, clock, now);
+    for (GatewayHeartbeat.Owned owned : node.heartbeat.getOwnedList()) {
+      report(watermark, shards.apply(owned.getShard()), clock, now);
     }
-    mark.setStarting(starting).setLeaving(starting || !wayIn || leaving).setStopping(stopping);
-    link.send(Message.newBuilder().setWatermark(mark).build());
+    watermark.setStarting(starting).setLeaving(starting || !wayIn || leaving).setStopping(stopping);
+    link.send(Message.newBuilder().setWatermark(watermark).build());
   }
 
-  private static void report(Watermark.Builder mark, Shard shard, NodeClock clock, long now) {
+  private static void report(
+      Watermark.Builder watermark, ShardRoute shard, NodeClock clock, long now) {
     Call oldest = shard.bids.oldest(_ -> false);
-    OptionalLong unlisted = shard.turnedAway.report(mark, clock, now);
+    OptionalLong unlisted = shard.turnedAway.report(watermark, clock, now);
     if (oldest != null || unlisted.isPresent() || shard.lease.isLost()) {
-      var report = mark.addShardsBuilder().setShard(shard.id).setLeaseLost(shard.lease.isLost());
+      var report =
+          watermark.addShardsBuilder().setShard(shard.id).setLeaseLost(shard.lease.isLost());
       if (oldest != null) {
         report.setOldest(clock.earliest(oldest.reading.from()));
       }

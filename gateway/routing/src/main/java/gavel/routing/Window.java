@@ -28,9 +28,9 @@ final class Window {
   private @Nullable Link grantedOn;
   private long grantedUnder;
 
-  void grant(Link link, long token, int commands) {
+  void grant(Link link, long fencingToken, int commands) {
     grantedOn = link;
-    grantedUnder = token;
+    grantedUnder = fencingToken;
     credit = commands;
   }
 
@@ -40,8 +40,8 @@ final class Window {
   }
 
   /** Returns whether the call may be sent now. If not, {@link #next} yields it in its turn. */
-  boolean enter(Call call, Link owner, long token) {
-    if (waiting.isEmpty() && hasCredit(owner, token)) {
+  boolean enter(Call call, Link owner, long fencingToken) {
+    if (waiting.isEmpty() && hasCredit(owner, fencingToken)) {
       markSent(call);
       return true;
     }
@@ -51,8 +51,8 @@ final class Window {
   }
 
   /** A waiting call that may now be sent. */
-  @Nullable Call next(Link owner, long token) {
-    if (waiting.isEmpty() || !hasCredit(owner, token)) {
+  @Nullable Call next(Link owner, long fencingToken) {
+    if (waiting.isEmpty() || !hasCredit(owner, fencingToken)) {
       return null;
     }
     Call call = waiting.next();
@@ -74,8 +74,8 @@ final class Window {
     sent++;
   }
 
-  private boolean hasCredit(Link owner, long token) {
-    boolean granted = owner.equals(grantedOn) && token == grantedUnder;
+  private boolean hasCredit(Link owner, long fencingToken) {
+    boolean granted = owner.equals(grantedOn) && fencingToken == grantedUnder;
     return sent < (granted ? credit : StateMachine.FIRST_CREDIT);
   }
 }

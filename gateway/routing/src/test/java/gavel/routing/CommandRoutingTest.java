@@ -7,12 +7,12 @@ import gavel.ports.Deadlines;
 import gavel.ports.StateMachine;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
+import gavel.protocol.wire.LedgerList;
 import gavel.protocol.wire.Locate;
 import gavel.protocol.wire.Located;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Reply;
 import gavel.protocol.wire.Request;
-import gavel.protocol.wire.Roster;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -101,7 +101,7 @@ class CommandRoutingTest extends RouterFixture {
   @Test
   void saysNoQuorumWhenEveryForwardingWasRefused() {
     bid();
-    a.token = 0;
+    a.fencingToken = 0;
     a.reply(theRequestAt(a), status(Reply.Status.NOT_OWNER).setOwner(FakeCluster.named("b")));
     cluster.pass(1900);
     assertThat(heard).isEmpty();
@@ -157,7 +157,7 @@ class CommandRoutingTest extends RouterFixture {
     bids(StateMachine.FIRST_CREDIT + Window.WAITING);
     cluster.pass(0);
     cluster.execute(() -> router.bid("sale", BID, this::hear));
-    cluster.lag(Deadlines.MISSED_BEATS + 50);
+    cluster.lag(Deadlines.MISSED_HEARTBEATS + 50);
     assertThat(heard).containsExactly("OVERLOADED");
   }
 
@@ -209,7 +209,7 @@ class CommandRoutingTest extends RouterFixture {
     bid();
     a.answer(theRequestAt(a), "first");
     heard.clear();
-    a.token = 0;
+    a.fencingToken = 0;
     a.hangUp();
   }
 
@@ -218,7 +218,7 @@ class CommandRoutingTest extends RouterFixture {
     bid();
     theRequestAt(a);
     b.own(2);
-    b.token = 0;
+    b.fencingToken = 0;
     b.reply(theRequestAt(b), status(Reply.Status.NOT_OWNER));
     cluster.pass(2800);
     assertThat(heard).containsExactly("OUTCOME_UNKNOWN");
@@ -255,7 +255,7 @@ class CommandRoutingTest extends RouterFixture {
 
   @Test
   void linksToAHintedNode() {
-    cluster.node("d").token = 2;
+    cluster.node("d").fencingToken = 2;
     bid();
     a.reply(theRequestAt(a), status(Reply.Status.NOT_OWNER).setOwner(FakeCluster.named("d")));
     assertThat(theRequestAt(cluster.node("d")).getCommand()).isEqualTo(BID);
@@ -265,9 +265,9 @@ class CommandRoutingTest extends RouterFixture {
   void findsAShardWhoseReplicasAllMoved() {
     bid();
     a.answer(theRequestAt(a), "first");
-    a.token = 0;
+    a.fencingToken = 0;
     cluster.replicas = List.of("d", "e", "f");
-    cluster.node("e").token = 5;
+    cluster.node("e").fencingToken = 5;
     cluster.pass(1600);
     bid();
     assertThat(theRequestAt(cluster.node("e")).getCommand()).isEqualTo(BID);
@@ -342,12 +342,12 @@ class CommandRoutingTest extends RouterFixture {
 
   @Test
   void namesTheOwnerThatAnswered() {
-    List<Outcome<Owner>> owners = new ArrayList<>();
+    List<Outcome<ConfirmedOwner>> owners = new ArrayList<>();
     router.owner("sale", owners::add);
     b.own(7);
     b.answer(theRequestAt(b), "");
     assertThat(owners)
-        .containsExactly(new Outcome.Done<>(new Owner(1, "b", 7, List.of("a", "b", "c"))));
+        .containsExactly(new Outcome.Done<>(new ConfirmedOwner(1, "b", 7, List.of("a", "b", "c"))));
   }
 
   @Test
@@ -395,7 +395,7 @@ class CommandRoutingTest extends RouterFixture {
     bid();
     a.answer(theRequestAt(a), "first");
     cluster.salesShard++;
-    cluster.pass(Shards.ROUTE_MILLIS);
+    cluster.pass(ShardRoutes.ROUTE_MILLIS);
     bid();
     a.answer(theRequestAt(a), "second");
     bid();
@@ -407,7 +407,7 @@ class CommandRoutingTest extends RouterFixture {
     bids(StateMachine.FIRST_CREDIT + Window.WAITING);
     cluster.pass(0);
     a.silent = true;
-    cluster.pass(Deadlines.MISSED_BEATS + 50);
+    cluster.pass(Deadlines.MISSED_HEARTBEATS + 50);
     bid();
     cluster.pass(0);
     assertThat(heard).as("another may yet take over").isEmpty();
@@ -423,7 +423,7 @@ class CommandRoutingTest extends RouterFixture {
     router.bid("sale", BID, this::hear);
     theRequestAt(a);
     Stream.of(a, b, c).forEach(node -> node.silent = true);
-    cluster.pass(Ledgers.CUT_OFF_MILLIS + 50);
+    cluster.pass(LedgerLinks.CUT_OFF_MILLIS + 50);
     assertThat(heard).containsExactly("OUTCOME_UNKNOWN");
 
     router.bid("sale", BID, this::hear);
@@ -433,18 +433,18 @@ class CommandRoutingTest extends RouterFixture {
 
   @Test
   void aLaneThatReachesOnlyAMinorityIsNotReadyAndRefusesBidsPromptly() {
-    var roster = Roster.newBuilder();
-    cluster.replicas.forEach(name -> roster.addNodes(FakeCluster.named(name)));
-    a.say(Message.newBuilder().setRoster(roster));
+    var ledgerList = LedgerList.newBuilder();
+    cluster.replicas.forEach(name -> ledgerList.addNodes(FakeCluster.named(name)));
+    a.say(Message.newBuilder().setLedgerList(ledgerList));
     router.bid("sale", BID, this::hear);
     theRequestAt(a);
     a.silent = true;
-    cluster.pass(Ledgers.CUT_OFF_MILLIS + 50);
+    cluster.pass(LedgerLinks.CUT_OFF_MILLIS + 50);
     assertThat(heard).as("a majority can elect an owner").isEmpty();
     assertThat(router.isConnected()).isTrue();
 
     b.silent = true;
-    cluster.pass(Ledgers.CUT_OFF_MILLIS + 50);
+    cluster.pass(LedgerLinks.CUT_OFF_MILLIS + 50);
     heard.clear();
     assertThat(router.isConnected()).isFalse();
     router.bid("sale", BID, this::hear);

@@ -99,10 +99,10 @@ class CreditRoutingTest extends RouterFixture {
     grant(1);
     bids("hot", "ann", 2);
     Request first = theRequestAt(a);
-    assertThat(first.hasPatienceMs()).isFalse();
+    assertThat(first.hasTimeoutMs()).isFalse();
     cluster.pass(1000);
     a.answer(first, "receipt");
-    assertThat(theRequestAt(a).getPatienceMs()).isEqualTo(Deadlines.CALL - 1000);
+    assertThat(theRequestAt(a).getTimeoutMs()).isEqualTo(Deadlines.CALL - 1000);
   }
 
   @Test
@@ -157,7 +157,7 @@ class CreditRoutingTest extends RouterFixture {
   }
 
   private void grant(int commands) {
-    var credit = Credit.newBuilder().setShard(1).setToken(1).setCommands(commands);
+    var credit = Credit.newBuilder().setShard(1).setFencingToken(1).setCommands(commands);
     a.say(Message.newBuilder().setCredit(credit));
   }
 

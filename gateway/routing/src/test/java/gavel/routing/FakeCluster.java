@@ -4,8 +4,8 @@ import com.google.protobuf.ByteString;
 import gavel.ports.Link;
 import gavel.ports.Loop;
 import gavel.ports.Network;
-import gavel.protocol.wire.Beat;
 import gavel.protocol.wire.Echo;
+import gavel.protocol.wire.GatewayHeartbeat;
 import gavel.protocol.wire.Located;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Node;
@@ -20,7 +20,8 @@ import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A loop and some ledger nodes that beat by themselves, and otherwise say what a test tells them.
+ * A loop and some ledger nodes that send heartbeats by themselves, and otherwise say what a test
+ * tells them.
  */
 final class FakeCluster implements Loop, Network {
   static final int SHARD = 1;
@@ -93,7 +94,7 @@ final class FakeCluster implements Loop, Network {
           }
           ledger.wire = wire;
           listener.opened(wire);
-          ledger.beat();
+          ledger.heartbeat();
         });
     return wire;
   }
@@ -110,10 +111,10 @@ final class FakeCluster implements Loop, Network {
     final String name;
     final List<Message> inbox = new ArrayList<>();
     @Nullable Wire wire;
-    Beat.Lease lease = Beat.Lease.HELD;
-    long token;
+    GatewayHeartbeat.Lease lease = GatewayHeartbeat.Lease.HELD;
+    long fencingToken;
     long clockError;
-    long beatDelay;
+    long heartbeatDelay;
     boolean silent;
 
     /** How far its monotonic clock is ahead of the router's, if it asks for watermarks. */
@@ -126,31 +127,33 @@ final class FakeCluster implements Loop, Network {
 
     Ledger(String name) {
       this.name = name;
-      every(200, this::beat);
+      every(200, this::heartbeat);
     }
 
     void own(long newToken) {
-      token = newToken;
-      beat();
+      fencingToken = newToken;
+      heartbeat();
     }
 
-    void beat() {
-      Beat.Builder beat = Beat.newBuilder().setNode(name).setTime(EPOCH + millis() + clockError);
+    void heartbeat() {
+      GatewayHeartbeat.Builder heartbeat =
+          GatewayHeartbeat.newBuilder().setNode(name).setTime(EPOCH + millis() + clockError);
       if (uptime != null) {
-        beat.setClock(uptime + millis() - beatDelay);
+        heartbeat.setClock(uptime + millis() - heartbeatDelay);
       }
       if (echo != null) {
         say(Message.newBuilder().setEcho(echo));
       }
-      if (token > 0) {
-        beat.addOwnedBuilder()
+      if (fencingToken > 0) {
+        heartbeat
+            .addOwnedBuilder()
             .setShard(SHARD)
-            .setToken(token)
+            .setFencingToken(fencingToken)
             .setLease(lease)
-            .setTime(beat.getTime())
+            .setTime(heartbeat.getTime())
             .addAllReplicas(replicaNodes());
       }
-      say(Message.newBuilder().setBeat(beat));
+      say(Message.newBuilder().setHeartbeat(heartbeat));
     }
 
     void say(Message.Builder message) {
@@ -176,7 +179,11 @@ final class FakeCluster implements Loop, Network {
     }
 
     void answer(Request request, String result) {
-      reply(request, Reply.newBuilder().setToken(token).setResult(ByteString.copyFromUtf8(result)));
+      reply(
+          request,
+          Reply.newBuilder()
+              .setFencingToken(fencingToken)
+              .setResult(ByteString.copyFromUtf8(result)));
     }
 
     void reply(Request request, Reply.Builder reply) {

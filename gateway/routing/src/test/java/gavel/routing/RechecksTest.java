@@ -30,8 +30,9 @@ class RechecksTest extends RouterFixture {
     heal();
     cluster.pass(600);
     assertThat(a.requests()).isEmpty();
-    var mark = a.inbox.stream().filter(Message::hasWatermark).toList().getLast().getWatermark();
-    assertThat(mark.getShards(0).getOldest()).isEqualTo(7000);
+    var watermark =
+        a.inbox.stream().filter(Message::hasWatermark).toList().getLast().getWatermark();
+    assertThat(watermark.getShards(0).getOldest()).isEqualTo(7000);
 
     listRead = true;
     router.bid("sale", "good", ByteString.copyFromUtf8("later"), this::hear);
@@ -73,7 +74,7 @@ class RechecksTest extends RouterFixture {
   void ledgersThatGiveNoListStillGetTheBid() {
     bid("good");
     heal();
-    cluster.pass(Rechecks.PATIENCE_MILLIS + 100);
+    cluster.pass(Rechecks.TIMEOUT_MILLIS + 100);
     a.answer(theRequestAt(a), "receipt");
     assertThat(heard).containsExactly("receipt");
     bid("good");
@@ -82,7 +83,7 @@ class RechecksTest extends RouterFixture {
 
   private void heal() {
     List.of(a, b, c).forEach(node -> node.silent = false);
-    a.beat();
+    a.heartbeat();
   }
 
   private void bid(String bidder) {

@@ -39,8 +39,8 @@ class StaleAddressTest extends RouterFixture {
     long link = relayedBy(a).getLast().getLink();
     for (int sequence = 0; sequence < 20; sequence++) {
       var relayed = Relayed.newBuilder().setLink(link).setSequence(sequence).setToLane(true);
-      var beat = relayed.getMessageBuilder().getBeatBuilder();
-      beat.addOwnedBuilder().setShard(FakeCluster.SHARD).setToken(2);
+      var heartbeat = relayed.getMessageBuilder().getHeartbeatBuilder();
+      heartbeat.addOwnedBuilder().setShard(FakeCluster.SHARD).setFencingToken(2);
       a.say(Message.newBuilder().setRelayed(relayed));
       cluster.pass(200);
     }

@@ -60,7 +60,7 @@ class WatchRoutingTest extends RouterFixture implements Watcher {
     assertThat(heard).containsExactly("v1");
     cluster.pass(5000);
     a.silent = false;
-    a.beat();
+    a.heartbeat();
     assertThat(heard).containsExactly("v1", "stale");
     a.answer(theRequestAt(a), "v2");
     assertThat(heard).containsExactly("v1", "stale", "v2", "fresh");
@@ -205,7 +205,11 @@ class WatchRoutingTest extends RouterFixture implements Watcher {
   }
 
   private static void update(FakeCluster.Ledger from, String view) {
-    var update = Update.newBuilder().setShard(FakeCluster.SHARD).setToken(from.token).setTopic(LOT);
+    var update =
+        Update.newBuilder()
+            .setShard(FakeCluster.SHARD)
+            .setFencingToken(from.fencingToken)
+            .setTopic(LOT);
     from.say(Message.newBuilder().setUpdate(update.setView(ByteString.copyFromUtf8(view))));
   }
 

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import gavel.ports.Deadlines;
-import gavel.protocol.wire.Beat;
+import gavel.protocol.wire.GatewayHeartbeat;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Reply;
 import gavel.protocol.wire.Request;
@@ -37,7 +37,7 @@ class WatermarksTest extends RouterFixture {
     assertThat(watermark().getShards(0).getOldest()).isEqualTo(6030);
     a.answer(second, "receipt");
     assertThat(watermark().getShardsList()).isEmpty();
-    assertThat(watermark().getBeat()).isEqualTo(6030);
+    assertThat(watermark().getHeartbeat()).isEqualTo(6030);
   }
 
   @Test
@@ -62,8 +62,8 @@ class WatermarksTest extends RouterFixture {
   }
 
   @Test
-  void aLateBeatDoesNotMakeBidsLookEarlier() {
-    a.beatDelay = 1000;
+  void aLateHeartbeatDoesNotMakeBidsLookEarlier() {
+    a.heartbeatDelay = 1000;
     cluster.pass(1000);
     assertThat(bid().getReadAt()).isEqualTo(7000);
   }
@@ -201,8 +201,8 @@ class WatermarksTest extends RouterFixture {
   @Test
   void aLaneThatHasLostItsLeaseAnswersAtOnceAndStillPassesBidsOn() {
     Request before = bid();
-    a.lease = Beat.Lease.LOST;
-    a.beat();
+    a.lease = GatewayHeartbeat.Lease.LOST;
+    a.heartbeat();
     cluster.pass(30);
     Request after = bid();
     cluster.pass(0);
@@ -219,17 +219,17 @@ class WatermarksTest extends RouterFixture {
 
   @Test
   void onlyALaterWordRestoresALease() {
-    a.lease = Beat.Lease.LOST;
-    a.beat();
-    a.lease = Beat.Lease.PENDING;
-    a.beat();
-    a.lease = Beat.Lease.HELD;
+    a.lease = GatewayHeartbeat.Lease.LOST;
+    a.heartbeat();
+    a.lease = GatewayHeartbeat.Lease.PENDING;
+    a.heartbeat();
+    a.lease = GatewayHeartbeat.Lease.HELD;
     a.uptime = 4999L;
-    a.beat();
+    a.heartbeat();
     assertThat(router.leases().areMostLost()).isTrue();
 
     a.uptime = 5001L;
-    a.beat();
+    a.heartbeat();
     assertThat(router.leases().areAllHeld()).isTrue();
     assertThat(router.leases().isAnyLost()).isFalse();
   }
@@ -247,7 +247,7 @@ class WatermarksTest extends RouterFixture {
   }
 
   private Watermark watermark() {
-    a.beat();
+    a.heartbeat();
     return a.inbox.stream().filter(Message::hasWatermark).toList().getLast().getWatermark();
   }
 }

@@ -10,11 +10,11 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 
 /**
- * The least WebSocket client that the {@link Rehearsal} needs. A library's client would share the
- * compiler's time with the gateway, and Netty's would also skew the profiles being gathered.
+ * The least WebSocket client that the {@link GatewayWarmUp} needs. A library's client would share
+ * the compiler's time with the gateway, and Netty's would also skew the profiles being gathered.
  */
 final class BlockingStream implements AutoCloseable {
-  private static final int PATIENCE_MILLIS = 60_000;
+  private static final int TIMEOUT_MILLIS = 60_000;
   private static final String HANDSHAKE =
       """
       GET /v1/stream HTTP/1.1\r
@@ -32,7 +32,7 @@ final class BlockingStream implements AutoCloseable {
   BlockingStream(Socket connected) throws IOException {
     socket = connected;
     socket.setTcpNoDelay(true);
-    socket.setSoTimeout(PATIENCE_MILLIS);
+    socket.setSoTimeout(TIMEOUT_MILLIS);
     socket.getOutputStream().write(HANDSHAKE.getBytes(StandardCharsets.US_ASCII));
     in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
     var head = new StringBuilder();

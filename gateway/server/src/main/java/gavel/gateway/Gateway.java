@@ -54,7 +54,7 @@ public final class Gateway implements AutoCloseable {
 
   private static final int TURNS_A_ROUND = 4;
   private static final long KEY_REVIEW_MILLIS = 10_000;
-  private static final long DIRECTORY_PATIENCE_MILLIS = 5_000;
+  private static final long DIRECTORY_TIMEOUT_MILLIS = 5_000;
   private static final Duration SHED_GAP = Duration.ofMillis(5);
   private static final Duration LONGEST_SHED = Duration.ofSeconds(15);
 
@@ -187,7 +187,7 @@ public final class Gateway implements AutoCloseable {
     String conflict =
         IdsCheck.start(tokens, any.router()::ask, any.loop())
             .thenCombine(revocationsRead, (found, _) -> found)
-            .completeOnTimeout("", DIRECTORY_PATIENCE_MILLIS, TimeUnit.MILLISECONDS)
+            .completeOnTimeout("", DIRECTORY_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
             .join();
     if (!conflict.isEmpty()) {
       release();
@@ -202,7 +202,7 @@ public final class Gateway implements AutoCloseable {
 
   static Gateway start(GatewayConfig config, Timing timing) throws IOException {
     if (config.warmUp()) {
-      Rehearsal.run(config.tls());
+      GatewayWarmUp.run(config.tls());
     }
     var gateway = new Gateway(config, timing);
     if (config.warmUp()) {
@@ -240,8 +240,8 @@ public final class Gateway implements AutoCloseable {
   }
 
   private void warmUp() {
-    Rehearsal.runOn(tls, this::giveWay);
-    CatalogueRehearsal.run();
+    GatewayWarmUp.runOn(tls, this::giveWay);
+    CatalogueWarmUp.run();
   }
 
   /**

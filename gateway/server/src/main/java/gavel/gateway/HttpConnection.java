@@ -6,7 +6,7 @@ import gavel.gateway.api.Api;
 import gavel.gateway.input.Inlet;
 import gavel.gateway.input.Turnstile.Rank;
 import gavel.gateway.json.Problem;
-import gavel.gateway.stream.Faults;
+import gavel.gateway.stream.ConnectionErrors;
 import gavel.transport.HttpHeads;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -66,7 +66,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
 
   private final Lane lane;
   private final SocketChannel channel;
-  private final Backlog backlog;
+  private final UnsentBytes unsent;
   private final Places.Place place;
   private final EarlyRequests early = new EarlyRequests();
 
@@ -107,7 +107,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
     this.place = place;
     this.lane = lane;
     this.channel = channel;
-    backlog = new Backlog(channel);
+    unsent = new UnsentBytes(channel);
     inlet = new Inlet(lane.turnstile(), this);
   }
 
@@ -189,7 +189,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    Faults.drop(channel, cause);
+    ConnectionErrors.drop(channel, cause);
   }
 
   /**
@@ -228,7 +228,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
       body = Unpooled.EMPTY_BUFFER;
       respond(Api.response(problem), false);
     } catch (RuntimeException bug) {
-      Faults.drop(channel, bug);
+      ConnectionErrors.drop(channel, bug);
     } finally {
       ReferenceCountUtil.release(part);
     }
@@ -417,7 +417,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
                 channel.eventLoop().schedule(this::resume, 0, TimeUnit.NANOSECONDS);
               }
             });
-    backlog.mark();
+    unsent.mark();
   }
 
   private void resume() {
@@ -470,7 +470,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
   }
 
   private void timeOut() {
-    if (backlog.isShrinking()) {
+    if (unsent.isShrinking()) {
       expectProgress();
     } else if (inlet.isBehind() && !closing) {
       closeAfter(LINGER_MILLIS);

@@ -3,8 +3,8 @@ package gavel.gateway;
 import gavel.gateway.api.Api;
 import gavel.gateway.input.Turnstile;
 import gavel.gateway.json.Problem;
-import gavel.gateway.stream.Allowance;
 import gavel.gateway.stream.Streams;
+import gavel.gateway.stream.TokenBucket;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -117,8 +117,8 @@ final class Lane {
   private void handleWithinRate(
       SocketChannel channel, FullHttpRequest request, Consumer<FullHttpResponse> reply) {
     long now = api.loop().nanos();
-    Allowance allowance = rates.of(request.headers(), channel.remoteAddress().getAddress(), now);
-    if (!RequestRates.admit(allowance, now)) {
+    TokenBucket bucket = rates.of(request.headers(), channel.remoteAddress().getAddress(), now);
+    if (!RequestRates.admit(bucket, now)) {
       reply.accept(Api.response(rates.refusal()));
       return;
     }
@@ -126,7 +126,7 @@ final class Lane {
         request,
         channel::isOpen,
         response -> {
-          RequestRates.chargeAnswer(allowance, response.content().readableBytes(), now);
+          RequestRates.chargeAnswer(bucket, response.content().readableBytes(), now);
           reply.accept(response);
         });
   }

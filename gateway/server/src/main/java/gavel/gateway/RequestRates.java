@@ -2,7 +2,7 @@ package gavel.gateway;
 
 import gavel.gateway.auth.Tokens;
 import gavel.gateway.json.Problem;
-import gavel.gateway.stream.Allowance;
+import gavel.gateway.stream.TokenBucket;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.net.InetAddress;
 import java.util.LinkedHashMap;
@@ -20,7 +20,8 @@ final class RequestRates {
 
   private final int perSecond;
   private final Tokens tokens;
-  private final LinkedHashMap<Client, Allowance> latestLast = new LinkedHashMap<>(16, 0.75f, true);
+  private final LinkedHashMap<Client, TokenBucket> latestLast =
+      new LinkedHashMap<>(16, 0.75f, true);
 
   RequestRates(int perSecond, Tokens tokens) {
     this.perSecond = perSecond;
@@ -28,27 +29,27 @@ final class RequestRates {
   }
 
   /** The allowance that a request from this peer draws on. */
-  Allowance of(HttpHeaders headers, InetAddress peer, long now) {
-    Allowance allowance =
+  TokenBucket of(HttpHeaders headers, InetAddress peer, long now) {
+    TokenBucket bucket =
         latestLast.computeIfAbsent(
-            Client.of(headers, peer, tokens), it -> new Allowance(rate(it), now));
+            Client.of(headers, peer, tokens), it -> new TokenBucket(rate(it), now));
     if (latestLast.size() > REMEMBERED_CLIENTS) {
       latestLast.pollFirstEntry();
     }
-    return allowance;
+    return bucket;
   }
 
   /** Pays for a request if it can be. A refused one is free, so a flood still gets its rate. */
-  static boolean admit(Allowance allowance, long now) {
-    if (allowance.isOverdrawnBy(0, now)) {
+  static boolean admit(TokenBucket bucket, long now) {
+    if (bucket.isOverdrawnBy(0, now)) {
       return false;
     }
-    allowance.spend(1, now);
+    bucket.spend(1, now);
     return true;
   }
 
-  static void chargeAnswer(Allowance allowance, int bytes, long now) {
-    allowance.spend(bytes / ANSWER_BYTES, now);
+  static void chargeAnswer(TokenBucket bucket, int bytes, long now) {
+    bucket.spend(bytes / ANSWER_BYTES, now);
   }
 
   Problem refusal() {

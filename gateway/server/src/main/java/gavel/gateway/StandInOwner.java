@@ -11,7 +11,7 @@ import gavel.protocol.auction.Result;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Control;
-import gavel.protocol.wire.Beat;
+import gavel.protocol.wire.GatewayHeartbeat;
 import gavel.protocol.wire.Located;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Node;
@@ -35,8 +35,8 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Plays a shard's owner for the {@link Rehearsal}: a real link on loopback, and lots that live in
- * memory and go to the highest bid.
+ * Plays a shard's owner for the {@link GatewayWarmUp}: a real link on loopback, and lots that live
+ * in memory and go to the highest bid.
  */
 class StandInOwner implements Link.Listener, AutoCloseable {
   private static final String NAME = "stand-in";
@@ -64,14 +64,14 @@ class StandInOwner implements Link.Listener, AutoCloseable {
     InetSocketAddress bound =
         network.listen(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), this);
     node = Node.newBuilder().setName(NAME).setAddress("127.0.0.1:" + bound.getPort()).build();
-    loop.execute(() -> loop.every(200, this::beatAll));
+    loop.execute(() -> loop.every(200, this::heartbeatAll));
     return node.getAddress();
   }
 
   @Override
   public void opened(Link link) {
     links.put(link, new HashSet<>());
-    beat(link);
+    heartbeat(link);
   }
 
   @Override
@@ -102,24 +102,29 @@ class StandInOwner implements Link.Listener, AutoCloseable {
     thread.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
-  void beatAll() {
-    links.keySet().forEach(this::beat);
+  void heartbeatAll() {
+    links.keySet().forEach(this::heartbeat);
   }
 
-  void beat(Link link) {
-    beat(link, Beat.Lease.HELD);
+  void heartbeat(Link link) {
+    heartbeat(link, GatewayHeartbeat.Lease.HELD);
   }
 
-  void beat(Link link, Beat.Lease lease) {
+  void heartbeat(Link link, GatewayHeartbeat.Lease lease) {
     long now = loop.wallMillis();
-    var owned = Beat.Owned.newBuilder().setShard(1).setToken(1).setTime(now).addReplicas(node);
-    var beat =
-        Beat.newBuilder()
+    var owned =
+        GatewayHeartbeat.Owned.newBuilder()
+            .setShard(1)
+            .setFencingToken(1)
+            .setTime(now)
+            .addReplicas(node);
+    var heartbeat =
+        GatewayHeartbeat.newBuilder()
             .setNode(NAME)
             .setTime(now)
             .setClock(loop.millis())
             .addOwned(owned.setLease(lease));
-    link.send(Message.newBuilder().setBeat(beat).build());
+    link.send(Message.newBuilder().setHeartbeat(heartbeat).build());
   }
 
   /** As a directory that has nothing to tell. */
@@ -139,12 +144,12 @@ class StandInOwner implements Link.Listener, AutoCloseable {
         throw new IllegalStateException(e);
       }
     }
-    var reply = Reply.newBuilder().setId(request.getId()).setToken(1).setResult(result);
+    var reply = Reply.newBuilder().setId(request.getId()).setFencingToken(1).setResult(result);
     link.send(Message.newBuilder().setReply(reply).build());
   }
 
   void publish(Topic topic, LotView view) {
-    var update = Update.newBuilder().setShard(1).setToken(1).setTopic(topic);
+    var update = Update.newBuilder().setShard(1).setFencingToken(1).setTopic(topic);
     var message = Message.newBuilder().setUpdate(update.setView(view.toByteString())).build();
     links.forEach(
         (link, topics) -> {

@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.gateway.auth.Role;
-import gavel.protocol.wire.Beat;
+import gavel.protocol.wire.GatewayHeartbeat;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
@@ -25,7 +25,7 @@ class BidDatesTest extends GatewayFixture {
   void aGatewayIsNoWayInUntilItListens() throws InterruptedException {
     assertThat(owner.watermarks.take().getLeaving()).isTrue();
     while (owner.watermarks.take().getLeaving()) {
-      // It may have answered more beats before it listened.
+      // It may have answered more heartbeats before it listened.
     }
   }
 
@@ -170,7 +170,7 @@ class BidDatesTest extends GatewayFixture {
 
   @Test
   void aLaneWithNoLeaseAnswersEveryBidThatItHasReadAndThenHangsUp() throws Exception {
-    owner.state(Beat.Lease.LOST);
+    owner.state(GatewayHeartbeat.Lease.LOST);
     Socket socket = socket();
     socket.getOutputStream().write((bidBy("a") + bidBy("b")).getBytes(UTF_8));
     assertThat(statusesOn(socket)).isEqualTo("503 503");

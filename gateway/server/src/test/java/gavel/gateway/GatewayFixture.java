@@ -43,7 +43,7 @@ abstract class GatewayFixture {
     ownerAddress = owner.listen(SECRET);
     owner.set(ScriptedOwner.lot("1", 1));
     owner.set(ScriptedOwner.lot("2", 1));
-    launch(Rehearsal.config(ownerAddress, SECRET, 1, Limits.DEFAULT.withBidRate(25_000), null));
+    launch(GatewayWarmUp.config(ownerAddress, SECRET, 1, Limits.DEFAULT.withBidRate(25_000), null));
   }
 
   @AfterEach
@@ -56,7 +56,7 @@ abstract class GatewayFixture {
   }
 
   void restart(int lanes, Limits limits) throws IOException {
-    restart(Rehearsal.config(ownerAddress, SECRET, lanes, limits, null));
+    restart(GatewayWarmUp.config(ownerAddress, SECRET, lanes, limits, null));
   }
 
   void restart(GatewayConfig config) throws IOException {

@@ -18,7 +18,7 @@ import gavel.gateway.auth.Role;
 import gavel.protocol.auction.LotEntry;
 import gavel.protocol.auction.Result;
 import gavel.protocol.directory.Answer;
-import gavel.protocol.wire.Beat;
+import gavel.protocol.wire.GatewayHeartbeat;
 import gavel.protocol.wire.Watermark;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
@@ -387,7 +387,7 @@ class GatewayTest extends GatewayFixture {
     BlockingStream bidder = watching(bidder("a"), "2");
     BlockingStream unwatching = bidder("b");
     String ready = "GET /readyz HTTP/1.1\r\nConnection: close\r\n\r\n";
-    owner.state(Beat.Lease.LOST);
+    owner.state(GatewayHeartbeat.Lease.LOST);
     expect(bidder, "reconnect");
     assertThat(statuses(exchange(ready))).containsExactly("503");
 
@@ -395,7 +395,7 @@ class GatewayTest extends GatewayFixture {
     expect(unwatching, "reconnect", "outcome_unknown 1");
     expect(watcher, "lot 1 v2");
 
-    owner.state(Beat.Lease.HELD);
+    owner.state(GatewayHeartbeat.Lease.HELD);
     assertThat(statuses(exchange(ready))).containsExactly("200");
   }
 
@@ -410,7 +410,7 @@ class GatewayTest extends GatewayFixture {
         .isInstanceOf(IOException.class)
         .hasMessage("the ids differ");
     assertThat(owner.watermarks)
-        .filteredOn(mark -> mark.getLane() != running)
+        .filteredOn(watermark -> watermark.getLane() != running)
         .isNotEmpty()
         .allMatch(Watermark::getStarting);
   }
@@ -451,7 +451,7 @@ class GatewayTest extends GatewayFixture {
   void aSlowReaderOverTlsGetsWholeMessagesOfManyRecords() throws Exception {
     X509Bundle identity = identity();
     SslContext tls = SslContextBuilder.forServer(identity.toKeyManagerFactory()).build();
-    restart(Rehearsal.config(ownerAddress, SECRET, 1, Limits.DEFAULT, () -> tls));
+    restart(GatewayWarmUp.config(ownerAddress, SECRET, 1, Limits.DEFAULT, () -> tls));
     BlockingStream slow = watching(watching(secureStream(identity), "1"), "2");
     BlockingStream quick = watching(secureStream(identity), "2");
     String title = "x".repeat(31_000);
@@ -477,7 +477,7 @@ class GatewayTest extends GatewayFixture {
     X509Bundle identity = identity();
     SslContext tls =
         SslContextBuilder.forServer(identity.toKeyManagerFactory()).sslProvider(provider).build();
-    restart(Rehearsal.config(ownerAddress, SECRET, 1, Limits.DEFAULT, () -> tls));
+    restart(GatewayWarmUp.config(ownerAddress, SECRET, 1, Limits.DEFAULT, () -> tls));
     SSLSocket socket = secureSocket(identity);
     var stream = new BlockingStream(socket);
     int unread = 150;
@@ -501,7 +501,7 @@ class GatewayTest extends GatewayFixture {
     Path chain = Files.writeString(folder.resolve("chain.pem"), old.getCertificatePEM());
     Path key = Files.writeString(folder.resolve("key.pem"), old.getPrivateKeyPEM());
     var files = new CertificateFiles(chain, key);
-    restart(Rehearsal.config(ownerAddress, SECRET, 1, Limits.DEFAULT, files));
+    restart(GatewayWarmUp.config(ownerAddress, SECRET, 1, Limits.DEFAULT, files));
     BlockingStream before = watching(secureStream(old), "1");
 
     Files.delete(chain);

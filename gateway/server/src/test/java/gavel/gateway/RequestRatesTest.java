@@ -4,7 +4,7 @@ import static gavel.gateway.GatewayFixture.TOKENS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.gateway.auth.Role;
-import gavel.gateway.stream.Allowance;
+import gavel.gateway.stream.TokenBucket;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.net.InetAddress;
@@ -22,7 +22,7 @@ class RequestRatesTest {
 
   @Test
   void aFloodGetsItsBurstAndThenItsRate() {
-    Allowance flood = of(new DefaultHttpHeaders(), PUBLIC);
+    TokenBucket flood = of(new DefaultHttpHeaders(), PUBLIC);
     assertThat(admitted(flood, 0)).isEqualTo(201);
     assertThat(admitted(flood, SECOND)).isEqualTo(100);
     RequestRates.chargeAnswer(flood, 40 * (16 << 10), SECOND);
@@ -31,7 +31,7 @@ class RequestRatesTest {
 
   @Test
   void aTokenIsJudgedByWhomItNamesWhereverItComesFrom() {
-    Allowance ann = of(signedIn("h", "ann", Role.BIDDER, 1), PUBLIC);
+    TokenBucket ann = of(signedIn("h", "ann", Role.BIDDER, 1), PUBLIC);
     assertThat(of(signedIn("h", "ann", Role.BIDDER, 2), "203.0.113.2")).isSameAs(ann);
     assertThat(of(signedIn("h", "bob", Role.BIDDER, 1), PUBLIC)).isNotSameAs(ann);
     assertThat(of(signedIn("rival", "ann", Role.BIDDER, 1), PUBLIC)).isNotSameAs(ann);
@@ -64,8 +64,8 @@ class RequestRatesTest {
   @Test
   void aCrowdPushesOutTheQuietButNotAFlood() {
     HttpHeaders none = new DefaultHttpHeaders();
-    Allowance quiet = of(none, "203.0.113.2");
-    Allowance flood = of(none, PUBLIC);
+    TokenBucket quiet = of(none, "203.0.113.2");
+    TokenBucket flood = of(none, PUBLIC);
     for (int i = 0; i < RequestRates.REMEMBERED_CLIENTS; i++) {
       of(none, "2001:db8:" + Integer.toHexString(i) + "::1");
       assertThat(of(none, PUBLIC)).isSameAs(flood);
@@ -73,7 +73,7 @@ class RequestRatesTest {
     assertThat(of(none, "203.0.113.2")).isNotSameAs(quiet);
   }
 
-  private Allowance of(HttpHeaders headers, String peer) {
+  private TokenBucket of(HttpHeaders headers, String peer) {
     return rates.of(headers, InetAddress.ofLiteral(peer), 0);
   }
 
@@ -82,10 +82,10 @@ class RequestRatesTest {
     return new DefaultHttpHeaders().add("Authorization", "Bearer " + token);
   }
 
-  private static int admitted(Allowance allowance, long now) {
+  private static int admitted(TokenBucket bucket, long now) {
     int admitted = 0;
     for (int i = 0; i < 5_000; i++) {
-      admitted += RequestRates.admit(allowance, now) ? 1 : 0;
+      admitted += RequestRates.admit(bucket, now) ? 1 : 0;
     }
     return admitted;
   }

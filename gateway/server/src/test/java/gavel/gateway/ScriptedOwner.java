@@ -7,7 +7,7 @@ import gavel.protocol.auction.Refusal;
 import gavel.protocol.auction.Result;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
-import gavel.protocol.wire.Beat;
+import gavel.protocol.wire.GatewayHeartbeat;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Reply;
 import gavel.protocol.wire.Request;
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An owner that a test can make late, quiet or disorderly. Its methods are for the test's thread.
- * Its timers never run, so it beats only when a link opens and when it resumes.
+ * Its timers never run, so it sends a heartbeat only when a link opens and when it resumes.
  */
 final class ScriptedOwner extends StandInOwner {
   private static final Result INVALID =
@@ -125,31 +125,34 @@ final class ScriptedOwner extends StandInOwner {
   /** Asks the lane that was last heard whether bidders can reach it. */
   boolean hasAWayIn() throws InterruptedException {
     long clock = loop.millis() + ++probes;
-    var beat = Beat.newBuilder().setTime(loop.wallMillis()).setClock(clock);
-    run(() -> Objects.requireNonNull(lastHeard).send(Message.newBuilder().setBeat(beat).build()));
+    var heartbeat = GatewayHeartbeat.newBuilder().setTime(loop.wallMillis()).setClock(clock);
+    run(
+        () ->
+            Objects.requireNonNull(lastHeard)
+                .send(Message.newBuilder().setHeartbeat(heartbeat).build()));
     Watermark answer;
     do {
       answer = watermarks.take();
-    } while (answer.getBeat() != clock);
+    } while (answer.getHeartbeat() != clock);
     return !answer.getLeaving();
   }
 
   /** Tells the one lane of its lease, and returns once it has heard. */
-  void state(Beat.Lease lease) throws InterruptedException {
-    run(() -> beat(Objects.requireNonNull(lastHeard), lease));
+  void state(GatewayHeartbeat.Lease lease) throws InterruptedException {
+    run(() -> heartbeat(Objects.requireNonNull(lastHeard), lease));
     Watermark answer;
     do {
       answer = watermarks.take();
     } while (answer.getShardsList().stream().anyMatch(Watermark.Shard::getLeaseLost)
-        != (lease == Beat.Lease.LOST));
+        != (lease == GatewayHeartbeat.Lease.LOST));
   }
 
-  /** Beats, and returns the one lane's answer. */
+  /** Sends a heartbeat, and returns the one lane's answer. */
   Watermark watermark() throws InterruptedException {
     run(
         () -> {
           watermarks.clear();
-          beatAll();
+          heartbeatAll();
         });
     return watermarks.take();
   }
@@ -164,11 +167,11 @@ final class ScriptedOwner extends StandInOwner {
   }
 
   /** Stops this owner's clock at a time, and tells the gateways. */
-  void beatAt(Instant time) {
+  void heartbeatAt(Instant time) {
     run(
         () -> {
           stoppedClock = time;
-          beatAll();
+          heartbeatAll();
         });
   }
 
@@ -188,18 +191,18 @@ final class ScriptedOwner extends StandInOwner {
           quiet = false;
           held.forEach(Runnable::run);
           held.clear();
-          beatAll();
+          heartbeatAll();
         });
   }
 
   @Override
-  void beat(Link link) {
+  void heartbeat(Link link) {
     if (stoppedClock != null) {
-      var beat = Beat.newBuilder().setTime(stoppedClock.toEpochMilli());
-      beat.addOwnedBuilder().setShard(1).setToken(1).setTime(beat.getTime());
-      link.send(Message.newBuilder().setBeat(beat).build());
+      var heartbeat = GatewayHeartbeat.newBuilder().setTime(stoppedClock.toEpochMilli());
+      heartbeat.addOwnedBuilder().setShard(1).setFencingToken(1).setTime(heartbeat.getTime());
+      link.send(Message.newBuilder().setHeartbeat(heartbeat).build());
     } else if (!quiet) {
-      super.beat(link);
+      super.heartbeat(link);
     }
   }
 
@@ -212,7 +215,7 @@ final class ScriptedOwner extends StandInOwner {
   void answer(Link link, Request request) {
     Result scripted = result == null && request.hasQuery() && !holding ? INVALID : result;
     if (scripted != null) {
-      var reply = Reply.newBuilder().setId(request.getId()).setToken(1);
+      var reply = Reply.newBuilder().setId(request.getId()).setFencingToken(1);
       link.send(Message.newBuilder().setReply(reply.setResult(scripted.toByteString())).build());
     } else if (holding) {
       held.add(() -> super.answer(link, request));

@@ -38,8 +38,8 @@ class StreamInputTest extends GatewayFixture {
   void aPongEchoesAnyIdWithTheLedgersTime() throws IOException {
     BlockingStream stream = watching(stream(), "1");
     Instant ledgersTime = Instant.parse("2077-07-01T19:00:00.123Z");
-    owner.beatAt(ledgersTime);
-    // The update follows the beat on the link.
+    owner.heartbeatAt(ledgersTime);
+    // The update follows the heartbeat on the link.
     owner.change(ScriptedOwner.lot("1", 2));
     expect(stream, "lot 1 v2");
     time.passForRequests(Duration.ofMillis(250));

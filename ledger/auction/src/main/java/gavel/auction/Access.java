@@ -1,6 +1,6 @@
 package gavel.auction;
 
-import gavel.auction.catalogue.Limits;
+import gavel.auction.catalogue.SizeLimits;
 import gavel.auction.state.Code;
 import gavel.auction.state.Sale;
 import gavel.protocol.auction.Actor;
@@ -16,7 +16,7 @@ public final class Access {
   /** Staff roles include the ones below them. Staff are not bidders. */
   public static boolean hasRole(Actor actor, Role needed) {
     Role role = actor.getRole();
-    if (role == Role.UNRECOGNIZED || !Limits.isId(actor.getSubject())) {
+    if (role == Role.UNRECOGNIZED || !SizeLimits.isId(actor.getSubject())) {
       return false;
     }
     return needed == Role.BIDDER ? role == Role.BIDDER : role.getNumber() >= needed.getNumber();
@@ -45,6 +45,6 @@ public final class Access {
   }
 
   public static Result noSuchSale(String sale) {
-    return Code.NO_SUCH_SALE.result("there is no sale " + Limits.quote(sale));
+    return Code.NO_SUCH_SALE.result("there is no sale " + SizeLimits.quote(sale));
   }
 }

@@ -1,10 +1,10 @@
 package gavel.auction;
 
 import com.google.protobuf.ByteString;
-import gavel.auction.state.Books;
 import gavel.auction.state.Code;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Records;
+import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Result;
@@ -29,10 +29,10 @@ public final class Answers {
 
   private static final int LONG_BYTES = 512;
 
-  private final Books books;
+  private final WorkingSet workingSet;
 
-  Answers(Books books) {
-    this.books = books;
+  Answers(WorkingSet workingSet) {
+    this.workingSet = workingSet;
   }
 
   public static ByteString digest(Command command) {
@@ -68,7 +68,7 @@ public final class Answers {
     var record = CommandRecord.newBuilder().setDigest(digest(command));
     var rest = result.toBuilder();
     var bulk = Result.newBuilder();
-    if (books.shard.rules().knowsRequestsAsSent()) {
+    if (workingSet.shard.rules().knowsRequestsAsSent()) {
       record.setAsSent(command.getAsSent()).setReason(command.getActor().getReason());
       if (result.getSale().getTerms().getSerializedSize() > LONG_BYTES) {
         bulk.getSaleBuilder().setTerms(result.getSale().getTerms());
@@ -81,29 +81,29 @@ public final class Answers {
     if (bulk.getBodyCase() != Result.BodyCase.BODY_NOT_SET) {
       record.setBulk(ByteString.copyFrom(Records.sha256(bulk.build().toByteArray())));
       Keys bulkKey = Keys.bulk(command.getSale(), record.getBulk());
-      if (books.records.find(bulkKey, Result.parser()) == null) {
-        books.records.put(bulkKey, bulk.build());
+      if (workingSet.records.find(bulkKey, Result.parser()) == null) {
+        workingSet.records.put(bulkKey, bulk.build());
       }
     }
     CommandRecord built = record.setResult(rest.build().toByteString()).build();
-    books.records.put(key, built);
+    workingSet.records.put(key, built);
     return built.getSerializedSize();
   }
 
   /** Answers are kept for good, so a program that loops could otherwise fill the disk. */
   boolean isOverAllowance(Command command) {
-    return books.shard.rules().capsStoredAnswers() && used(command) >= ALLOWANCE_BYTES;
+    return workingSet.shard.rules().capsStoredAnswers() && used(command) >= ALLOWANCE_BYTES;
   }
 
   void countAgainstAllowance(Command command, int bytes) {
-    if (books.shard.rules().capsStoredAnswers()) {
+    if (workingSet.shard.rules().capsStoredAnswers()) {
       long used = used(command) + OVERHEAD_BYTES + bytes;
-      books.records.put(sender(command), StaffRecord.newBuilder().setBytes(used).build());
+      workingSet.records.put(sender(command), StaffRecord.newBuilder().setBytes(used).build());
     }
   }
 
   private long used(Command command) {
-    StaffRecord record = books.records.find(sender(command), StaffRecord.parser());
+    StaffRecord record = workingSet.records.find(sender(command), StaffRecord.parser());
     return record == null ? 0 : record.getBytes();
   }
 
@@ -117,7 +117,7 @@ public final class Answers {
       return record.getResult();
     }
     return Records.parse(record.getResult().toByteArray(), Result.parser()).toBuilder()
-        .mergeFrom(books.records.get(Keys.bulk(sale, record.getBulk()), Result.parser()))
+        .mergeFrom(workingSet.records.get(Keys.bulk(sale, record.getBulk()), Result.parser()))
         .build()
         .toByteString();
   }

@@ -3,7 +3,7 @@ package gavel.auction;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.auction.bidding.OnlineBids;
-import gavel.auction.catalogue.Catalogue;
+import gavel.auction.catalogue.CatalogueEdits;
 import gavel.auction.catalogue.Installer;
 import gavel.auction.catalogue.Registry;
 import gavel.auction.query.Queries;
@@ -14,11 +14,10 @@ import gavel.auction.settlement.Comparison;
 import gavel.auction.settlement.Disputes;
 import gavel.auction.settlement.LostVoids;
 import gavel.auction.settlement.NamedReoffers;
-import gavel.auction.settlement.Outbox;
+import gavel.auction.settlement.PendingSettlements;
 import gavel.auction.settlement.Reconciliation;
 import gavel.auction.settlement.Resending;
 import gavel.auction.settlement.Settlements;
-import gavel.auction.state.Books;
 import gavel.auction.state.Cache;
 import gavel.auction.state.Code;
 import gavel.auction.state.Keys;
@@ -27,6 +26,7 @@ import gavel.auction.state.Rules;
 import gavel.auction.state.Sale;
 import gavel.auction.state.Shard;
 import gavel.auction.state.Timers;
+import gavel.auction.state.WorkingSet;
 import gavel.ports.StateMachine;
 import gavel.ports.Store;
 import gavel.protocol.Epoch;
@@ -50,8 +50,8 @@ import org.jspecify.annotations.Nullable;
  * replaced, as by a snapshot, create a new one.
  */
 public final class AuctionMachine implements StateMachine {
-  /** This long between two stamps is an outage, whose time is given back. */
-  public static final long OUTAGE_MILLIS = Shard.LONG_GAP_MS;
+  /** This long between two stamps is a gap, whose time is given back. */
+  public static final long GAP_MILLIS = Shard.LONG_GAP_MS;
 
   /** The newest format of a shard's records and rules. */
   public static final int FORMAT = Rules.NEWEST;
@@ -86,13 +86,13 @@ public final class AuctionMachine implements StateMachine {
    * Watermarks are always a little old. That is overlooked if no lot ends meanwhile, so that pauses
    * and gaps begin when they seem to. A longer silence is kept, for the next owner to give back.
    */
-  private static final long ROUTINE_UNHEARD_MILLIS = 500;
+  private static final long ROUTINE_WATERMARK_LAG_MILLIS = 500;
 
   private final Listener listener;
-  private final Books books;
+  private final WorkingSet workingSet;
   private final Shard shard;
   private final Timers timers;
-  private final Outbox outbox;
+  private final PendingSettlements pendingSettlements;
   private final Settlements settlements;
   private final Reconciliation reconciliation;
   private final Disputes disputes;
@@ -109,20 +109,21 @@ public final class AuctionMachine implements StateMachine {
   /** Machines that share a cache must run on one thread. */
   public AuctionMachine(Store store, Listener listener, Cache cache) {
     this.listener = listener;
-    books = new Books(new Records(store), cache);
-    shard = books.shard;
-    timers = new Timers(books);
-    var registry = new Registry(books);
-    outbox = new Outbox(books);
-    settlements = new Settlements(books, timers, registry, outbox);
-    views = new Views(books, settlements);
-    reconciliation = new Reconciliation(books, timers, registry, settlements, outbox);
-    disputes = new Disputes(books);
+    workingSet = new WorkingSet(new Records(store), cache);
+    shard = workingSet.shard;
+    timers = new Timers(workingSet);
+    var registry = new Registry(workingSet);
+    pendingSettlements = new PendingSettlements(workingSet);
+    settlements = new Settlements(workingSet, timers, registry, pendingSettlements);
+    views = new Views(workingSet, settlements);
+    reconciliation =
+        new Reconciliation(workingSet, timers, registry, settlements, pendingSettlements);
+    disputes = new Disputes(workingSet);
     positions = new BooksPositions(shard.state);
-    var catalogue = new Catalogue(books, timers, views, reconciliation);
-    installer = new Installer(books, catalogue, registry);
-    commands = new Commands(books, timers, registry, settlements, views, catalogue, installer);
-    queries = new Queries(books, settlements, views);
+    var catalogue = new CatalogueEdits(workingSet, timers, views, reconciliation);
+    installer = new Installer(workingSet, catalogue, registry);
+    commands = new Commands(workingSet, timers, registry, settlements, views, catalogue, installer);
+    queries = new Queries(workingSet, settlements, views);
   }
 
   /** A new owner's first command. Unless planned, the time since the last entry is a gap. */
@@ -223,19 +224,19 @@ public final class AuctionMachine implements StateMachine {
 
   /** Applies an entry for which nothing was delayed. */
   @Override
-  public List<ByteString> apply(long token, long stamp, List<ByteString> entry) {
-    return apply(token, Batch.newBuilder().setStamp(stamp).addAllCommands(entry).build());
+  public List<ByteString> apply(long fencingToken, long stamp, List<ByteString> entry) {
+    return apply(fencingToken, Batch.newBuilder().setStamp(stamp).addAllCommands(entry).build());
   }
 
   /** An entry with no commands is a tick. */
-  public List<ByteString> apply(long token, Batch batch) {
+  public List<ByteString> apply(long fencingToken, Batch batch) {
     long stamp = batch.getStamp();
     List<ByteString> entry = batch.getCommandsList();
-    shard.salesWithOutages.clear();
+    shard.salesWithGaps.clear();
     long closes = shard.state.getSettlements();
-    boolean newEpoch = shard.followToken(token);
-    long heard = stamp - batch.getUnheardMs();
-    boolean routine = batch.getUnheardMs() < ROUTINE_UNHEARD_MILLIS;
+    boolean newEpoch = shard.followToken(fencingToken);
+    long heard = stamp - batch.getWatermarkLagMs();
+    boolean routine = batch.getWatermarkLagMs() < ROUTINE_WATERMARK_LAG_MILLIS;
     shard.beginEntry(stamp, routine ? Math.max(heard, nextDeadline() - 1) : heard);
     List<ByteString> results = new ArrayList<>(entry.size());
     long answerBytes = 0;
@@ -245,14 +246,14 @@ public final class AuctionMachine implements StateMachine {
       answerBytes += results.getLast().size();
     }
     commands.endEntry();
-    List<Runnable> news = books.save(listener);
+    List<Runnable> news = workingSet.save(listener);
     shard.endEntry();
-    books.trim();
+    workingSet.trim();
     news.forEach(Runnable::run);
-    if (newEpoch || shard.salesWithOutages.contains("")) {
+    if (newEpoch || shard.salesWithGaps.contains("")) {
       listener.everythingChanged();
     } else {
-      shard.salesWithOutages.forEach(listener::saleChanged);
+      shard.salesWithGaps.forEach(listener::saleChanged);
     }
     if (shard.state.getSettlements() != closes) {
       listener.settlementCreated();
@@ -270,7 +271,7 @@ public final class AuctionMachine implements StateMachine {
     } catch (InvalidProtocolBufferException _) {
       result = Code.INVALID.result("the query cannot be decoded");
     }
-    books.trim();
+    workingSet.trim();
     return result.toByteString();
   }
 
@@ -297,9 +298,9 @@ public final class AuctionMachine implements StateMachine {
 
   /** A topic's LotView, with its leader, or null if there is no such lot. */
   public @Nullable ByteString view(String saleId, String lotId) {
-    Sale sale = books.findSale(saleId);
+    Sale sale = workingSet.findSale(saleId);
     var view = sale == null ? null : views.watched(sale, lotId);
-    books.trim();
+    workingSet.trim();
     return view == null ? null : view.toByteString();
   }
 
@@ -318,16 +319,16 @@ public final class AuctionMachine implements StateMachine {
 
   /** Up to {@code max} settlements that are still to be delivered, in the order of their closes. */
   public List<Settlement> pendingSettlements(long afterSequence, int max) {
-    return outbox.pending(afterSequence, max);
+    return pendingSettlements.pending(afterSequence, max);
   }
 
   public boolean isDelivered(Settlement settlement) {
-    return outbox.isDelivered(settlement.getSequence());
+    return pendingSettlements.isDelivered(settlement.getSequence());
   }
 
   /** What decides whether a pending settlement may be delivered. */
   public Clearance clearance() {
-    return new Clearance(books, outbox);
+    return new Clearance(workingSet, pendingSettlements);
   }
 
   public int format() {
@@ -344,8 +345,8 @@ public final class AuctionMachine implements StateMachine {
   }
 
   /** Whether the first entry under this token will pause every sale, and await the bookings. */
-  public boolean isNewVouch(long token) {
-    return shard.isNewVouch(token);
+  public boolean isNewVouch(long fencingToken) {
+    return shard.isNewVouch(fencingToken);
   }
 
   /** Whether staff's commands are refused and no lot is shown, until {@link #booksRead}. */
@@ -361,7 +362,7 @@ public final class AuctionMachine implements StateMachine {
   /** The houses of up to {@code max} sales, by the sales' ids, from after this one. */
   public SequencedMap<String, String> houses(String after, int max) {
     SequencedMap<String, String> houses = new LinkedHashMap<>();
-    books.records.scanAfter(
+    workingSet.records.scanAfter(
         Keys.sales(),
         Keys.sale(after),
         (key, value) -> {
@@ -378,9 +379,9 @@ public final class AuctionMachine implements StateMachine {
 
   /** At least this many of the sale's lots have been booked by the accounts system. */
   public long settledLots(String saleId) {
-    Sale sale = books.findSale(saleId);
+    Sale sale = workingSet.findSale(saleId);
     long settled = sale == null ? 0 : sale.closedLots() - sale.state.getUnsettled();
-    books.trim();
+    workingSet.trim();
     return Math.max(0, settled);
   }
 
@@ -409,14 +410,14 @@ public final class AuctionMachine implements StateMachine {
   }
 
   public boolean hasSale(String id) {
-    boolean found = books.findSale(id) != null;
-    books.trim();
+    boolean found = workingSet.findSale(id) != null;
+    workingSet.trim();
     return found;
   }
 
   /** How many gaps there have been. */
   public long gaps() {
-    return shard.state.getOutages();
+    return shard.state.getGaps();
   }
 
   /** The end of the last gap that moved every lot that was due in it, or 0. */
@@ -461,10 +462,10 @@ public final class AuctionMachine implements StateMachine {
       }
       case CLOSE_DUE -> timers.closeDue(command.getCloseDue(), settlements::closeOnTime, installer);
       case SETTLED -> {
-        outbox.delivered(command.getSettled().getSequencesList());
+        pendingSettlements.delivered(command.getSettled().getSequencesList());
         positions.note(command.getSettled());
       }
-      case REFUSED -> outbox.refused(command.getRefused());
+      case REFUSED -> pendingSettlements.refused(command.getRefused());
       case RESENDING -> positions.resending(command.getResending());
       case FENCE_DOUBTED -> disputes.fenceDoubted(command.getFenceDoubted());
       case FENCE_SHOWN -> disputes.fenceShown(command.getFenceShown());
@@ -477,10 +478,10 @@ public final class AuctionMachine implements StateMachine {
       }
       case BOOKED -> {
         if (shard.rules().holdsDisputedCharges()) {
-          return new Comparison(books, reconciliation).booked(command.getBooked(), installer);
+          return new Comparison(workingSet, reconciliation).booked(command.getBooked(), installer);
         }
         return command.hasLostReoffer()
-            ? new NamedReoffers(books, outbox, reconciliation)
+            ? new NamedReoffers(workingSet, pendingSettlements, reconciliation)
                 .booked(command.getBooked(), command.getLostReoffer(), installer)
             : reconciliation.booked(command.getBooked(), installer);
       }
@@ -488,7 +489,7 @@ public final class AuctionMachine implements StateMachine {
       case LEASES -> shard.setLeases(command.getLeases());
       case RECONCILED -> reconciliation.reconciled(command.getReconciled());
       case RESEND -> {
-        return new Resending(books, outbox).step(command.getResend());
+        return new Resending(workingSet, pendingSettlements).step(command.getResend());
       }
       case BOOKS_READ -> shard.booksRead(command.getBooksRead());
       case BOOKS_GIVEN -> shard.booksGiven(command.getBooksGiven());
@@ -497,7 +498,7 @@ public final class AuctionMachine implements StateMachine {
         boolean guessed = shard.rules().guessesReoffers();
         shard.upgrade(command.getUpgrade());
         if (guessed && !shard.rules().guessesReoffers()) {
-          new LostVoids(books, outbox).notePending();
+          new LostVoids(workingSet, pendingSettlements).notePending();
         }
       }
       case BODY_NOT_SET -> {}

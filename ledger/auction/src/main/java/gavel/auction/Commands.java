@@ -5,24 +5,24 @@ import gavel.auction.bidding.Bidding;
 import gavel.auction.bidding.Clerk;
 import gavel.auction.bidding.Corrections;
 import gavel.auction.bidding.OnlineBids;
-import gavel.auction.catalogue.Catalogue;
+import gavel.auction.catalogue.CatalogueEdits;
 import gavel.auction.catalogue.ImportSteps;
 import gavel.auction.catalogue.Installer;
-import gavel.auction.catalogue.Limits;
 import gavel.auction.catalogue.Registry;
 import gavel.auction.catalogue.Revisions;
 import gavel.auction.catalogue.Sales;
+import gavel.auction.catalogue.SizeLimits;
 import gavel.auction.catalogue.Staging;
 import gavel.auction.query.Views;
 import gavel.auction.settlement.Releases;
 import gavel.auction.settlement.Settlements;
 import gavel.auction.state.Bidder;
-import gavel.auction.state.Books;
 import gavel.auction.state.Code;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Sale;
 import gavel.auction.state.Timers;
+import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.Actor;
 import gavel.protocol.auction.Actor.Role;
 import gavel.protocol.auction.Command;
@@ -42,13 +42,13 @@ public final class Commands {
           .result("a recovery undid this, because the accounts system had booked the lot otherwise")
           .toByteString();
 
-  private final Books books;
+  private final WorkingSet workingSet;
   private final Timers timers;
   private final Registry registry;
   private final Settlements settlements;
   private final OnlineBids onlineBids;
   private final Sales sales;
-  private final Catalogue catalogue;
+  private final CatalogueEdits catalogue;
   private final Staging staging;
   private final Installer installer;
   private final Clerk clerk;
@@ -59,38 +59,38 @@ public final class Commands {
   private final OpenEnds openEnds;
 
   Commands(
-      Books books,
+      WorkingSet workingSet,
       Timers timers,
       Registry registry,
       Settlements settlements,
       Views views,
-      Catalogue catalogue,
+      CatalogueEdits catalogue,
       Installer installer) {
-    this.books = books;
+    this.workingSet = workingSet;
     this.timers = timers;
     this.registry = registry;
     this.settlements = settlements;
-    var bidding = new Bidding(books);
-    onlineBids = new OnlineBids(books, bidding, registry);
-    sales = new Sales(books);
-    revisions = new Revisions(books);
-    answers = new Answers(books);
-    openEnds = new OpenEnds(books);
+    var bidding = new Bidding(workingSet);
+    onlineBids = new OnlineBids(workingSet, bidding, registry);
+    sales = new Sales(workingSet);
+    revisions = new Revisions(workingSet);
+    answers = new Answers(workingSet);
+    openEnds = new OpenEnds(workingSet);
     this.catalogue = catalogue;
     this.installer = installer;
-    staging = new Staging(books, catalogue, registry);
-    clerk = new Clerk(books, bidding, registry, settlements, views);
-    corrections = new Corrections(books, bidding, catalogue, registry, settlements, views);
-    releases = new Releases(books, timers, settlements);
+    staging = new Staging(workingSet, catalogue, registry);
+    clerk = new Clerk(workingSet, bidding, registry, settlements, views);
+    corrections = new Corrections(workingSet, bidding, catalogue, registry, settlements, views);
+    releases = new Releases(workingSet, timers, settlements);
   }
 
   ByteString apply(Command logged, long readAt) {
-    Command command = Formats.beforeThird(logged, books.shard.rules().format());
+    Command command = Formats.beforeThird(logged, workingSet.shard.rules().format());
     Result refusal = check(command);
     if (refusal != null) {
       return refusal.toByteString();
     }
-    Sale sale = books.findSaleToChange(command.getSale());
+    Sale sale = workingSet.findSaleToChange(command.getSale());
     if (sale == null) {
       return createSale(command);
     }
@@ -104,7 +104,7 @@ public final class Commands {
       return once(sale, command, readAt);
     }
     installer.prepareForBid(sale, command.getBid().getLot(), command.getActor().getSubject());
-    if (sale.isInstalling() && books.shard.rules().cutsMaximums()) {
+    if (sale.isInstalling() && workingSet.shard.rules().cutsMaximums()) {
       prepareLeader(sale, command.getBid().getLot());
     }
     return onlineBids.bid(sale, command, readAt);
@@ -112,12 +112,12 @@ public final class Commands {
 
   /** Call after an entry's last command. */
   void endEntry() {
-    books.salesInEntry().forEach(staging::recheck);
+    workingSet.salesInEntry().forEach(staging::recheck);
   }
 
   /** A committed list may have declined the bidder whose maximum is about to answer. */
   private void prepareLeader(Sale sale, String id) {
-    Lot lot = books.findLot(sale, id);
+    Lot lot = workingSet.findLot(sale, id);
     if (lot != null) {
       installer.prepareForBid(sale, id, lot.state.getLeader());
     }
@@ -131,11 +131,11 @@ public final class Commands {
     if (!Access.hasRole(actor, role(command))) {
       return Access.forbidden(role(command));
     }
-    if (command.getKey().isEmpty() || !Limits.fits(command.getKey(), Limits.MAX_KEY)) {
-      return Code.INVALID.result("key must be 1 to " + Limits.MAX_KEY + " characters");
+    if (command.getKey().isEmpty() || !SizeLimits.fits(command.getKey(), SizeLimits.MAX_KEY)) {
+      return Code.INVALID.result("key must be 1 to " + SizeLimits.MAX_KEY + " characters");
     }
-    if (!Limits.fits(actor.getReason(), Limits.MAX_LINE)) {
-      return Code.INVALID.result("reason is over " + Limits.MAX_LINE + " characters");
+    if (!SizeLimits.fits(actor.getReason(), SizeLimits.MAX_LINE)) {
+      return Code.INVALID.result("reason is over " + SizeLimits.MAX_LINE + " characters");
     }
     return null;
   }
@@ -163,7 +163,8 @@ public final class Commands {
   private ByteString once(Sale sale, Command command, long readAt) {
     boolean dryList = command.getPutLots().getDryRun() || command.getPutBidders().getDryRun();
     boolean dryRun = dryList || Staging.isDryRun(command.getImportStep());
-    CommandRecord known = dryRun ? null : books.records.find(key(command), CommandRecord.parser());
+    CommandRecord known =
+        dryRun ? null : workingSet.records.find(key(command), CommandRecord.parser());
     if (known != null) {
       if (!Answers.isCopy(command, known)) {
         return KEY_REUSED;
@@ -174,7 +175,7 @@ public final class Commands {
     if (command.hasRegister() && onlineBids.isBidKey(sale, command)) {
       return KEY_REUSED;
     }
-    boolean urgent = command.hasPause() && books.shard.rules().runsDuringImports();
+    boolean urgent = command.hasPause() && workingSet.shard.rules().runsDuringImports();
     if ((sale.isInstalling() && !urgent)
         || (command.hasImportStep() && staging.mustWait(sale, command))) {
       return ImportSteps.WAIT;
@@ -186,7 +187,7 @@ public final class Commands {
       return run(sale, command).toByteString();
     }
     if (command.hasRegister()) {
-      Bidder bidder = books.bidder(sale, command.getActor().getSubject());
+      Bidder bidder = workingSet.bidder(sale, command.getActor().getSubject());
       Result capped = registry.spendKey(sale, bidder);
       if (capped != null) {
         return capped.toByteString();
@@ -261,14 +262,14 @@ public final class Commands {
 
   /** The record that a link was used may have been lost, so none outlasts a recovery unused. */
   private Result useLink(Sale sale, Command command) {
-    long since = Math.max(books.shard.state.getRecovered(), sale.record().getCreatedEpoch());
+    long since = Math.max(workingSet.shard.state.getRecovered(), sale.record().getCreatedEpoch());
     return command.getLinkEpoch() < since
         ? Code.LINK_USED.result("this sign-in link may have been used; ask for a new one")
         : Result.getDefaultInstance();
   }
 
   private Result onLot(Sale sale, String id, Function<Lot, Result> rule) {
-    Lot lot = books.findLot(sale, id);
+    Lot lot = workingSet.findLot(sale, id);
     return lot == null ? Code.noSuchLot(id) : rule.apply(lot);
   }
 

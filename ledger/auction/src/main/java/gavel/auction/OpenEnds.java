@@ -1,18 +1,18 @@
 package gavel.auction;
 
-import gavel.auction.state.Books;
 import gavel.auction.state.Sale;
 import gavel.auction.state.Shard;
+import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.LotSpec;
 import java.util.List;
 
 /** Finds the staff commands whose answer depends on an end that has passed but may yet move. */
 final class OpenEnds {
-  private final Books books;
+  private final WorkingSet workingSet;
 
-  OpenEnds(Books books) {
-    this.books = books;
+  OpenEnds(WorkingSet workingSet) {
+    this.workingSet = workingSet;
   }
 
   /**
@@ -21,17 +21,17 @@ final class OpenEnds {
    * @param readAt when the owner first had the command
    */
   boolean holdUp(Sale sale, Command command, long readAt) {
-    Shard shard = books.shard;
+    Shard shard = workingSet.shard;
     if (!shard.rules().holdsStaffAtOpenEnds() || shard.heard() >= shard.now() || !sale.isTimed()) {
       return false;
     }
     if (command.hasPause()) {
       // A pause stops the clock at the last final time, and so would revive a lot that ended since.
       // Ends after its arrival do not count, or a run of them could put it off for ever.
-      return !sale.isPaused() && books.clocks.hasEndBetween(sale, shard.heard(), readAt);
+      return !sale.isPaused() && workingSet.clocks.hasEndBetween(sale, shard.heard(), readAt);
     }
     return lotsOf(command).stream()
-        .map(id -> books.findLot(sale, id))
+        .map(id -> workingSet.findLot(sale, id))
         .anyMatch(lot -> lot != null && lot.isEnding(sale, shard));
   }
 

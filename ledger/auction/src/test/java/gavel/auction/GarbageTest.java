@@ -15,7 +15,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
-import gavel.auction.catalogue.Limits;
+import gavel.auction.catalogue.SizeLimits;
 import gavel.protocol.Epoch;
 import gavel.protocol.auction.Actor;
 import gavel.protocol.auction.Command;
@@ -53,7 +53,7 @@ class GarbageTest {
           pounds(110),
           pounds(500),
           at("19:00:30"),
-          Limits.MAX_AMOUNT,
+          SizeLimits.MAX_AMOUNT,
           Long.MAX_VALUE,
           Long.MIN_VALUE);
 

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One timed sale, by the slow and obvious reading of the rules: no index, no cache and no folding.
- * A pause or an outage rewrites every lot, and a limit is added up afresh for each bid. Amounts are
- * in a currency with no minor unit.
+ * A pause or a gap rewrites every lot, and a limit is added up afresh for each bid. Amounts are in
+ * a currency with no minor unit.
  */
 final class Twin {
   static final NavigableSet<Long> LADDER = ladder();

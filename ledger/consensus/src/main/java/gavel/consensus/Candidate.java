@@ -7,11 +7,11 @@ import java.util.HashSet;
 import java.util.Set;
 
 /** Collects a quorum of pre-votes or of votes. */
-final class Candidate implements Conduct {
+final class Candidate implements RoleState {
   /** Long enough for a rival to get the same answers and sync its vote. It may also be deaf. */
   private static final int YIELD_HEARTBEATS = 6;
 
-  private final Replica replica;
+  private final RaftState state;
   private final boolean preVote;
   private final boolean byTransfer;
   private final Set<String> granted = new HashSet<>();
@@ -25,34 +25,34 @@ final class Candidate implements Conduct {
   // Including the tick under way.
   private int ticksWithQuorum = 1;
 
-  private Candidate(Replica replica, boolean preVote, boolean byTransfer) {
-    this.replica = replica;
+  private Candidate(RaftState state, boolean preVote, boolean byTransfer) {
+    this.state = state;
     this.preVote = preVote;
     this.byTransfer = byTransfer;
-    int timeout = replica.settings.electionTicks();
-    deadline = replica.now() + timeout + replica.random.nextInt(timeout);
+    int timeout = state.settings.electionTicks();
+    deadline = state.now() + timeout + state.random.nextInt(timeout);
   }
 
-  static Candidate canvassing(Replica replica) {
-    return new Candidate(replica, true, false);
+  static Candidate canvassing(RaftState state) {
+    return new Candidate(state, true, false);
   }
 
-  static Candidate takingOver(Replica replica) {
-    return new Candidate(replica, false, true);
+  static Candidate takingOver(RaftState state) {
+    return new Candidate(state, false, true);
   }
 
   @Override
-  public Role role() {
-    return preVote ? Role.PRE_CANDIDATE : Role.CANDIDATE;
+  public RaftRole role() {
+    return preVote ? RaftRole.PRE_CANDIDATE : RaftRole.CANDIDATE;
   }
 
   @Override
   public void enter() {
-    Invariant.check(replica.mayStand(), "only a proven voter stands");
+    Invariant.check(state.mayStand(), "only a proven voter stands");
     if (!preVote) {
-      replica.voteForSelfInNextTerm();
+      state.voteForSelfInNextTerm();
     }
-    count(replica.self);
+    count(state.self);
   }
 
   /** A candidate may be about to win, so it lets only a rival in a split vote try again. */
@@ -63,43 +63,43 @@ final class Candidate implements Conduct {
 
   @Override
   public void tick() {
-    if (!replica.mayStand()) {
-      replica.follow();
-    } else if (!replica.outbox.isHardStateSynced()) {
+    if (!state.mayStand()) {
+      state.follow();
+    } else if (!state.output.isHardStateSynced()) {
       // Nobody has been asked yet. A disk slower than the timeout must still be able to win.
       deadline++;
     } else if (hasQuorum()) {
       ticksWithQuorum++;
       advance();
-    } else if (replica.now() >= deadline) {
+    } else if (state.now() >= deadline) {
       canvassAgain(false);
     }
   }
 
   private void canvassAgain(boolean afterYielding) {
-    Candidate next = canvassing(replica);
+    Candidate next = canvassing(state);
     next.lateVotes.addAll(preVote ? lateVotes : granted);
     next.hasYielded = afterYielding;
-    replica.become(next);
+    state.become(next);
   }
 
   @Override
   public void termRaised() {
-    if (preVote && replica.mayStand()) {
-      replica.become(canvassing(replica));
+    if (preVote && state.mayStand()) {
+      state.become(canvassing(state));
     } else {
-      replica.follow();
+      state.follow();
     }
   }
 
   /** Asks again each heartbeat, because a refusal for a lease soon stops being true. */
   @Override
   public void flush() {
-    if (replica.now() < nextAsk) {
+    if (state.now() < nextAsk) {
       return;
     }
-    nextAsk = replica.now() + replica.settings.heartbeatTicks();
-    RaftLog log = replica.log;
+    nextAsk = state.now() + state.settings.heartbeatTicks();
+    RaftLog log = state.log;
     VoteRequest request =
         VoteRequest.newBuilder()
             .setPreVote(preVote)
@@ -108,7 +108,7 @@ final class Candidate implements Conduct {
             .build();
     for (String voter : log.membership().getVotersList()) {
       if (!granted.contains(voter)) {
-        replica.send(voter, replica.message().setVoteRequest(request));
+        state.send(voter, state.message().setVoteRequest(request));
       }
     }
   }
@@ -117,7 +117,7 @@ final class Candidate implements Conduct {
   public void receive(String from, RaftMessage message) {
     if (message.hasVoteReply()) {
       VoteReply reply = message.getVoteReply();
-      if (!reply.getGranted() || reply.getAskedTerm() != replica.term()) {
+      if (!reply.getGranted() || reply.getAskedTerm() != state.term()) {
         return;
       }
       if (reply.getPreVote() == preVote) {
@@ -125,7 +125,7 @@ final class Candidate implements Conduct {
       } else if (!lateVotes.isEmpty()) {
         countLate(from);
       }
-    } else if (message.hasVoteRequest() && !preVote && message.getTerm() == replica.term()) {
+    } else if (message.hasVoteRequest() && !preVote && message.getTerm() == state.term()) {
       noteRival(from, message.getVoteRequest());
     }
   }
@@ -136,8 +136,8 @@ final class Candidate implements Conduct {
       return;
     }
     rivals.add(rival);
-    if (replica.outranks(rival, request)) {
-      deadline = Math.min(deadline, replica.now() + replica.settings.heartbeatTicks());
+    if (state.outranks(rival, request)) {
+      deadline = Math.min(deadline, state.now() + state.settings.heartbeatTicks());
     }
   }
 
@@ -152,7 +152,7 @@ final class Candidate implements Conduct {
   private void countLate(String voter) {
     lateVotes.add(voter);
     if (isQuorum(lateVotes)) {
-      replica.become(new Leader(replica, false));
+      state.become(new Leader(state, false));
     }
   }
 
@@ -162,11 +162,11 @@ final class Candidate implements Conduct {
    */
   private void advance() {
     if (!preVote) {
-      replica.become(new Leader(replica, byTransfer));
-    } else if (hasYielded || replica.favourites() == 0) {
-      replica.become(new Candidate(replica, false, false));
+      state.become(new Leader(state, byTransfer));
+    } else if (hasYielded || state.favourites() == 0) {
+      state.become(new Candidate(state, false, false));
     } else if (ticksWithQuorum
-        >= replica.favourites() * YIELD_HEARTBEATS * replica.settings.heartbeatTicks()) {
+        >= state.favourites() * YIELD_HEARTBEATS * state.settings.heartbeatTicks()) {
       canvassAgain(true);
     }
   }
@@ -176,6 +176,6 @@ final class Candidate implements Conduct {
   }
 
   private boolean isQuorum(Set<String> voters) {
-    return replica.mayStand() && Members.isQuorum(replica.log.membership(), voters::contains);
+    return state.mayStand() && Members.isQuorum(state.log.membership(), voters::contains);
   }
 }

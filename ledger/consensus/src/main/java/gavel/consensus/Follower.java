@@ -9,7 +9,7 @@ import gavel.protocol.raft.Survey;
 import org.jspecify.annotations.Nullable;
 
 /** Copies the leader's log, and decides when the leader has been gone for long enough. */
-final class Follower implements Conduct {
+final class Follower implements RoleState {
   private static final long NOTHING_TO_ACKNOWLEDGE = -1;
 
   /** A winner is heard from by then. After a split vote, the next one may need this replica. */
@@ -17,11 +17,11 @@ final class Follower implements Conduct {
 
   private record Refused(String from, RaftMessage preVote) {}
 
-  private final Replica replica;
+  private final RaftState state;
   private final RaftLog log;
   private @Nullable String leader;
   private long leaderIncarnation;
-  private String heir = "";
+  private String successor = "";
   // The leader, or the candidate just voted for. Until the lease ends, others' pre-votes fail.
   private @Nullable String backed;
   private long leaseEnd;
@@ -29,15 +29,15 @@ final class Follower implements Conduct {
   private long toAcknowledge = NOTHING_TO_ACKNOWLEDGE;
   private @Nullable Refused refused;
 
-  Follower(Replica replica) {
-    this.replica = replica;
-    log = replica.log;
+  Follower(RaftState state) {
+    this.state = state;
+    log = state.log;
     restartTimer();
   }
 
   @Override
-  public Role role() {
-    return Role.FOLLOWER;
+  public RaftRole role() {
+    return RaftRole.FOLLOWER;
   }
 
   @Override
@@ -47,60 +47,62 @@ final class Follower implements Conduct {
 
   @Override
   public boolean objectsTo(String preCandidate) {
-    return replica.now() < leaseEnd && !preCandidate.equals(backed);
+    return state.now() < leaseEnd && !preCandidate.equals(backed);
   }
 
   void votedFor(String candidate) {
     back(candidate);
-    int lease = VOTE_LEASE_HEARTBEATS * replica.settings.heartbeatTicks();
-    leaseEnd = Math.min(leaseEnd, replica.now() + lease);
+    int lease = VOTE_LEASE_HEARTBEATS * state.settings.heartbeatTicks();
+    leaseEnd = Math.min(leaseEnd, state.now() + lease);
   }
 
   private void back(String name) {
     backed = name;
     // One heartbeat short, so that it has ended when the first follower's timeout asks about it.
-    leaseEnd = replica.now() + replica.settings.electionTicks() - replica.settings.heartbeatTicks();
+    leaseEnd = state.now() + state.settings.electionTicks() - state.settings.heartbeatTicks();
     restartTimer();
   }
 
   private void restartTimer() {
-    deadline = replica.now() + replica.excusedTicks() + replica.settings.electionTicks() + turn();
+    deadline = state.now() + state.excusedTicks() + state.settings.electionTicks() + turn();
   }
 
-  /** Voters stand one after another, the heir and then by name, so as not to split the vote. */
+  /**
+   * Voters stand one after another, the successor and then by name, so as not to split the vote.
+   */
   private int turn() {
     int ahead = 0;
     for (String voter : log.membership().getVotersList()) {
-      boolean earlier = voter.equals(heir) || voter.compareTo(replica.self) < 0;
-      if (earlier && !voter.equals(backed) && !replica.self.equals(heir)) {
+      boolean earlier = voter.equals(successor) || voter.compareTo(state.self) < 0;
+      if (earlier && !voter.equals(backed) && !state.self.equals(successor)) {
         ahead++;
       }
     }
-    return ahead * replica.settings.heartbeatTicks();
+    return ahead * state.settings.heartbeatTicks();
   }
 
   /** There is no leader to wait for, so only this replica's turn delays it. */
   void hurry() {
     leader = null;
     leaseEnd = 0;
-    deadline = Math.min(deadline, replica.now() + (replica.proven() ? turn() : 0));
+    deadline = Math.min(deadline, state.now() + (state.proven() ? turn() : 0));
     tick();
   }
 
   @Override
   public void tick() {
-    if (leader == null && replica.now() < leaseEnd && !replica.outbox.isHardStateSynced()) {
+    if (leader == null && state.now() < leaseEnd && !state.output.isHardStateSynced()) {
       // The vote has not left yet, so its candidate has had no chance to win.
       leaseEnd++;
       deadline++;
     }
-    if (replica.now() < deadline) {
+    if (state.now() < deadline) {
       return;
     }
-    if (!replica.proven()) {
-      replica.become(new Recovering(replica));
-    } else if (replica.mayStand()) {
-      replica.become(Candidate.canvassing(replica));
+    if (!state.proven()) {
+      state.become(new Recovering(state));
+    } else if (state.mayStand()) {
+      state.become(Candidate.canvassing(state));
     } else {
       leader = null;
       restartTimer();
@@ -111,8 +113,8 @@ final class Follower implements Conduct {
   /** A replica that never stands has no other way to learn of a removal that it missed. */
   private void askWhetherRemoved() {
     for (String voter : log.membership().getVotersList()) {
-      if (!voter.equals(replica.self)) {
-        replica.send(voter, replica.message().setSurvey(Survey.getDefaultInstance()));
+      if (!voter.equals(state.self)) {
+        state.send(voter, state.message().setSurvey(Survey.getDefaultInstance()));
       }
     }
   }
@@ -131,8 +133,8 @@ final class Follower implements Conduct {
     }
     hurry();
     // Another follower may have seen the same break a moment sooner.
-    if (refused != null && replica.conduct() == this) {
-      replica.answerVote(refused.from(), refused.preVote());
+    if (refused != null && state.roleState() == this) {
+      state.answerVote(refused.from(), refused.preVote());
     }
   }
 
@@ -145,8 +147,8 @@ final class Follower implements Conduct {
       case RESIGN -> peerLost(from);
       case BUSY_TICKS -> restartTimer();
       case TAKE_OVER -> {
-        if (replica.mayStand()) {
-          replica.become(Candidate.takingOver(replica));
+        if (state.mayStand()) {
+          state.become(Candidate.takingOver(state));
         }
       }
       case VOTE_REQUEST -> afterRefusing(from, message);
@@ -161,11 +163,11 @@ final class Follower implements Conduct {
     }
     if (objectsTo(from)) {
       refused = new Refused(from, request);
-    } else if (replica.now() >= leaseEnd
-        && replica.mayStand()
-        && replica.compareWithOwnLog(request.getVoteRequest()) < 0) {
+    } else if (state.now() >= leaseEnd
+        && state.mayStand()
+        && state.compareWithOwnLog(request.getVoteRequest()) < 0) {
       // The one whose turn it is cannot have this vote, so there is no point in waiting.
-      replica.become(Candidate.canvassing(replica));
+      state.become(Candidate.canvassing(state));
     }
   }
 
@@ -195,22 +197,22 @@ final class Follower implements Conduct {
             .setIndex(previous)
             .setHintIndex(hint)
             .setHintTerm(log.termAt(hint));
-    replica.send(from, replica.replyTo(message).setAppendReply(refusal));
+    state.send(from, state.replyTo(message).setAppendReply(refusal));
   }
 
   private void heartbeat(String from, RaftMessage message) {
     Heartbeat heartbeat = message.getHeartbeat();
-    heir = heartbeat.getHeir();
+    successor = heartbeat.getSuccessor();
     hear(from, message);
-    if (replica.isForThisStart(message)) {
+    if (state.isForThisStart(message)) {
       log.commitThrough(heartbeat.getCommit());
-      if (heartbeat.getReadmitted() && !replica.proven()) {
-        replica.prove();
+      if (heartbeat.getReadmitted() && !state.proven()) {
+        state.prove();
       }
     }
     HeartbeatReply.Builder reply =
         HeartbeatReply.newBuilder().setRound(heartbeat.getRound()).setApplied(log.applied());
-    replica.send(from, replica.replyTo(message).setHeartbeatReply(reply));
+    state.send(from, state.replyTo(message).setHeartbeatReply(reply));
   }
 
   /** One acknowledgement covers every append since the last poll. */
@@ -219,10 +221,10 @@ final class Follower implements Conduct {
     if (toAcknowledge != NOTHING_TO_ACKNOWLEDGE && leader != null) {
       AppendReply.Builder reply =
           AppendReply.newBuilder().setAccepted(true).setIndex(toAcknowledge);
-      replica.outbox.sendOnceSynced(
+      state.output.sendOnceSynced(
           toAcknowledge,
           leader,
-          replica.message().setEcho(leaderIncarnation).setAppendReply(reply).build());
+          state.message().setEcho(leaderIncarnation).setAppendReply(reply).build());
     }
     toAcknowledge = NOTHING_TO_ACKNOWLEDGE;
   }

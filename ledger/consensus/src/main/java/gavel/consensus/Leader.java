@@ -15,10 +15,10 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Commits entries, confirms reads and changes the members, for one term. It is always a voter. */
-final class Leader implements Conduct {
+final class Leader implements RoleState {
   private record Read(long id, long round, long index) {}
 
-  private final Replica replica;
+  private final RaftState state;
   private final RaftLog log;
   private final boolean byTransfer;
   private final long electedAt;
@@ -31,23 +31,23 @@ final class Leader implements Conduct {
   private long countedSynced;
   // The commit index at the last heartbeat: a peer that holds this much is keeping up.
   private long recentCommit;
-  private @Nullable Peer successor;
+  private @Nullable Peer transferTarget;
   private long transferDeadline;
   private long nextTakeOver;
   private @Nullable String leaving;
-  private String heir = "";
+  private String nominee = "";
 
-  Leader(Replica replica, boolean byTransfer) {
-    this.replica = replica;
+  Leader(RaftState state, boolean byTransfer) {
+    this.state = state;
     this.byTransfer = byTransfer;
-    log = replica.log;
-    electedAt = replica.now();
+    log = state.log;
+    electedAt = state.now();
     firstIndex = log.lastIndex() + 1;
   }
 
   @Override
-  public Role role() {
-    return Role.LEADER;
+  public RaftRole role() {
+    return RaftRole.LEADER;
   }
 
   @Override
@@ -57,13 +57,13 @@ final class Leader implements Conduct {
       // So that a replica which copies the log from the start learns the founders too.
       first.setMembership(log.membership());
     }
-    replica.append(first);
+    state.append(first);
     trackMembers();
   }
 
   @Override
   public String leader() {
-    return replica.self;
+    return state.self;
   }
 
   @Override
@@ -73,7 +73,7 @@ final class Leader implements Conduct {
 
   @Override
   public void termRaised() {
-    replica.follow();
+    state.follow();
   }
 
   boolean cameByTransfer() {
@@ -81,7 +81,7 @@ final class Leader implements Conduct {
   }
 
   boolean isHandingOver() {
-    return successor != null;
+    return transferTarget != null;
   }
 
   List<PeerStatus> peerStatus() {
@@ -90,28 +90,28 @@ final class Leader implements Conduct {
 
   @Override
   public void tick() {
-    if (replica.now() - electedAt >= replica.settings.electionTicks()
-        && replica.excusedTicks() == 0
+    if (state.now() - electedAt >= state.settings.electionTicks()
+        && state.excusedTicks() == 0
         && !hasLiveQuorum(log.membership())) {
       resign();
-    } else if (replica.now() >= transferDeadline) {
-      successor = null;
+    } else if (state.now() >= transferDeadline) {
+      transferTarget = null;
     }
   }
 
   /** Says so, because followers that still hear this leader would otherwise wait out a timeout. */
   void resign() {
     for (String peer : peers.keySet()) {
-      replica.send(peer, replica.message().setResign(Signal.getDefaultInstance()));
+      state.send(peer, state.message().setResign(Signal.getDefaultInstance()));
     }
-    replica.follow();
+    state.follow();
   }
 
   @Override
   public void receive(String from, RaftMessage message) {
     Peer peer = peers.get(from);
     if (peer != null
-        && message.getTerm() == replica.term()
+        && message.getTerm() == state.term()
         && (message.hasAppendReply() || message.hasHeartbeatReply())) {
       peer.receive(message);
       progressed = true;
@@ -129,14 +129,14 @@ final class Leader implements Conduct {
     for (Peer peer : peers.values()) {
       peer.sendEntries();
     }
-    if (replica.now() >= nextHeartbeat || (!reads.isEmpty() && reads.getLast().round() > round)) {
+    if (state.now() >= nextHeartbeat || (!reads.isEmpty() && reads.getLast().round() > round)) {
       sendHeartbeats();
     }
-    if (successor != null
-        && Math.min(successor.match(), log.commit()) == log.lastIndex()
-        && replica.now() >= nextTakeOver) {
-      nextTakeOver = replica.now() + replica.settings.heartbeatTicks();
-      replica.send(successor.name, replica.message().setTakeOver(Signal.getDefaultInstance()));
+    if (transferTarget != null
+        && Math.min(transferTarget.match(), log.commit()) == log.lastIndex()
+        && state.now() >= nextTakeOver) {
+      nextTakeOver = state.now() + state.settings.heartbeatTicks();
+      state.send(transferTarget.name, state.message().setTakeOver(Signal.getDefaultInstance()));
     }
   }
 
@@ -149,19 +149,19 @@ final class Leader implements Conduct {
       log.commitThrough(index);
     }
     if (leaving != null && log.membershipIndex() <= log.commit()) {
-      replica.reportRemoval(leaving);
+      state.reportRemoval(leaving);
       leaving = null;
     }
   }
 
   private void sendHeartbeats() {
     round++;
-    if (replica.now() >= nextHeartbeat) {
-      nextHeartbeat = replica.now() + replica.settings.heartbeatTicks();
+    if (state.now() >= nextHeartbeat) {
+      nextHeartbeat = state.now() + state.settings.heartbeatTicks();
       recentCommit = log.commit();
     }
     for (Peer peer : peers.values()) {
-      peer.sendHeartbeat(round, heir);
+      peer.sendHeartbeat(round, nominee);
     }
   }
 
@@ -184,11 +184,11 @@ final class Leader implements Conduct {
   }
 
   void nominate(String voter) {
-    heir = voter;
+    nominee = voter;
   }
 
   Change transfer(String to) {
-    if (to.equals(replica.self) || (successor != null && successor.name.equals(to))) {
+    if (to.equals(state.self) || (transferTarget != null && transferTarget.name.equals(to))) {
       return Change.ALREADY_SO;
     }
     if (!Members.isVoter(log.membership(), to)) {
@@ -200,8 +200,8 @@ final class Leader implements Conduct {
     if (!isKeepingUp(peer(to))) {
       return Change.NOT_READY;
     }
-    successor = peer(to);
-    transferDeadline = replica.now() + replica.settings.electionTicks();
+    transferTarget = peer(to);
+    transferDeadline = state.now() + state.settings.electionTicks();
     return Change.STARTED;
   }
 
@@ -229,7 +229,7 @@ final class Leader implements Conduct {
   }
 
   Change remove(String name) {
-    if (name.equals(replica.self)) {
+    if (name.equals(state.self)) {
       return Change.INVALID;
     }
     if (!Members.includes(log.membership(), name)) {
@@ -249,7 +249,7 @@ final class Leader implements Conduct {
     if (!hasLiveQuorum(next)) {
       return Change.NOT_READY;
     }
-    replica.append(Entry.newBuilder().setMembership(next));
+    state.append(Entry.newBuilder().setMembership(next));
     trackMembers();
     return Change.STARTED;
   }
@@ -267,20 +267,20 @@ final class Leader implements Conduct {
     List<String> members = Members.all(log.membership());
     peers.keySet().retainAll(members);
     for (String name : members) {
-      if (!name.equals(replica.self)) {
-        peers.computeIfAbsent(name, _ -> new Peer(replica, name, log.lastIndex()));
+      if (!name.equals(state.self)) {
+        peers.computeIfAbsent(name, _ -> new Peer(state, name, log.lastIndex()));
       }
     }
   }
 
   private boolean hasLiveQuorum(Membership members) {
-    return Members.isQuorum(members, voter -> voter.equals(replica.self) || peer(voter).isLive());
+    return Members.isQuorum(members, voter -> voter.equals(state.self) || peer(voter).isLive());
   }
 
   private long reachedByQuorum(long own, ToLongFunction<Peer> reached) {
     return Members.reachedByQuorum(
         log.membership(),
-        voter -> voter.equals(replica.self) ? own : reached.applyAsLong(peer(voter)));
+        voter -> voter.equals(state.self) ? own : reached.applyAsLong(peer(voter)));
   }
 
   private Peer peer(String name) {

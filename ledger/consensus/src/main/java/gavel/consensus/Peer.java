@@ -16,7 +16,7 @@ final class Peer {
   private static final int CATCH_UP_WINDOW = 2;
 
   final String name;
-  private final Replica replica;
+  private final RaftState state;
   private final RaftLog log;
   // The last index of each unacknowledged append.
   private final Deque<Long> inflight = new ArrayDeque<>();
@@ -38,11 +38,11 @@ final class Peer {
   private long round;
   private long readmitIndex;
 
-  Peer(Replica replica, String name, long next) {
-    this.replica = replica;
+  Peer(RaftState state, String name, long next) {
+    this.state = state;
     this.name = name;
     this.next = next;
-    log = replica.log;
+    log = state.log;
   }
 
   long match() {
@@ -64,7 +64,7 @@ final class Peer {
   }
 
   private boolean isActive() {
-    return replica.now() - heardAt < replica.settings.electionTicks();
+    return state.now() - heardAt < state.settings.electionTicks();
   }
 
   PeerStatus status() {
@@ -82,7 +82,7 @@ final class Peer {
       readmitIndex = 0;
     }
     proven |= reply.getProven();
-    heardAt = replica.now();
+    heardAt = state.now();
     if (reply.hasHeartbeatReply()) {
       round = Math.max(round, reply.getHeartbeatReply().getRound());
       applied = reply.getHeartbeatReply().getApplied();
@@ -98,7 +98,7 @@ final class Peer {
   void readmitIfUnproven() {
     if (!proven && readmitIndex == 0) {
       Readmit.Builder readmit = Readmit.newBuilder().setReplica(name).setIncarnation(incarnation);
-      readmitIndex = replica.append(Entry.newBuilder().setReadmit(readmit));
+      readmitIndex = state.append(Entry.newBuilder().setReadmit(readmit));
     }
   }
 
@@ -108,7 +108,7 @@ final class Peer {
       return;
     }
     match = index;
-    waitingSince = replica.now();
+    waitingSince = state.now();
     next = probing ? match + 1 : Math.max(next, match + 1);
     probing = false;
     while (!inflight.isEmpty() && inflight.getFirst() <= match) {
@@ -122,12 +122,12 @@ final class Peer {
     if (next > log.commit()) {
       catchUpWindow = CATCH_UP_WINDOW;
       lagAt = NEVER;
-    } else if (replica.now() - lagAt >= replica.settings.electionTicks()) {
+    } else if (state.now() - lagAt >= state.settings.electionTicks()) {
       if (lagAt != NEVER && log.commit() - match >= lag) {
-        catchUpWindow = Math.min(2 * catchUpWindow, replica.settings.maxInflight());
+        catchUpWindow = Math.min(2 * catchUpWindow, state.settings.maxInflight());
       }
       lag = log.commit() - match;
-      lagAt = replica.now();
+      lagAt = state.now();
     }
   }
 
@@ -144,18 +144,18 @@ final class Peer {
   /** The peer answers heartbeats but acknowledges nothing, so a message may have been lost. */
   private void probeIfStuck() {
     if (match < log.lastIndex()
-        && replica.now() - waitingSince >= 2L * replica.settings.heartbeatTicks()) {
+        && state.now() - waitingSince >= 2L * state.settings.heartbeatTicks()) {
       probe();
     }
   }
 
   private void probe() {
-    waitingSince = replica.now();
+    waitingSince = state.now();
     if (next <= log.baseIndex()) {
       // Asking about the base notices an installed snapshot whose acknowledgement was lost.
       probing = true;
       inflight.clear();
-      replica.wantSnapshot(name);
+      state.wantSnapshot(name);
     }
     long previous = Math.max(next - 1, log.baseIndex());
     send(log.slice(previous, previous, 0));
@@ -167,10 +167,9 @@ final class Peer {
         && next <= log.lastIndex()
         && inflight.size() < window()) {
       if (inflight.isEmpty()) {
-        waitingSince = replica.now();
+        waitingSince = state.now();
       }
-      Append.Builder append =
-          log.slice(next - 1, log.lastIndex(), replica.settings.maxAppendBytes());
+      Append.Builder append = log.slice(next - 1, log.lastIndex(), state.settings.maxAppendBytes());
       next += append.getEntriesCount();
       inflight.addLast(next - 1);
       send(append);
@@ -179,23 +178,23 @@ final class Peer {
 
   /** What is already committed is sent a little at a time, so that new entries go first. */
   private int window() {
-    int most = replica.settings.maxInflight();
+    int most = state.settings.maxInflight();
     return next > log.commit() ? most : Math.min(most, catchUpWindow);
   }
 
   private void send(Append.Builder append) {
-    replica.send(name, replica.message().setAppend(append.setCommit(log.commit())));
+    state.send(name, state.message().setAppend(append.setCommit(log.commit())));
   }
 
-  void sendHeartbeat(long newRound, String heir) {
+  void sendHeartbeat(long newRound, String successor) {
     long commit = Math.min(match, log.commit());
     Heartbeat.Builder heartbeat =
         Heartbeat.newBuilder()
             .setRound(newRound)
-            .setHeir(heir)
+            .setSuccessor(successor)
             .setCommit(commit)
             .setReadmitted(!proven && readmitIndex != 0 && readmitIndex <= commit)
             .setMembershipIndex(log.membershipIndex());
-    replica.send(name, replica.message().setEcho(incarnation).setHeartbeat(heartbeat));
+    state.send(name, state.message().setEcho(incarnation).setHeartbeat(heartbeat));
   }
 }

@@ -1,10 +1,10 @@
 package gavel.consensus;
 
 import com.google.protobuf.ByteString;
-import gavel.protocol.raft.Bearings;
 import gavel.protocol.raft.Entry;
 import gavel.protocol.raft.Membership;
 import gavel.protocol.raft.RaftMessage;
+import gavel.protocol.raft.RecoveryHints;
 import gavel.protocol.raft.Save;
 import gavel.protocol.raft.Waiver;
 import java.util.Collection;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * {@link #poll} may have work; the package description says what to do with it.
  */
 public final class Raft {
-  private final Replica replica;
+  private final RaftState state;
   private final RaftLog log;
 
   /**
@@ -27,14 +27,14 @@ public final class Raft {
    * @param applied where the host's state stands: from the saved log's base to its last entry
    */
   public Raft(RaftSettings settings, SavedState saved, long applied, RandomGenerator random) {
-    replica = new Replica(settings, saved, applied, random);
-    log = replica.log;
-    replica.start();
+    state = new RaftState(settings, saved, applied, random);
+    log = state.log;
+    state.start();
   }
 
   /** Takes any message but a snapshot's, which goes to {@link #install}. */
   public void step(String from, RaftMessage message) {
-    replica.step(from, message);
+    state.step(from, message);
   }
 
   /**
@@ -42,7 +42,7 @@ public final class Raft {
    * lost quorum of disks. {@link #step} and {@link #install} ignore it, so the host should say so.
    */
   public boolean contradicts(RaftMessage message) {
-    return replica.contradicts(message);
+    return state.contradicts(message);
   }
 
   /** The term of the newest entry that is known to be committed. */
@@ -51,7 +51,7 @@ public final class Raft {
   }
 
   public void tick() {
-    replica.tick();
+    state.tick();
   }
 
   /** Returns the work that has built up. Allocates nothing when there is none. */
@@ -61,11 +61,11 @@ public final class Raft {
 
   /** Like {@link #poll()}, but stops handing out entries to apply once they reach this size. */
   public Ready poll(long applyBytes) {
-    replica.conduct().flush();
+    state.roleState().flush();
     List<Entry> committed = log.takeCommitted(applyBytes);
     List<Long> reads =
-        replica.conduct() instanceof Leader leader ? leader.takeConfirmedReads() : List.of();
-    return replica.outbox.drain(committed, reads);
+        state.roleState() instanceof Leader leader ? leader.takeConfirmedReads() : List.of();
+    return state.output.drain(committed, reads);
   }
 
   /** Whether another poll would hand out entries to apply. */
@@ -85,12 +85,12 @@ public final class Raft {
 
   /** Reports that the save with this id, and every earlier one, is synced. */
   public void saved(long saveId) {
-    replica.outbox.saved(saveId);
+    state.output.saved(saveId);
   }
 
   /** Whether this is a leader that is not handing over. */
   public boolean canPropose() {
-    return replica.conduct() instanceof Leader leader && !leader.isHandingOver();
+    return state.roleState() instanceof Leader leader && !leader.isHandingOver();
   }
 
   /**
@@ -99,7 +99,7 @@ public final class Raft {
    * @return its index, or 0 unless {@link #canPropose}
    */
   public long propose(ByteString command) {
-    return canPropose() ? replica.append(Entry.newBuilder().setCommand(command)) : 0;
+    return canPropose() ? state.append(Entry.newBuilder().setCommand(command)) : 0;
   }
 
   /**
@@ -109,7 +109,7 @@ public final class Raft {
    * @return false if this is not the leader
    */
   public boolean readIndex(long id) {
-    if (replica.conduct() instanceof Leader leader) {
+    if (state.roleState() instanceof Leader leader) {
       leader.read(id);
       return true;
     }
@@ -123,7 +123,7 @@ public final class Raft {
 
   /** Names the voter that should stand first if this leader is lost. Safety does not rest on it. */
   public void nominate(String voter) {
-    if (replica.conduct() instanceof Leader leader) {
+    if (state.roleState() instanceof Leader leader) {
       leader.nominate(voter);
     }
   }
@@ -143,12 +143,12 @@ public final class Raft {
   }
 
   private Change asLeader(Function<Leader, Change> request) {
-    return replica.conduct() instanceof Leader leader ? request.apply(leader) : Change.NOT_LEADER;
+    return state.roleState() instanceof Leader leader ? request.apply(leader) : Change.NOT_LEADER;
   }
 
   /** Names a new group's voters. Does nothing if this replica has ever known any members. */
   public void found(Collection<String> voters) {
-    replica.found(Members.ofVoters(voters));
+    state.found(Members.ofVoters(voters));
   }
 
   /**
@@ -158,7 +158,7 @@ public final class Raft {
    * @return false if the replica is not recovering, and so has no use for it
    */
   public boolean vouch(Waiver waiver) {
-    if (replica.conduct() instanceof Recovering recovering) {
+    if (state.roleState() instanceof Recovering recovering) {
       recovering.vouch(waiver);
       return true;
     }
@@ -167,22 +167,22 @@ public final class Raft {
 
   /** Moves on to a later term, as if a member had named it. A leader steps down. */
   public void raiseTerm(long term) {
-    replica.observeTerm(term);
+    state.observeTerm(term);
   }
 
   /** Replaces what the host has said before. An unproven replica with no leader waits for it. */
-  public void orient(Bearings bearings) {
-    replica.bearings = bearings;
+  public void orient(RecoveryHints recoveryHints) {
+    state.recoveryHints = recoveryHints;
   }
 
   /** Makes the replica unproven, since another process has spoken under its name. */
   public void distrust() {
-    replica.distrust();
+    state.distrust();
   }
 
   /** The members that a survey is waiting for, other than those vouched to be lost. */
   public List<String> awaited() {
-    return replica.conduct() instanceof Recovering recovering ? recovering.awaited() : List.of();
+    return state.roleState() instanceof Recovering recovering ? recovering.awaited() : List.of();
   }
 
   /**
@@ -191,24 +191,24 @@ public final class Raft {
    * one survivor's state must not pass for a second voter's memory of the group.
    */
   public boolean isSurveying() {
-    return replica.conduct() instanceof Recovering recovering && recovering.isSurveying();
+    return state.roleState() instanceof Recovering recovering && recovering.isSurveying();
   }
 
   /** Reports a broken link. If it led to the leader, an election need not wait for the timeout. */
   public void peerLost(String name) {
-    replica.peerLost(name);
+    state.peerLost(name);
   }
 
   /** While its disk is stalled a replica does not stand, and a leader resigns. */
   public void setStalled(boolean stalled) {
-    replica.stalled = stalled;
-    if (stalled && replica.conduct() instanceof Leader leader) {
+    state.stalled = stalled;
+    if (stalled && state.roleState() instanceof Leader leader) {
       leader.resign();
     }
   }
 
   public void setElectionTicks(int ticks) {
-    replica.settings = replica.settings.withElectionTicks(ticks);
+    state.settings = state.settings.withElectionTicks(ticks);
   }
 
   /**
@@ -216,7 +216,7 @@ public final class Raft {
    * be streamed is taken, and send it with the last chunk. It is the same for every peer.
    */
   public RaftMessage snapshotMessage() {
-    return replica.message().setSnapshot(log.positionAt(log.applied())).build();
+    return state.message().setSnapshot(log.positionAt(log.applied())).build();
   }
 
   /**
@@ -227,7 +227,7 @@ public final class Raft {
    * @return whether it is accepted; if not, the host discards the data
    */
   public boolean install(String from, RaftMessage snapshot) {
-    return replica.install(from, snapshot);
+    return state.install(from, snapshot);
   }
 
   /**
@@ -244,24 +244,24 @@ public final class Raft {
    * saves polled so far. It has no id, and later saves may repeat parts of it.
    */
   public Save checkpoint(long applied) {
-    return log.checkpoint(applied).setHardState(replica.hardState()).build();
+    return log.checkpoint(applied).setHardState(state.hardState()).build();
   }
 
-  public Role role() {
-    return replica.conduct().role();
+  public RaftRole role() {
+    return state.roleState().role();
   }
 
   public long term() {
-    return replica.term();
+    return state.term();
   }
 
   /** The leader that this replica is, or is in touch with. */
   public @Nullable String leader() {
-    return replica.conduct().leader();
+    return state.roleState().leader();
   }
 
   public boolean proven() {
-    return replica.proven();
+    return state.proven();
   }
 
   /**
@@ -270,12 +270,12 @@ public final class Raft {
    * answers with the tombstone and starts afresh if it is added again.
    */
   public boolean removed() {
-    return role() == Role.REMOVED;
+    return role() == RaftRole.REMOVED;
   }
 
   /** Whether this is a leader to which the previous one handed over on request. */
   public boolean ledByTransfer() {
-    return replica.conduct() instanceof Leader leader && leader.cameByTransfer();
+    return state.roleState() instanceof Leader leader && leader.cameByTransfer();
   }
 
   /** The index just before the first entry in memory. */
@@ -316,6 +316,6 @@ public final class Raft {
 
   /** The other members by name, or none if this is not the leader. */
   public List<PeerStatus> peers() {
-    return replica.conduct() instanceof Leader leader ? leader.peerStatus() : List.of();
+    return state.roleState() instanceof Leader leader ? leader.peerStatus() : List.of();
   }
 }

@@ -30,9 +30,9 @@ import org.jspecify.annotations.Nullable;
  * most up-to-date log.
  *
  * <p>An old disk may name members that have all gone, or none but itself. So the replica first
- * waits for its host's bearings, and never takes its own word that it is alone.
+ * waits for its host's recovery hints, and never takes its own word that it is alone.
  */
-final class Recovering implements Conduct {
+final class Recovering implements RoleState {
   private record Answer(String from, long incarnation, SurveyReply holdings) {
     Position last() {
       return holdings.getLast();
@@ -51,7 +51,7 @@ final class Recovering implements Conduct {
   /** In election timeouts. A command that has given up must not take effect some other day. */
   private static final int WAIVER_LIFE = 30;
 
-  private final Replica replica;
+  private final RaftState state;
   private final RaftLog log;
   // An old disk may name the wrong members, so anyone who is mentioned or who asks is asked too.
   private final Set<String> contacts = new TreeSet<>();
@@ -66,15 +66,15 @@ final class Recovering implements Conduct {
   private @Nullable Answer donor;
   private long fetched;
 
-  Recovering(Replica replica) {
-    this.replica = replica;
-    log = replica.log;
+  Recovering(RaftState state) {
+    this.state = state;
+    log = state.log;
     startRound();
   }
 
   @Override
-  public Role role() {
-    return Role.RECOVERING;
+  public RaftRole role() {
+    return RaftRole.RECOVERING;
   }
 
   @Override
@@ -84,8 +84,8 @@ final class Recovering implements Conduct {
 
   /** The term rises first, so that whoever is proven or elected with this one's help takes it. */
   void vouch(Waiver given) {
-    replica.observeTerm(given.getTerm());
-    waiverEnds = replica.now() + (long) WAIVER_LIFE * replica.settings.electionTicks();
+    state.observeTerm(given.getTerm());
+    waiverEnds = state.now() + (long) WAIVER_LIFE * state.settings.electionTicks();
     if (!given.equals(waiver)) {
       waiver = given;
       contacts.addAll(given.getHoldersList());
@@ -105,49 +105,49 @@ final class Recovering implements Conduct {
     earlier = answers;
     answers = new TreeMap<>();
     donor = null;
-    round = replica.nextSurveyRound();
+    round = state.nextSurveyRound();
     extendDeadline();
   }
 
   private void extendDeadline() {
-    deadline = replica.now() + replica.settings.electionTicks();
+    deadline = state.now() + state.settings.electionTicks();
   }
 
   @Override
   public void tick() {
-    if (replica.now() >= waiverEnds) {
+    if (state.now() >= waiverEnds) {
       waiver = Waiver.getDefaultInstance();
     }
     if (donor == null) {
       endRoundIfAnswered();
-    } else if (replica.now() >= deadline) {
+    } else if (state.now() >= deadline) {
       startRound();
     }
   }
 
   @Override
   public void flush() {
-    if (replica.now() < nextAsk) {
+    if (state.now() < nextAsk) {
       return;
     }
     if (donor != null) {
       // Replies are large, so a repeat waits longer than a survey's does.
-      nextAsk = replica.now() + replica.settings.electionTicks() / 2;
+      nextAsk = state.now() + state.settings.electionTicks() / 2;
       fetched = Math.max(fetched, log.commit());
       Fetch.Builder fetch =
           Fetch.newBuilder().setRound(round).setAfter(fetched).setLast(donor.last());
-      replica.send(donor.from(), replica.message().setFetch(fetch));
+      state.send(donor.from(), state.message().setFetch(fetch));
       return;
     }
-    nextAsk = replica.now() + replica.settings.heartbeatTicks();
+    nextAsk = state.now() + state.settings.heartbeatTicks();
     contacts.addAll(Members.all(own().last().getMembership()));
-    contacts.addAll(Members.all(replica.bearings.getListed().getMembership()));
+    contacts.addAll(Members.all(state.recoveryHints.getListed().getMembership()));
     for (String contact : contacts) {
-      if (!contact.equals(replica.self) && !answers.containsKey(contact)) {
-        replica.send(contact, replica.message().setSurvey(Survey.newBuilder().setRound(round)));
+      if (!contact.equals(state.self) && !answers.containsKey(contact)) {
+        state.send(contact, state.message().setSurvey(Survey.newBuilder().setRound(round)));
       }
     }
-    if (replica.now() >= deadline) {
+    if (state.now() >= deadline) {
       fetchAhead();
     }
   }
@@ -161,7 +161,7 @@ final class Recovering implements Conduct {
     answers.values().stream()
         .max(USEFULNESS)
         .filter(newest -> RECENCY.compare(newest.last(), own().last()) > 0)
-        .ifPresent(newest -> replica.send(newest.from(), replica.message().setFetch(fetch)));
+        .ifPresent(newest -> state.send(newest.from(), state.message().setFetch(fetch)));
   }
 
   @Override
@@ -187,7 +187,7 @@ final class Recovering implements Conduct {
   }
 
   private Answer own() {
-    return new Answer(replica.self, replica.settings.incarnation(), replica.holdings().build());
+    return new Answer(state.self, state.settings.incarnation(), state.holdings().build());
   }
 
   private Answer newest() {
@@ -202,13 +202,13 @@ final class Recovering implements Conduct {
 
   private Set<String> silent(Position newest) {
     Set<String> silent = new TreeSet<>(Members.all(newest.getMembership()));
-    Position listed = replica.bearings.getListed();
+    Position listed = state.recoveryHints.getListed();
     if (listed.getIndex() > asListed(newest)) {
       silent.addAll(Members.all(listed.getMembership()));
     }
     silent.addAll(waiver.getHoldersList());
     silent.removeAll(answers.keySet());
-    silent.remove(replica.self);
+    silent.remove(state.self);
     return silent;
   }
 
@@ -223,24 +223,24 @@ final class Recovering implements Conduct {
 
   /** A lost member has one timeout in which to answer, in case it has something after all. */
   private boolean isAnswered(Position newest) {
-    return silent(newest).stream().allMatch(name -> isLost(name) && replica.now() >= deadline);
+    return silent(newest).stream().allMatch(name -> isLost(name) && state.now() >= deadline);
   }
 
   private void endRoundIfAnswered() {
-    answers.put(replica.self, own());
+    answers.put(state.self, own());
     Answer newest = newest();
     Membership members = newest.last().getMembership();
     if (!newest.knowsMembers() || !isAnswered(newest.last())) {
       return;
     }
-    if (!hasBearings(newest.last())) {
-      if (replica.now() >= deadline) {
+    if (!hasRecoveryHints(newest.last())) {
+      if (state.now() >= deadline) {
         startRound();
       }
       return;
     }
     if (newest.holdings().getIsTombstone()
-        || !Members.includes(members, replica.self)
+        || !Members.includes(members, state.self)
         || !(mostVotersRemember(members) || quorumIsLost(members))) {
       // Nothing can be adopted yet. The next round waits for its turn.
       startRound();
@@ -255,16 +255,19 @@ final class Recovering implements Conduct {
     }
   }
 
-  /** A new group has no past that could be forgotten, and an operator's word replaces bearings. */
-  private boolean hasBearings(Position newest) {
+  /**
+   * A new group has no past that could be forgotten, and an operator's word replaces recovery
+   * hints.
+   */
+  private boolean hasRecoveryHints(Position newest) {
     if (!waiver.equals(Waiver.getDefaultInstance())) {
       return true;
     }
     boolean seconded =
         Members.all(newest.getMembership()).stream()
-            .anyMatch(member -> !member.equals(replica.self) && remembers(member));
-    return (newest.getIndex() == 0 && (seconded || replica.isFounding()))
-        || (replica.bearings.getAsked() && (seconded || replica.bearings.getMayBeAlone()));
+            .anyMatch(member -> !member.equals(state.self) && remembers(member));
+    return (newest.getIndex() == 0 && (seconded || state.isFounding()))
+        || (state.recoveryHints.getAsked() && (seconded || state.recoveryHints.getMayBeAlone()));
   }
 
   private boolean remembers(String member) {
@@ -286,7 +289,7 @@ final class Recovering implements Conduct {
       Answer before = earlier.get(member);
       Answer after = answers.get(member);
       if (after != null
-          && !member.equals(replica.self)
+          && !member.equals(state.self)
           && (before == null || before.incarnation() != after.incarnation())) {
         return false;
       }
@@ -319,8 +322,8 @@ final class Recovering implements Conduct {
       nextAsk = 0;
       return;
     }
-    replica.found(donor.last().getMembership());
-    replica.prove();
-    replica.follow().hurry();
+    state.found(donor.last().getMembership());
+    state.prove();
+    state.follow().hurry();
   }
 }

@@ -1,9 +1,9 @@
 package gavel.consensus;
 
-/** A tombstone. {@link Replica} answers for it, and calls it back when a leader adds it again. */
-final class Removed implements Conduct {
+/** A tombstone. {@link RaftState} answers for it, and calls it back when a leader adds it again. */
+final class Removed implements RoleState {
   @Override
-  public Role role() {
-    return Role.REMOVED;
+  public RaftRole role() {
+    return RaftRole.REMOVED;
   }
 }

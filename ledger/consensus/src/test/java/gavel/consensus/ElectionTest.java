@@ -28,7 +28,7 @@ class ElectionTest {
   }
 
   @Test
-  void theNominatedHeirStandsFirst() {
+  void theNominatedSuccessorStandsFirst() {
     long term = group.raft("A").term();
     group.raft("A").nominate("C");
     group.run(HEARTBEAT_TICKS);
@@ -144,7 +144,7 @@ class ElectionTest {
     group.machine("B").crash();
     group.run(3 * ELECTION_TICKS);
 
-    assertThat(group.raft("A").role()).isEqualTo(Role.FOLLOWER);
+    assertThat(group.raft("A").role()).isEqualTo(RaftRole.FOLLOWER);
     assertThat(group.history.commands()).containsExactly("bid");
   }
 
@@ -200,11 +200,11 @@ class ElectionTest {
   void aCandidateThatIsKilledBeforeItWinsIsNotWaitedFor() {
     Group five = Group.of("ABCDE");
     five.machine("A").crash();
-    five.delayed = packet -> packet.to().equals("B") && five.raft("B").role() == Role.CANDIDATE;
+    five.delayed = packet -> packet.to().equals("B") && five.raft("B").role() == RaftRole.CANDIDATE;
     five.running().forEach(machine -> machine.raft().peerLost("A"));
     five.settle();
     assertThat(five.raft("C").term()).isEqualTo(five.raft("B").term());
-    assertThat(five.raft("B").role()).isEqualTo(Role.CANDIDATE);
+    assertThat(five.raft("B").role()).isEqualTo(RaftRole.CANDIDATE);
 
     five.delayed = _ -> false;
     five.machine("B").crash();
@@ -225,7 +225,7 @@ class ElectionTest {
     group.delayed = packet -> isVote(packet.message()) || packet.between("CD", "E");
     Group.names(rivals).forEach(rival -> takeOver(group.raft(rival)));
     group.settle();
-    assertThat(Group.names(rivals)).allMatch(name -> group.raft(name).role() == Role.CANDIDATE);
+    assertThat(Group.names(rivals)).allMatch(name -> group.raft(name).role() == RaftRole.CANDIDATE);
   }
 
   @Test
@@ -258,7 +258,7 @@ class ElectionTest {
     group.machine("A").crash();
     group.slowDisks = "C";
     group.run(ELECTION_TICKS);
-    assertThat(group.raft("B").role()).isEqualTo(Role.CANDIDATE);
+    assertThat(group.raft("B").role()).isEqualTo(RaftRole.CANDIDATE);
 
     group.slowDisks = "";
     group.settle();
@@ -325,7 +325,7 @@ class ElectionTest {
       five.run(1, "C");
     }
     assertThat(candidate.term()).isEqualTo(term + 1);
-    assertThat(candidate.role()).isEqualTo(Role.CANDIDATE);
+    assertThat(candidate.role()).isEqualTo(RaftRole.CANDIDATE);
 
     votes.forEach(five::deliver);
 
@@ -340,7 +340,7 @@ class ElectionTest {
     group.run(6 * ELECTION_TICKS);
 
     assertThat(group.machine("C").savesUnsynced()).isOne();
-    assertThat(group.raft("C").role()).isEqualTo(Role.FOLLOWER);
+    assertThat(group.raft("C").role()).isEqualTo(RaftRole.FOLLOWER);
   }
 
   @Test

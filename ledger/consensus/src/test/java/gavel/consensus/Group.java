@@ -83,7 +83,10 @@ final class Group {
   String leaders() {
     return String.join(
         "",
-        running().stream().filter(m -> m.raft().role() == Role.LEADER).map(m -> m.name).toList());
+        running().stream()
+            .filter(m -> m.raft().role() == RaftRole.LEADER)
+            .map(m -> m.name)
+            .toList());
   }
 
   /** Whether one replica leads, and every member is proven and has applied its whole log. */

@@ -52,7 +52,7 @@ final class History {
                 committers,
                 voter -> provenThrough.getOrDefault(voter, highestCommit) < highestCommit),
         "a quorum of proven voters lacks a committed entry");
-    if (raft.role() == Role.LEADER) {
+    if (raft.role() == RaftRole.LEADER) {
       String first = leaders.putIfAbsent(raft.term(), name);
       require(first == null || first.equals(name), "two leaders in one term");
       require(raft.proven(), "an unproven leader");

@@ -1,7 +1,7 @@
 package gavel.consensus;
 
-import gavel.protocol.raft.Bearings;
 import gavel.protocol.raft.Entry;
+import gavel.protocol.raft.RecoveryHints;
 import gavel.protocol.raft.Save;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -16,7 +16,7 @@ final class Machine {
   static final int HEARTBEAT_TICKS = 2;
 
   /** A host that has asked around, and has learned nothing. */
-  static final Bearings ASKED = Bearings.newBuilder().setAsked(true).build();
+  static final RecoveryHints ASKED = RecoveryHints.newBuilder().setAsked(true).build();
 
   /** A checkpoint has id 0. */
   private record Unsynced(Save save, long id) {}

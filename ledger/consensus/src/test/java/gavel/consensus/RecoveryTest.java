@@ -5,9 +5,9 @@ import static gavel.consensus.Machine.HEARTBEAT_TICKS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.consensus.Group.Packet;
-import gavel.protocol.raft.Bearings;
 import gavel.protocol.raft.Position;
 import gavel.protocol.raft.RaftMessage;
+import gavel.protocol.raft.RecoveryHints;
 import gavel.protocol.raft.Waiver;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -117,7 +117,7 @@ class RecoveryTest {
     group.run(HEARTBEAT_TICKS, "C");
 
     assertThat(group.raft("C").term()).isEqualTo(term);
-    assertThat(group.raft("C").role()).isEqualTo(Role.CANDIDATE);
+    assertThat(group.raft("C").role()).isEqualTo(RaftRole.CANDIDATE);
   }
 
   /** Against "ask enough peers to meet every quorum". */
@@ -243,10 +243,11 @@ class RecoveryTest {
     group.machine("C").wipe();
     group.cut("ABC", "DEF");
     group.reboot("ABC");
-    for (Bearings bearings :
+    for (RecoveryHints recoveryHints :
         List.of(
-            Bearings.getDefaultInstance(), Machine.ASKED.toBuilder().setListed(listed).build())) {
-      Group.names("ABC").forEach(name -> group.raft(name).orient(bearings));
+            RecoveryHints.getDefaultInstance(),
+            Machine.ASKED.toBuilder().setListed(listed).build())) {
+      Group.names("ABC").forEach(name -> group.raft(name).orient(recoveryHints));
       group.run(5 * ELECTION_TICKS);
       assertThat(Group.names("ABC")).noneMatch(name -> group.raft(name).proven());
     }
@@ -280,8 +281,8 @@ class RecoveryTest {
     group.machine(removed).crash();
     group.reboot(rest);
 
-    var bearings = Machine.ASKED.toBuilder().setListed(listed).build();
-    Group.names(rest).forEach(name -> group.raft(name).orient(bearings));
+    var recoveryHints = Machine.ASKED.toBuilder().setListed(listed).build();
+    Group.names(rest).forEach(name -> group.raft(name).orient(recoveryHints));
     group.run(5 * ELECTION_TICKS);
 
     assertThat(group.leaders().isEmpty()).isEqualTo(awaited);

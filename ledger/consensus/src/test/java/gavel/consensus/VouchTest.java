@@ -85,9 +85,10 @@ class VouchTest {
 
   @Test
   void theNextLeaderOutranksTermsThatOnlyLostDisksKnew() {
-    for (String heir : Group.names("BABA")) {
-      group.raft(group.leaders()).transfer(heir);
-      group.await(() -> group.leaders().equals(heir) && group.raft(heir).hasCommittedInTerm());
+    for (String successor : Group.names("BABA")) {
+      group.raft(group.leaders()).transfer(successor);
+      group.await(
+          () -> group.leaders().equals(successor) && group.raft(successor).hasCommittedInTerm());
     }
     assertThat(group.raft("A").term()).isEqualTo(group.raft("C").term() + 4);
     empty("AB");

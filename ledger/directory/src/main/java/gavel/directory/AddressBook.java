@@ -13,11 +13,11 @@ import org.jspecify.annotations.Nullable;
 /** Where nodes are: from the saved copy, and before there is one, from the settings. */
 final class AddressBook {
   private final Settings settings;
-  private final Records copy;
+  private final DirectoryRecords copy;
   private final Node self;
   private final Set<Node> configured;
 
-  AddressBook(Settings settings, Records copy) {
+  AddressBook(Settings settings, DirectoryRecords copy) {
     this.settings = settings;
     this.copy = copy;
     self = Node.newBuilder().setName(settings.name()).setAddress(settings.address()).build();

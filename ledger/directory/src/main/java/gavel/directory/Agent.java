@@ -17,7 +17,7 @@ import gavel.protocol.directory.NodeStatus;
 import gavel.protocol.directory.Orders;
 import gavel.protocol.directory.Policy;
 import gavel.protocol.directory.ReplicaStatus;
-import gavel.protocol.directory.SaleRecord;
+import gavel.protocol.directory.SalePlacement;
 import gavel.protocol.directory.ShardRecord;
 import gavel.protocol.directory.Vouch;
 import gavel.protocol.wire.Locate;
@@ -45,9 +45,9 @@ public final class Agent {
   private final Loop loop;
   private final Settings settings;
   private final Host host;
-  private final Records copy;
+  private final DirectoryRecords copy;
   private final AddressBook book;
-  private final Calls calls;
+  private final PeerCalls calls;
   private final DirectoryClient client;
   private final Copier copier;
   private final Mover mover;
@@ -86,9 +86,9 @@ public final class Agent {
     this.settings = settings;
     this.host = host;
     this.cluster = cluster;
-    copy = new Records(saved);
+    copy = new DirectoryRecords(saved);
     book = new AddressBook(settings, copy);
-    calls = new Calls(loop, random.nextLong(), this::send);
+    calls = new PeerCalls(loop, random.nextLong(), this::send);
     client = new DirectoryClient(loop, calls, book);
     copier = new Copier(copy, host, calls, book, random);
     houseAudit = new HouseAudit(copy, host, client);
@@ -141,14 +141,15 @@ public final class Agent {
     if (!directory.getOwner()) {
       director = null;
     } else {
-      if (director == null || director.token() != directory.getToken()) {
+      if (director == null || director.fencingToken() != directory.getFencingToken()) {
         director =
-            new Director(loop, settings, charter, host, copy, copier, directory.getToken(), format);
+            new Director(
+                loop, settings, charter, host, copy, copier, directory.getFencingToken(), format);
       }
       director.tick(directory);
       formerMembers.tick();
     }
-    Heirs.of(status.getReplicasList()).forEach(host::nominate);
+    Successors.of(status.getReplicasList()).forEach(host::nominate);
     reporter.tick(status);
     houseAudit.tick(status.getReplicasList());
   }
@@ -184,11 +185,12 @@ public final class Agent {
         && !ask.hasRevoke()
         && !ask.hasListRevocations()
         && !ask.hasClusterStatus()) {
-      reply.accept(Answers.refused("a gateway may not ask that"));
+      reply.accept(ControlAnswers.refused("a gateway may not ask that"));
     } else if (link.peerFormat() >= Release.FORMAT) {
       serve(ask, reply);
     } else if (ask.hasVouch()) {
-      reply.accept(Answers.refused("vouch with the same version of gavel as the ledger nodes run"));
+      reply.accept(
+          ControlAnswers.refused("vouch with the same version of gavel as the ledger nodes run"));
     } else {
       serve(ask, answer -> reply.accept(readableIn(link.peerFormat(), answer)));
     }
@@ -198,7 +200,7 @@ public final class Agent {
   private static Answer readableIn(int format, Answer answer) {
     return DirectoryMachine.formatOf(answer.getFacts()) <= format
         ? answer
-        : Answers.refused("the directory holds facts that need a newer release");
+        : ControlAnswers.refused("the directory holds facts that need a newer release");
   }
 
   private void send(Node to, Control control) {
@@ -220,7 +222,7 @@ public final class Agent {
 
   private void serve(Ask ask, Consumer<Answer> reply) {
     if (ask.hasPull()) {
-      reply.accept(Answers.of(copy.since(ask.getPull().getSince())));
+      reply.accept(ControlAnswers.of(copy.since(ask.getPull().getSince())));
     } else if (ask.hasInspect()) {
       reply.accept(inspect(ask.getInspect()));
     } else if (ask.hasVouch()) {
@@ -228,15 +230,15 @@ public final class Agent {
     } else if (ask.hasNoOldDisks()) {
       LOG.warn("an operator vouches that no disk is an old copy");
       inquiry.vouch();
-      reply.accept(Answers.OK);
+      reply.accept(ControlAnswers.OK);
     } else if (ask.hasFindSale() && fromCopy(ask.getFindSale()) != null) {
-      reply.accept(Answers.of(copy.route(ask.getFindSale().getSale())));
+      reply.accept(ControlAnswers.of(copy.route(ask.getFindSale().getSale())));
     } else if (ask.hasClaimIds() && new IdClaim(copy, ask.getClaimIds()).isRecorded()) {
       reply.accept(new IdClaim(copy, ask.getClaimIds()).answer());
     } else if (ask.hasListRevocations()
         && !ask.getListRevocations().getConfirmed()
         && copy.policy() != null) {
-      reply.accept(Answers.of(copy.revocationsSince(ask.getListRevocations().getSince())));
+      reply.accept(ControlAnswers.of(copy.revocationsSince(ask.getListRevocations().getSince())));
     } else if (!ask.getDirect()) {
       client.ask(ask, reply);
     } else if (director == null) {
@@ -260,7 +262,7 @@ public final class Agent {
           .log("an operator vouches for this disk");
     }
     vouch.getShardsMap().forEach(host::vouch);
-    return Answers.OK;
+    return ControlAnswers.OK;
   }
 
   private Answer inspect(Inspect inspect) {
@@ -304,8 +306,9 @@ public final class Agent {
   }
 
   private Located.@Nullable Builder fromCopy(FindSale find) {
-    SaleRecord record = copy.sale(find.getSale());
-    if (record == null || (find.getPlace() && !Records.isListed(record, find.getHouse()))) {
+    SalePlacement record = copy.sale(find.getSale());
+    if (record == null
+        || (find.getPlace() && !DirectoryRecords.isListed(record, find.getHouse()))) {
       return null;
     }
     ShardRecord shard = copy.shard(record.getShard());

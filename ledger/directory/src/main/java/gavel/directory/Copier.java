@@ -25,9 +25,9 @@ final class Copier {
   /** After this many pulls elsewhere, a parent that was silent is tried again. */
   private static final int DETOUR_PULLS = 40;
 
-  private final Records copy;
+  private final DirectoryRecords copy;
   private final Host host;
-  private final Calls calls;
+  private final PeerCalls calls;
   private final AddressBook book;
   private final RandomGenerator random;
   private @Nullable Node source;
@@ -35,7 +35,8 @@ final class Copier {
   private int pullsLeft;
   private boolean pulling;
 
-  Copier(Records copy, Host host, Calls calls, AddressBook book, RandomGenerator random) {
+  Copier(
+      DirectoryRecords copy, Host host, PeerCalls calls, AddressBook book, RandomGenerator random) {
     this.copy = copy;
     this.host = host;
     this.calls = calls;
@@ -45,7 +46,7 @@ final class Copier {
 
   /** Merges a page that the directory's state machine gave, and returns whether there is more. */
   boolean merge(ByteString page) {
-    Facts facts = Records.parse(Facts.parser(), page);
+    Facts facts = DirectoryRecords.parse(Facts.parser(), page);
     copy.merge(facts);
     return facts.getMore();
   }
@@ -63,7 +64,7 @@ final class Copier {
     ByteString page = host.readLocal(copy.request().toByteString());
     return page == null
         ? Facts.getDefaultInstance()
-        : copy.since(Records.parse(Facts.parser(), page).getThrough());
+        : copy.since(DirectoryRecords.parse(Facts.parser(), page).getThrough());
   }
 
   /** Notes a ledger node that has called, for an empty node's seeds may all be empty too. */

@@ -19,7 +19,7 @@ import gavel.protocol.directory.Orders;
 import gavel.protocol.directory.Policy;
 import gavel.protocol.directory.ReplicaStatus;
 import gavel.protocol.directory.Revocation;
-import gavel.protocol.directory.SaleRecord;
+import gavel.protocol.directory.SalePlacement;
 import gavel.protocol.directory.ShardRecord;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,11 +40,11 @@ final class Director {
   private final Loop loop;
   private final Charter charter;
   private final Host host;
-  private final Records records;
+  private final DirectoryRecords records;
   private final Copier copier;
-  private final Roster roster;
+  private final NodeReports nodeReports;
   private final Planner planner;
-  private final long token;
+  private final long fencingToken;
   private final int format;
   private final List<Consumer<Boolean>> unconfirmed = new ArrayList<>();
   private boolean confirming;
@@ -63,23 +63,23 @@ final class Director {
       Settings settings,
       Charter charter,
       Host host,
-      Records records,
+      DirectoryRecords records,
       Copier copier,
-      long token,
+      long fencingToken,
       int format) {
     this.loop = loop;
     this.charter = charter;
     this.host = host;
     this.records = records;
     this.copier = copier;
-    this.token = token;
+    this.fencingToken = fencingToken;
     this.format = format;
-    roster = new Roster(records, loop::millis, settings.replaceAfterMillis());
-    planner = new Planner(records, roster, loop::millis);
+    nodeReports = new NodeReports(records, loop::millis, settings.replaceAfterMillis());
+    planner = new Planner(records, nodeReports, loop::millis);
   }
 
-  long token() {
-    return token;
+  long fencingToken() {
+    return fencingToken;
   }
 
   void tick(ReplicaStatus directory) {
@@ -95,16 +95,16 @@ final class Director {
     List<Change> changes;
     if (policy == null || records.shards().isEmpty()) {
       changes = beginning(directory);
-    } else if (roster.agreedFormat() > policy.getFormat()) {
+    } else if (nodeReports.agreedFormat() > policy.getFormat()) {
       // From this entry on, a node of an older release is sent nothing and so cannot be elected.
-      changes = List.of(Change.newBuilder().setAgree(roster.agreedFormat()).build());
+      changes = List.of(Change.newBuilder().setAgree(nodeReports.agreedFormat()).build());
     } else if (policy.getClusterId().isEmpty() && policy.getFormat() >= Affiliations.FORMAT) {
-      String id = charter.id(roster.statuses().values());
+      String id = charter.id(nodeReports.statuses().values());
       changes = List.of(Change.newBuilder().setIdentify(id).build());
     } else {
       changes = planner.placeReplicas(policy);
       planner.placeOwners();
-      nextPlan = loop.millis() + Math.min(1000, Roster.reportPeriodMillis(records) / 2);
+      nextPlan = loop.millis() + Math.min(1000, NodeReports.reportPeriodMillis(records) / 2);
     }
     propose(changes, logged -> planning = false);
   }
@@ -115,7 +115,7 @@ final class Director {
    * are then replaced.
    */
   private void takeOver(boolean confirmed) {
-    long epoch = Epoch.of(token);
+    long epoch = Epoch.of(fencingToken);
     if (!confirmed || epoch <= Epoch.of(records.revision())) {
       ready = confirmed;
       planning = false;
@@ -143,7 +143,7 @@ final class Director {
 
   void serve(Ask ask, Consumer<Answer> reply) {
     if (!ready) {
-      reply.accept(Answers.unavailable("the directory's owner is starting"));
+      reply.accept(ControlAnswers.unavailable("the directory's owner is starting"));
       return;
     }
     switch (ask.getBodyCase()) {
@@ -162,9 +162,10 @@ final class Director {
       case CLUSTER_STATUS ->
           reply.accept(
               Answer.newBuilder()
-                  .setCluster(Overview.of(records.nodes(), records.shards(), roster.statuses()))
+                  .setCluster(
+                      Overview.of(records.nodes(), records.shards(), nodeReports.statuses()))
                   .build());
-      default -> reply.accept(Answers.refused("this node does not know that request"));
+      default -> reply.accept(ControlAnswers.refused("this node does not know that request"));
     }
   }
 
@@ -172,15 +173,15 @@ final class Director {
     NodeRecord known = records.node(status.getNode().getName());
     if (known != null
         && !known.getAddress().equals(status.getNode().getAddress())
-        && !roster.mayMove(known.getName(), status.getNode().getAddress())) {
+        && !nodeReports.mayMove(known.getName(), status.getNode().getAddress())) {
       reply.accept(
-          Answers.refused(known.getName() + " is already running at " + known.getAddress()));
+          ControlAnswers.refused(known.getName() + " is already running at " + known.getAddress()));
       return;
     }
-    roster.heard(status);
+    nodeReports.heard(status);
     propose(news(status), logged -> {});
     if (orders(status).equals(Orders.getDefaultInstance())) {
-      reply.accept(Answers.OK);
+      reply.accept(ControlAnswers.OK);
     } else {
       confirm(answer(reply, () -> Answer.newBuilder().setOrders(orders(status)).build()));
     }
@@ -204,7 +205,8 @@ final class Director {
                 .setMembership(
                     Change.Membership.newBuilder()
                         .setShard(replica.getShard())
-                        .setIndex(Epoch.lift(replica.getCommit(), Epoch.of(replica.getToken())))
+                        .setIndex(
+                            Epoch.lift(replica.getCommit(), Epoch.of(replica.getFencingToken())))
                         .addAllVoters(replica.getVotersList())
                         .addAllLearners(replica.getLearnersList()))
                 .build());
@@ -233,8 +235,8 @@ final class Director {
   private Orders orders(NodeStatus status) {
     String name = status.getNode().getName();
     Orders.Builder orders = Orders.newBuilder();
-    if (status.getAgreedFormat() < Math.min(status.getFormat(), roster.agreedFormat())) {
-      orders.setAgreedFormat(roster.agreedFormat());
+    if (status.getAgreedFormat() < Math.min(status.getFormat(), nodeReports.agreedFormat())) {
+      orders.setAgreedFormat(nodeReports.agreedFormat());
     }
     for (ShardRecord shard : records.shardsOn(name)) {
       if (shard.getState() == ShardRecord.State.UNFORMED && shard.getShard() != Shards.DIRECTORY) {
@@ -246,13 +248,15 @@ final class Director {
       if (shard == null || !replica.getOwner()) {
         continue;
       }
-      String heir = planner.transfer(shard.getShard(), replica.getToken());
+      String successor = planner.transfer(shard.getShard(), replica.getFencingToken());
       if (needsLifting(replica)) {
         orders.addLift(shard.getShard());
       } else if (Shards.moving(shard)) {
         orders.addMove(wanted(shard));
-      } else if (heir != null && Heirs.best(replica, List.of(heir), Map.of()).isPresent()) {
-        orders.addTransfer(Orders.Transfer.newBuilder().setShard(shard.getShard()).setTo(heir));
+      } else if (successor != null
+          && Successors.best(replica, List.of(successor), Map.of()).isPresent()) {
+        orders.addTransfer(
+            Orders.Transfer.newBuilder().setShard(shard.getShard()).setTo(successor));
       }
     }
     if (orders.getFoundCount() + orders.getLiftCount() > 0) {
@@ -266,11 +270,11 @@ final class Director {
    * that another has outranked is left alone, since it may be a stray from before a restore.
    */
   private boolean needsLifting(ReplicaStatus owner) {
-    Roster.Owned owned = roster.owned(owner.getShard());
-    return Epoch.of(owner.getToken()) < Epoch.of(records.revision())
+    NodeReports.Owned owned = nodeReports.owned(owner.getShard());
+    return Epoch.of(owner.getFencingToken()) < Epoch.of(records.revision())
         && !owner.getChanging()
         && owned != null
-        && owned.status.getToken() == owner.getToken();
+        && owned.status.getFencingToken() == owner.getFencingToken();
   }
 
   private static Change.Assign.Builder wanted(ShardRecord shard) {
@@ -281,21 +285,21 @@ final class Director {
 
   private void find(FindSale find, Consumer<Answer> reply) {
     if (!find.getPlace()) {
-      confirm(answer(reply, () -> Answers.of(records.route(find.getSale()))));
+      confirm(answer(reply, () -> ControlAnswers.of(records.route(find.getSale()))));
       return;
     }
-    if (!find.getBooked() && records.sale(find.getSale()) == null && roster.awaitsBooks()) {
+    if (!find.getBooked() && records.sale(find.getSale()) == null && nodeReports.awaitsBooks()) {
       // It may be a lost sale, whose bookings must reach its shard first.
-      reply.accept(Answers.unavailable("an operator has yet to finish a recovery"));
+      reply.accept(ControlAnswers.unavailable("an operator has yet to finish a recovery"));
       return;
     }
     Optional<Integer> shard = planner.placeSale();
     if (shard.isEmpty()) {
-      reply.accept(Answers.unavailable("no shard is ready for a new sale"));
+      reply.accept(ControlAnswers.unavailable("no shard is ready for a new sale"));
       return;
     }
-    SaleRecord.Builder sale =
-        SaleRecord.newBuilder().setSale(find.getSale()).setHouse(find.getHouse());
+    SalePlacement.Builder sale =
+        SalePlacement.newBuilder().setSale(find.getSale()).setHouse(find.getHouse());
     propose(
         List.of(
             Change.newBuilder().setPlace(sale.setShard(shard.get())).build(),
@@ -304,8 +308,8 @@ final class Director {
             reply,
             () ->
                 records.sale(find.getSale()) == null
-                    ? Answers.unavailable("the sale could not be placed")
-                    : Answers.of(records.route(find.getSale()))));
+                    ? ControlAnswers.unavailable("the sale could not be placed")
+                    : ControlAnswers.of(records.route(find.getSale()))));
   }
 
   private void claim(HouseIds ids, Consumer<Answer> reply) {
@@ -323,10 +327,10 @@ final class Director {
   private void release(HousePrefix prefix, Consumer<Answer> reply) {
     if (IdClaim.without(records, prefix).equals(records.ids(prefix.getHouse()))) {
       reply.accept(
-          Answers.refused(
+          ControlAnswers.refused(
               "the house %s has no prefix '%s'".formatted(prefix.getHouse(), prefix.getPrefix())));
     } else {
-      change(Change.newBuilder().setReleasePrefix(prefix).build(), reply, () -> Answers.OK);
+      change(Change.newBuilder().setReleasePrefix(prefix).build(), reply, () -> ControlAnswers.OK);
     }
   }
 
@@ -337,33 +341,33 @@ final class Director {
         () -> {
           Revocation first = records.underKeyOf(asked);
           return first == null
-              ? Answers.unavailable("the revocation is not in this copy yet")
+              ? ControlAnswers.unavailable("the revocation is not in this copy yet")
               : Answer.newBuilder().setRevocation(first).build();
         });
   }
 
   private void listRevocations(long since, Consumer<Answer> reply) {
-    confirm(answer(reply, () -> Answers.of(records.revocationsSince(since))));
+    confirm(answer(reply, () -> ControlAnswers.of(records.revocationsSince(since))));
   }
 
   private void drain(Drain drain, Consumer<Answer> reply) {
     if (draining) {
-      reply.accept(Answers.unavailable("another drain is being recorded"));
+      reply.accept(ControlAnswers.unavailable("another drain is being recorded"));
       return;
     }
     ShardRecord directory = records.shard(Shards.DIRECTORY);
     if (directory == null || records.node(drain.getNode()) == null) {
-      reply.accept(Answers.refused("there is no ledger node named " + drain.getNode()));
+      reply.accept(ControlAnswers.refused("there is no ledger node named " + drain.getNode()));
       return;
     }
     long others =
         records.nodes().stream()
             .filter(node -> !node.getDraining() && !node.getName().equals(drain.getNode()))
-            .filter(node -> roster.health(node.getName()) != Placement.Health.LOST)
+            .filter(node -> nodeReports.health(node.getName()) != Placement.Health.LOST)
             .count();
     if (!drain.getUndo() && others < directory.getWantedCount()) {
       reply.accept(
-          Answers.refused(
+          ControlAnswers.refused(
               "each shard needs %d ledger nodes and only %d would be left: add one first"
                   .formatted(directory.getWantedCount(), others)));
       return;
@@ -371,13 +375,13 @@ final class Director {
     draining = true;
     propose(
         Change.newBuilder().setDrain(drain).build(),
-        answer(reply, () -> Answers.OK).andThen(_ -> draining = false));
+        answer(reply, () -> ControlAnswers.OK).andThen(_ -> draining = false));
   }
 
   /** Logs a change that was asked for and then answers, unless the format cannot hold it yet. */
   private void change(Change change, Consumer<Answer> reply, Supplier<Answer> answer) {
     if (isTooNew(change)) {
-      reply.accept(Answers.UPGRADING);
+      reply.accept(ControlAnswers.UPGRADING);
     } else {
       propose(change, answer(reply, answer));
     }
@@ -458,6 +462,6 @@ final class Director {
   }
 
   private static Consumer<Boolean> answer(Consumer<Answer> reply, Supplier<Answer> answer) {
-    return stillOwner -> reply.accept(stillOwner ? answer.get() : Answers.NOT_OWNER);
+    return stillOwner -> reply.accept(stillOwner ? answer.get() : ControlAnswers.NOT_OWNER);
   }
 }

@@ -13,18 +13,18 @@ import org.jspecify.annotations.Nullable;
 /** Finds the directory's owner, which may be this node, and puts questions to it. */
 final class DirectoryClient {
   /** No attempt starts later than this, so that even the last one ends in time. */
-  private static final long PATIENCE_MILLIS = Deadlines.DIRECTORY_CALL - Deadlines.PEER_CALL;
+  private static final long TIMEOUT_MILLIS = Deadlines.DIRECTORY_CALL - Deadlines.PEER_CALL;
 
   private static final long RETRY_NANOS = 40_000_000;
 
   private final Loop loop;
-  private final Calls calls;
+  private final PeerCalls calls;
   private final AddressBook book;
   private @Nullable Node owner;
   private String localLeader = "";
   private int turn;
 
-  DirectoryClient(Loop loop, Calls calls, AddressBook book) {
+  DirectoryClient(Loop loop, PeerCalls calls, AddressBook book) {
     this.loop = loop;
     this.calls = calls;
     this.book = book;
@@ -40,16 +40,16 @@ final class DirectoryClient {
 
   Answer redirect() {
     if (owner == null || book.isSelf(owner)) {
-      return Answers.NOT_OWNER;
+      return ControlAnswers.NOT_OWNER;
     }
-    return Answers.NOT_OWNER.toBuilder()
+    return ControlAnswers.NOT_OWNER.toBuilder()
         .setOwner(NodeRecord.newBuilder().setName(owner.getName()).setAddress(owner.getAddress()))
         .build();
   }
 
-  /** Follows redirects and retries until the owner answers or patience runs out. */
+  /** Follows redirects and retries until the owner answers or its time runs out. */
   void ask(Ask ask, Consumer<Answer> done) {
-    persist(ask, loop.millis() + PATIENCE_MILLIS, done);
+    persist(ask, loop.millis() + TIMEOUT_MILLIS, done);
   }
 
   private void persist(Ask ask, long deadline, Consumer<Answer> done) {
@@ -61,7 +61,8 @@ final class DirectoryClient {
           } else if (loop.millis() < deadline) {
             loop.schedule(RETRY_NANOS, () -> persist(ask, deadline, done));
           } else {
-            done.accept(Answers.unavailable("the directory has no owner, or no shard is ready"));
+            done.accept(
+                ControlAnswers.unavailable("the directory has no owner, or no shard is ready"));
           }
         });
   }

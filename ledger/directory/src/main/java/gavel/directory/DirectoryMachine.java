@@ -13,7 +13,7 @@ import gavel.protocol.directory.NodeRecord;
 import gavel.protocol.directory.Policy;
 import gavel.protocol.directory.Pull;
 import gavel.protocol.directory.Revocation;
-import gavel.protocol.directory.SaleRecord;
+import gavel.protocol.directory.SalePlacement;
 import gavel.protocol.directory.ShardRecord;
 import gavel.protocol.directory.ShardRecord.State;
 import java.util.Collections;
@@ -24,16 +24,16 @@ import java.util.List;
  * checked again here, and one that no longer makes sense does nothing.
  */
 public final class DirectoryMachine implements StateMachine {
-  private final Records records;
+  private final DirectoryRecords records;
 
   public DirectoryMachine(Store store) {
-    records = new Records(store);
+    records = new DirectoryRecords(store);
   }
 
   @Override
-  public List<ByteString> apply(long token, long stamp, List<ByteString> commands) {
+  public List<ByteString> apply(long fencingToken, long stamp, List<ByteString> commands) {
     for (ByteString command : commands) {
-      Change change = Records.parse(Change.parser(), command);
+      Change change = DirectoryRecords.parse(Change.parser(), command);
       switch (change.getBodyCase()) {
         case POLICY -> adopt(change.getPolicy());
         case REGISTER -> register(change.getRegister());
@@ -60,7 +60,7 @@ public final class DirectoryMachine implements StateMachine {
 
   @Override
   public ByteString query(ByteString query) {
-    return records.since(Records.parse(Pull.parser(), query).getSince()).toByteString();
+    return records.since(DirectoryRecords.parse(Pull.parser(), query).getSince()).toByteString();
   }
 
   /** The oldest format whose nodes can read these records, and may own them. */
@@ -70,7 +70,7 @@ public final class DirectoryMachine implements StateMachine {
 
   /** Likewise for a command. */
   public static int formatOf(ByteString command) {
-    Change change = Records.parse(Change.parser(), command);
+    Change change = DirectoryRecords.parse(Change.parser(), command);
     return switch (change.getBodyCase()) {
       case POLICY -> change.getPolicy().getFormat();
       case AGREE -> change.getAgree();
@@ -159,7 +159,7 @@ public final class DirectoryMachine implements StateMachine {
     }
   }
 
-  private void place(SaleRecord sale) {
+  private void place(SalePlacement sale) {
     ShardRecord shard = records.shard(sale.getShard());
     if (records.sale(sale.getSale()) == null
         && sale.getShard() != Shards.DIRECTORY
@@ -174,10 +174,10 @@ public final class DirectoryMachine implements StateMachine {
     }
   }
 
-  private void claim(SaleRecord claim) {
-    SaleRecord sale = records.sale(claim.getSale());
+  private void claim(SalePlacement claim) {
+    SalePlacement sale = records.sale(claim.getSale());
     ShardRecord shard = sale == null ? null : records.shard(sale.getShard());
-    if (sale != null && shard != null && !Records.isListed(sale, claim.getHouse())) {
+    if (sale != null && shard != null && !DirectoryRecords.isListed(sale, claim.getHouse())) {
       write(shard.toBuilder().clearSoleHouse());
       records.write(Fact.newBuilder().setSale(sale.toBuilder().addClaimants(claim.getHouse())));
     }

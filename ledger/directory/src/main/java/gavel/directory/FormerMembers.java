@@ -14,12 +14,12 @@ final class FormerMembers {
   private static final int CALLS_AT_ONCE = 8;
 
   private final Loop loop;
-  private final Records copy;
-  private final Calls calls;
+  private final DirectoryRecords copy;
+  private final PeerCalls calls;
   private long due = Long.MIN_VALUE;
   private int turn;
 
-  FormerMembers(Loop loop, Records copy, Calls calls) {
+  FormerMembers(Loop loop, DirectoryRecords copy, PeerCalls calls) {
     this.loop = loop;
     this.copy = copy;
     this.calls = calls;

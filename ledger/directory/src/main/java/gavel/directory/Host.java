@@ -3,7 +3,7 @@ package gavel.directory;
 import com.google.protobuf.ByteString;
 import gavel.protocol.directory.Control;
 import gavel.protocol.directory.ReplicaStatus;
-import gavel.protocol.raft.Bearings;
+import gavel.protocol.raft.RecoveryHints;
 import gavel.protocol.raft.Waiver;
 import gavel.protocol.wire.Node;
 import java.util.List;
@@ -52,7 +52,7 @@ public interface Host {
    * Has the shard's next owner take a token above this one. It is for a shard that this node owns,
    * which then holds an election, or whose replica here is new.
    */
-  void raiseToken(int shard, long token);
+  void raiseToken(int shard, long fencingToken);
 
   /** On a shard that this node owns. */
   void addLearner(int shard, String node);
@@ -70,7 +70,7 @@ public interface Host {
   void nominate(int shard, String node);
 
   /** Tells this node's replica what other nodes say of its shard. */
-  void orient(int shard, Bearings bearings);
+  void orient(int shard, RecoveryHints recoveryHints);
 
   /** Gives this node's replica an operator's word about lost disks, if it is waiting for any. */
   void vouch(int shard, Waiver waiver);

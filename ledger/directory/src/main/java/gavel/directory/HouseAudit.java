@@ -4,7 +4,7 @@ import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.FindSale;
 import gavel.protocol.directory.ReplicaStatus;
-import gavel.protocol.directory.SaleRecord;
+import gavel.protocol.directory.SalePlacement;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -19,14 +19,14 @@ import java.util.Set;
 final class HouseAudit {
   private static final int SALES_A_TICK = 16;
 
-  private final Records copy;
+  private final DirectoryRecords copy;
   private final Host host;
   private final DirectoryClient client;
   private final Map<Integer, String> checkedThrough = new HashMap<>();
   private final Set<Integer> finished = new HashSet<>();
   private boolean asking;
 
-  HouseAudit(Records copy, Host host, DirectoryClient client) {
+  HouseAudit(DirectoryRecords copy, Host host, DirectoryClient client) {
     this.copy = copy;
     this.host = host;
     this.client = client;
@@ -49,10 +49,10 @@ final class HouseAudit {
       return;
     }
     for (var sale : houses.entrySet()) {
-      SaleRecord listed = copy.sale(sale.getKey());
+      SalePlacement listed = copy.sale(sale.getKey());
       if (listed != null
           && listed.getShard() == shard
-          && !Records.isListed(listed, sale.getValue())) {
+          && !DirectoryRecords.isListed(listed, sale.getValue())) {
         claim(shard, sale.getKey(), sale.getValue());
         return;
       }

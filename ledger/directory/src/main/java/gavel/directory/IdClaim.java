@@ -19,13 +19,13 @@ final class IdClaim {
   private final HouseIds recorded;
   private final HouseIds claimed;
 
-  IdClaim(Records records, HouseIds claimed) {
+  IdClaim(DirectoryRecords records, HouseIds claimed) {
     this.claimed = claimed;
     recorded = records.ids(claimed.getHouse());
   }
 
   /** A house's record once a prefix has been released. */
-  static HouseIds without(Records records, HousePrefix released) {
+  static HouseIds without(DirectoryRecords records, HousePrefix released) {
     HouseIds recorded = records.ids(released.getHouse());
     List<Provider> kept =
         recorded.getProvidersList().stream()

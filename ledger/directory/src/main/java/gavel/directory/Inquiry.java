@@ -12,7 +12,7 @@ import gavel.protocol.directory.NodeStatus;
 import gavel.protocol.directory.Policy;
 import gavel.protocol.directory.ReplicaStatus;
 import gavel.protocol.directory.ShardRecord;
-import gavel.protocol.raft.Bearings;
+import gavel.protocol.raft.RecoveryHints;
 import gavel.protocol.wire.Node;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Inquiry {
   /** For nodes whose silence can hide nothing. The rest are waited for without limit. */
-  private static final long PATIENCE_MILLIS = 2000;
+  private static final long TIMEOUT_MILLIS = 2000;
 
   private static final Ask INSPECT =
       Ask.newBuilder().setInspect(Inspect.newBuilder().setStatusOnly(true)).build();
@@ -43,8 +43,8 @@ final class Inquiry {
 
   private final Loop loop;
   private final Settings settings;
-  private final Records copy;
-  private final Calls calls;
+  private final DirectoryRecords copy;
+  private final PeerCalls calls;
   private final DirectoryClient client;
   private final Set<Node> silent;
   private final Set<Node> asking = new HashSet<>();
@@ -63,8 +63,8 @@ final class Inquiry {
   Inquiry(
       Loop loop,
       Settings settings,
-      Records copy,
-      Calls calls,
+      DirectoryRecords copy,
+      PeerCalls calls,
       DirectoryClient client,
       AddressBook book) {
     this.loop = loop;
@@ -79,7 +79,7 @@ final class Inquiry {
 
   /** Asks the seeds that have yet to answer. */
   private void ask() {
-    deadline = Math.min(deadline, loop.millis() + PATIENCE_MILLIS);
+    deadline = Math.min(deadline, loop.millis() + TIMEOUT_MILLIS);
     List.copyOf(silent).forEach(this::ask);
   }
 
@@ -94,7 +94,7 @@ final class Inquiry {
     // A node with no copy has no past to be outdated.
     if (copy.revision() > 0 && revision > copy.revision()) {
       Node node = Node.newBuilder().setName(link.peer()).setAddress(link.peerAddress()).build();
-      caller = new Caller(node, revision, loop.millis() + PATIENCE_MILLIS);
+      caller = new Caller(node, revision, loop.millis() + TIMEOUT_MILLIS);
     }
   }
 
@@ -108,7 +108,7 @@ final class Inquiry {
   }
 
   /** Call again and again while a replica is unproven and has no leader. */
-  Bearings bearings(ReplicaStatus replica) {
+  RecoveryHints recoveryHints(ReplicaStatus replica) {
     ask();
     confirm();
     List<Node> unheard = current ? List.of() : unheardNodes().toList();
@@ -123,20 +123,20 @@ final class Inquiry {
     }
     boolean listened = ahead == null && (replicas() == 1 || loop.millis() >= listensUntil);
     boolean waited = allHeard || (isOutOfPatience() && awaited().isEmpty());
-    Bearings.Builder bearings =
-        Bearings.newBuilder()
+    RecoveryHints.Builder recoveryHints =
+        RecoveryHints.newBuilder()
             .setAsked(current || (listened && waited))
             .setMayBeAlone(mayBeAlone(replica.getShard()));
     ShardRecord record = copy.shard(replica.getShard());
     if (record != null) {
-      bearings
+      recoveryHints
           .getListedBuilder()
           .setIndex(record.getIndex())
           .getMembershipBuilder()
           .addAllVoters(record.getVotersList())
           .addAllLearners(record.getLearnersList());
     }
-    return bearings.build();
+    return recoveryHints.build();
   }
 
   private @Nullable Node callerAhead() {

@@ -47,7 +47,7 @@ final class Laggards {
           peer.getActive() && peer.getProven() && owner.getCommit() - peer.getLag() >= goal.commit;
       if (!met && shard.getVotersList().contains(name) && isUp.test(name)) {
         unmet.put(name, goal);
-        if (now - goal.since >= Stalls.PATIENCE_MILLIS) {
+        if (now - goal.since >= Stalls.TIMEOUT_MILLIS) {
           laggards.add(name);
         }
       }

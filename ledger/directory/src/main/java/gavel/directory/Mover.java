@@ -26,9 +26,9 @@ final class Mover {
   void obey(Orders orders) {
     orders.getFoundList().forEach(found -> host.found(found.getShard(), found.getWantedList()));
     if (orders.getEpoch() > 0) {
-      long token = Epoch.start(orders.getEpoch());
-      orders.getFoundList().forEach(found -> host.raiseToken(found.getShard(), token));
-      orders.getLiftList().forEach(shard -> host.raiseToken(shard, token));
+      long fencingToken = Epoch.start(orders.getEpoch());
+      orders.getFoundList().forEach(found -> host.raiseToken(found.getShard(), fencingToken));
+      orders.getLiftList().forEach(shard -> host.raiseToken(shard, fencingToken));
     }
     orders.getTransferList().stream()
         .filter(order -> !hasSuspectDisk(order.getTo()))
@@ -52,9 +52,9 @@ final class Mover {
 
   /** Offers each shard that this node owns to a voter, and returns whether any could be offered. */
   boolean handOver() {
-    Map<Integer, String> heirs = Heirs.of(host.replicas());
-    heirs.forEach(this::transfer);
-    return !heirs.isEmpty();
+    Map<Integer, String> successors = Successors.of(host.replicas());
+    successors.forEach(this::transfer);
+    return !successors.isEmpty();
   }
 
   /** One change toward the wanted members. A voter goes only once every newcomer votes. */
@@ -85,7 +85,7 @@ final class Mover {
       return;
     }
     if (extra.get().equals(self)) {
-      Heirs.best(replica, wanted, Map.of()).ifPresent(heir -> transfer(shard, heir));
+      Successors.best(replica, wanted, Map.of()).ifPresent(successor -> transfer(shard, successor));
     } else {
       host.remove(shard, extra.get());
     }

@@ -2,7 +2,7 @@ package gavel.directory;
 
 import gavel.protocol.directory.NodeStatus;
 import gavel.protocol.directory.ReplicaStatus;
-import gavel.protocol.raft.Bearings;
+import gavel.protocol.raft.RecoveryHints;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,7 +34,7 @@ final class Orientation {
   void tick(NodeStatus status) {
     waiting = "";
     for (ReplicaStatus replica : status.getReplicasList()) {
-      boolean hasPast = replica.getVotersCount() > 0 || replica.getToken() > 0;
+      boolean hasPast = replica.getVotersCount() > 0 || replica.getFencingToken() > 0;
       if (hasPast && !replica.getProven() && replica.getLeader().isEmpty()) {
         orient(replica);
       }
@@ -42,13 +42,13 @@ final class Orientation {
   }
 
   private void orient(ReplicaStatus replica) {
-    Bearings bearings = inquiry.bearings(replica);
-    host.orient(replica.getShard(), bearings);
-    if (replica.getVotersCount() == 1 && !bearings.getMayBeAlone()) {
+    RecoveryHints recoveryHints = inquiry.recoveryHints(replica);
+    host.orient(replica.getShard(), recoveryHints);
+    if (replica.getVotersCount() == 1 && !recoveryHints.getMayBeAlone()) {
       warn(
           "this disk may be older than the cluster's other ledger nodes, so it waits for them; if"
               + " there have never been any, run gavel vouch");
-    } else if (!bearings.getAsked() && waiting.isEmpty()) {
+    } else if (!recoveryHints.getAsked() && waiting.isEmpty()) {
       List<String> awaited = inquiry.awaited();
       warn(
           "this disk may be an old copy whose shards have since moved, so it waits to hear from "

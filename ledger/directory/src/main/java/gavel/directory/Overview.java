@@ -52,7 +52,9 @@ public final class Overview {
               .forEach(
                   owner ->
                       owners.merge(
-                          owner.getShard(), owner, (a, b) -> a.getToken() > b.getToken() ? a : b));
+                          owner.getShard(),
+                          owner,
+                          (a, b) -> a.getFencingToken() > b.getFencingToken() ? a : b));
         });
 
     ClusterStatus.Builder cluster = ClusterStatus.newBuilder();
@@ -102,14 +104,14 @@ public final class Overview {
                   own ->
                       own.getShard() == shard.getShard()
                           && own.getProven()
-                          && own.getToken() == owner.getToken()
+                          && own.getFencingToken() == owner.getFencingToken()
                           && own.getLeader().equals(owner.getLeader()));
       if (!agrees || !Shards.current(owner, name)) {
         view.addBehind(name);
       }
     }
     return view.setOwner(owner.getLeader())
-        .setToken(owner.getToken())
+        .setFencingToken(owner.getFencingToken())
         .setLag(owner.getPeersList().stream().mapToLong(ReplicaStatus.Peer::getLag).max().orElse(0))
         .setOpenLots(owner.getOpenLots())
         .setUnsettledLots(owner.getUnsettledLots())

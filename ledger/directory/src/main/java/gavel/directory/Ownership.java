@@ -21,12 +21,12 @@ final class Ownership {
   private static final double WORTHWHILE = 0.8;
 
   /**
-   * @param heirs voters that could take over now; none if the shard is to be left alone
+   * @param successors voters that could take over now; none if the shard is to be left alone
    * @param rate commands a second over about ten seconds
    * @param burst commands a second just now
    */
   record Shard(
-      int id, String owner, List<String> heirs, boolean hasSales, double rate, double burst) {
+      int id, String owner, List<String> successors, boolean hasSales, double rate, double burst) {
     boolean busy() {
       return Math.max(rate, burst) >= BUSY_SHARD;
     }
@@ -79,21 +79,22 @@ final class Ownership {
     }
   }
 
-  /** Gives the shard to the heir with the least of some measure, if that is within a limit. */
+  /** Gives the shard to the successor with the least of some measure, if that is within a limit. */
   private void offer(Shard shard, ToDoubleFunction<Load> measure, double limit) {
     if (transfers.containsKey(shard.id) || !free(shard, shard.owner)) {
       return;
     }
-    shard.heirs.stream()
-        .filter(heir -> free(shard, heir) && measure.applyAsDouble(load(heir)) <= limit)
-        .min(Comparator.comparingDouble(heir -> measure.applyAsDouble(load(heir))))
+    shard.successors.stream()
+        .filter(
+            successor -> free(shard, successor) && measure.applyAsDouble(load(successor)) <= limit)
+        .min(Comparator.comparingDouble(successor -> measure.applyAsDouble(load(successor))))
         .ifPresent(
-            heir -> {
+            successor -> {
               engaged.add(shard.owner);
-              engaged.add(heir);
+              engaged.add(successor);
               load(shard.owner).shards--;
-              load(heir).shards++;
-              transfers.put(shard.id, heir);
+              load(successor).shards++;
+              transfers.put(shard.id, successor);
             });
   }
 

@@ -26,10 +26,10 @@ final class Planner {
   /** How long a new sale counts against its shard before its open lots are left to speak for it. */
   private static final double NEW_SALE_MILLIS = 600_000;
 
-  private record Transfer(String to, long token, long expires) {}
+  private record Transfer(String to, long fencingToken, long expires) {}
 
-  private final Records records;
-  private final Roster roster;
+  private final DirectoryRecords records;
+  private final NodeReports nodeReports;
   private final LongSupplier clock;
   private final Stalls stalls;
   private final Laggards laggards;
@@ -38,9 +38,9 @@ final class Planner {
   private @Nullable Homes homes;
   private long lastDecay;
 
-  Planner(Records records, Roster roster, LongSupplier clock) {
+  Planner(DirectoryRecords records, NodeReports nodeReports, LongSupplier clock) {
     this.records = records;
-    this.roster = roster;
+    this.nodeReports = nodeReports;
     this.clock = clock;
     stalls = new Stalls(clock);
     laggards = new Laggards(clock);
@@ -54,13 +54,13 @@ final class Planner {
     }
     List<Placement.Shard> shards = new ArrayList<>();
     for (ShardRecord shard : records.shards()) {
-      Roster.Owned owned = roster.owned(shard.getShard());
+      NodeReports.Owned owned = nodeReports.owned(shard.getShard());
       stalls.observe(shard, owned != null);
       List<String> behind =
           laggards.observe(
               shard,
               owned == null ? ReplicaStatus.getDefaultInstance() : owned.status,
-              name -> roster.health(name) == Placement.Health.UP);
+              name -> nodeReports.health(name) == Placement.Health.UP);
       behind.forEach(stalls::avoid);
       shards.add(
           owned == null
@@ -72,17 +72,17 @@ final class Planner {
         members.computeIfAbsent(name, _ -> member(NodeRecord.newBuilder().setName(name).build()));
       }
     }
-    return Placement.plan(policy, members.values(), shards, roster.settled());
+    return Placement.plan(policy, members.values(), shards, nodeReports.settled());
   }
 
   private Placement.Member member(NodeRecord node) {
     return new Placement.Member(
         node.getName(),
         node.getZone(),
-        roster.health(node.getName()),
+        nodeReports.health(node.getName()),
         node.getDraining(),
         stalls.avoids(node.getName()),
-        roster.isCold(node.getName()));
+        nodeReports.isCold(node.getName()));
   }
 
   /** Plans transfers, but not while earlier ones have yet to show in the reports. */
@@ -93,9 +93,10 @@ final class Planner {
         .entrySet()
         .removeIf(
             entry -> {
-              Roster.Owned owned = roster.owned(entry.getKey());
+              NodeReports.Owned owned = nodeReports.owned(entry.getKey());
               return now > entry.getValue().expires
-                  || (owned != null && owned.status.getToken() != entry.getValue().token);
+                  || (owned != null
+                      && owned.status.getFencingToken() != entry.getValue().fencingToken);
             });
     if (!transfers.isEmpty()) {
       return;
@@ -103,34 +104,34 @@ final class Planner {
     List<Ownership.Shard> shards = new ArrayList<>();
     Map<Integer, Long> tokens = new HashMap<>();
     for (ShardRecord shard : records.shards()) {
-      Roster.Owned owned = serving(shard);
+      NodeReports.Owned owned = serving(shard);
       if (owned != null) {
-        shards.add(describe(shard, owned, heirs(shard, owned, now)));
-        tokens.put(shard.getShard(), owned.status.getToken());
+        shards.add(describe(shard, owned, successors(shard, owned, now)));
+        tokens.put(shard.getShard(), owned.status.getFencingToken());
       }
     }
-    long expires = now + 2 * Roster.reportPeriodMillis(records) + 1000;
+    long expires = now + 2 * NodeReports.reportPeriodMillis(records) + 1000;
     Ownership.plan(shards)
         .forEach(
             (id, to) -> transfers.put(id, new Transfer(to, tokens.getOrDefault(id, 0L), expires)));
   }
 
   /** Whom the owner with this token should hand its shard to, if anyone. */
-  @Nullable String transfer(int shard, long token) {
+  @Nullable String transfer(int shard, long fencingToken) {
     Transfer transfer = transfers.get(shard);
-    return transfer != null && transfer.token == token ? transfer.to : null;
+    return transfer != null && transfer.fencingToken == fencingToken ? transfer.to : null;
   }
 
-  private List<String> heirs(ShardRecord shard, Roster.Owned owned, long now) {
+  private List<String> successors(ShardRecord shard, NodeReports.Owned owned, long now) {
     long quiet = shard.getSales() > 0 ? QUIET_MILLIS : QUIET_WITHOUT_SALES_MILLIS;
     if (now - owned.steadySince < quiet || Shards.moving(shard)) {
       return List.of();
     }
     return shard.getVotersList().stream()
         .filter(name -> !name.equals(owned.owner) && Shards.current(owned.status, name))
-        .filter(name -> roster.health(name) == Placement.Health.UP && !draining(name))
-        .filter(name -> shard.getSales() == 0 || !roster.isCold(name))
-        .filter(name -> !roster.hasSuspectDisk(name))
+        .filter(name -> nodeReports.health(name) == Placement.Health.UP && !draining(name))
+        .filter(name -> shard.getSales() == 0 || !nodeReports.isCold(name))
+        .filter(name -> !nodeReports.hasSuspectDisk(name))
         .toList();
   }
 
@@ -157,21 +158,22 @@ final class Planner {
 
     List<Homes.Shard> shards = new ArrayList<>();
     for (ShardRecord shard : records.shards()) {
-      Roster.Owned owned = serving(shard);
+      NodeReports.Owned owned = serving(shard);
       // The sale may be a lost one, whose versions and receipts it must not repeat.
-      if (owned != null && Epoch.of(owned.status.getToken()) >= Epoch.of(records.revision())) {
+      if (owned != null
+          && Epoch.of(owned.status.getFencingToken()) >= Epoch.of(records.revision())) {
         int id = shard.getShard();
         long live =
             Math.max(
                 Math.round(newSales.getOrDefault(id, 0.0)),
                 Math.min(1, owned.status.getOpenLots()));
         String owner =
-            Objects.requireNonNullElse(transfer(id, owned.status.getToken()), owned.owner);
+            Objects.requireNonNullElse(transfer(id, owned.status.getFencingToken()), owned.owner);
         shards.add(
             new Homes.Shard(
                 id,
                 owner,
-                roster.isCold(owner),
+                nodeReports.isCold(owner),
                 shard.getVotersList(),
                 owned.rate,
                 live,
@@ -181,15 +183,15 @@ final class Planner {
     return new Homes(shards);
   }
 
-  private Roster.@Nullable Owned serving(ShardRecord shard) {
+  private NodeReports.@Nullable Owned serving(ShardRecord shard) {
     return shard.getShard() != Shards.DIRECTORY && shard.getState() == ShardRecord.State.FORMED
-        ? roster.owned(shard.getShard())
+        ? nodeReports.owned(shard.getShard())
         : null;
   }
 
   private static Ownership.Shard describe(
-      ShardRecord shard, Roster.Owned owned, List<String> heirs) {
+      ShardRecord shard, NodeReports.Owned owned, List<String> successors) {
     return new Ownership.Shard(
-        shard.getShard(), owned.owner, heirs, shard.getSales() > 0, owned.rate, owned.burst);
+        shard.getShard(), owned.owner, successors, shard.getSales() > 0, owned.rate, owned.burst);
   }
 }

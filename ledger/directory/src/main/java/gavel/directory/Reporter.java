@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 /** Tells the directory's owner how this node is, and passes on the orders that it gets. */
 final class Reporter {
   private final Loop loop;
-  private final Records copy;
+  private final DirectoryRecords copy;
   private final DirectoryClient client;
   private final Consumer<Orders> obey;
   private List<?> lastShape = List.of();
@@ -19,7 +19,7 @@ final class Reporter {
   private boolean waiting;
   private long refusedSince = Long.MAX_VALUE;
 
-  Reporter(Loop loop, Records copy, DirectoryClient client, Consumer<Orders> obey) {
+  Reporter(Loop loop, DirectoryRecords copy, DirectoryClient client, Consumer<Orders> obey) {
     this.loop = loop;
     this.copy = copy;
     this.client = client;
@@ -37,7 +37,7 @@ final class Reporter {
     }
     waiting = true;
     lastShape = shape;
-    due = loop.millis() + Roster.reportPeriodMillis(copy);
+    due = loop.millis() + NodeReports.reportPeriodMillis(copy);
     client.attempt(Ask.newBuilder().setReport(status).build(), this::answered);
   }
 
@@ -46,7 +46,7 @@ final class Reporter {
     if (answer.getStatus() == Answer.Status.REFUSED) {
       refusedSince = Math.min(refusedSince, loop.millis());
       // Two processes under one name would vote twice. A node that has only moved gets in sooner.
-      if (loop.millis() - refusedSince > 2 * Roster.silenceMillis(copy)) {
+      if (loop.millis() - refusedSince > 2 * NodeReports.silenceMillis(copy)) {
         throw new IllegalStateException(answer.getDetail());
       }
       return;

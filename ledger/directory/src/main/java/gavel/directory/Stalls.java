@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Stalls {
   private static final Logger LOG = LoggerFactory.getLogger(Stalls.class);
-  static final long PATIENCE_MILLIS = 120_000;
+  static final long TIMEOUT_MILLIS = 120_000;
   private static final int MAX_DOUBLINGS = 8;
   private static final long AVOID_MILLIS = 300_000;
 
@@ -62,7 +62,7 @@ final class Stalls {
   private void judge(int shard, Attempt attempt) {
     long now = clock.getAsLong();
     int stalls = stallsOfShard.getOrDefault(shard, 0);
-    if (now - attempt.since < PATIENCE_MILLIS << stalls) {
+    if (now - attempt.since < TIMEOUT_MILLIS << stalls) {
       attempts.put(shard, attempt);
       return;
     }

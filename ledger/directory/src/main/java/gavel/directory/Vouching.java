@@ -45,7 +45,7 @@ public final class Vouching {
       long afterEpoch,
       Instant now) {
     this.lost = new TreeSet<>(lost);
-    epoch = Epochs.next(Math.max(afterEpoch, lastEpoch(statuses)), now);
+    epoch = Recoveries.next(Math.max(afterEpoch, lastEpoch(statuses)), now);
     Map<Integer, ShardRecord> recorded = new TreeMap<>();
     records.forEach(record -> recorded.put(record.getShard(), record));
     byShard(statuses)
@@ -102,12 +102,12 @@ public final class Vouching {
   private static boolean mayBeHeld(Collection<ReplicaStatus> replicas) {
     return replicas.stream()
         .filter(ReplicaStatus::getOwner)
-        .max(Comparator.comparingLong(ReplicaStatus::getToken))
+        .max(Comparator.comparingLong(ReplicaStatus::getFencingToken))
         .map(owner -> owner.getAwaitsBooks() || owner.getStarting())
         .orElseGet(
             () ->
                 replicas.stream()
-                    .anyMatch(it -> it.getAwaitsBooks() || Epoch.isVouched(it.getToken())));
+                    .anyMatch(it -> it.getAwaitsBooks() || Epoch.isVouched(it.getFencingToken())));
   }
 
   /** Says who neither answers nor is named as lost. It may hold the one copy of a receipt. */
@@ -183,7 +183,7 @@ public final class Vouching {
     return Waiver.newBuilder()
         .addAllLost(lost)
         .addAllHolders(holders)
-        .setTerm(Epochs.vouchedToken(epoch, now))
+        .setTerm(Recoveries.vouchedToken(epoch, now))
         .build();
   }
 
@@ -215,7 +215,7 @@ public final class Vouching {
   private static boolean isStuck(Collection<ReplicaStatus> replicas) {
     return replicas.stream().noneMatch(ReplicaStatus::getOwner)
         && replicas.stream().anyMatch(replica -> !replica.getProven())
-        && replicas.stream().anyMatch(replica -> replica.getToken() > 0);
+        && replicas.stream().anyMatch(replica -> replica.getFencingToken() > 0);
   }
 
   /** The latest epoch that any of these nodes has reached. */
@@ -225,7 +225,7 @@ public final class Vouching {
             status ->
                 LongStream.concat(
                     LongStream.of(status.getRevision()),
-                    status.getReplicasList().stream().mapToLong(ReplicaStatus::getToken)))
+                    status.getReplicasList().stream().mapToLong(ReplicaStatus::getFencingToken)))
         .map(Epoch::of)
         .max()
         .orElse(0);

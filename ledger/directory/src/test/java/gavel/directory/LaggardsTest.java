@@ -22,11 +22,11 @@ class LaggardsTest {
 
   @Test
   void timeWithoutAnOwnerNeitherCountsNorWipesTheSlate() {
-    observeFor(Stalls.PATIENCE_MILLIS / 2, OWNER);
-    observeFor(Stalls.PATIENCE_MILLIS, NO_OWNER);
+    observeFor(Stalls.TIMEOUT_MILLIS / 2, OWNER);
+    observeFor(Stalls.TIMEOUT_MILLIS, NO_OWNER);
 
-    assertThat(observeFor(Stalls.PATIENCE_MILLIS / 4, OWNER)).isEmpty();
-    assertThat(observeFor(Stalls.PATIENCE_MILLIS / 2, OWNER)).containsExactly("slow");
+    assertThat(observeFor(Stalls.TIMEOUT_MILLIS / 4, OWNER)).isEmpty();
+    assertThat(observeFor(Stalls.TIMEOUT_MILLIS / 2, OWNER)).containsExactly("slow");
   }
 
   private List<String> observeFor(long millis, ReplicaStatus owner) {

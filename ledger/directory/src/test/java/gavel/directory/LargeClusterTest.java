@@ -35,7 +35,7 @@ class LargeClusterTest {
     cluster.add(NODES - 3);
     cluster.runUntil(
         120_000,
-        () -> cluster.saleGroups().stream().filter(g -> g.token > 0).count() == NODES * 4L);
+        () -> cluster.saleGroups().stream().filter(g -> g.fencingToken > 0).count() == NODES * 4L);
     long formedAt = cluster.now;
     Located placed = cluster.locate(NODES - 1, "spring", true);
 

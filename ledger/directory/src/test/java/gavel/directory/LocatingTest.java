@@ -8,7 +8,7 @@ import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.ClusterStatus;
 import gavel.protocol.directory.Drain;
 import gavel.protocol.directory.ListSales;
-import gavel.protocol.directory.SaleRecord;
+import gavel.protocol.directory.SalePlacement;
 import gavel.protocol.wire.Located;
 import gavel.protocol.wire.Node;
 import java.util.List;
@@ -71,8 +71,8 @@ class LocatingTest {
     List.of("c", "a", "b").forEach(sale -> cluster.locate(0, sale, true));
     Answer.Sales first = list("house", 0);
     Answer.Sales second = list("house", first.getNext());
-    assertThat(first.getSalesList()).map(SaleRecord::getSale).containsExactly("c", "a");
-    assertThat(second.getSalesList()).map(SaleRecord::getSale).containsExactly("b");
+    assertThat(first.getSalesList()).map(SalePlacement::getSale).containsExactly("c", "a");
+    assertThat(second.getSalesList()).map(SalePlacement::getSale).containsExactly("b");
     assertThat(second.getNext()).isZero();
     assertThat(list("hous", 0).getSalesList()).isEmpty();
   }
@@ -83,7 +83,9 @@ class LocatingTest {
     List<String> houses = List.of("second", "house", "third", "second");
     houses.forEach(house -> assertThat(cluster.locate(0, "spring", true, house)).isEqualTo(placed));
     for (String house : houses) {
-      assertThat(list(house, 0).getSalesList()).map(SaleRecord::getSale).containsExactly("spring");
+      assertThat(list(house, 0).getSalesList())
+          .map(SalePlacement::getSale)
+          .containsExactly("spring");
     }
   }
 

@@ -275,11 +275,12 @@ class OperatingTest {
     cluster.runUntil(2000, () -> cluster.node(0).agent.node("n0014") != null);
     cluster.node(14).kill();
     cluster.run(300_000);
-    assertThat(cluster.groups.values()).anyMatch(group -> group.token == 0);
+    assertThat(cluster.groups.values()).anyMatch(group -> group.fencingToken == 0);
     for (int sale = 0; sale < 100; sale++) {
       assertThat(cluster.group(cluster.locate(0, "t" + sale, true).getShard()).leader).isNotEmpty();
     }
-    assertThat(cluster.saleGroups().stream().filter(g -> g.token > 0)).hasSizeGreaterThan(54);
+    assertThat(cluster.saleGroups().stream().filter(g -> g.fencingToken > 0))
+        .hasSizeGreaterThan(54);
   }
 
   @Test

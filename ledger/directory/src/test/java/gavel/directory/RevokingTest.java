@@ -55,16 +55,17 @@ class RevokingTest {
     var store = new MemoryStore();
     apply(store, 77, List.of(Change.newBuilder().setRevoke(alice("one")).build()));
     Revocation kept = alice("one").setAt(77).build();
-    long seen = new Records(store).revision();
+    long seen = new DirectoryRecords(store).revision();
 
     apply(store, 88, List.of(Change.newBuilder().setRenew(1).build()));
-    assertThat(revocations(new Records(store).revocationsSince(0))).containsExactly(kept);
+    assertThat(revocations(new DirectoryRecords(store).revocationsSince(0))).containsExactly(kept);
 
     var restored = new MemoryStore();
-    List<Fact> backup = new Records(store).since(0).getFactsList();
-    apply(restored, 99, Epochs.rebuild(2, Instant.EPOCH, backup, "n", "c"));
+    List<Fact> backup = new DirectoryRecords(store).since(0).getFactsList();
+    apply(restored, 99, Recoveries.rebuild(2, Instant.EPOCH, backup, "n", "c"));
     apply(restored, 99, List.of(Change.newBuilder().setRevoke(alice("one")).build()));
-    assertThat(revocations(new Records(restored).revocationsSince(seen))).containsExactly(kept);
+    assertThat(revocations(new DirectoryRecords(restored).revocationsSince(seen)))
+        .containsExactly(kept);
   }
 
   private static void apply(MemoryStore store, long stamp, List<Change> changes) {

@@ -38,8 +38,8 @@ final class ToyCluster {
     final NavigableSet<String> voters = new TreeSet<>();
     final Map<String, Long> learnersCurrentAt = new TreeMap<>();
     String leader = "";
-    String heir = "";
-    long token;
+    String successor = "";
+    long fencingToken;
     long commit = 1;
     long commands;
     long commandsPerSecond;
@@ -121,13 +121,14 @@ final class ToyCluster {
       Group group = entry.getValue();
       List<String> up = group.voters.stream().filter(name -> node(name).up).toList();
       boolean formed =
-          group.token > 0
+          group.fencingToken > 0
               || group.voters.stream().allMatch(name -> node(name).held.contains(entry.getKey()));
       if (!formed || up.size() <= group.voters.size() / 2) {
         group.leader = "";
       } else if (!up.contains(group.leader)) {
-        group.leader = up.contains(group.heir) ? group.heir : up.get(random.nextInt(up.size()));
-        group.token++;
+        group.leader =
+            up.contains(group.successor) ? group.successor : up.get(random.nextInt(up.size()));
+        group.fencingToken++;
       }
       group.commands += group.commandsPerSecond / 4;
       learners += group.learnersCurrentAt.size();

@@ -12,7 +12,7 @@ import gavel.ports.OwnCluster;
 import gavel.protocol.cluster.Affiliation;
 import gavel.protocol.directory.Control;
 import gavel.protocol.directory.ReplicaStatus;
-import gavel.protocol.raft.Bearings;
+import gavel.protocol.raft.RecoveryHints;
 import gavel.protocol.raft.Waiver;
 import gavel.protocol.wire.Node;
 import java.util.Collections;
@@ -143,9 +143,9 @@ final class ToyNode implements Host {
         ReplicaStatus.newBuilder()
             .setShard(shard)
             .setOwner(owns(shard))
-            .setToken(group.token)
+            .setFencingToken(group.fencingToken)
             .setLeader(member(group) ? group.leader : "")
-            .setProven(group.token > 0)
+            .setProven(group.fencingToken > 0)
             .setCommit(group.commit)
             .setCommands(group.commands);
     if (owns(shard)) {
@@ -206,7 +206,7 @@ final class ToyNode implements Host {
   public void found(int shard, List<String> voters) {
     Group group = cluster.groups.computeIfAbsent(shard, id -> new Group());
     if (held.add(shard)) {
-      assertThat(group.token).as("a formed shard was founded again").isZero();
+      assertThat(group.fencingToken).as("a formed shard was founded again").isZero();
       group.voters.addAll(voters);
       assertThat(group.voters).as("founders").hasSameElementsAs(voters);
     }
@@ -249,23 +249,23 @@ final class ToyNode implements Host {
     Group group = cluster.group(shard);
     if (owns(shard) && group.voters.contains(node) && cluster.node(node).up) {
       group.leader = node;
-      group.token++;
+      group.fencingToken++;
       cluster.transfers++;
     }
   }
 
   @Override
   public void nominate(int shard, String node) {
-    cluster.group(shard).heir = node;
+    cluster.group(shard).successor = node;
   }
 
   @Override
-  public void raiseToken(int shard, long token) {
+  public void raiseToken(int shard, long fencingToken) {
     throw new AssertionError("only a restore or a vouch starts an epoch");
   }
 
   @Override
-  public void orient(int shard, Bearings bearings) {}
+  public void orient(int shard, RecoveryHints recoveryHints) {}
 
   @Override
   public void vouch(int shard, Waiver waiver) {

@@ -13,7 +13,9 @@ import org.junit.jupiter.api.Test;
 
 class VouchingTest {
   private final ReplicaStatus.Builder replica =
-      ReplicaStatus.newBuilder().setShard(1).setToken(Epochs.vouchedToken(7, Instant.EPOCH));
+      ReplicaStatus.newBuilder()
+          .setShard(1)
+          .setFencingToken(Recoveries.vouchedToken(7, Instant.EPOCH));
 
   @Test
   void aVouchedShardMayBeHeldUntilAnOwnerSaysOtherwise() {
@@ -25,7 +27,7 @@ class VouchingTest {
 
   @Test
   void emptiedNodesAloneAreNoGroundForAVouch() {
-    var statuses = Map.of("a", holding(ReplicaStatus.newBuilder().setToken(3)));
+    var statuses = Map.of("a", holding(ReplicaStatus.newBuilder().setFencingToken(3)));
     var vouching = new Vouching(List.of("a"), statuses, List.of(), 0, Instant.EPOCH);
 
     assertThat(vouching.absentees(statuses)).get().asString().contains("--ledger");
@@ -35,7 +37,7 @@ class VouchingTest {
   void aDirectoryThatLostItsQuorumWaitsForEveryNodeWhoseCopyMayBeNewer() {
     var directory = ShardRecord.newBuilder().addAllVoters(List.of("a", "b", "c")).build();
     var other = ShardRecord.newBuilder().setShard(1).addAllVoters(List.of("d", "e", "f")).build();
-    NodeStatus stuck = holding(ReplicaStatus.newBuilder().setToken(3));
+    NodeStatus stuck = holding(ReplicaStatus.newBuilder().setFencingToken(3));
     var statuses = Map.of("b", stuck, "c", stuck);
     List<ShardRecord> records = List.of(directory, other);
 

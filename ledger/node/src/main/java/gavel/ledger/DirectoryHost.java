@@ -9,15 +9,15 @@ import gavel.directory.Shards;
 import gavel.ledger.peers.Peers;
 import gavel.ledger.replication.Replica;
 import gavel.ledger.replication.Replicas;
-import gavel.ledger.requests.Answer;
+import gavel.ledger.requests.Completion;
 import gavel.ledger.requests.Owner;
 import gavel.protocol.directory.Control;
 import gavel.protocol.directory.ReplicaStatus;
-import gavel.protocol.raft.Bearings;
+import gavel.protocol.raft.RecoveryHints;
 import gavel.protocol.raft.Waiver;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Node;
-import gavel.protocol.wire.Pulse;
+import gavel.protocol.wire.PeerHeartbeat;
 import gavel.protocol.wire.Reply.Status;
 import java.util.Collections;
 import java.util.List;
@@ -58,7 +58,7 @@ final class DirectoryHost implements Host {
         ReplicaStatus.newBuilder()
             .setShard(replica.shard())
             .setOwner(replica.owner() != null)
-            .setToken(raft.term())
+            .setFencingToken(raft.term())
             .setLeader(Objects.requireNonNullElse(raft.leader(), ""))
             .setProven(raft.proven())
             .addAllVoters(raft.membership().getVotersList())
@@ -69,16 +69,16 @@ final class DirectoryHost implements Host {
             .setApplied(replica.state().index())
             .setCommands(replica.commands());
     for (PeerStatus peer : raft.peers()) {
-      Pulse pulse = peers.lastPulse(peer.name());
+      PeerHeartbeat heartbeat = peers.lastPeerHeartbeat(peer.name());
       status.addPeers(
           ReplicaStatus.Peer.newBuilder()
               .setName(peer.name())
               .setLag(Math.max(0, raft.commitIndex() - peer.match()))
               .setProven(peer.proven())
-              .setActive(peer.active() && pulse != null)
-              .setLeaving(pulse != null && pulse.getLeaving())
-              .setCold(pulse != null && pulse.getCold())
-              .setSuspectDisk(pulse != null && pulse.getSuspectDisk()));
+              .setActive(peer.active() && heartbeat != null)
+              .setLeaving(heartbeat != null && heartbeat.getLeaving())
+              .setCold(heartbeat != null && heartbeat.getCold())
+              .setSuspectDisk(heartbeat != null && heartbeat.getSuspectDisk()));
     }
     if (replica.state().machine() instanceof AuctionMachine auction) {
       status.setFormat(auction.format()).setAwaitsBooks(auction.awaitsBooks());
@@ -137,7 +137,7 @@ final class DirectoryHost implements Host {
     return replica == null ? null : replica.owner();
   }
 
-  private static Answer resultOrNull(Consumer<@Nullable ByteString> done) {
+  private static Completion resultOrNull(Consumer<@Nullable ByteString> done) {
     return (status, result) -> done.accept(status == Status.OK ? result : null);
   }
 
@@ -147,11 +147,11 @@ final class DirectoryHost implements Host {
   }
 
   @Override
-  public void raiseToken(int shard, long token) {
+  public void raiseToken(int shard, long fencingToken) {
     Replica replica = replicas.get(shard);
     // A disk from before a restore may hold a shard of this number, and must stay behind.
     if (replica != null && (replica.owner() != null || replica.raft().term() == 0)) {
-      replica.drive(raft -> raft.raiseTerm(token));
+      replica.drive(raft -> raft.raiseTerm(fencingToken));
     }
   }
 
@@ -181,8 +181,8 @@ final class DirectoryHost implements Host {
   }
 
   @Override
-  public void orient(int shard, Bearings bearings) {
-    drive(shard, raft -> raft.orient(bearings));
+  public void orient(int shard, RecoveryHints recoveryHints) {
+    drive(shard, raft -> raft.orient(recoveryHints));
   }
 
   @Override

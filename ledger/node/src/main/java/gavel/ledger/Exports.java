@@ -43,7 +43,7 @@ final class Exports {
       if (open.size() < MAX_OPEN
           && replica != null
           && replica.state().index() >= export.getMinIndex()) {
-        open.put(link, new Open(export.getShard(), replica.state().space().snapshot()));
+        open.put(link, new Open(export.getShard(), replica.state().keyspace().snapshot()));
       }
     }
     Open reading = open.get(link);

@@ -8,15 +8,15 @@ import gavel.ledger.closing.WallClocks;
 import gavel.ledger.disk.Database;
 import gavel.ledger.disk.Disk;
 import gavel.ledger.disk.FolderId;
-import gavel.ledger.disk.Journal;
+import gavel.ledger.disk.Keyspace;
+import gavel.ledger.disk.Keyspaces;
 import gavel.ledger.disk.Recovered;
-import gavel.ledger.disk.Space;
-import gavel.ledger.disk.Spaces;
-import gavel.ledger.health.Crowding;
-import gavel.ledger.health.Hunger;
-import gavel.ledger.health.Patience;
+import gavel.ledger.disk.WalWriter;
+import gavel.ledger.health.CpuContention;
+import gavel.ledger.health.ElectionTimeout;
+import gavel.ledger.health.LoopLag;
+import gavel.ledger.peers.Generations;
 import gavel.ledger.peers.Joining;
-import gavel.ledger.peers.Lives;
 import gavel.ledger.peers.LoneFounder;
 import gavel.ledger.peers.Namesakes;
 import gavel.ledger.peers.Origins;
@@ -28,8 +28,8 @@ import gavel.ledger.replication.LargeEntries;
 import gavel.ledger.replication.Replica;
 import gavel.ledger.replication.Replicas;
 import gavel.ledger.replication.SnapshotSender;
-import gavel.ledger.requests.Allowance;
 import gavel.ledger.requests.GatewayRequests;
+import gavel.ledger.requests.InFlightLimit;
 import gavel.ledger.requests.Owner;
 import gavel.ledger.requests.QueueRoom;
 import gavel.ledger.requests.ReadTurns;
@@ -45,9 +45,9 @@ import gavel.protocol.cluster.Affiliation;
 import gavel.protocol.directory.Policy;
 import gavel.protocol.raft.Membership;
 import gavel.protocol.raft.RaftMessage;
-import gavel.protocol.wire.Beat;
+import gavel.protocol.wire.GatewayHeartbeat;
 import gavel.protocol.wire.Message;
-import gavel.protocol.wire.Pulse;
+import gavel.protocol.wire.PeerHeartbeat;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -72,9 +72,9 @@ public final class LedgerNode implements Link.Listener {
   private final Peers peers;
   private final SnapshotSender snapshots;
   private final WallClocks wallClocks;
-  private final Patience patience;
-  private final Crowding crowding;
-  private final Hunger hunger;
+  private final ElectionTimeout electionTimeout;
+  private final CpuContention contention;
+  private final LoopLag loopLag;
   private final Publisher publisher;
   private final Replicas replicas;
   private final GatewayRequests requests;
@@ -89,9 +89,12 @@ public final class LedgerNode implements Link.Listener {
   private final Joining joining;
   private final LoneFounder loneFounder;
   private final OwnCluster cluster;
-  private final Journal journal;
+  private final WalWriter walWriter;
 
-  /** They hold a log that a blank replica lacks, and send none until a pulse names its format. */
+  /**
+   * They hold a log that a blank replica lacks, and send none until a peer heartbeat names its
+   * format.
+   */
   private final Set<String> donors = new TreeSet<>();
 
   /**
@@ -117,33 +120,33 @@ public final class LedgerNode implements Link.Listener {
         .addKeyValue("replicas", recovered.shards().size())
         .addKeyValue("witnessed", recovered.trusted())
         .log("read the log");
-    var inUse = recovered.shards().values().stream().map(Recovered.Shard::space).toList();
-    var spaces = new Spaces(loop, disk.database(), inUse);
-    journal = new Journal(name, disk, recovered, spaces, random, settings.segmentBytes());
-    Space local = spaces.open(Spaces.LOCAL);
+    var inUse = recovered.shards().values().stream().map(Recovered.Shard::keyspace).toList();
+    var keyspaces = new Keyspaces(loop, disk.database(), inUse);
+    walWriter = new WalWriter(name, disk, recovered, keyspaces, random, settings.segmentBytes());
+    Keyspace local = keyspaces.open(Keyspaces.LOCAL);
     peers = new Peers(name, loop, network, this, peer -> agent().addressOf(peer));
     snapshots =
         new SnapshotSender(loop, random, disk.database(), peers, settings.snapshotChunkBytes());
     wallClocks = new WallClocks(loop, name);
-    crowding = new Crowding(name, peers::lastPulse);
-    hunger = new Hunger(loop);
-    patience = new Patience(loop, settings.electionMillis());
-    publisher = new Publisher(loop, this::beat, this::leaseOf);
+    contention = new CpuContention(name, peers::lastPeerHeartbeat);
+    loopLag = new LoopLag(loop);
+    electionTimeout = new ElectionTimeout(loop, settings.electionMillis());
+    publisher = new Publisher(loop, this::heartbeat, this::leaseOf);
     var services =
         new Services(
             settings,
             loop,
             random,
-            journal,
-            spaces,
+            walWriter,
+            keyspaces,
             new Cache(settings.cacheBytes()),
             peers,
             snapshots,
             wallClocks,
-            patience,
-            crowding,
+            electionTimeout,
+            contention,
             publisher,
-            new Allowance(),
+            new InFlightLimit(),
             new QueueRoom(),
             new ReadTurns(loop),
             this::expectEntry,
@@ -161,30 +164,30 @@ public final class LedgerNode implements Link.Listener {
     agent = new Agent(loop, random, settings.place(), local, host, cluster);
     agent.setFormat(format);
     agent.setReleases(peerReleases);
-    var lives = new Lives(name, loop, random, journal, recovered);
-    vetting = new Vetting(name, lives, agent);
+    var generations = new Generations(name, loop, random, walWriter, recovered);
+    vetting = new Vetting(name, generations, agent);
     namesakes = new Namesakes(loop, peers, agent::addressOf);
-    FolderId.pair(recovered, local, spaces, journal, random);
+    FolderId.pair(recovered, local, keyspaces, walWriter, random);
     boolean hasData = !recovered.shards().isEmpty() || agent.status().getRevision() > 0;
     boolean predatesIds = hasData && recovered.affiliation().equals(Affiliations.NONE);
     cluster.set(predatesIds ? Affiliations.WITHOUT_ID : recovered.affiliation());
     origins = new Origins(cluster, agent, replicas.all().stream().map(Replica::raft).toList());
-    joining = new Joining(services, network, cluster, () -> run(spaces));
+    joining = new Joining(services, network, cluster, () -> run(keyspaces));
     loneFounder = new LoneFounder(cluster, agent, joining);
     joining.start();
   }
 
-  private void run(Spaces spaces) {
+  private void run(Keyspaces keyspaces) {
     LOG.info("this node {}", Affiliations.describe(cluster.get()));
     agent.start();
-    RevocationSaver.start(loop, agent, spaces);
+    RevocationSaver.start(loop, agent, keyspaces);
     replicas.start(this::ticked);
-    loop.every(Deadlines.PULSE, this::pulse);
+    loop.every(Deadlines.PEER_HEARTBEAT, this::peerHeartbeat);
     publisher.name(agent.nodes());
-    loop.every(Deadlines.BEAT, () -> publisher.name(agent.nodes()));
-    loop.every(Deadlines.BEAT, publisher::announce);
+    loop.every(Deadlines.GATEWAY_HEARTBEAT, () -> publisher.name(agent.nodes()));
+    loop.every(Deadlines.GATEWAY_HEARTBEAT, publisher::announce);
     loop.every(Pace.PERIOD_MILLIS, publisher::reviewPace);
-    loop.every(HOUSEKEEPING_MILLIS, spaces::makeDurableIfWorthwhile);
+    loop.every(HOUSEKEEPING_MILLIS, keyspaces::makeDurableIfWorthwhile);
     loop.every(HOUSEKEEPING_MILLIS, peers::closeIdle);
     loop.every(HOUSEKEEPING_MILLIS, publisher.lanes()::tidy);
     loop.every(HOUSEKEEPING_MILLIS, relays::closeSilent);
@@ -197,7 +200,7 @@ public final class LedgerNode implements Link.Listener {
 
   /** Call once a second, with whether other programs kept this machine's cores full in it. */
   public void secondPassed(boolean crowded) {
-    crowding.secondPassed(crowded);
+    contention.secondPassed(crowded);
   }
 
   /** The commands applied since the node started, over all shards. */
@@ -212,12 +215,12 @@ public final class LedgerNode implements Link.Listener {
 
   /** Whether a fellow member has just fallen silent, so that a take-over may be under way. */
   public boolean hasJustLostAPeer() {
-    return peers.anySilentFor(2 * Deadlines.PULSE, TAKE_OVER_MILLIS);
+    return peers.anySilentFor(2 * Deadlines.PEER_HEARTBEAT, TAKE_OVER_MILLIS);
   }
 
   /** Whether it owns a shard and has just been kept waiting for a core. */
   public boolean isStarvedOwner() {
-    return hunger.isFelt() && replicas.all().stream().anyMatch(each -> each.owner() != null);
+    return loopLag.isFelt() && replicas.all().stream().anyMatch(each -> each.owner() != null);
   }
 
   /** Whether other nodes, all of them warm, own every shard that this one is in. */
@@ -231,14 +234,14 @@ public final class LedgerNode implements Link.Listener {
   private boolean othersAreWarm(Replica replica) {
     return replica.raft().membership().getVotersList().stream()
         .filter(voter -> !voter.equals(name))
-        .map(peers::lastPulse)
-        .allMatch(pulse -> pulse != null && !pulse.getCold());
+        .map(peers::lastPeerHeartbeat)
+        .allMatch(heartbeat -> heartbeat != null && !heartbeat.getCold());
   }
 
   /** A shard's whole applied state as it is now, or null if this node has no replica of it. */
   public Database.@Nullable Cursor snapshot(int shard) {
     Replica replica = replicas.get(shard);
-    return replica == null ? null : replica.state().space().snapshot();
+    return replica == null ? null : replica.state().keyspace().snapshot();
   }
 
   /** An older ledger node is still told who has outlived it. {@code FormatGate} guards the logs. */
@@ -262,7 +265,7 @@ public final class LedgerNode implements Link.Listener {
     loneFounder.opened(link);
     switch (link.peerRole()) {
       case LEDGER -> {
-        link.send(pulseMessage(link.peer()));
+        link.send(peerHeartbeatMessage(link.peer()));
         peers.opened(link);
       }
       case GATEWAY -> publisher.opened(link);
@@ -311,26 +314,26 @@ public final class LedgerNode implements Link.Listener {
 
   /** One that is not may still ask the directory, which is how a second process learns to stop. */
   private boolean isBelieved(Link link, Message message) {
-    if (message.hasPulse()) {
-      vetting.introduced(link, message.getPulse());
+    if (message.hasPeerHeartbeat()) {
+      vetting.introduced(link, message.getPeerHeartbeat());
     }
     if (link.peer().equals(name)
         || (message.hasReplication() && vetting.isLater(link) && namesakes.isContested(link))
         || !peers.admits(link)) {
       return false;
     }
-    if (message.hasPulse()) {
-      switch (vetting.heard(link, message.getPulse())) {
-        case LATER_LIFE -> sendPulses();
-        case SENDER_OUTLIVED -> link.send(pulseMessage(link.peer()));
+    if (message.hasPeerHeartbeat()) {
+      switch (vetting.heard(link, message.getPeerHeartbeat())) {
+        case LATER_GENERATION -> sendPeerHeartbeats();
+        case SENDER_OUTLIVED -> link.send(peerHeartbeatMessage(link.peer()));
         case OUTLIVED -> {
           replicas.all().forEach(replica -> replica.drive(Raft::distrust));
-          peers.sendOnEveryLink(pulseMessage(fellows()));
+          peers.sendOnEveryLink(peerHeartbeatMessage(fellows()));
         }
         case NONE -> {}
       }
     } else if (message.hasReplication() && vetting.takesPart(link)) {
-      sendPulses();
+      sendPeerHeartbeats();
     }
     return !vetting.isOutlived(link);
   }
@@ -357,12 +360,12 @@ public final class LedgerNode implements Link.Listener {
               .receiver()
               .received(peer, message.getSnapshotChunk());
       case SNAPSHOT_ACK -> snapshots.acknowledged(peer, message.getSnapshotAck());
-      case PULSE -> {
-        peers.heard(peer, message.getPulse());
-        replicas.diskHealth().heard(peer, message.getPulse());
-        long silence = wallClocks.heard(peer, message.getPulse().getWallTime());
-        if (!isWarmingUpAside(peer, message.getPulse().getCold())) {
-          stalled(silence - Deadlines.PULSE);
+      case PEER_HEARTBEAT -> {
+        peers.heard(peer, message.getPeerHeartbeat());
+        replicas.diskHealth().heard(peer, message.getPeerHeartbeat());
+        long silence = wallClocks.heard(peer, message.getPeerHeartbeat().getWallTime());
+        if (!isWarmingUpAside(peer, message.getPeerHeartbeat().getCold())) {
+          stalled(silence - Deadlines.PEER_HEARTBEAT);
         }
       }
       default -> {}
@@ -370,13 +373,13 @@ public final class LedgerNode implements Link.Listener {
   }
 
   private void ticked(long lateMillis) {
-    hunger.late(lateMillis);
+    loopLag.late(lateMillis);
     stalled(lateMillis);
   }
 
   private void stalled(long millis) {
     if (!isWarmingUpAside(name, agent.isCold())) {
-      patience.late(millis);
+      electionTimeout.late(millis);
     }
   }
 
@@ -402,7 +405,7 @@ public final class LedgerNode implements Link.Listener {
   }
 
   /** Shares wall clocks with every fellow member, which also keeps links ready for an election. */
-  private void pulse() {
+  private void peerHeartbeat() {
     followPolicy();
     for (Replica replica : replicas.all()) {
       replica.adjustClock();
@@ -412,7 +415,7 @@ public final class LedgerNode implements Link.Listener {
     if (replicas.all().stream().noneMatch(LedgerNode::isBlank)) {
       donors.clear();
     }
-    sendPulses();
+    sendPeerHeartbeats();
   }
 
   /** The directory's policy ends a founding, and brings its id to a cluster that had none. */
@@ -432,7 +435,7 @@ public final class LedgerNode implements Link.Listener {
     }
     if (!next.build().equals(cluster.get())) {
       cluster.set(next.build());
-      journal.addAffiliation(cluster.get(), () -> {});
+      walWriter.addAffiliation(cluster.get(), () -> {});
     }
   }
 
@@ -440,12 +443,12 @@ public final class LedgerNode implements Link.Listener {
     return replica.raft().membership().getVotersCount() == 0;
   }
 
-  private void sendPulses() {
+  private void sendPeerHeartbeats() {
     Set<String> nodes = fellows();
     nodes.addAll(vetting.untold());
     nodes.addAll(donors);
-    Message pulse = pulseMessage(nodes);
-    nodes.forEach(node -> peers.send(node, pulse));
+    Message peerHeartbeat = peerHeartbeatMessage(nodes);
+    nodes.forEach(node -> peers.send(node, peerHeartbeat));
   }
 
   private Set<String> fellows() {
@@ -459,41 +462,41 @@ public final class LedgerNode implements Link.Listener {
     return fellows;
   }
 
-  private Message pulseMessage(String to) {
+  private Message peerHeartbeatMessage(String to) {
     Set<String> others = fellows();
     others.add(to);
-    Pulse.Builder pulse = pulseAbout(others);
-    vetting.remind(pulse, to);
-    return Message.newBuilder().setPulse(pulse).build();
+    PeerHeartbeat.Builder heartbeat = peerHeartbeatAbout(others);
+    vetting.remind(heartbeat, to);
+    return Message.newBuilder().setPeerHeartbeat(heartbeat).build();
   }
 
-  private Message pulseMessage(Set<String> others) {
-    return Message.newBuilder().setPulse(pulseAbout(others)).build();
+  private Message peerHeartbeatMessage(Set<String> others) {
+    return Message.newBuilder().setPeerHeartbeat(peerHeartbeatAbout(others)).build();
   }
 
-  private Pulse.Builder pulseAbout(Set<String> others) {
-    Pulse.Builder pulse =
-        Pulse.newBuilder()
+  private PeerHeartbeat.Builder peerHeartbeatAbout(Set<String> others) {
+    PeerHeartbeat.Builder heartbeat =
+        PeerHeartbeat.newBuilder()
             .setWallTime(loop.wallMillis())
             .setLeaving(agent.isLeaving())
             .setCold(agent.isCold())
             .setFormat(format)
-            .setGraceMillis(crowding.graceMillis());
-    replicas.diskHealth().describe(pulse);
-    vetting.describe(pulse, others);
-    origins.describe(pulse);
-    return pulse;
+            .setGraceMillis(contention.graceMillis());
+    replicas.diskHealth().describe(heartbeat);
+    vetting.describe(heartbeat, others);
+    origins.describe(heartbeat);
+    return heartbeat;
   }
 
-  private Beat.Lease leaseOf(int shard, long lane) {
+  private GatewayHeartbeat.Lease leaseOf(int shard, long lane) {
     Replica replica = replicas.get(shard);
     Owner owner = replica == null ? null : replica.owner();
-    return owner == null ? Beat.Lease.PENDING : owner.leaseOf(lane);
+    return owner == null ? GatewayHeartbeat.Lease.PENDING : owner.leaseOf(lane);
   }
 
-  private Beat.Builder beat() {
-    Beat.Builder beat = Beat.newBuilder().setNode(name);
-    origins.own().ifPresent(origin -> beat.setRestoredIn(origin.getRestoredIn()));
+  private GatewayHeartbeat.Builder heartbeat() {
+    GatewayHeartbeat.Builder heartbeat = GatewayHeartbeat.newBuilder().setNode(name);
+    origins.own().ifPresent(origin -> heartbeat.setRestoredIn(origin.getRestoredIn()));
     var times = LongStream.builder();
     for (Replica replica : replicas.all()) {
       if (replica.clock().isSet()) {
@@ -502,16 +505,16 @@ public final class LedgerNode implements Link.Listener {
       Owner owner = replica.owner();
       if (owner != null) {
         List<String> voters = replica.raft().membership().getVotersList();
-        beat.addOwned(
-            Beat.Owned.newBuilder()
+        heartbeat.addOwned(
+            GatewayHeartbeat.Owned.newBuilder()
                 .setShard(replica.shard())
-                .setToken(owner.token())
+                .setFencingToken(owner.fencingToken())
                 .setTime(replica.clock().now())
                 .addAllReplicas(voters.stream().map(peers::node).toList()));
       }
     }
     // The median, so that one shard whose clocks are wrong does not speak for the node.
     long[] sorted = times.build().sorted().toArray();
-    return beat.setTime(sorted.length == 0 ? loop.wallMillis() : sorted[sorted.length / 2]);
+    return heartbeat.setTime(sorted.length == 0 ? loop.wallMillis() : sorted[sorted.length / 2]);
   }
 }

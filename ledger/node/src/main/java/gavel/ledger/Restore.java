@@ -4,11 +4,11 @@ import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
 import gavel.auction.state.Cache;
 import gavel.consensus.SavedState;
-import gavel.directory.Epochs;
+import gavel.directory.Recoveries;
 import gavel.directory.Shards;
+import gavel.ledger.disk.Keyspace;
+import gavel.ledger.disk.Keyspaces;
 import gavel.ledger.disk.Recovered;
-import gavel.ledger.disk.Space;
-import gavel.ledger.disk.Spaces;
 import gavel.ledger.replication.ShardState;
 import gavel.ledger.requests.Reconciler;
 import gavel.protocol.Epoch;
@@ -18,7 +18,7 @@ import gavel.protocol.cluster.Affiliation;
 import gavel.protocol.directory.Change;
 import gavel.protocol.directory.Fact;
 import gavel.protocol.directory.Pairs;
-import gavel.protocol.directory.SaleRecord;
+import gavel.protocol.directory.SalePlacement;
 import gavel.protocol.directory.ShardRecord;
 import gavel.protocol.disk.Applied;
 import gavel.protocol.disk.Batch;
@@ -46,9 +46,9 @@ public final class Restore {
 
   private final String node;
   private final String clusterId;
-  private final Spaces spaces;
+  private final Keyspaces keyspaces;
   private final Cache cache = new Cache(Cache.DEFAULT_BYTES);
-  private final Map<Integer, Space> loaded = new HashMap<>();
+  private final Map<Integer, Keyspace> loaded = new HashMap<>();
   private final Map<Integer, ShardState> states = new TreeMap<>();
   private final Map<String, ShardState> bySale = new HashMap<>();
 
@@ -58,25 +58,25 @@ public final class Restore {
   private long epoch;
 
   /** {@code clusterId} must be newly drawn: the restored cluster is not the one that was lost. */
-  public Restore(String node, String clusterId, Spaces spaces) {
+  public Restore(String node, String clusterId, Keyspaces keyspaces) {
     this.node = node;
     this.clusterId = clusterId;
-    this.spaces = spaces;
+    this.keyspaces = keyspaces;
   }
 
   /** Takes a piece of a shard's state. */
   public void load(Pairs pairs) {
-    Space space = space(pairs.getShard());
+    Keyspace keyspace = keyspace(pairs.getShard());
     for (int i = 0; i < pairs.getKeysCount(); i++) {
-      space.put(pairs.getKeys(i).toByteArray(), pairs.getValues(i).toByteArray());
+      keyspace.put(pairs.getKeys(i).toByteArray(), pairs.getValues(i).toByteArray());
     }
   }
 
   /** The latest epoch in what was loaded. A vouch may have taken one shard beyond the others. */
   public long lastEpoch(List<Fact> facts) {
     long last = Epoch.of(facts.getLast().getRevision());
-    for (Space space : loaded.values()) {
-      last = Math.max(last, new AuctionMachine(space, AuctionMachine.Listener.NONE).epoch());
+    for (Keyspace keyspace : loaded.values()) {
+      last = Math.max(last, new AuctionMachine(keyspace, AuctionMachine.Listener.NONE).epoch());
     }
     return last;
   }
@@ -85,11 +85,11 @@ public final class Restore {
   public void begin(long newEpoch, Instant now, List<Fact> facts, Runnable breathe) {
     epoch = newEpoch;
     ShardState directory = open(Shards.DIRECTORY);
-    for (Change change : Epochs.rebuild(epoch, now, facts, node, clusterId)) {
+    for (Change change : Recoveries.rebuild(epoch, now, facts, node, clusterId)) {
       apply(directory, change.toByteString());
       breathe.run();
     }
-    for (ShardRecord shard : Epochs.shards(facts)) {
+    for (ShardRecord shard : Recoveries.shards(facts)) {
       if (shard.getShard() != Shards.DIRECTORY && shard.getState() != ShardRecord.State.ABANDONED) {
         ShardState state = open(shard.getShard());
         // In one entry, since the first makes every end before the backup's stamp final.
@@ -120,7 +120,7 @@ public final class Restore {
     int shard = homes.remove();
     homes.add(shard);
     var sale =
-        SaleRecord.newBuilder()
+        SalePlacement.newBuilder()
             .setSale(booked.getSale())
             .setHouse(booked.getHouse())
             .setShard(shard);
@@ -160,7 +160,9 @@ public final class Restore {
     return counts;
   }
 
-  /** The log's first batch. Write it once the spaces are durable: until then the disk is empty. */
+  /**
+   * The log's first batch. Write it once the keyspaces are durable: until then the disk is empty.
+   */
   public WalBatch finish(long mark) {
     var checkpoint = Checkpoint.newBuilder().setFormat(Recovered.FORMAT).setNode(node);
     states.forEach(
@@ -168,7 +170,7 @@ public final class Restore {
             checkpoint.addReplicas(
                 ShardSave.newBuilder()
                     .setShard(shard)
-                    .setSpace(state.space().id())
+                    .setKeyspace(state.keyspace().id())
                     .setSave(
                         SavedState.restoring(state.index(), Epoch.start(epoch), List.of(node)))));
     return WalBatch.newBuilder()
@@ -178,17 +180,17 @@ public final class Restore {
         .build();
   }
 
-  private Space space(int shard) {
-    return loaded.computeIfAbsent(shard, _ -> spaces.open(spaces.newId()));
+  private Keyspace keyspace(int shard) {
+    return loaded.computeIfAbsent(shard, _ -> keyspaces.open(keyspaces.newId()));
   }
 
   /** The index jumps too, so that no log of the lost cluster can outrank this one. */
   private ShardState open(int shard) {
-    Space space = space(shard);
-    long stamp = new ShardState(shard, space, AuctionMachine.Listener.NONE, cache).stamp();
+    Keyspace keyspace = keyspace(shard);
+    long stamp = new ShardState(shard, keyspace, AuctionMachine.Listener.NONE, cache).stamp();
     Applied applied = Applied.newBuilder().setIndex(Epoch.start(epoch)).setStamp(stamp).build();
-    space.put(ShardState.APPLIED, applied.toByteArray());
-    var state = new ShardState(shard, space, AuctionMachine.Listener.NONE, cache);
+    keyspace.put(ShardState.APPLIED, applied.toByteArray());
+    var state = new ShardState(shard, keyspace, AuctionMachine.Listener.NONE, cache);
     states.put(shard, state);
     return state;
   }

@@ -1,7 +1,7 @@
 package gavel.ledger;
 
 import gavel.directory.Agent;
-import gavel.ledger.disk.Spaces;
+import gavel.ledger.disk.Keyspaces;
 import gavel.ports.Loop;
 import gavel.protocol.directory.Facts;
 
@@ -15,20 +15,20 @@ final class RevocationSaver {
 
   private RevocationSaver() {}
 
-  static void start(Loop loop, Agent agent, Spaces spaces) {
-    watch(loop, agent, spaces, agent.status().getRevision());
+  static void start(Loop loop, Agent agent, Keyspaces keyspaces) {
+    watch(loop, agent, keyspaces, agent.status().getRevision());
   }
 
-  private static void watch(Loop loop, Agent agent, Spaces spaces, long savedThrough) {
+  private static void watch(Loop loop, Agent agent, Keyspaces keyspaces, long savedThrough) {
     loop.schedule(
         REST_NANOS,
         () -> {
           Facts news = agent.revocationsSince(savedThrough);
-          Runnable again = () -> watch(loop, agent, spaces, news.getThrough());
+          Runnable again = () -> watch(loop, agent, keyspaces, news.getThrough());
           if (news.getFactsCount() == 0) {
             again.run();
           } else {
-            spaces.makeDurable(again);
+            keyspaces.makeDurable(again);
           }
         });
   }

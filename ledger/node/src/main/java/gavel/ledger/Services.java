@@ -2,14 +2,14 @@ package gavel.ledger;
 
 import gavel.auction.state.Cache;
 import gavel.ledger.closing.WallClocks;
-import gavel.ledger.disk.Journal;
-import gavel.ledger.disk.Spaces;
-import gavel.ledger.health.Crowding;
-import gavel.ledger.health.Patience;
+import gavel.ledger.disk.Keyspaces;
+import gavel.ledger.disk.WalWriter;
+import gavel.ledger.health.CpuContention;
+import gavel.ledger.health.ElectionTimeout;
 import gavel.ledger.peers.Peers;
 import gavel.ledger.publishing.Publisher;
 import gavel.ledger.replication.SnapshotSender;
-import gavel.ledger.requests.Allowance;
+import gavel.ledger.requests.InFlightLimit;
 import gavel.ledger.requests.QueueRoom;
 import gavel.ledger.requests.ReadTurns;
 import gavel.ports.Loop;
@@ -24,16 +24,16 @@ public record Services(
     LedgerSettings settings,
     Loop loop,
     RandomGenerator random,
-    Journal journal,
-    Spaces spaces,
+    WalWriter walWriter,
+    Keyspaces keyspaces,
     Cache cache,
     Peers peers,
     SnapshotSender snapshots,
     WallClocks wallClocks,
-    Patience patience,
-    Crowding crowding,
+    ElectionTimeout electionTimeout,
+    CpuContention contention,
     Publisher publisher,
-    Allowance allowance,
+    InFlightLimit inFlightLimit,
     QueueRoom queueRoom,
     ReadTurns readTurns,
     IntConsumer expectEntry,

@@ -17,8 +17,8 @@ import org.slf4j.LoggerFactory;
 
 /** A ledger node that has a process to itself. Any failure stops the process at once. */
 public final class LedgerProcess implements AutoCloseable {
-  /** The start of the name of every thread that runs a rehearsal, whose log lines mean nothing. */
-  public static final String REHEARSAL_THREADS = "rehearsal";
+  /** The start of the name of every thread that runs a warm-up, whose log lines mean nothing. */
+  public static final String WARM_UP_THREADS = "rehearsal";
 
   private static final Logger LOG = LoggerFactory.getLogger(LedgerProcess.class);
 
@@ -29,11 +29,11 @@ public final class LedgerProcess implements AutoCloseable {
   private static final int QUIET_COMMANDS_A_SECOND = 20;
 
   private final LedgerServer server;
-  private final Thread rehearsal;
+  private final Thread warmUp;
 
-  private LedgerProcess(LedgerServer server, Thread rehearsal) {
+  private LedgerProcess(LedgerServer server, Thread warmUp) {
     this.server = server;
-    this.rehearsal = rehearsal;
+    this.warmUp = warmUp;
   }
 
   /** Returns once the node is serving. It warms up in the background. */
@@ -47,11 +47,11 @@ public final class LedgerProcess implements AutoCloseable {
     server.setCold(true);
     server.logStalls();
     Thread.ofPlatform().name("core-watch").daemon().start(() -> watchCores(server));
-    Path scratch = DataFolder.rehearsalIn(config.dataDir());
+    Path scratch = DataFolder.warmUpIn(config.dataDir());
     Runnable warmUp =
         () -> {
           if (founding || awaitLull(server)) {
-            rehearse(scratch, server);
+            warmUp(scratch, server);
           }
           server.setCold(false);
         };
@@ -105,14 +105,14 @@ public final class LedgerProcess implements AutoCloseable {
       }
       before = commands;
     }
-    return before < Rehearsal.SPARSE.bids();
+    return before < LedgerWarmUp.SPARSE.bids();
   }
 
-  private static void rehearse(Path scratch, LedgerServer server) {
+  private static void warmUp(Path scratch, LedgerServer server) {
     var rightOfWay = new RightOfWay();
     try {
-      int bids = Rehearsal.run(scratch, () -> server.ask(rightOfWay::isNeededBy));
-      // Frees the pages that the rehearsal touched, or real work would have to fault in new ones.
+      int bids = LedgerWarmUp.run(scratch, () -> server.ask(rightOfWay::isNeededBy));
+      // Frees the pages that the warm-up touched, or real work would have to fault in new ones.
       System.gc();
       LOG.atInfo().addKeyValue("rehearsed_bids", bids).log("warm");
     } catch (IOException | RuntimeException e) {
@@ -124,7 +124,7 @@ public final class LedgerProcess implements AutoCloseable {
 
   /** Whether the first storm will be as fast as any other. */
   public boolean isWarm() {
-    return !rehearsal.isAlive();
+    return !warmUp.isAlive();
   }
 
   /** Asks the node something on its own thread. */

@@ -24,7 +24,7 @@ public final class MappedWitness implements Witness {
   /** In a new file, in one that release 0.4.0 wrote, and on a system that has no boot id. */
   private static final UUID NO_BOOT = new UUID(0, 0);
 
-  private static final int MARK = 0;
+  private static final int BATCH_ID = 0;
   private static final int BOOT_HIGH = 8;
   private static final int BOOT_LOW = 16;
   private static final int BYTES = 24;
@@ -59,11 +59,11 @@ public final class MappedWitness implements Witness {
 
   @Override
   public long read() {
-    return words.getLong(MARK);
+    return words.getLong(BATCH_ID);
   }
 
   @Override
-  public void write(long mark) {
-    words.putLong(MARK, mark);
+  public void write(long batchId) {
+    words.putLong(BATCH_ID, batchId);
   }
 }

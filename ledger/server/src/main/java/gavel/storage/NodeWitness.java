@@ -29,9 +29,9 @@ final class NodeWitness implements Witness {
     Files.writeString(lastNode, node);
     Path left = leftByRestore(dataDir);
     if (Files.exists(left)) {
-      long mark = new MappedWitness(left).read();
+      long batchId = new MappedWitness(left).read();
       Files.delete(left);
-      write(mark);
+      write(batchId);
     }
   }
 
@@ -57,9 +57,9 @@ final class NodeWitness implements Witness {
    * Speaks for a folder that has just been restored, at its first start only. A restore does not
    * know the node's address or its witness folder, so this lies in the default one.
    */
-  static void leaveForRestored(Path dataDir, long mark) throws IOException {
+  static void leaveForRestored(Path dataDir, long batchId) throws IOException {
     if (Files.isWritable(LedgerConfig.DEFAULT_WITNESS_DIR)) {
-      new MappedWitness(leftByRestore(dataDir)).write(mark);
+      new MappedWitness(leftByRestore(dataDir)).write(batchId);
     }
   }
 
@@ -74,8 +74,8 @@ final class NodeWitness implements Witness {
   }
 
   @Override
-  public void write(long mark) {
-    byFolder.write(mark);
-    byNode.write(mark);
+  public void write(long batchId) {
+    byFolder.write(batchId);
+    byNode.write(batchId);
   }
 }

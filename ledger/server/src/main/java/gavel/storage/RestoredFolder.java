@@ -2,8 +2,8 @@ package gavel.storage;
 
 import gavel.files.Draft;
 import gavel.ledger.Restore;
-import gavel.ledger.disk.Spaces;
-import gavel.ledger.peers.Lives;
+import gavel.ledger.disk.Keyspaces;
+import gavel.ledger.peers.Generations;
 import gavel.ports.Affiliations;
 import gavel.ports.Loop;
 import gavel.protocol.disk.WalBatch;
@@ -28,7 +28,7 @@ public final class RestoredFolder implements AutoCloseable {
   private final String clusterId = Affiliations.drawId(new SecureRandom());
   private final DataFolder folder;
   private final RocksDatabase database;
-  private final Spaces spaces;
+  private final Keyspaces keyspaces;
   private final Restore restore;
   private boolean finished;
 
@@ -42,9 +42,9 @@ public final class RestoredFolder implements AutoCloseable {
     folder = new DataFolder(root);
     folder.unmark();
     database = new RocksDatabase(folder.state(), tasks::add, this::fail);
-    spaces = new Spaces(new Inline(), database, List.of());
-    spaces.numberFrom(System.currentTimeMillis());
-    restore = new Restore(node, clusterId, spaces);
+    keyspaces = new Keyspaces(new Inline(), database, List.of());
+    keyspaces.numberFrom(System.currentTimeMillis());
+    restore = new Restore(node, clusterId, keyspaces);
   }
 
   /** Whether a folder holds no ledger's data. */
@@ -70,21 +70,21 @@ public final class RestoredFolder implements AutoCloseable {
 
   /** Call between steps: it waits for the disk when too much is held in memory. */
   public void breathe() {
-    if (spaces.isBehind()) {
-      await(spaces::makeDurable);
+    if (keyspaces.isBehind()) {
+      await(keyspaces::makeDurable);
     }
   }
 
   /** Makes the folder one that a ledger node can start on. */
   public void finish() throws IOException {
-    await(spaces::makeDurable);
+    await(keyspaces::makeDurable);
     try (var draft = new Draft(root.resolve(ID_FILE))) {
       Files.writeString(draft.path(), clusterId + "\n");
       draft.replace();
     }
     WalBatch first =
         restore.finish(new SecureRandom().nextLong() | 1).toBuilder()
-            .putLives(node, Lives.firstAt(System.currentTimeMillis()))
+            .putGenerations(node, Generations.firstAt(System.currentTimeMillis()))
             .build();
     try (var log = new SegmentLog(folder.log(), 0, tasks::add, this::fail)) {
       log.replay(_ -> {});

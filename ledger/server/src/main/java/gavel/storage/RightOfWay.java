@@ -3,16 +3,16 @@ package gavel.storage;
 import gavel.ledger.LedgerNode;
 import java.util.concurrent.CancellationException;
 
-/** Decides when a rehearsal gives way to its real node. Used on that node's thread. */
+/** Decides when a warm-up gives way to its real node. Used on that node's thread. */
 final class RightOfWay {
-  /** Even a held rehearsal costs CPU, and bidders who are being kept waiting need all of it. */
+  /** Even a held warm-up costs CPU, and bidders who are being kept waiting need all of it. */
   private static final long MOST_STARVED_COMMANDS = 500;
 
   private long commands = -1;
   private long starvedCommands;
 
   /**
-   * Whether the rehearsal should wait.
+   * Whether the warm-up should wait.
    *
    * @throws CancellationException if it should end, and leave the warming to real bids
    */

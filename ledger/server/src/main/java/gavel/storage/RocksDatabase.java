@@ -36,7 +36,7 @@ import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
 /**
- * The state database on RocksDB, with a space's number in front of each key. RocksDB's own
+ * The state database on RocksDB, with a keyspace's number in front of each key. RocksDB's own
  * write-ahead log is off, because the replicated log already is one: durable means flushed.
  */
 public final class RocksDatabase implements Database, AutoCloseable {
@@ -53,7 +53,7 @@ public final class RocksDatabase implements Database, AutoCloseable {
   private final Worker loader;
   private final TableLoader tables;
 
-  /** The spaces whose last pairs have yet to come. */
+  /** The keyspaces whose last pairs have yet to come. */
   private final Set<Long> loading = new HashSet<>();
 
   public RocksDatabase(Path folder, Executor loop, Consumer<Throwable> onFailure)
@@ -113,31 +113,31 @@ public final class RocksDatabase implements Database, AutoCloseable {
   }
 
   @Override
-  public byte @Nullable [] get(long space, byte[] key) {
+  public byte @Nullable [] get(long keyspace, byte[] key) {
     try {
-      return db.get(prefixed(space, key));
+      return db.get(prefixed(keyspace, key));
     } catch (RocksDBException e) {
       throw failure(e);
     }
   }
 
   @Override
-  public Cursor cursor(long space, byte[] from, byte @Nullable [] to) {
+  public Cursor cursor(long keyspace, byte[] from, byte @Nullable [] to) {
     return new RocksCursor(
-        prefixed(space, from), to == null ? startOf(space + 1) : prefixed(space, to));
+        prefixed(keyspace, from), to == null ? startOf(keyspace + 1) : prefixed(keyspace, to));
   }
 
   @Override
-  public List<Long> spaces() {
-    List<Long> spaces = new ArrayList<>();
+  public List<Long> keyspaces() {
+    List<Long> keyspaces = new ArrayList<>();
     long next = 0;
     while (true) {
       try (var cursor = new RocksCursor(startOf(next), startOf(Long.MAX_VALUE))) {
         if (!cursor.next()) {
-          return spaces;
+          return keyspaces;
         }
-        spaces.add(ByteBuffer.wrap(cursor.iterator.key()).getLong());
-        next = spaces.getLast() + 1;
+        keyspaces.add(ByteBuffer.wrap(cursor.iterator.key()).getLong());
+        next = keyspaces.getLast() + 1;
       }
     }
   }
@@ -161,17 +161,17 @@ public final class RocksDatabase implements Database, AutoCloseable {
 
   private void writeNow(List<Changes> changes) {
     try (var batch = new WriteBatch()) {
-      for (Changes space : changes) {
+      for (Changes keyspace : changes) {
         // A hot lot is rewritten by every entry, and the memtable takes keys in order faster.
         List<Map.Entry<byte[], byte[]>> pairs = new ArrayList<>();
-        space.pairs().forEach(pairs::add);
+        keyspace.pairs().forEach(pairs::add);
         pairs.sort((a, b) -> Arrays.compareUnsigned(a.getKey(), b.getKey()));
         for (int i = 0; i < pairs.size(); i++) {
           var pair = pairs.get(i);
           if (i + 1 < pairs.size() && Arrays.equals(pair.getKey(), pairs.get(i + 1).getKey())) {
             continue;
           }
-          byte[] key = prefixed(space.space(), pair.getKey());
+          byte[] key = prefixed(keyspace.keyspace(), pair.getKey());
           if (Database.isDeleted(pair.getValue())) {
             batch.delete(key);
           } else {
@@ -197,19 +197,19 @@ public final class RocksDatabase implements Database, AutoCloseable {
 
   @Override
   public void load(Changes sorted, boolean last, Runnable done) {
-    long space = sorted.space();
+    long keyspace = sorted.keyspace();
     if (last) {
-      loading.remove(space);
+      loading.remove(keyspace);
     } else {
-      loading.add(space);
+      loading.add(keyspace);
     }
     loader.submit(
         () -> {
           try {
             for (var pair : sorted.pairs()) {
-              tables.put(space, prefixed(space, pair.getKey()), pair.getValue());
+              tables.put(keyspace, prefixed(keyspace, pair.getKey()), pair.getValue());
             }
-            tables.commit(space, last);
+            tables.commit(keyspace, last);
           } catch (RocksDBException e) {
             throw failure(e);
           }
@@ -227,10 +227,10 @@ public final class RocksDatabase implements Database, AutoCloseable {
   }
 
   @Override
-  public void clear(long space) {
-    Worker.Job delete = () -> db.deleteRange(unlogged, startOf(space), startOf(space + 1));
-    if (loading.remove(space)) {
-      loader.submit(() -> tables.drop(space));
+  public void clear(long keyspace) {
+    Worker.Job delete = () -> db.deleteRange(unlogged, startOf(keyspace), startOf(keyspace + 1));
+    if (loading.remove(keyspace)) {
+      loader.submit(() -> tables.drop(keyspace));
       loader.submit(delete);
     } else {
       writer.submit(delete);
@@ -250,12 +250,12 @@ public final class RocksDatabase implements Database, AutoCloseable {
     errors.close();
   }
 
-  private static byte[] startOf(long space) {
-    return prefixed(space, new byte[0]);
+  private static byte[] startOf(long keyspace) {
+    return prefixed(keyspace, new byte[0]);
   }
 
-  private static byte[] prefixed(long space, byte[] key) {
-    return ByteBuffer.allocate(Long.BYTES + key.length).putLong(space).put(key).array();
+  private static byte[] prefixed(long keyspace, byte[] key) {
+    return ByteBuffer.allocate(Long.BYTES + key.length).putLong(keyspace).put(key).array();
   }
 
   private static RuntimeException failure(RocksDBException e) {

@@ -16,7 +16,7 @@ import org.rocksdb.SstFileWriter;
 
 /**
  * Writes sorted pairs as finished table files and hands those to RocksDB, which spares them the
- * memtable, a flush and a compaction. All of a space's files go in as one record of RocksDB's
+ * memtable, a flush and a compaction. All of a keyspace's files go in as one record of RocksDB's
  * manifest, so even a manifest that loses its end cannot leave a part of them. For one thread.
  */
 final class TableLoader implements AutoCloseable {
@@ -26,7 +26,7 @@ final class TableLoader implements AutoCloseable {
   private final EnvOptions trickled;
   private final IngestExternalFileOptions moved =
       new IngestExternalFileOptions().setMoveFiles(true);
-  private final Map<Long, SstFileWriter> bySpace = new HashMap<>();
+  private final Map<Long, SstFileWriter> byKeyspace = new HashMap<>();
   private final Map<Long, List<Path>> files = new HashMap<>();
 
   /** Empties {@code folder} of what a crash left unfinished. */
@@ -39,47 +39,47 @@ final class TableLoader implements AutoCloseable {
     trickled = new EnvOptions().setBytesPerSync(options.bytesPerSync());
   }
 
-  void put(long space, byte[] key, byte[] value) throws RocksDBException {
-    SstFileWriter table = bySpace.get(space);
+  void put(long keyspace, byte[] key, byte[] value) throws RocksDBException {
+    SstFileWriter table = byKeyspace.get(keyspace);
     if (table == null) {
       table = new SstFileWriter(trickled, options);
-      bySpace.put(space, table);
-      List<Path> begun = files.computeIfAbsent(space, _ -> new ArrayList<>());
-      begun.add(folder.resolve(space + "-" + begun.size() + ".sst"));
+      byKeyspace.put(keyspace, table);
+      List<Path> begun = files.computeIfAbsent(keyspace, _ -> new ArrayList<>());
+      begun.add(folder.resolve(keyspace + "-" + begun.size() + ".sst"));
       table.open(begun.getLast().toString());
     }
     table.put(key, value);
   }
 
   /** Ends a file that is full. After the {@code last} pairs, makes all readable and durable. */
-  void commit(long space, boolean last) throws RocksDBException, IOException {
-    SstFileWriter table = bySpace.get(space);
+  void commit(long keyspace, boolean last) throws RocksDBException, IOException {
+    SstFileWriter table = byKeyspace.get(keyspace);
     if (table != null && (last || table.fileSize() >= options.targetFileSizeBase())) {
       table.finish();
       table.close();
-      bySpace.remove(space);
+      byKeyspace.remove(keyspace);
     }
-    if (last && files.containsKey(space)) {
-      db.ingestExternalFile(files.get(space).stream().map(Path::toString).toList(), moved);
-      drop(space);
+    if (last && files.containsKey(keyspace)) {
+      db.ingestExternalFile(files.get(keyspace).stream().map(Path::toString).toList(), moved);
+      drop(keyspace);
     }
   }
 
-  /** Forgets what has been put in a space and is not readable yet. */
-  void drop(long space) throws IOException {
-    SstFileWriter table = bySpace.remove(space);
+  /** Forgets what has been put in a keyspace and is not readable yet. */
+  void drop(long keyspace) throws IOException {
+    SstFileWriter table = byKeyspace.remove(keyspace);
     if (table != null) {
       table.close();
     }
-    for (Path file : files.getOrDefault(space, List.of())) {
+    for (Path file : files.getOrDefault(keyspace, List.of())) {
       Files.deleteIfExists(file);
     }
-    files.remove(space);
+    files.remove(keyspace);
   }
 
   @Override
   public void close() {
-    bySpace.values().forEach(SstFileWriter::close);
+    byKeyspace.values().forEach(SstFileWriter::close);
     moved.close();
     trickled.close();
   }

@@ -3,9 +3,9 @@ package gavel.load;
 import gavel.client.GavelClient;
 import gavel.client.LotStream;
 import gavel.client.ServerClock;
-import gavel.load.check.Books;
 import gavel.load.check.Checker;
 import gavel.load.check.Checker.Verdict;
+import gavel.load.check.FinalState;
 import gavel.load.fault.Injection;
 import gavel.load.plan.Plan;
 import gavel.load.plan.Target;
@@ -206,8 +206,9 @@ final class Run implements AutoCloseable {
   private int judge(long start, BiConsumer<Recording, Report> more)
       throws IOException, InterruptedException {
     Recording recording = Recording.read(workload, start, folder);
-    Books books = new Audit(staff, workload).read(recording.bids(), Instant.now().plus(patience));
-    Verdict verdict = Checker.check(recording, books);
+    FinalState finalState =
+        new Audit(staff, workload).read(recording.bids(), Instant.now().plus(patience));
+    Verdict verdict = Checker.check(recording, finalState);
     Report report = Report.of(recording, verdict, target.secure());
     more.accept(recording, report);
     Figures figures = report.figures();

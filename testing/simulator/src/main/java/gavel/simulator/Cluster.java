@@ -90,7 +90,7 @@ final class Cluster {
       // A shard that lost a founder before it formed is given up, even if it once had an owner.
       boolean abandoned =
           shard.getKey() != Shards.DIRECTORY
-              && (replicas.values().stream().allMatch(r -> r.getToken() == 0)
+              && (replicas.values().stream().allMatch(r -> r.getFencingToken() == 0)
                   || isAbandoned(shard.getKey()));
       if (owner == null ? !abandoned : !allLevel(replicas, owner)) {
         return "shard " + shard.getKey() + " is " + replicas;

@@ -36,7 +36,7 @@ final class Recovery {
           var request =
               Reconcile.newBuilder()
                   .setShard(replica.getShard())
-                  .setEpoch(Epoch.of(replica.getToken()));
+                  .setEpoch(Epoch.of(replica.getFencingToken()));
           gather(machine.name, cluster.receiver.export(), request);
         }
       }

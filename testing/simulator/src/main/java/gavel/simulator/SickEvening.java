@@ -27,7 +27,7 @@ final class SickEvening {
 
   private static final long CLERKS_REST_MILLIS = 530;
   private static final long SET_UP_MILLIS = 15_000;
-  private static final long PATIENCE_MILLIS = 600_000;
+  private static final long TIMEOUT_MILLIS = 600_000;
 
   private final World world;
   private final Evidence evidence;
@@ -50,8 +50,7 @@ final class SickEvening {
     cluster = new Cluster(world, Scenario.calm(3), tier, evidence);
     staff = new Clients(world, cluster.gateways.subList(0, GATEWAYS - 1));
     bidders = new Bidders(world, new Clients(world, cluster.gatewaysInUse()), evidence, true);
-    Check.PROGRESS.require(
-        world.poll(cluster::isWhole, PATIENCE_MILLIS), () -> "no cluster formed");
+    Check.PROGRESS.require(world.poll(cluster::isWhole, TIMEOUT_MILLIS), () -> "no cluster formed");
     from = world.time() + SET_UP_MILLIS;
     until = from + millis;
   }
@@ -164,7 +163,7 @@ final class SickEvening {
     audit.limit = Long.MAX_VALUE;
     plannedEnds.keySet().forEach(audit::begin);
     Check.PROGRESS.require(
-        world.poll(() -> audit.audited() == plannedEnds.size(), PATIENCE_MILLIS),
+        world.poll(() -> audit.audited() == plannedEnds.size(), TIMEOUT_MILLIS),
         () -> "a lot was not settled");
   }
 }

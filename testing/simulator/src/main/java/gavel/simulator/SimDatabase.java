@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class SimDatabase implements Database {
   /** What outlives a process. */
   static final class Contents {
-    private final Map<Long, NavigableMap<byte[], byte[]>> spaces = new TreeMap<>();
+    private final Map<Long, NavigableMap<byte[], byte[]>> keyspaces = new TreeMap<>();
 
     /** For each write since the last durable one, the changes that take it back. */
     private final List<List<Changes>> undo = new ArrayList<>();
@@ -42,17 +42,17 @@ final class SimDatabase implements Database {
 
     Contents copy() {
       Contents copy = new Contents();
-      spaces.forEach((id, pairs) -> copy.spaces.put(id, new TreeMap<>(pairs)));
+      keyspaces.forEach((id, pairs) -> copy.keyspaces.put(id, new TreeMap<>(pairs)));
       copy.undo.addAll(undo);
       return copy;
     }
 
     int pairs() {
-      return spaces.values().stream().mapToInt(Map::size).sum();
+      return keyspaces.values().stream().mapToInt(Map::size).sum();
     }
 
-    private NavigableMap<byte[], byte[]> space(long id) {
-      return spaces.computeIfAbsent(id, _ -> noPairs());
+    private NavigableMap<byte[], byte[]> keyspace(long id) {
+      return keyspaces.computeIfAbsent(id, _ -> noPairs());
     }
 
     private void write(List<Changes> changes) {
@@ -62,17 +62,17 @@ final class SimDatabase implements Database {
     /** Returns the opposite changes. */
     @SuppressWarnings("ReferenceEquality") // A deletion is marked by identity.
     private Changes apply(Changes changes) {
-      NavigableMap<byte[], byte[]> space = space(changes.space());
+      NavigableMap<byte[], byte[]> keyspace = keyspace(changes.keyspace());
       NavigableMap<byte[], byte[]> before = noPairs();
       for (var pair : changes.pairs()) {
         byte[] key = pair.getKey();
         byte[] old =
             Database.isDeleted(pair.getValue())
-                ? space.remove(key)
-                : space.put(key, pair.getValue());
+                ? keyspace.remove(key)
+                : keyspace.put(key, pair.getValue());
         before.putIfAbsent(key, old == null ? DELETED : old);
       }
-      return new Changes(changes.space(), before.entrySet());
+      return new Changes(changes.keyspace(), before.entrySet());
     }
   }
 
@@ -108,10 +108,10 @@ final class SimDatabase implements Database {
   private final Worker loader = new Worker();
   private final Worker reader = new Worker();
 
-  /** The spaces whose last pairs have yet to come. */
+  /** The keyspaces whose last pairs have yet to come. */
   private final Set<Long> loading = new HashSet<>();
 
-  /** By space, the loaded pairs that cannot be read yet, and that die with the process. */
+  /** By keyspace, the loaded pairs that cannot be read yet, and that die with the process. */
   private final Map<Long, NavigableMap<byte[], byte[]>> unfinishedFiles = new TreeMap<>();
 
   private boolean inBackground;
@@ -124,13 +124,13 @@ final class SimDatabase implements Database {
   }
 
   @Override
-  public byte @Nullable [] get(long space, byte[] key) {
-    return contents.space(space).get(key);
+  public byte @Nullable [] get(long keyspace, byte[] key) {
+    return contents.keyspace(keyspace).get(key);
   }
 
   @Override
-  public Cursor cursor(long space, byte[] from, byte @Nullable [] to) {
-    var all = contents.space(space);
+  public Cursor cursor(long keyspace, byte[] from, byte @Nullable [] to) {
+    var all = contents.keyspace(keyspace);
     Iterator<Map.Entry<byte[], byte[]>> pairs =
         new TreeMap<>(to == null ? all.tailMap(from) : all.subMap(from, to)).entrySet().iterator();
     return new Cursor() {
@@ -173,8 +173,10 @@ final class SimDatabase implements Database {
   }
 
   @Override
-  public List<Long> spaces() {
-    return contents.spaces.keySet().stream().filter(id -> !contents.space(id).isEmpty()).toList();
+  public List<Long> keyspaces() {
+    return contents.keyspaces.keySet().stream()
+        .filter(id -> !contents.keyspace(id).isEmpty())
+        .toList();
   }
 
   @Override
@@ -198,15 +200,15 @@ final class SimDatabase implements Database {
   /** A finished file is durable at once, and unlike a flush it saves nothing else. */
   @Override
   public void load(Changes sorted, boolean last, Runnable done) {
-    long space = sorted.space();
+    long keyspace = sorted.keyspace();
     if (last) {
-      loading.remove(space);
+      loading.remove(keyspace);
     } else {
-      loading.add(space);
+      loading.add(keyspace);
     }
     loader.submit(
         () -> {
-          var file = unfinishedFiles.computeIfAbsent(space, _ -> noPairs());
+          var file = unfinishedFiles.computeIfAbsent(keyspace, _ -> noPairs());
           for (var pair : sorted.pairs()) {
             if (file.ceilingKey(pair.getKey()) != null) {
               throw new IllegalStateException("loaded pairs are out of order");
@@ -214,8 +216,8 @@ final class SimDatabase implements Database {
             file.put(pair.getKey(), pair.getValue());
           }
           if (last || (disk.chunksFillFiles && world.chance(CHUNK_FILLS_A_FILE))) {
-            contents.apply(new Changes(space, file.entrySet()));
-            unfinishedFiles.remove(space);
+            contents.apply(new Changes(keyspace, file.entrySet()));
+            unfinishedFiles.remove(keyspace);
           }
           process.execute(done);
         });
@@ -234,22 +236,22 @@ final class SimDatabase implements Database {
   }
 
   @Override
-  public void clear(long space) {
-    if (loading.remove(space)) {
+  public void clear(long keyspace) {
+    if (loading.remove(keyspace)) {
       loader.submit(
           () -> {
-            unfinishedFiles.remove(space);
-            delete(space);
+            unfinishedFiles.remove(keyspace);
+            delete(keyspace);
           });
     } else {
-      writer.submit(() -> delete(space));
+      writer.submit(() -> delete(keyspace));
     }
   }
 
-  private void delete(long space) {
+  private void delete(long keyspace) {
     NavigableMap<byte[], byte[]> deletions = noPairs();
-    contents.space(space).keySet().forEach(key -> deletions.put(key, DELETED));
-    contents.write(List.of(new Changes(space, deletions.entrySet())));
+    contents.keyspace(keyspace).keySet().forEach(key -> deletions.put(key, DELETED));
+    contents.write(List.of(new Changes(keyspace, deletions.entrySet())));
   }
 
   private static NavigableMap<byte[], byte[]> noPairs() {

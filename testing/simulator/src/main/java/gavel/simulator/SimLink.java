@@ -104,7 +104,9 @@ final class SimLink implements Link {
 
   @Override
   public void send(Message message) {
-    if (!open || severed || (message.hasPulse() && process.name.equals(network.pulsesLostFrom))) {
+    if (!open
+        || severed
+        || (message.hasPeerHeartbeat() && process.name.equals(network.peerHeartbeatsLostFrom))) {
       return;
     }
     SimNetwork.Weather weather = network.weather;

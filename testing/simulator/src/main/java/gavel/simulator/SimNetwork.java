@@ -37,8 +37,8 @@ final class SimNetwork {
   Weather weather;
   Tap tap = (_, _, _) -> {};
 
-  /** The node, if any, whose pulses are all lost. */
-  String pulsesLostFrom = "";
+  /** The node, if any, whose peer heartbeats are all lost. */
+  String peerHeartbeatsLostFrom = "";
 
   private final Map<String, SimProcess> processes = new LinkedHashMap<>();
   private final List<Cut> cuts = new ArrayList<>();

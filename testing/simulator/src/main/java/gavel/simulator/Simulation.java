@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** One run: an evening of bidding under faults, then calm, in which everything must finish. */
 final class Simulation {
   /** The most simulated time that any step may take once nothing is broken. */
-  private static final long PATIENCE_MILLIS = 60_000;
+  private static final long TIMEOUT_MILLIS = 60_000;
 
   /** Within this time of the last change, every screen must show it. */
   private static final long CURRENT_MILLIS = 5000;
@@ -201,7 +201,7 @@ final class Simulation {
   }
 
   private void await(BooleanSupplier goal, Supplier<String> otherwise) {
-    Check.PROGRESS.require(world.poll(goal, PATIENCE_MILLIS), otherwise);
+    Check.PROGRESS.require(world.poll(goal, TIMEOUT_MILLIS), otherwise);
   }
 
   private Report report(long seed, @Nullable Check broken, String detail) {

@@ -13,7 +13,7 @@ final class SteadyCluster {
   /** Enough for every lane to link, or to find the sales of its watchers. */
   private static final int SETTLE_MILLIS = 5000;
 
-  private static final int PATIENCE_MILLIS = 120_000;
+  private static final int TIMEOUT_MILLIS = 120_000;
 
   private final World world;
   private final Evidence evidence;
@@ -59,6 +59,6 @@ final class SteadyCluster {
   }
 
   private void await(BooleanSupplier goal, String otherwise) {
-    Check.PROGRESS.require(world.poll(goal, PATIENCE_MILLIS), () -> otherwise);
+    Check.PROGRESS.require(world.poll(goal, TIMEOUT_MILLIS), () -> otherwise);
   }
 }

@@ -40,6 +40,6 @@ class AbandonedShardTest {
   /** Its first replica may instead be one that is moved to it, to make room for a new shard. */
   private static boolean isFoundingAShard(Machine machine) {
     return Cluster.replicasOn(machine).stream()
-        .anyMatch(replica -> replica.getToken() == 0 && replica.getVotersCount() > 0);
+        .anyMatch(replica -> replica.getFencingToken() == 0 && replica.getVotersCount() > 0);
   }
 }

@@ -51,7 +51,7 @@ final class CalmSale {
   List<Long> tokens() {
     return cluster.machines.stream()
         .flatMap(machine -> Cluster.replicasOn(machine).stream())
-        .map(ReplicaStatus::getToken)
+        .map(ReplicaStatus::getFencingToken)
         .toList();
   }
 }

@@ -10,7 +10,7 @@ import gavel.protocol.auction.LotEntry;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.SaleTerms;
-import gavel.protocol.wire.Beat;
+import gavel.protocol.wire.GatewayHeartbeat;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Watermark;
 import gavel.routing.Outcome;
@@ -113,8 +113,8 @@ abstract class ClosingLot {
   }
 
   /**
-   * Links a lane to the owner that says, for each beat, whatever it is told to. For a minute after
-   * it first loses a lease it has no clients, and so no bids to report.
+   * Links a lane to the owner that says, for each heartbeat, whatever it is told to. For a minute
+   * after it first loses a lease it has no clients, and so no bids to report.
    */
   void addLane(UnaryOperator<Watermark.Builder> report) {
     var lane = new SimProcess(world, cluster.network, "odd", Link.Role.GATEWAY, () -> 0);
@@ -127,17 +127,17 @@ abstract class ClosingLot {
 
           @Override
           public void received(Link link, Message message) {
-            if (!message.hasBeat()) {
+            if (!message.hasHeartbeat()) {
               return;
             }
-            long clock = message.getBeat().getClock();
-            var mark = Watermark.newBuilder().setBeat(clock);
-            for (Beat.Owned owned : message.getBeat().getOwnedList()) {
-              boolean lost = owned.getLease() == Beat.Lease.LOST;
-              mark.addShardsBuilder().setShard(owned.getShard()).setLeaseLost(lost);
+            long clock = message.getHeartbeat().getClock();
+            var watermark = Watermark.newBuilder().setHeartbeat(clock);
+            for (GatewayHeartbeat.Owned owned : message.getHeartbeat().getOwnedList()) {
+              boolean lost = owned.getLease() == GatewayHeartbeat.Lease.LOST;
+              watermark.addShardsBuilder().setShard(owned.getShard()).setLeaseLost(lost);
               leaseLostAt = lost ? Math.min(leaseLostAt, world.time()) : leaseLostAt;
             }
-            var said = report.apply(mark);
+            var said = report.apply(watermark);
             if (leaseLostAt <= world.time() && world.time() - leaseLostAt < 60_000) {
               said.getShardsBuilderList().forEach(Watermark.Shard.Builder::clearTurnedAwayAt);
             }

@@ -11,7 +11,7 @@ import gavel.protocol.auction.Settlement;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.ListSales;
-import gavel.protocol.directory.SaleRecord;
+import gavel.protocol.directory.SalePlacement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -144,7 +144,7 @@ final class Evening {
   List<String> listedSales() {
     var list = Ask.newBuilder().setListSales(ListSales.newBuilder().setHouse(Messages.HOUSE));
     Answer answer = answer(done -> operator.ask(c.name, list, done));
-    return answer.getSales().getSalesList().stream().map(SaleRecord::getSale).toList();
+    return answer.getSales().getSalesList().stream().map(SalePlacement::getSale).toList();
   }
 
   /** {@link Bidders} fails the test if any bid now gets another answer. */

@@ -98,11 +98,14 @@ class FinalEndTest extends ClosingLot {
         -3000,
         () ->
             addLane(
-                mark -> {
+                watermark -> {
                   if (world.time() > end - 500 && world.time() < end) {
-                    mark.addSalesBuilder().setSale(sale).setTurnedAwayAt(mark.getBeat());
+                    watermark
+                        .addSalesBuilder()
+                        .setSale(sale)
+                        .setTurnedAwayAt(watermark.getHeartbeat());
                   }
-                  return mark;
+                  return watermark;
                 }));
 
     assertThat(closed().getView().getEndsAt() > end).isEqualTo(sale.equals(LOT.sale()));
@@ -157,7 +160,12 @@ class FinalEndTest extends ClosingLot {
     open(0);
     for (long lane = 1; lane <= 3; lane++) {
       long id = lane;
-      at(-500, () -> addLane(mark -> mark.setLane(id).setBeat(mark.getBeat() - 20_000)));
+      at(
+          -500,
+          () ->
+              addLane(
+                  watermark ->
+                      watermark.setLane(id).setHeartbeat(watermark.getHeartbeat() - 20_000)));
     }
 
     LotEntry lot = closed();

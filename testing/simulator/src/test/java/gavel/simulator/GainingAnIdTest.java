@@ -8,7 +8,7 @@ import gavel.ports.Link;
 import gavel.protocol.cluster.Origin;
 import gavel.protocol.directory.ReplicaStatus;
 import gavel.protocol.wire.Message;
-import gavel.protocol.wire.Pulse;
+import gavel.protocol.wire.PeerHeartbeat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -108,18 +108,22 @@ class GainingAnIdTest {
     all.forEach(this::upgrade);
     Origin own = first.affiliation().getOrigin();
 
-    assertThat(isHeard(pulseOf(own.toBuilder().setFoundedAt(1)))).isFalse();
-    assertThat(isHeard(pulseOf(own.toBuilder().setRestoredIn(7)))).isFalse();
-    assertThat(isHeard(pulseOf(own.toBuilder().setRestoredAt(1)))).isFalse();
+    assertThat(isHeard(peerHeartbeatOf(own.toBuilder().setFoundedAt(1)))).isFalse();
+    assertThat(isHeard(peerHeartbeatOf(own.toBuilder().setRestoredIn(7)))).isFalse();
+    assertThat(isHeard(peerHeartbeatOf(own.toBuilder().setRestoredAt(1)))).isFalse();
     assertThat(isHeard(Message.newBuilder().setFoundedAt(1).build())).isFalse();
-    assertThat(isHeard(pulseOf(own.toBuilder()))).isTrue();
+    assertThat(isHeard(peerHeartbeatOf(own.toBuilder()))).isTrue();
   }
 
   @Test
   void aClusterThatHasAlwaysHadAnIdHearsNoLedgerWithout() {
     world.run(A_WHILE_MILLIS);
 
-    assertThat(isHeard(Message.newBuilder().setPulse(Pulse.newBuilder().setFormat(OLD)).build()))
+    assertThat(
+            isHeard(
+                Message.newBuilder()
+                    .setPeerHeartbeat(PeerHeartbeat.newBuilder().setFormat(OLD))
+                    .build()))
         .isFalse();
   }
 
@@ -159,10 +163,10 @@ class GainingAnIdTest {
     return first.affiliation().getId();
   }
 
-  private static Message pulseOf(Origin.Builder origin) {
+  private static Message peerHeartbeatOf(Origin.Builder origin) {
     return Message.newBuilder()
-        .setPulse(
-            Pulse.newBuilder()
+        .setPeerHeartbeat(
+            PeerHeartbeat.newBuilder()
                 .setFormat(OLD)
                 .setFoundedAt(origin.getFoundedAt())
                 .setRestoredIn(origin.getRestoredIn())

@@ -192,11 +192,13 @@ class InTimeEdgesTest extends ClosingLot {
         -1500,
         () ->
             addLane(
-                mark -> {
+                watermark -> {
                   if (Math.floorMod(world.time() - end + 1500, 8000) < 5000) {
-                    mark.getShardsBuilderList().forEach(s -> s.setTurnedAwayAt(mark.getBeat()));
+                    watermark
+                        .getShardsBuilderList()
+                        .forEach(s -> s.setTurnedAwayAt(watermark.getHeartbeat()));
                   }
-                  return mark;
+                  return watermark;
                 }));
 
     assertThat(lotAt(600_000).getView().getEndsAt() - end).isLessThan(60_000);
@@ -206,7 +208,7 @@ class InTimeEdgesTest extends ClosingLot {
   @ValueSource(booleans = {false, true})
   void lateBidsCannotKeepALotOpenWhileOneLaneIsBehind(boolean lateBids) {
     open(0);
-    at(-5000, () -> addLane(mark -> mark.setBeat(mark.getBeat() - 4000)));
+    at(-5000, () -> addLane(watermark -> watermark.setHeartbeat(watermark.getHeartbeat() - 4000)));
     if (lateBids) {
       at(0, this::bidWheneverTheEndHasPassed);
     }

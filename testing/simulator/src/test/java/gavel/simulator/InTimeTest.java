@@ -164,9 +164,11 @@ class InTimeTest extends ClosingLot {
         -500,
         () ->
             addLane(
-                mark -> {
-                  mark.getShardsBuilderList().forEach(s -> s.setTurnedAwayAt(mark.getBeat()));
-                  return mark;
+                watermark -> {
+                  watermark
+                      .getShardsBuilderList()
+                      .forEach(s -> s.setTurnedAwayAt(watermark.getHeartbeat()));
+                  return watermark;
                 }));
 
     assertThat(closed().getView().getEndsAt() - end).isBetween(10_000L, 25_000L);
@@ -176,7 +178,7 @@ class InTimeTest extends ClosingLot {
   @ValueSource(longs = {3000, 60_000})
   void aLaneThatIsAlwaysBehindDelaysACloseByNoMoreThanThat(long lag) {
     open(0);
-    at(-500, () -> addLane(mark -> mark.setBeat(mark.getBeat() - lag)));
+    at(-500, () -> addLane(watermark -> watermark.setHeartbeat(watermark.getHeartbeat() - lag)));
 
     var lot = lotAt(Math.max(60_000, lag + 5000));
     assertThat(lot.getView().getStatus()).matches(Messages::isClosed);

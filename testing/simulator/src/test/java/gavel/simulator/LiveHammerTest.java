@@ -69,13 +69,14 @@ class LiveHammerTest extends ClosingLot {
         -3000,
         () ->
             addLane(
-                mark -> {
+                watermark -> {
                   long since = world.time() - (end - 500);
                   if (since >= 0) {
-                    mark.getShardsBuilderList()
-                        .forEach(shard -> shard.setTurnedAwayAt(mark.getBeat() - since));
+                    watermark
+                        .getShardsBuilderList()
+                        .forEach(shard -> shard.setTurnedAwayAt(watermark.getHeartbeat() - since));
                   }
-                  return mark;
+                  return watermark;
                 }));
     assertTheBidComesFirst(bidAt(500, 1));
   }
@@ -88,9 +89,11 @@ class LiveHammerTest extends ClosingLot {
         -500,
         () ->
             addLane(
-                mark -> {
-                  mark.getShardsBuilderList().forEach(s -> s.setTurnedAwayAt(mark.getBeat()));
-                  return mark;
+                watermark -> {
+                  watermark
+                      .getShardsBuilderList()
+                      .forEach(s -> s.setTurnedAwayAt(watermark.getHeartbeat()));
+                  return watermark;
                 }));
     hammerAtTheEnd();
     assertThat(answers).singleElement().matches(Result::hasLot);
@@ -142,7 +145,7 @@ class LiveHammerTest extends ClosingLot {
   @ParameterizedTest
   @ValueSource(longs = {2500, 8000})
   void aLaneThatLagsLongerThanAnAttemptWaitsDoesNotStopTheSale(long lag) {
-    at(-500, () -> addLane(mark -> mark.setBeat(mark.getBeat() - lag)));
+    at(-500, () -> addLane(watermark -> watermark.setHeartbeat(watermark.getHeartbeat() - lag)));
     hammerAtTheEnd();
     assertThat(answers).singleElement().matches(Result::hasLot);
     assertThat(answeredAt - end).isBetween(lag, lag + 2500);

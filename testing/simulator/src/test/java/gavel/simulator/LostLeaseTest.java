@@ -6,8 +6,8 @@ import com.google.protobuf.ByteString;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.LotEntry;
 import gavel.protocol.auction.Result;
+import gavel.routing.ConfirmedOwner;
 import gavel.routing.Outcome;
-import gavel.routing.Owner;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -166,10 +166,10 @@ class LostLeaseTest extends ClosingLot {
   }
 
   private int shardOf(String sale) {
-    List<Outcome<Owner>> found = new ArrayList<>();
+    List<Outcome<ConfirmedOwner>> found = new ArrayList<>();
     sick.tell(router -> router.owner(sale, found::add));
     world.run(50);
-    return ((Outcome.Done<Owner>) found.getFirst()).value().shard();
+    return ((Outcome.Done<ConfirmedOwner>) found.getFirst()).value().shard();
   }
 
   private List<String> ledgers() {

@@ -7,7 +7,7 @@ import com.google.protobuf.ByteString;
 import gavel.ledger.Restore;
 import gavel.ledger.disk.Database;
 import gavel.ledger.disk.Disk;
-import gavel.ledger.disk.Spaces;
+import gavel.ledger.disk.Keyspaces;
 import gavel.ports.Affiliations;
 import gavel.ports.Link;
 import gavel.protocol.Epoch;
@@ -134,7 +134,7 @@ class RestoreTest {
     later.subList(0, returning).forEach(Machine::start);
     world.run(A_WHILE_MILLIS);
     assertOwnEveryShard(first, EPOCH);
-    assertThat(replicasOn(later)).isNotEmpty().allMatch(it -> Epoch.of(it.getToken()) == 0);
+    assertThat(replicasOn(later)).isNotEmpty().allMatch(it -> Epoch.of(it.getFencingToken()) == 0);
 
     later.forEach(RestoreTest::empty);
     later.forEach(Machine::start);
@@ -265,7 +265,7 @@ class RestoreTest {
 
   private void assertOwnEveryShard(List<Machine> machines, long epoch) {
     assertThat(replicasOn(machines))
-        .allMatch(replica -> Epoch.of(replica.getToken()) == epoch)
+        .allMatch(replica -> Epoch.of(replica.getFencingToken()) == epoch)
         .filteredOn(ReplicaStatus::getOwner)
         .hasSize(1 + first.size());
   }
@@ -292,7 +292,7 @@ class RestoreTest {
     empty(machine);
     var tool = new SimProcess(world, cluster.network, "restore", Link.Role.TOOL, () -> 0);
     Disk disk = machine.disk.open(tool);
-    var spaces = new Spaces(tool, disk.database(), List.of());
+    var spaces = new Keyspaces(tool, disk.database(), List.of());
     var restore = new Restore(machine.name, Affiliations.drawId(world.split()), spaces);
     states.forEach(restore::load);
     restore.begin(epoch, Instant.ofEpochMilli(world.time()), facts, () -> {});

@@ -22,7 +22,7 @@ class ReturningOwnerTest {
   /** It is far behind if the crash loses all that it had applied of a burst of bids. */
   @ParameterizedTest
   @MethodSource("crashes")
-  void itHandsOverToTheSurvivorWhichStillGivesBackTheLostTime(int seed, boolean farBehind) {
+  void itHandsOverToTheSurvivorWhichStillGivesBackTheGaps(int seed, boolean farBehind) {
     var sale = new CalmSale(seed, 3, true);
     Lot lot = new Lot(sale.staff.lots().getFirst().sale(), "due");
     long end = sale.world.time() + 5000;

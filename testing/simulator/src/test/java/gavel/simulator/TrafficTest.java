@@ -22,7 +22,7 @@ class TrafficTest {
         .allSatisfy(
             load -> {
               assertThat(load.links()).isEqualTo(LEDGERS * LANES);
-              // A beat, a watermark and an echo, up to five times a second.
+              // A heartbeat, a watermark and an echo, up to five times a second.
               assertThat(load.messages()).isBetween(10 * load.links(), 16 * load.links());
             });
     assertThat(idle.loads(Role.DIRECTORY_OWNER)).hasSize(1);

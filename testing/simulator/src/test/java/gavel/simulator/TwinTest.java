@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.ports.Link;
 import gavel.protocol.wire.Message;
-import gavel.protocol.wire.Pulse;
+import gavel.protocol.wire.PeerHeartbeat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -16,7 +16,7 @@ class TwinTest {
       new Cluster(world, Scenario.calm(3, 9), new Evidence(world, true));
   private final Machine real = cluster.machines.getLast();
   private final Machine stranger;
-  private final long life;
+  private final long generation;
 
   TwinTest() {
     world.run(20_000);
@@ -28,16 +28,16 @@ class TwinTest {
                         .noneMatch(replica -> replica.getVotersList().contains(real.name)))
             .findFirst()
             .orElseThrow();
-    life = lifeKnownTo(real);
+    generation = generationKnownTo(real);
   }
 
   @Test
   void oneThatTookNoPartInAnyShardLeavesNoTrace() {
-    call(stranger, real.name, 200, laterLife());
+    call(stranger, real.name, 200, laterGeneration());
     world.run(5000);
 
-    assertThat(lifeKnownTo(real)).isEqualTo(life);
-    assertThat(lifeKnownTo(stranger)).isLessThanOrEqualTo(life);
+    assertThat(generationKnownTo(real)).isEqualTo(generation);
+    assertThat(generationKnownTo(stranger)).isLessThanOrEqualTo(generation);
   }
 
   @Test
@@ -45,8 +45,8 @@ class TwinTest {
     surveyFor(4000);
     world.run(5000);
 
-    assertThat(lifeKnownTo(real)).isEqualTo(life);
-    assertThat(lifeKnownTo(stranger)).isLessThanOrEqualTo(life);
+    assertThat(generationKnownTo(real)).isEqualTo(generation);
+    assertThat(generationKnownTo(stranger)).isLessThanOrEqualTo(generation);
   }
 
   @Test
@@ -56,31 +56,41 @@ class TwinTest {
     cuts.forEach(cluster.network::mend);
     world.run(5000);
 
-    assertThat(lifeKnownTo(real)).isGreaterThanOrEqualTo(lifeKnownTo(stranger)).isGreaterThan(life);
+    assertThat(generationKnownTo(real))
+        .isGreaterThanOrEqualTo(generationKnownTo(stranger))
+        .isGreaterThan(generation);
     assertThat(cluster.unrest()).isNull();
   }
 
-  /** A snapshot with its memory has the same life, and may not yet have read that it is old. */
+  /**
+   * A snapshot with its memory has the same generation, and may not yet have read that it is old.
+   */
   @Test
   void oneThatHasSyncedLessThanItOnceSaidIsNotHeard() {
     real.stop(true);
     world.run(2000);
-    Pulse.Builder pulse = Pulse.newBuilder().putLives(real.name, life + 1);
+    PeerHeartbeat.Builder heartbeat =
+        PeerHeartbeat.newBuilder().putGenerations(real.name, generation + 1);
 
-    assertThat(answersASurvey(pulse.setProgress(1_000_000))).isTrue();
-    assertThat(answersASurvey(pulse.setProgress(999_999))).isFalse();
-    assertThat(answersASurvey(pulse.putLives(real.name, life + 2))).isTrue();
+    assertThat(answersASurvey(heartbeat.setProgress(1_000_000))).isTrue();
+    assertThat(answersASurvey(heartbeat.setProgress(999_999))).isFalse();
+    assertThat(answersASurvey(heartbeat.putGenerations(real.name, generation + 2))).isTrue();
   }
 
-  private boolean answersASurvey(Pulse.Builder pulse) {
-    return call(stranger, real.name, 2000, Message.newBuilder().setPulse(pulse).build(), survey())
+  private boolean answersASurvey(PeerHeartbeat.Builder heartbeat) {
+    return call(
+            stranger,
+            real.name,
+            2000,
+            Message.newBuilder().setPeerHeartbeat(heartbeat).build(),
+            survey())
         .stream()
         .anyMatch(message -> message.getReplication().getRaft().hasSurveyReply());
   }
 
   /** As a replica on an old disk does, which still names the stranger as a member. */
   private void surveyFor(int millis) {
-    call(stranger, real.name, millis, laterLife(), survey());
+    call(stranger, real.name, millis, laterGeneration(), survey());
   }
 
   private static Message survey() {
@@ -89,14 +99,19 @@ class TwinTest {
     return survey.build();
   }
 
-  private Message laterLife() {
-    return Message.newBuilder().setPulse(Pulse.newBuilder().putLives(real.name, life + 1)).build();
+  private Message laterGeneration() {
+    return Message.newBuilder()
+        .setPeerHeartbeat(PeerHeartbeat.newBuilder().putGenerations(real.name, generation + 1))
+        .build();
   }
 
-  /** A link's first message gives the life of both its ends. */
-  private long lifeKnownTo(Machine machine) {
+  /** A link's first message gives the generation of both its ends. */
+  private long generationKnownTo(Machine machine) {
     String caller = machine.equals(real) ? "someone" : real.name;
-    return call(machine, caller, 200).getFirst().getPulse().getLivesOrThrow(real.name);
+    return call(machine, caller, 200)
+        .getFirst()
+        .getPeerHeartbeat()
+        .getGenerationsOrThrow(real.name);
   }
 
   /** Repeats the messages for that long. */

@@ -68,7 +68,7 @@ class UpgradeTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
-  void aBlankNodeWhoseFirstPulsesWereLostIsNotTakenForAnOldOne(int seed) {
+  void aBlankNodeWhoseFirstPeerHeartbeatsWereLostIsNotTakenForAnOldOne(int seed) {
     world = new World(seed, null);
     cluster = new Cluster(world, Scenario.calm(3), new Evidence(world, true));
     cluster.machines.forEach(Machine::start);
@@ -78,10 +78,10 @@ class UpgradeTest {
     cluster.machines.getLast().disk.wipe();
     cluster.machines.getLast().stopFounding();
 
-    cluster.network.pulsesLostFrom = cluster.machines.getLast().name;
+    cluster.network.peerHeartbeatsLostFrom = cluster.machines.getLast().name;
     cluster.machines.forEach(Machine::start);
     world.run(5_000);
-    cluster.network.pulsesLostFrom = "";
+    cluster.network.peerHeartbeatsLostFrom = "";
 
     assertThat(world.poll(cluster::isWhole, 30_000)).isTrue();
     assertThat(sales(cluster.machines.getLast())).isNotEmpty().allMatch(ReplicaStatus::getProven);

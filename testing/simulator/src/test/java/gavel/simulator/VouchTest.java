@@ -143,6 +143,6 @@ class VouchTest {
     assertThat(evening.cluster.machines)
         .as("shards that kept their quorum are lifted too")
         .flatMap(Cluster::replicasOn)
-        .allMatch(replica -> Epoch.of(replica.getToken()) > 0);
+        .allMatch(replica -> Epoch.of(replica.getFencingToken()) > 0);
   }
 }

@@ -45,10 +45,10 @@ class WaitingForLanesTest extends ClosingLot {
   void anOwnerThatHasJustStartedWaitsForLanesThatAreYetToDial() {
     open(0);
     Machine old = owner();
-    List<Machine> heirs = cluster.machines.stream().filter(each -> !each.equals(old)).toList();
-    cut(cluster.gateways.subList(1, 2), heirs.stream().map(m -> m.name).toList(), -800, 100);
-    at(-750, () -> heirs.forEach(heir -> heir.stop(true)));
-    at(-740, () -> heirs.forEach(Machine::start));
+    List<Machine> successors = cluster.machines.stream().filter(each -> !each.equals(old)).toList();
+    cut(cluster.gateways.subList(1, 2), successors.stream().map(m -> m.name).toList(), -800, 100);
+    at(-750, () -> successors.forEach(successor -> successor.stop(true)));
+    at(-740, () -> successors.forEach(Machine::start));
     at(-300, () -> Objects.requireNonNull(old.running()).node().agent().handOver(() -> {}));
     List<Result> inTime = bidAt(-150, 1);
 

@@ -82,7 +82,7 @@ class WrongClocksTest extends ClosingLot {
     List<String> seeds = cluster.machines.stream().map(machine -> machine.name).toList();
     cluster.network.slow(owner().name, "gateway-3", 200);
     // This lane keeps the end from becoming final at once.
-    at(-3000, () -> addLane(mark -> mark.setBeat(mark.getBeat() - 500)));
+    at(-3000, () -> addLane(watermark -> watermark.setHeartbeat(watermark.getHeartbeat() - 500)));
     at(gatewayStart, () -> cluster.gateways.add(gateway("gateway-3", seeds)));
     List<Result> late = bidAt(120, 2);
 

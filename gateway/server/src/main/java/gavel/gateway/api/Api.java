@@ -3,8 +3,8 @@ package gavel.gateway.api;
 import gavel.gateway.GatewayConfig;
 import gavel.gateway.auth.Role;
 import gavel.gateway.auth.Tokens;
-import gavel.gateway.json.Answer;
 import gavel.gateway.json.Problem;
+import gavel.gateway.json.RenderedAnswer;
 import gavel.gateway.stream.BidRates;
 import gavel.ports.Loop;
 import gavel.routing.Router;
@@ -64,7 +64,7 @@ public final class Api implements AutoCloseable {
   }
 
   public static FullHttpResponse response(Problem problem) {
-    return Responses.of(Answer.of(problem));
+    return Responses.of(RenderedAnswer.of(problem));
   }
 
   /** Whether a request is addressed as a bid, whoever sent it. */
@@ -156,7 +156,7 @@ public final class Api implements AutoCloseable {
      */
     public void handle(
         FullHttpRequest request, BooleanSupplier awaited, Consumer<FullHttpResponse> reply) {
-      Call.start(this, request, new Call.Client(awaited, reply));
+      ApiCall.start(this, request, new ApiCall.Client(awaited, reply));
     }
   }
 }

@@ -1,6 +1,6 @@
 package gavel.gateway.api;
 
-import gavel.auction.catalogue.Limits;
+import gavel.auction.catalogue.SizeLimits;
 import gavel.gateway.auth.Role;
 import gavel.gateway.json.BidderJson;
 import gavel.gateway.json.Fields;
@@ -15,7 +15,7 @@ import io.netty.handler.codec.http.FullHttpResponse;
 final class BidderRoutes {
   private BidderRoutes() {}
 
-  static void register(Call call) {
+  static void register(ApiCall call) {
     Fields fields = call.request().fields().only("name", "email");
     var register =
         Register.newBuilder()
@@ -26,7 +26,7 @@ final class BidderRoutes {
     call.command(command, BidderRoutes::saved);
   }
 
-  static void put(Call call) {
+  static void put(ApiCall call) {
     Request request = call.request();
     Fields fields =
         request
@@ -48,13 +48,13 @@ final class BidderRoutes {
         BidderRoutes::saved);
   }
 
-  static void putMany(Call call) {
+  static void putMany(ApiCall call) {
     LotRoutes.putList(call, () -> putBidders(call.request()));
   }
 
   private static Command putBidders(Request request) {
     var bidders = PutBidders.newBuilder();
-    for (Fields bidder : Fields.parseArray(request.body(), Limits.MAX_LIST)) {
+    for (Fields bidder : Fields.parseArray(request.body(), SizeLimits.MAX_LIST)) {
       bidder.only(
           "bidder", "name", "email", "status", "paddle", "limit", "clear_limit", "consignor");
       bidders.addBidders(BidderJson.spec(bidder.id("bidder"), bidder));
@@ -62,7 +62,7 @@ final class BidderRoutes {
     return request.command().setPutBidders(bidders).build();
   }
 
-  static void registration(Call call) {
+  static void registration(ApiCall call) {
     call.query(about(call.request(), Query.Kind.REGISTRATION), BidderRoutes::saved);
   }
 
@@ -71,7 +71,7 @@ final class BidderRoutes {
         result.getCreated(), out -> BidderJson.registration(out, result.getRegistration()));
   }
 
-  static void list(Call call) {
+  static void list(ApiCall call) {
     call.query(
         call.request().query(Query.Kind.REGISTRATIONS),
         result -> {
@@ -81,7 +81,7 @@ final class BidderRoutes {
         });
   }
 
-  static void bids(Call call) {
+  static void bids(ApiCall call) {
     call.query(
         about(call.request(), Query.Kind.MY_BIDS),
         result -> {

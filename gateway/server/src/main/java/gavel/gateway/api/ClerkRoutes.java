@@ -31,7 +31,7 @@ final class ClerkRoutes {
 
   private ClerkRoutes() {}
 
-  static void rostrum(Call call) {
+  static void rostrum(ApiCall call) {
     Fields fields = call.request().fields();
     Action action = fields.choice("action", ACTIONS);
     switch (action) {
@@ -67,14 +67,14 @@ final class ClerkRoutes {
     call.command(call.request().command(fields).setRostrum(rostrum).build(), LotRoutes::fullEntry);
   }
 
-  static void withdraw(Call call) {
+  static void withdraw(ApiCall call) {
     Fields fields = call.request().fields().only("version", "reason");
     var withdraw = Withdraw.newBuilder().setLot(call.request().lot()).setVersion(seen(fields));
     call.command(
         call.request().command(fields).setWithdraw(withdraw).build(), LotRoutes::fullEntry);
   }
 
-  static void reoffer(Call call) {
+  static void reoffer(ApiCall call) {
     Request request = call.request();
     Fields fields =
         request
@@ -114,7 +114,7 @@ final class ClerkRoutes {
         });
   }
 
-  static void lowerReserve(Call call) {
+  static void lowerReserve(ApiCall call) {
     Fields fields = call.request().fields().only("reserve", "reason");
     var lower =
         LowerReserve.newBuilder()
@@ -124,7 +124,7 @@ final class ClerkRoutes {
         call.request().command(fields).setLowerReserve(lower).build(), LotRoutes::fullEntry);
   }
 
-  static void lowerMaximum(Call call) {
+  static void lowerMaximum(ApiCall call) {
     Fields fields = call.request().fields().only("amount", "bidder", "version", "reason");
     var lower =
         LowerMaximum.newBuilder()
@@ -136,12 +136,12 @@ final class ClerkRoutes {
         call.request().command(fields).setLowerMaximum(lower).build(), LotRoutes::fullEntry);
   }
 
-  static void pause(Call call) {
+  static void pause(ApiCall call) {
     var command = call.request().command(call.request().fields().only("reason"));
     call.command(command.setPause(Pause.getDefaultInstance()).build(), SaleRoutes::sale);
   }
 
-  static void resume(Call call) {
+  static void resume(ApiCall call) {
     var command = call.request().command(call.request().fields().only("reason"));
     call.command(command.setResume(Resume.getDefaultInstance()).build(), SaleRoutes::sale);
   }

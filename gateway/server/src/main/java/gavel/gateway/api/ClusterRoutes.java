@@ -1,7 +1,7 @@
 package gavel.gateway.api;
 
 import gavel.gateway.GatewayConfig;
-import gavel.gateway.json.Json;
+import gavel.gateway.json.JsonWriter;
 import gavel.gateway.json.Problem;
 import gavel.gateway.json.Times;
 import gavel.protocol.directory.Ask;
@@ -13,7 +13,7 @@ import gavel.routing.Router;
 final class ClusterRoutes {
   private ClusterRoutes() {}
 
-  static void gateways(Call call) {
+  static void gateways(ApiCall call) {
     GatewayConfig config = call.lane().config();
     Router router = call.lane().router();
     call.reply(
@@ -26,7 +26,7 @@ final class ClusterRoutes {
             }));
   }
 
-  static void status(Call call) {
+  static void status(ApiCall call) {
     String house = call.request().caller().house();
     call.ask(
         Ask.newBuilder().setClusterStatus(Ask.Empty.getDefaultInstance()).build(),
@@ -35,7 +35,7 @@ final class ClusterRoutes {
                 () -> Responses.ok(out -> status(out, answer.getCluster(), house)), call::reply));
   }
 
-  private static void status(Json out, ClusterStatus cluster, String house) {
+  private static void status(JsonWriter out, ClusterStatus cluster, String house) {
     out.objects(
         "nodes",
         cluster.getNodesList(),
@@ -50,11 +50,11 @@ final class ClusterRoutes {
     out.objects("shards", cluster.getShardsList(), (item, shard) -> shard(item, shard, house));
   }
 
-  private static void shard(Json out, ClusterStatus.ShardView shard, String house) {
+  private static void shard(JsonWriter out, ClusterStatus.ShardView shard, String house) {
     ShardRecord record = shard.getRecord();
     out.number("shard", record.getShard())
         .textOrNull("owner", shard.getOwner())
-        .number("fencing_token", shard.getToken())
+        .number("fencing_token", shard.getFencingToken())
         .texts("replicas", record.getVotersList())
         .texts("behind", shard.getBehindList())
         .number("lag", shard.getLag());
@@ -66,11 +66,11 @@ final class ClusterRoutes {
     }
   }
 
-  static void health(Call call) {
+  static void health(ApiCall call) {
     call.reply(Responses.ok(out -> out.text("gateway", call.lane().config().name())));
   }
 
-  static void readiness(Call call) {
+  static void readiness(ApiCall call) {
     if (!call.lane().router().isConnected()) {
       throw new Problem(
           503, "no_quorum", "this gateway hears from no ledger node, or only from a minority");

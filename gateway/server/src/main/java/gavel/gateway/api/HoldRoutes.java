@@ -14,11 +14,11 @@ final class HoldRoutes {
 
   private HoldRoutes() {}
 
-  static void get(Call call) {
+  static void get(ApiCall call) {
     call.query(call.request().query(Query.Kind.HOLD), HoldRoutes::holdOf);
   }
 
-  static void release(Call call) {
+  static void release(ApiCall call) {
     Fields fields = call.request().fields().only("version", "withdraw", "reason");
     if (!fields.has("withdraw")) {
       throw Problem.invalid("withdraw must list the lots that would sell goods twice, or be []");

@@ -34,7 +34,7 @@ final class Import {
     FullHttpResponse reply(Result result, List<Change> changes);
   }
 
-  private final Call call;
+  private final ApiCall call;
   private final List<ByteString> steps;
   private final Render render;
 
@@ -52,12 +52,12 @@ final class Import {
   private @Nullable Runnable detour;
 
   /** Encodes every step, so it belongs on a worker. */
-  Import(Call call, Command list, Render render) {
+  Import(ApiCall call, Command list, Render render) {
     this(call, list, null, render);
   }
 
   /** Likewise, with how a file was read, for the sale to keep with its answer. */
-  Import(Call call, Command list, @Nullable Reading reading, Render render) {
+  Import(ApiCall call, Command list, @Nullable Reading reading, Render render) {
     this.call = call;
     this.render = render;
     namesChanges = call.request().flag("dry_run");

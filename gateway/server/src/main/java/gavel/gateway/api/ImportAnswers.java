@@ -5,8 +5,8 @@ import gavel.catalogue.Fault;
 import gavel.catalogue.Listing;
 import gavel.catalogue.Preview;
 import gavel.catalogue.Question;
-import gavel.gateway.json.Answer;
-import gavel.gateway.json.Json;
+import gavel.gateway.json.JsonWriter;
+import gavel.gateway.json.RenderedAnswer;
 import gavel.gateway.json.SaleJson;
 import gavel.protocol.auction.Change;
 import gavel.protocol.auction.Imported;
@@ -27,7 +27,7 @@ final class ImportAnswers {
     if (refusal.getProblemsCount() > 0 && !refusal.getCode().equals("edited_meanwhile")) {
       return refusedBySale(listing, refusal);
     }
-    Imported.Builder imported = Call.unrefused(result).getImported().toBuilder();
+    Imported.Builder imported = ApiCall.unrefused(result).getImported().toBuilder();
     if (imported.getDryRun()) {
       return Responses.ok(
           out ->
@@ -57,8 +57,8 @@ final class ImportAnswers {
         });
   }
 
-  private static Json summary(
-      Json out, Imported imported, List<Change> changes, IntUnaryOperator rows) {
+  private static JsonWriter summary(
+      JsonWriter out, Imported imported, List<Change> changes, IntUnaryOperator rows) {
     out.number("rows", imported.getCreated() + imported.getUpdated() + imported.getUnchanged());
     SaleJson.imported(out, imported, changes, rows)
         .numberIfAny("approved", imported.getApproved())
@@ -68,7 +68,7 @@ final class ImportAnswers {
     return out;
   }
 
-  private static void encoding(Json out, String assumed) {
+  private static void encoding(JsonWriter out, String assumed) {
     if (!assumed.isEmpty()) {
       out.text("encoding", assumed);
     }
@@ -89,7 +89,8 @@ final class ImportAnswers {
         });
   }
 
-  private static FullHttpResponse refusal(List<Fault> faults, int unlisted, Consumer<Json> more) {
+  private static FullHttpResponse refusal(
+      List<Fault> faults, int unlisted, Consumer<JsonWriter> more) {
     int count = faults.size() + unlisted;
     String detail =
         "nothing was imported, because of %d %s in the file%s"
@@ -99,28 +100,28 @@ final class ImportAnswers {
                 unlisted == 0 ? "" : "; the first " + faults.size() + " are listed");
     return Responses.json(
         422,
-        Json.object(
+        JsonWriter.object(
             out ->
                 more.accept(
-                    Answer.heading(out, 422, "invalid_file", detail)
+                    RenderedAnswer.heading(out, 422, "invalid_file", detail)
                         .objects("errors", faults, ImportAnswers::fault))));
   }
 
-  private static void fault(Json out, Fault fault) {
+  private static void fault(JsonWriter out, Fault fault) {
     out.numberOrNull("row", fault.row())
         .textOrNull("column", fault.column())
         .textOrNull("cell", fault.cell())
         .text("message", fault.message());
   }
 
-  private static void question(Json out, Question question) {
+  private static void question(JsonWriter out, Question question) {
     out.text("name", question.name())
         .text("example", question.example())
         .textOrNull("field", question.field())
         .texts("choices", question.choices());
   }
 
-  private static void line(Json out, Preview.Line line) {
+  private static void line(JsonWriter out, Preview.Line line) {
     out.number("row", line.row()).text("about", line.about()).text("text", line.text());
   }
 }

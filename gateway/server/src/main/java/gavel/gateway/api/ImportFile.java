@@ -27,13 +27,13 @@ final class ImportFile {
     Listing<?> read(byte[] file, SaleView sale, Hints hints) throws BadFile;
   }
 
-  private final Call call;
+  private final ApiCall call;
   private final Request request;
   private final Reader reader;
   private final Hints hints;
   private final Command blank;
 
-  ImportFile(Call call, Reader reader) {
+  ImportFile(ApiCall call, Reader reader) {
     this.call = call;
     this.reader = reader;
     request = call.request();
@@ -91,7 +91,7 @@ final class ImportFile {
       return ImportAnswers.of(bad);
     }
     return unjudged == null
-        ? ImportAnswers.of(Call.unrefused(first).getImported())
+        ? ImportAnswers.of(ApiCall.unrefused(first).getImported())
         : ImportAnswers.of(unjudged, first, List.of());
   }
 

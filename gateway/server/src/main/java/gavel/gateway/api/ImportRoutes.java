@@ -13,15 +13,15 @@ final class ImportRoutes {
 
   private ImportRoutes() {}
 
-  static void catalogue(Call call) {
+  static void catalogue(ApiCall call) {
     new ImportFile(call, Catalogue::read).start();
   }
 
-  static void bidders(Call call) {
+  static void bidders(ApiCall call) {
     new ImportFile(call, BidderList::read).start();
   }
 
-  static void progress(Call call) {
+  static void progress(ApiCall call) {
     call.query(
         call.request().query(Query.Kind.IMPORT),
         result ->

@@ -10,7 +10,7 @@ import java.util.function.Consumer;
  * Repeats a request for as long as its sale is busy with an import, so that callers see a delay.
  */
 final class ImportWait {
-  private static final long PATIENCE_MILLIS = 30_000;
+  private static final long TIMEOUT_MILLIS = 30_000;
   private static final long MIN_PAUSE_MILLIS = 10;
   private static final long MAX_PAUSE_MILLIS = 200;
 
@@ -33,7 +33,7 @@ final class ImportWait {
           long waited = loop.millis() - start;
           if (outcome instanceof Outcome.Done<ByteString>(ByteString bytes)
               && bytes.equals(ImportSteps.WAIT)
-              && waited < PATIENCE_MILLIS) {
+              && waited < TIMEOUT_MILLIS) {
             onWait.run();
             long pause = Math.clamp(waited / 10, MIN_PAUSE_MILLIS, MAX_PAUSE_MILLIS);
             loop.schedule(pause * 1_000_000, () -> outlast(loop, start, attempt, onWait, done));

@@ -24,16 +24,16 @@ final class InvoiceRoutes {
   /** Lines take this many times their encoded size, once decoded and rendered. */
   private static final int HEAP_GROWTH = 5;
 
-  private final Call call;
+  private final ApiCall call;
   private final List<Invoice> invoices = new ArrayList<>();
 
   private long moment;
 
-  private InvoiceRoutes(Call call) {
+  private InvoiceRoutes(ApiCall call) {
     this.call = call;
   }
 
-  static void one(Call call) {
+  static void one(ApiCall call) {
     var reader = new InvoiceRoutes(call);
     reader.read(
         BidderRoutes.about(call.request(), Query.Kind.INVOICE),
@@ -47,7 +47,7 @@ final class InvoiceRoutes {
     call.offLane(() -> Responses.ok(out -> MoneyJson.invoice(out, invoice)), call::reply);
   }
 
-  static void list(Call call) {
+  static void list(ApiCall call) {
     var reader = new InvoiceRoutes(call);
     Query.Builder start = MomentCursor.split(call.request().query(Query.Kind.INVOICES));
     reader.moment = start.getMoment();
@@ -119,7 +119,7 @@ final class InvoiceRoutes {
   private void ask(Query.Builder query, Consumer<Result> next) {
     call.read(
         query.setMaxLines(LINES_A_READ).setMoment(moment),
-        Call::unrefused,
+        ApiCall::unrefused,
         result -> {
           call.gather((long) result.getSerializedSize() * HEAP_GROWTH);
           moment = result.getMoment();

@@ -1,12 +1,12 @@
 package gavel.gateway.api;
 
 import com.google.protobuf.ByteString;
-import gavel.auction.catalogue.Limits;
-import gavel.gateway.json.Answer;
+import gavel.auction.catalogue.SizeLimits;
 import gavel.gateway.json.Bids;
 import gavel.gateway.json.Fields;
 import gavel.gateway.json.LotJson;
 import gavel.gateway.json.Problem;
+import gavel.gateway.json.RenderedAnswer;
 import gavel.gateway.json.SaleJson;
 import gavel.protocol.auction.Change;
 import gavel.protocol.auction.Command;
@@ -30,7 +30,7 @@ final class LotRoutes {
 
   private LotRoutes() {}
 
-  static void bid(Call call) {
+  static void bid(ApiCall call) {
     Request request = call.request();
     String key = request.key();
     if (key == null) {
@@ -43,7 +43,7 @@ final class LotRoutes {
     condition(request, "Max-Total", 1).ifPresent(bid::setMaxTotal);
     condition(request, "Made-At", 1).ifPresent(bid::setMadeAt);
     condition(request, "Made-Ago", 1).ifPresent(bid::setMadeAgo);
-    call.bid(bid.build(), result -> Responses.of(Answer.of(result.getReceipt())));
+    call.bid(bid.build(), result -> Responses.of(RenderedAnswer.of(result.getReceipt())));
   }
 
   /**
@@ -68,7 +68,7 @@ final class LotRoutes {
   }
 
   /** Goes by the router's confirmation, which all who ask at once can share. */
-  static void state(Call call) {
+  static void state(ApiCall call) {
     Request request = call.request();
     Topic topic = Topic.newBuilder().setSale(request.sale()).setLot(request.lot()).build();
     call.lane().router().confirm(topic, call.then(view -> call.reply(state(topic, view))));
@@ -81,7 +81,7 @@ final class LotRoutes {
     return Responses.ok(out -> LotJson.state(out, LotJson.view(view)));
   }
 
-  static void entry(Call call) {
+  static void entry(ApiCall call) {
     call.query(
         call.request().query(Query.Kind.LOT).setLot(call.request().lot()), LotRoutes::fullEntry);
   }
@@ -90,7 +90,7 @@ final class LotRoutes {
     return Responses.ok(out -> LotJson.fullEntry(out, result.getLot()));
   }
 
-  static void list(Call call) {
+  static void list(ApiCall call) {
     call.query(call.request().query(Query.Kind.LOTS), LotRoutes::page);
   }
 
@@ -99,12 +99,12 @@ final class LotRoutes {
     return Responses.page("lots", result.getLots().getLotsList(), LotJson::fullEntry, next);
   }
 
-  static void history(Call call) {
+  static void history(ApiCall call) {
     call.query(
         call.request().query(Query.Kind.HISTORY).setLot(call.request().lot()), LotRoutes::events);
   }
 
-  static void bids(Call call) {
+  static void bids(ApiCall call) {
     call.query(
         call.request().query(Query.Kind.BIDS).setLot(call.request().lot()), LotRoutes::events);
   }
@@ -114,7 +114,7 @@ final class LotRoutes {
     return Responses.page("events", page.getEventsList(), LotJson::event, page.getNext());
   }
 
-  static void put(Call call) {
+  static void put(ApiCall call) {
     Request request = call.request();
     Fields fields = request.fields();
     call.withSale(
@@ -130,25 +130,25 @@ final class LotRoutes {
                         result.getCreated(), out -> LotJson.entry(out, result.getLot()))));
   }
 
-  static void putMany(Call call) {
+  static void putMany(ApiCall call) {
     call.withSale(sale -> putList(call, () -> putLots(call.request(), sale)));
   }
 
   /** Sends the list of lots or bidders that a worker reads from the request. */
-  static void putList(Call call, Supplier<Command> list) {
+  static void putList(ApiCall call, Supplier<Command> list) {
     call.offLane(
         () ->
             new Import(
                 call,
                 list.get(),
-                (result, changes) -> Call.respond(result, saved -> imported(saved, changes))),
+                (result, changes) -> ApiCall.respond(result, saved -> imported(saved, changes))),
         Import::start);
   }
 
   private static Command putLots(Request request, SaleView sale) {
     var zone = SaleJson.zone(sale);
     var lots = PutLots.newBuilder();
-    for (Fields lot : Fields.parseArray(request.body(), Limits.MAX_LIST)) {
+    for (Fields lot : Fields.parseArray(request.body(), SizeLimits.MAX_LIST)) {
       lots.addLots(LotJson.spec(lot.id("lot"), lot, zone));
     }
     return request.readBy(sale, request.command().setPutLots(lots));

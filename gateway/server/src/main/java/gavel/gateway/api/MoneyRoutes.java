@@ -12,13 +12,13 @@ import io.netty.handler.codec.http.FullHttpResponse;
 final class MoneyRoutes {
   private MoneyRoutes() {}
 
-  static void settlement(Call call) {
+  static void settlement(ApiCall call) {
     call.query(
         call.request().query(Query.Kind.SETTLEMENT).setLot(call.request().lot()),
         MoneyRoutes::settlementOf);
   }
 
-  static void adjust(Call call) {
+  static void adjust(ApiCall call) {
     Fields fields =
         call.request().fields().only("bidder", "paddle", "hammer", "premium", "tax", "reason");
     var adjust =
@@ -41,7 +41,7 @@ final class MoneyRoutes {
     return Responses.ok(out -> MoneyJson.settlement(out, result.getSettlement()));
   }
 
-  static void results(Call call) {
+  static void results(ApiCall call) {
     call.query(MomentCursor.split(call.request().query(Query.Kind.RESULTS)), LotRoutes::page);
   }
 }

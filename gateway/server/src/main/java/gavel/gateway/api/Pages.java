@@ -51,11 +51,11 @@ final class Pages {
 
   private Pages() {}
 
-  static Consumer<Call> page(String name) {
+  static Consumer<ApiCall> page(String name) {
     return call -> serve(call, "web/" + name + "/index.html");
   }
 
-  static void asset(Call call) {
+  static void asset(ApiCall call) {
     String name = "web/" + call.request().id("folder") + "/" + call.request().id("file");
     if (!ASSET.matcher(name).matches() && !name.equals(SIGN_OUT)) {
       throw Problem.notFound("there is no such file");
@@ -63,11 +63,11 @@ final class Pages {
     serve(call, name);
   }
 
-  static void openApi(Call call) {
+  static void openApi(ApiCall call) {
     serve(call, OPEN_API);
   }
 
-  static void home(Call call) {
+  static void home(ApiCall call) {
     FullHttpResponse response = Responses.bytes(302, HttpHeaderValues.TEXT_PLAIN);
     response
         .headers()
@@ -75,7 +75,7 @@ final class Pages {
     call.reply(response);
   }
 
-  private static void serve(Call call, String name) {
+  private static void serve(ApiCall call, String name) {
     File file = files.get(name);
     if (file != null) {
       call.reply(response(call, name, file));
@@ -101,7 +101,7 @@ final class Pages {
     }
   }
 
-  private static FullHttpResponse response(Call call, String name, File file) {
+  private static FullHttpResponse response(ApiCall call, String name, File file) {
     String type = TYPES.getOrDefault(name.substring(name.lastIndexOf('.') + 1), "text/plain");
     FullHttpResponse response = Responses.bytes(200, type, file.bytes);
     response

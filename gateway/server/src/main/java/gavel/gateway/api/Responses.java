@@ -1,7 +1,7 @@
 package gavel.gateway.api;
 
-import gavel.gateway.json.Answer;
-import gavel.gateway.json.Json;
+import gavel.gateway.json.JsonWriter;
+import gavel.gateway.json.RenderedAnswer;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -23,22 +23,22 @@ final class Responses {
 
   private Responses() {}
 
-  static FullHttpResponse of(Answer answer) {
+  static FullHttpResponse of(RenderedAnswer answer) {
     return json(answer.status(), answer.body());
   }
 
-  static FullHttpResponse ok(Consumer<Json> members) {
-    return json(200, Json.object(members));
+  static FullHttpResponse ok(Consumer<JsonWriter> members) {
+    return json(200, JsonWriter.object(members));
   }
 
   /** 201 if the request made something new, and otherwise 200. */
-  static FullHttpResponse saved(boolean created, Consumer<Json> members) {
-    return json(created ? 201 : 200, Json.object(members));
+  static FullHttpResponse saved(boolean created, Consumer<JsonWriter> members) {
+    return json(created ? 201 : 200, JsonWriter.object(members));
   }
 
   /** One page of a list. An empty {@code next} marks the last. */
   static <T> FullHttpResponse page(
-      String name, Iterable<T> items, BiConsumer<Json, T> item, String next) {
+      String name, Iterable<T> items, BiConsumer<JsonWriter, T> item, String next) {
     return ok(out -> out.objects(name, items, item).textOrNull("next", next));
   }
 

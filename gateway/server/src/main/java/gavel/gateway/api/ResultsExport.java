@@ -40,19 +40,19 @@ final class ResultsExport {
   private static final Pattern FORMULA =
       Pattern.compile("(^|[;\\t\\r\\n])(?=[\\p{Z}\\s\"]*+[-=+@＝＋－＠])");
 
-  private final Call call;
+  private final ApiCall call;
   private final SaleView sale;
   private final List<byte[]> parts = new ArrayList<>();
   private long bytes;
 
   private record Rows(String text, String next) {}
 
-  private ResultsExport(Call call, SaleView sale) {
+  private ResultsExport(ApiCall call, SaleView sale) {
     this.call = call;
     this.sale = sale;
   }
 
-  static void start(Call call) {
+  static void start(ApiCall call) {
     // Excel needs the mark to read UTF-8; other programs take it for part of the first heading.
     String mark = call.request().flag("bom") ? "\uFEFF" : "";
     call.withSale(
@@ -67,7 +67,7 @@ final class ResultsExport {
     call.read(
         MomentCursor.split(call.request().query(Query.Kind.RESULTS).setAfter(cursor))
             .setLimit(PAGE),
-        result -> rows(Call.unrefused(result).getLots(), result.getMoment()),
+        result -> rows(ApiCall.unrefused(result).getLots(), result.getMoment()),
         this::add);
   }
 

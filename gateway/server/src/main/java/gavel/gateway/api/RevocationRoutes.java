@@ -1,7 +1,7 @@
 package gavel.gateway.api;
 
 import gavel.gateway.json.Fields;
-import gavel.gateway.json.Json;
+import gavel.gateway.json.JsonWriter;
 import gavel.gateway.json.Problem;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
@@ -20,7 +20,7 @@ import java.util.UUID;
 final class RevocationRoutes {
   private RevocationRoutes() {}
 
-  static void revoke(Call call) {
+  static void revoke(ApiCall call) {
     Request request = call.request();
     Fields fields = request.fields().only("bidder", "staff");
     boolean staff = fields.has("staff");
@@ -46,7 +46,7 @@ final class RevocationRoutes {
             outcome -> call.step(() -> revoked(call, asked, outcome)));
   }
 
-  private static void revoked(Call call, Revocation asked, Outcome<Answer> outcome) {
+  private static void revoked(ApiCall call, Revocation asked, Outcome<Answer> outcome) {
     if (!(outcome instanceof Outcome.Done<Answer>(Answer answer))) {
       throw Problem.of(Failure.OUTCOME_UNKNOWN);
     }
@@ -61,14 +61,14 @@ final class RevocationRoutes {
     call.reply(Responses.ok(out -> revocation(out, first)));
   }
 
-  static void history(Call call) {
+  static void history(ApiCall call) {
     String after = call.request().parameter("after");
     collect(
         call, after.isEmpty() ? 0 : DirectoryCursor.open(after, secrets(call)), new ArrayList<>());
   }
 
   /** The directory lists all houses' revocations together, so a page may take several of its. */
-  private static void collect(Call call, long since, List<Fact> found) {
+  private static void collect(ApiCall call, long since, List<Fact> found) {
     int limit = call.request().limit();
     String house = call.request().caller().house();
     var news = ListRevocations.newBuilder().setSince(since).setConfirmed(true);
@@ -90,19 +90,19 @@ final class RevocationRoutes {
         });
   }
 
-  private static void reply(Call call, List<Fact> page, String next) {
+  private static void reply(ApiCall call, List<Fact> page, String next) {
     call.reply(
         Responses.page(
             "revocations", page, (out, fact) -> revocation(out, fact.getRevocation()), next));
   }
 
-  private static void revocation(Json out, Revocation revocation) {
+  private static void revocation(JsonWriter out, Revocation revocation) {
     out.text(revocation.getStaff() ? "staff" : "bidder", revocation.getName())
         .textIfAny("by", revocation.getBy())
         .time("at", revocation.getAt());
   }
 
-  private static List<String> secrets(Call call) {
+  private static List<String> secrets(ApiCall call) {
     return call.lane().config().tokenSecrets();
   }
 }

@@ -18,13 +18,13 @@ record Route(
     HttpMethod method,
     List<String> segments,
     @Nullable Role role,
-    Consumer<Call> handler,
+    Consumer<ApiCall> handler,
     List<String> query,
     int maxBody) {
   static final int SMALL_BODY = 256 << 10;
   static final int LARGE_BODY = 32 << 20;
 
-  static Route of(HttpMethod method, String path, @Nullable Role role, Consumer<Call> handler) {
+  static Route of(HttpMethod method, String path, @Nullable Role role, Consumer<ApiCall> handler) {
     return new Route(method, Target.split(path), role, handler, List.of(), SMALL_BODY);
   }
 

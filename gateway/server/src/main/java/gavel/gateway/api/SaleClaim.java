@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 final class SaleClaim {
   private SaleClaim() {}
 
-  static void check(Call call, Runnable ifFree, Runnable ifOwn, Runnable ifTaken) {
+  static void check(ApiCall call, Runnable ifFree, Runnable ifOwn, Runnable ifTaken) {
     Consumer<Outcome<ByteString>> placed =
         call.then(
             bytes -> {
@@ -38,7 +38,7 @@ final class SaleClaim {
         });
   }
 
-  private static boolean isOwn(Call call, Result sale) {
-    return Call.unrefused(sale).getSale().getHouse().equals(call.request().caller().house());
+  private static boolean isOwn(ApiCall call, Result sale) {
+    return ApiCall.unrefused(sale).getSale().getHouse().equals(call.request().caller().house());
   }
 }

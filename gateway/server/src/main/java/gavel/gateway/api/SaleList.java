@@ -4,14 +4,14 @@ import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
 import gavel.auction.catalogue.ImportSteps;
 import gavel.gateway.json.Bids;
-import gavel.gateway.json.Json;
+import gavel.gateway.json.JsonWriter;
 import gavel.gateway.json.SaleJson;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Result;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.ListSales;
-import gavel.protocol.directory.SaleRecord;
+import gavel.protocol.directory.SalePlacement;
 import gavel.routing.Outcome;
 import io.netty.handler.codec.http.FullHttpResponse;
 import java.util.ArrayList;
@@ -24,16 +24,16 @@ import java.util.function.Consumer;
  * One page of a house's sales: their ids from the directory, and the rest from each one's shard.
  */
 final class SaleList {
-  private final Call call;
+  private final ApiCall call;
   private final Answer.Sales listed;
   private final Map<String, Outcome<ByteString>> answers = new HashMap<>();
 
-  private SaleList(Call call, Answer.Sales listed) {
+  private SaleList(ApiCall call, Answer.Sales listed) {
     this.call = call;
     this.listed = listed;
   }
 
-  static void start(Call call) {
+  static void start(ApiCall call) {
     Request request = call.request();
     String after = request.parameter("after");
     var ask =
@@ -47,7 +47,7 @@ final class SaleList {
   }
 
   private void askShards() {
-    for (SaleRecord sale : listed.getSalesList()) {
+    for (SalePlacement sale : listed.getSalesList()) {
       var query =
           Query.newBuilder()
               .setActor(call.request().caller().actor())
@@ -71,8 +71,8 @@ final class SaleList {
 
   /** A sale that cannot be read just now is listed; one that this house never created is not. */
   private FullHttpResponse page() {
-    List<Consumer<Json>> sales = new ArrayList<>();
-    for (SaleRecord sale : listed.getSalesList()) {
+    List<Consumer<JsonWriter>> sales = new ArrayList<>();
+    for (SalePlacement sale : listed.getSalesList()) {
       if (answers.get(sale.getSale()) instanceof Outcome.Done<ByteString>(ByteString bytes)
           && !bytes.equals(ImportSteps.WAIT)
           && !bytes.equals(AuctionMachine.AWAITING_BOOKS)) {
@@ -91,7 +91,7 @@ final class SaleList {
         listed.getNext() == 0 ? "" : DirectoryCursor.seal(listed.getNext(), secrets(call)));
   }
 
-  private static List<String> secrets(Call call) {
+  private static List<String> secrets(ApiCall call) {
     return call.lane().config().tokenSecrets();
   }
 }

@@ -8,16 +8,16 @@ import gavel.gateway.json.SaleJson;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Result;
+import gavel.routing.ConfirmedOwner;
 import gavel.routing.Failure;
 import gavel.routing.Outcome;
-import gavel.routing.Owner;
 import io.netty.handler.codec.http.FullHttpResponse;
 
 /** A sale as a whole. */
 final class SaleRoutes {
   private SaleRoutes() {}
 
-  static void put(Call call) {
+  static void put(ApiCall call) {
     Request request = call.request();
     Command command = request.command().setPutSale(SaleJson.terms(request.fields())).build();
     String currency = command.getPutSale().getCurrency();
@@ -52,7 +52,7 @@ final class SaleRoutes {
     };
   }
 
-  static void get(Call call) {
+  static void get(ApiCall call) {
     call.query(call.request().query(Query.Kind.SALE), SaleRoutes::sale);
   }
 
@@ -60,17 +60,17 @@ final class SaleRoutes {
     return Responses.saved(result.getCreated(), out -> SaleJson.sale(out, result.getSale()));
   }
 
-  static void summary(Call call) {
+  static void summary(ApiCall call) {
     call.query(
         call.request().query(Query.Kind.SUMMARY),
         result -> Responses.ok(out -> SaleJson.summary(out, result.getSummary())));
   }
 
-  static void history(Call call) {
+  static void history(ApiCall call) {
     call.query(call.request().query(Query.Kind.HISTORY), LotRoutes::events);
   }
 
-  static void owner(Call call) {
+  static void owner(ApiCall call) {
     call.withSale(
         sale ->
             call.route(
@@ -78,11 +78,11 @@ final class SaleRoutes {
                     router.owner(sale.getSale(), call.then(owner -> call.reply(owner(owner))))));
   }
 
-  private static FullHttpResponse owner(Owner owner) {
+  private static FullHttpResponse owner(ConfirmedOwner owner) {
     return Responses.ok(
         out ->
             out.text("node", owner.node())
-                .number("fencing_token", owner.token())
+                .number("fencing_token", owner.fencingToken())
                 .texts("replicas", owner.replicas())
                 .number("shard", owner.shard()));
   }

@@ -30,7 +30,7 @@ final class TokenRoutes {
 
   private TokenRoutes() {}
 
-  static void issue(Call call) {
+  static void issue(ApiCall call) {
     Caller issuer = call.request().caller();
     Fields fields = call.request().fields().only("bidder", "staff", "role", "sale", "expires_in_s");
     if (fields.has("bidder") == fields.has("staff") || fields.has("role") != fields.has("staff")) {
@@ -50,7 +50,7 @@ final class TokenRoutes {
   }
 
   /** Catches up first, or a revocation just made elsewhere would end the new token too. */
-  private static void withLineage(Call call, String name, Role role, Consumer<Lineage> next) {
+  private static void withLineage(ApiCall call, String name, Role role, Consumer<Lineage> next) {
     Revocations revocations = call.lane().tokens().revocations();
     Caller issuer = call.request().caller();
     Runnable issue =
@@ -61,18 +61,18 @@ final class TokenRoutes {
     revocations.catchUp(call.lane().loop(), () -> call.step(issue));
   }
 
-  private static long expiry(Call call, Fields fields) {
+  private static long expiry(ApiCall call, Fields fields) {
     long seconds =
         fields.optionalNumber(
             "expires_in_s", 1, LONGEST_LIFE.toSeconds(), DEFAULT_LIFE.toSeconds());
     return call.lane().loop().wallMillis() + seconds * 1000;
   }
 
-  static void link(Call call) {
+  static void link(ApiCall call) {
     call.withSale(sale -> link(call, sale));
   }
 
-  private static void link(Call call, SaleView sale) {
+  private static void link(ApiCall call, SaleView sale) {
     Fields fields = call.request().fields().only("bidder", "expires_in_s");
     String id = UUID.randomUUID().toString();
     String bidder = fields.id("bidder");
@@ -90,7 +90,7 @@ final class TokenRoutes {
         });
   }
 
-  private static void keep(Call call, SaleView sale, SignInLink link) {
+  private static void keep(ApiCall call, SaleView sale, SignInLink link) {
     Request request = call.request();
     // A sale has no revision until its shard can keep a link.
     if (request.key() == null || sale.getRevision() == 0) {
@@ -102,13 +102,13 @@ final class TokenRoutes {
     }
   }
 
-  private static FullHttpResponse signed(Call call, String unsigned) {
+  private static FullHttpResponse signed(ApiCall call, String unsigned) {
     String link = SignInLink.sign(unsigned, call.lane().config().tokenSecrets());
     return Responses.ok(out -> out.text("link", link));
   }
 
   /** The sale's log gives a link to the first device that asks, which may then ask again. */
-  static void useLink(Call call) {
+  static void useLink(ApiCall call) {
     Fields fields = call.request().fields().only("link", "device");
     long now = call.lane().loop().wallMillis();
     SignInLink link =
@@ -139,13 +139,13 @@ final class TokenRoutes {
               if (result.getRefusal().getCode().equals("key_reused")) {
                 throw new Problem(409, "link_used", "this sign-in link has already been used");
               }
-              Call.unrefused(result);
+              ApiCall.unrefused(result);
               reply(call, bidder);
             }));
   }
 
   /** Signs anyone in to a demo sale, as a new guest whose name they cannot choose. */
-  static void demo(Call call) {
+  static void demo(ApiCall call) {
     if (!call.lane().config().demo()) {
       throw Problem.notFound("this gateway runs no demo");
     }
@@ -158,12 +158,12 @@ final class TokenRoutes {
     reply(call, new Caller(DEMO_HOUSE, guest, Role.BIDDER, sale, expiresAt, Lineage.UNDATED));
   }
 
-  private static void reply(Call call, Caller holder) {
+  private static void reply(ApiCall call, Caller holder) {
     String token = call.lane().tokens().issue(holder);
     call.reply(Responses.ok(out -> out.text("token", token)));
   }
 
-  static void me(Call call) {
+  static void me(ApiCall call) {
     Caller caller = call.request().caller();
     call.reply(
         Responses.ok(

@@ -25,7 +25,7 @@ final class RevocationFeed {
   private static final long POLL_NANOS = 250_000_000;
 
   /** How long the directory's owner is awaited. By then polls have brought what the copies know. */
-  private static final long PATIENCE_NANOS = 1_000_000_000;
+  private static final long TIMEOUT_NANOS = 1_000_000_000;
 
   final CompletableFuture<Void> firstRead = new CompletableFuture<>();
   final Doubt doubt;
@@ -57,7 +57,7 @@ final class RevocationFeed {
         () -> {
           if (nextConfirmed == null) {
             var confirmed = new CompletableFuture<Void>();
-            loop.schedule(PATIENCE_NANOS, () -> confirmed.complete(null));
+            loop.schedule(TIMEOUT_NANOS, () -> confirmed.complete(null));
             nextConfirmed = confirmed;
           }
           var _ = nextConfirmed.thenRun(then);

@@ -13,7 +13,7 @@ public final class BidderJson {
 
   private BidderJson() {}
 
-  public static void registration(Json out, Registration registration) {
+  public static void registration(JsonWriter out, Registration registration) {
     out.text("sale", registration.getSale())
         .text("bidder", registration.getBidder())
         .textOrNull("name", registration.getName())
@@ -71,7 +71,7 @@ public final class BidderJson {
     return (int) fields.number("paddle", 1, 999_999_999);
   }
 
-  public static void bid(Json out, MyBid bid) {
+  public static void bid(JsonWriter out, MyBid bid) {
     out.word("standing", bid.getStanding())
         .numberIfAny("amount", bid.getAmount())
         .word("kind", bid.getKind())

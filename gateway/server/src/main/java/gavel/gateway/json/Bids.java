@@ -2,7 +2,7 @@ package gavel.gateway.json;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import gavel.auction.catalogue.Limits;
+import gavel.auction.catalogue.SizeLimits;
 import gavel.gateway.auth.Caller;
 import gavel.gateway.auth.Role;
 import gavel.protocol.auction.Bid;
@@ -13,7 +13,7 @@ import java.util.List;
 
 /** A bid's way in and out, shared by HTTP and the stream. */
 public final class Bids {
-  public static final int MAX_KEY_CHARS = Limits.MAX_KEY;
+  public static final int MAX_KEY_CHARS = SizeLimits.MAX_KEY;
 
   private static final List<BidKind> KINDS = List.of(BidKind.EXACT, BidKind.MAX);
 
@@ -46,8 +46,10 @@ public final class Bids {
     return key.length() >= 2 && key.startsWith("\"") && key.endsWith("\"");
   }
 
-  public static Answer answer(Result result) {
-    return result.hasReceipt() ? Answer.of(result.getReceipt()) : Answer.of(result.getRefusal());
+  public static RenderedAnswer answer(Result result) {
+    return result.hasReceipt()
+        ? RenderedAnswer.of(result.getReceipt())
+        : RenderedAnswer.of(result.getRefusal());
   }
 
   /** Decodes what a ledger answered. */

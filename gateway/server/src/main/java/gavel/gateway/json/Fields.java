@@ -1,6 +1,6 @@
 package gavel.gateway.json;
 
-import gavel.auction.catalogue.Limits;
+import gavel.auction.catalogue.SizeLimits;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,13 +17,13 @@ import tools.jackson.databind.json.JsonMapper;
  */
 public final class Fields {
   /** The largest whole number that JavaScript holds exactly. */
-  public static final long MAX_MONEY = Limits.MAX_AMOUNT;
+  public static final long MAX_MONEY = SizeLimits.MAX_AMOUNT;
 
   public static final int MAX_LINE_CHARS = 1_000;
   public static final int MAX_PROSE_CHARS = 20_000;
 
   private static final JsonMapper MAPPER =
-      JsonMapper.builder(Json.FACTORY.copy())
+      JsonMapper.builder(JsonWriter.FACTORY.copy())
           .enable(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY)
           .build();
 
@@ -49,8 +49,8 @@ public final class Fields {
 
   /** Checks the id of a sale, lot or bidder. */
   public static String checkId(String name, String id) {
-    checkText(name, id, Limits.MAX_ID);
-    if (id.equals(".") || id.equals("..") || !Limits.isId(id)) {
+    checkText(name, id, SizeLimits.MAX_ID);
+    if (id.equals(".") || id.equals("..") || !SizeLimits.isId(id)) {
       throw Problem.invalid(name + " may not be '.' or '..', or hold control characters");
     }
     return id;
@@ -123,11 +123,12 @@ public final class Fields {
 
   static <E extends Enum<E>> E choose(String name, String word, List<E> choices) {
     for (E choice : choices) {
-      if (Json.wordFor(choice).equals(word)) {
+      if (JsonWriter.wordFor(choice).equals(word)) {
         return choice;
       }
     }
-    throw Problem.invalid(name + " must be one of " + choices.stream().map(Json::wordFor).toList());
+    throw Problem.invalid(
+        name + " must be one of " + choices.stream().map(JsonWriter::wordFor).toList());
   }
 
   /** A choice whose default is the first. */

@@ -8,14 +8,14 @@ import gavel.protocol.auction.Settlement;
 public final class HoldJson {
   private HoldJson() {}
 
-  public static void hold(Json out, Hold hold) {
+  public static void hold(JsonWriter out, Hold hold) {
     out.flag("held", hold.getDisputesCount() > 0)
         .number("version", hold.getVersion())
         .objects("disputes", hold.getDisputesList(), HoldJson::dispute)
         .objects("lost_lots", hold.getLostLotsList(), HoldJson::booking);
   }
 
-  private static void dispute(Json out, Dispute dispute) {
+  private static void dispute(JsonWriter out, Dispute dispute) {
     out.word("kind", dispute.getKind()).textIfAny("reoffered_as", dispute.getReofferedAs());
     if (dispute.hasLedgers()) {
       out.nested("ledgers", side -> booking(side, dispute.getLedgers()));
@@ -25,7 +25,7 @@ public final class HoldJson {
     }
   }
 
-  private static void booking(Json out, Settlement booking) {
+  private static void booking(JsonWriter out, Settlement booking) {
     out.text("id", booking.getId())
         .text("lot", booking.getLot())
         .word("outcome", booking.getOutcome())

@@ -25,11 +25,11 @@ public final class LotJson {
 
   /** The stream's {@code lot} message. */
   public static byte[] message(LotView view) {
-    return Json.object(out -> state(out.text("type", "lot"), view));
+    return JsonWriter.object(out -> state(out.text("type", "lot"), view));
   }
 
   /** The public state. It never names the leader. */
-  public static void state(Json out, LotView view) {
+  public static void state(JsonWriter out, LotView view) {
     out.text("sale", view.getSale())
         .text("lot", view.getLot())
         .text("title", view.getTitle())
@@ -52,7 +52,7 @@ public final class LotJson {
   }
 
   /** The state and the public part of the catalogue entry. */
-  public static void entry(Json out, LotEntry entry) {
+  public static void entry(JsonWriter out, LotEntry entry) {
     LotSpec spec = entry.getSpec();
     state(out, entry.getView());
     out.number("opening", spec.getOpening())
@@ -70,7 +70,7 @@ public final class LotJson {
   }
 
   /** The entry, and whatever else the ledger told this caller: nothing, unless they are staff. */
-  public static void fullEntry(Json out, LotEntry entry) {
+  public static void fullEntry(JsonWriter out, LotEntry entry) {
     entry(out, entry);
     out.numberIfAny("reserve", entry.getSpec().getReserve())
         .textIfAny("consignor", entry.getSpec().getConsignor())
@@ -83,19 +83,19 @@ public final class LotJson {
     }
   }
 
-  private static void carried(Json out, LotEntry.Carried carried) {
+  private static void carried(JsonWriter out, LotEntry.Carried carried) {
     out.number("bids", carried.getBids())
         .number("dropped", carried.getDropped())
         .objects("dropped_bids", carried.getDroppedBidsList(), LotJson::droppedBid);
   }
 
-  private static void droppedBid(Json out, DroppedBid bid) {
+  private static void droppedBid(JsonWriter out, DroppedBid bid) {
     out.number("sequence", bid.getSequence()).textIfAny("bidder", bid.getBidder());
     ownDroppedBid(out, bid);
   }
 
   /** As its bidder is told of it. */
-  public static void ownDroppedBid(Json out, DroppedBid bid) {
+  public static void ownDroppedBid(JsonWriter out, DroppedBid bid) {
     out.numberIfAny("amount", bid.getAmount())
         .word("kind", bid.getKind())
         .text("code", bid.getCode());
@@ -135,7 +135,7 @@ public final class LotJson {
         .build();
   }
 
-  public static void event(Json out, Event event) {
+  public static void event(JsonWriter out, Event event) {
     out.word("type", event.getType())
         .number("sequence", event.getSequence())
         .time("at", event.getAt())

@@ -10,7 +10,7 @@ public final class MoneyJson {
   private MoneyJson() {}
 
   /** The settlement as frozen at the close, and the adjustments made since. */
-  public static void settlement(Json out, SettlementView view) {
+  public static void settlement(JsonWriter out, SettlementView view) {
     Settlement settlement = view.getSettlement();
     out.text("id", settlement.getId())
         .text("status", status(view.getSettled()))
@@ -35,7 +35,7 @@ public final class MoneyJson {
                     .textIfAny("reason", adjustment.getReason()));
   }
 
-  public static void invoice(Json out, Invoice invoice) {
+  public static void invoice(JsonWriter out, Invoice invoice) {
     out.text("sale", invoice.getSale())
         .text("currency", invoice.getCurrency())
         .nested("buyer", buyer -> BidderJson.registration(buyer, invoice.getBuyer()))
@@ -58,7 +58,7 @@ public final class MoneyJson {
     return settled ? "settled" : "pending";
   }
 
-  static Json amounts(Json out, Amounts amounts) {
+  static JsonWriter amounts(JsonWriter out, Amounts amounts) {
     return out.number("hammer", amounts.getHammer())
         .number("premium", amounts.getPremium())
         .number("tax", amounts.getTax())

@@ -116,7 +116,7 @@ public final class SaleJson {
   }
 
   /** All that changes only with the sale's edition. */
-  public static Json terms(Json out, SaleView sale) {
+  public static JsonWriter terms(JsonWriter out, SaleView sale) {
     SaleTerms terms = sale.getTerms();
     out.text("sale", sale.getSale())
         .text("house", sale.getHouse())
@@ -156,7 +156,7 @@ public final class SaleJson {
         .number("edition", sale.getEdition());
   }
 
-  public static void sale(Json out, SaleView sale) {
+  public static void sale(JsonWriter out, SaleView sale) {
     terms(out, sale)
         .flag("paused", sale.getPaused())
         .textOrNull("current_lot", sale.getCurrentLot())
@@ -165,7 +165,7 @@ public final class SaleJson {
         .time("created_at", sale.getCreatedAt());
   }
 
-  public static void summary(Json out, SaleSummary summary) {
+  public static void summary(JsonWriter out, SaleSummary summary) {
     out.nested("sale", sale -> sale(sale, summary.getSale()))
         .numberIfAny("revision", summary.getSale().getRevision())
         .number("sold", summary.getSold())
@@ -185,8 +185,8 @@ public final class SaleJson {
   }
 
   /** {@code rows} gives the row in the file for a place in the list, or 0 if there is no file. */
-  public static Json imported(
-      Json out, Imported imported, List<Change> changes, IntUnaryOperator rows) {
+  public static JsonWriter imported(
+      JsonWriter out, Imported imported, List<Change> changes, IntUnaryOperator rows) {
     out.number("created", imported.getCreated())
         .number("updated", imported.getUpdated())
         .number("unchanged", imported.getUnchanged())
@@ -196,7 +196,7 @@ public final class SaleJson {
         : out;
   }
 
-  private static void change(Json out, Change change, IntUnaryOperator rows) {
+  private static void change(JsonWriter out, Change change, IntUnaryOperator rows) {
     out.numberIfAny("row", rows.applyAsInt(change.getIndex()))
         .text("id", change.getId())
         .text("field", change.getField());
@@ -204,7 +204,7 @@ public final class SaleJson {
     value(out, "to", change.getTo());
   }
 
-  private static void value(Json out, String name, Change.Value value) {
+  private static void value(JsonWriter out, String name, Change.Value value) {
     switch (value.getKindCase()) {
       case AMOUNT -> out.number(name, value.getAmount());
       case TIME -> out.time(name, value.getTime());

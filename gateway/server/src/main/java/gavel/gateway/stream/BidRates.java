@@ -24,7 +24,7 @@ public final class BidRates {
 
   private final int perSecond;
   private final LongSupplier nanos;
-  private final Cache<Bidders.Id, Allowance> allowances =
+  private final Cache<Bidders.Id, TokenBucket> buckets =
       Caffeine.newBuilder().maximumSize(REMEMBERED_BIDDERS).executor(Runnable::run).build();
 
   public BidRates(int perSecond, LongSupplier nanos) {
@@ -54,18 +54,18 @@ public final class BidRates {
 
   private long spend(Caller bidder, int overdraft, int bids) {
     long now = nanos.getAsLong();
-    Allowance allowance =
-        allowances.get(
+    TokenBucket bucket =
+        buckets.get(
             new Bidders.Id(bidder.house(), bidder.name()),
-            _ -> new Allowance(perSecond, BURST_SECONDS, now));
-    synchronized (allowance) {
-      if (allowance.isOverdrawnBy(overdraft, now)) {
+            _ -> new TokenBucket(perSecond, BURST_SECONDS, now));
+    synchronized (bucket) {
+      if (bucket.isOverdrawnBy(overdraft, now)) {
         throw new Problem(
             429,
             "rate_limited",
             "over the limit of " + perSecond + " bids a second; this attempt was not recorded");
       }
-      return allowance.spend(bids, now);
+      return bucket.spend(bids, now);
     }
   }
 }

@@ -11,14 +11,14 @@ final class Bidders {
   record Id(String house, String name) {}
 
   /** One bidder's screens share an allowance, so that opening more gains a flood nothing. */
-  record Bidder(Id id, Allowance allowance, List<Screen> screens) {}
+  record Bidder(Id id, TokenBucket bucket, List<Screen> screens) {}
 
   private final Map<Id, Bidder> signedIn = new HashMap<>();
 
   Bidder signIn(Id id, Screen screen, long now) {
     Bidder bidder =
         signedIn.computeIfAbsent(
-            id, _ -> new Bidder(id, new Allowance(Allowance.BIDDER, now), new ArrayList<>(1)));
+            id, _ -> new Bidder(id, new TokenBucket(TokenBucket.BIDDER, now), new ArrayList<>(1)));
     bidder.screens().add(screen);
     return bidder;
   }

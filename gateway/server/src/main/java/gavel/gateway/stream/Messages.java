@@ -1,12 +1,12 @@
 package gavel.gateway.stream;
 
 import gavel.auction.state.Editions;
-import gavel.gateway.json.Answer;
 import gavel.gateway.json.Bids;
 import gavel.gateway.json.Fields;
-import gavel.gateway.json.Json;
+import gavel.gateway.json.JsonWriter;
 import gavel.gateway.json.LotJson;
 import gavel.gateway.json.Problem;
+import gavel.gateway.json.RenderedAnswer;
 import gavel.gateway.json.SaleJson;
 import gavel.gateway.json.Times;
 import gavel.protocol.auction.DroppedBid;
@@ -29,7 +29,7 @@ final class Messages {
 
   static byte[] sale(Edition edition, long readWithinMillis) {
     return Frames.text(
-        Json.object(
+        JsonWriter.object(
             out ->
                 SaleJson.terms(out.text("type", "sale"), edition.getSale())
                     .texts("revised", edition.getRevisedList())
@@ -42,18 +42,18 @@ final class Messages {
 
   static byte[] notice(String type, LotView view, String reason) {
     return Frames.text(
-        Json.object(out -> about(out.text("type", type), view).textIfAny("reason", reason)));
+        JsonWriter.object(out -> about(out.text("type", type), view).textIfAny("reason", reason)));
   }
 
   static byte[] bidDropped(LotView view, DroppedBid bid) {
     return Frames.text(
-        Json.object(
+        JsonWriter.object(
             out -> LotJson.ownDroppedBid(about(out.text("type", "bid_dropped"), view), bid)));
   }
 
   static byte[] standing(LotView view, String bidder, Watch.Standing standing) {
     return Frames.text(
-        Json.object(
+        JsonWriter.object(
             out ->
                 about(out.text("type", "standing"), view)
                     .text("bidder", bidder)
@@ -63,7 +63,7 @@ final class Messages {
                     .numberIfAny("turn", view.getTurn())));
   }
 
-  private static Json about(Json out, LotView view) {
+  private static JsonWriter about(JsonWriter out, LotView view) {
     long price = view.getAdjustments() > 0 ? view.getAdjustedHammer() : view.getPrice();
     return out.text("sale", view.getSale())
         .text("lot", view.getLot())
@@ -73,12 +73,12 @@ final class Messages {
 
   static byte[] noLot(Topic topic) {
     return Frames.text(
-        Json.object(out -> out.text("type", "no_lot").text("sale", topic.getSale())));
+        JsonWriter.object(out -> out.text("type", "no_lot").text("sale", topic.getSale())));
   }
 
   static byte[] stale(Topic topic) {
     return Frames.text(
-        Json.object(
+        JsonWriter.object(
             out ->
                 out.text("type", "stale")
                     .text("sale", topic.getSale())
@@ -86,7 +86,7 @@ final class Messages {
   }
 
   static byte[] reconnect() {
-    return Frames.text(Json.object(out -> out.text("type", "reconnect")));
+    return Frames.text(JsonWriter.object(out -> out.text("type", "reconnect")));
   }
 
   static byte[] pong(String idAsJson, long serverTime) {
@@ -100,18 +100,18 @@ final class Messages {
   }
 
   static byte[] error(Problem problem) {
-    return Frames.text(Answer.of(problem).message());
+    return Frames.text(RenderedAnswer.of(problem).message());
   }
 
   static byte[] error(Problem problem, Topic topic) {
     String lot = topic.getLot().equals(Editions.TOPIC) ? "" : topic.getLot();
-    return Frames.text(Answer.of(problem).message(topic.getSale(), lot, ""));
+    return Frames.text(RenderedAnswer.of(problem).message(topic.getSale(), lot, ""));
   }
 
   /** Names as much of the refused message as can be read, so that the client can match it. */
   static byte[] error(Problem problem, Fields refused) {
     return Frames.text(
-        Answer.of(problem)
+        RenderedAnswer.of(problem)
             .message(echo(refused, "sale"), echo(refused, "lot"), echo(refused, "key")));
   }
 

@@ -25,7 +25,7 @@ final class Pacer {
   private static final int PASSES = 7;
 
   /** How long an overdue ping may hold the sweep up. */
-  static final long PATIENCE_NANOS = 50_000_000;
+  static final long TIMEOUT_NANOS = 50_000_000;
 
   /**
    * Until it is measured, a path is taken to carry 40,000 writes a second, and never under half.
@@ -124,7 +124,7 @@ final class Pacer {
   /** Whether more writes now would only queue behind those in flight. */
   boolean isFull(long now) {
     if (inFlight.size() > path + queued) {
-      inFlight.removeIf(probe -> probe.overdueBy(now) >= PATIENCE_NANOS);
+      inFlight.removeIf(probe -> probe.overdueBy(now) >= TIMEOUT_NANOS);
     }
     return (inFlight.size() > path + queued && inFlight.size() > leastPath(nearestTrip()) + queued)
         || (inFlight.size() > queued && spreadUntil - now > queued * spacing());

@@ -2,9 +2,9 @@ package gavel.gateway.stream;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import gavel.gateway.json.Answer;
 import gavel.gateway.json.Bids;
 import gavel.gateway.json.Problem;
+import gavel.gateway.json.RenderedAnswer;
 import gavel.routing.Failure;
 import io.netty.buffer.ByteBuf;
 import java.lang.invoke.MethodHandles;
@@ -64,7 +64,7 @@ final class QuickRefusal {
    * @param send gets the frames that refuse them
    */
   int refuse(ByteBuf input, String sale, Failure why, Consumer<byte[]> send) {
-    byte[] error = errors.computeIfAbsent(why, it -> Answer.of(Problem.of(it)).message());
+    byte[] error = errors.computeIfAbsent(why, it -> RenderedAnswer.of(Problem.of(it)).message());
     int count = 0;
     while (true) {
       int end = Math.min(FRAMES_BYTES, input.readableBytes());

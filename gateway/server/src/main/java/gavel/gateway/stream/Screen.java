@@ -35,7 +35,7 @@ final class Screen {
   private static final long SHOWN_NO_LOT = -1;
 
   private final Streams lane;
-  private final Outbox outbox;
+  private final SendQueue sendQueue;
   private final Map<Topic, Watch> watches = new HashMap<>(2);
 
   /** A current-lot watch may come to show any lot of its sale, so it has a floor for each. */
@@ -60,23 +60,23 @@ final class Screen {
   /** Set on the few screens by which the sweep is paced. */
   Pacer.@Nullable Probe probe;
 
-  Screen(Streams lane, Outbox outbox) {
+  Screen(Streams lane, SendQueue sendQueue) {
     this.lane = lane;
-    this.outbox = outbox;
+    this.sendQueue = sendQueue;
   }
 
   /** Queues a frame ahead of any state. */
   void send(byte[] frame, Turn turn) {
-    outbox.queue(frame);
+    sendQueue.queue(frame);
     lane.sweeper.add(this, turn);
   }
 
   /** Has a ping go with the next write, if this screen is sampled and can take one. */
   boolean ping(long now) {
-    if (probe == null || outbox.isBlocked() || !probe.ping(now)) {
+    if (probe == null || sendQueue.isBlocked() || !probe.ping(now)) {
       return false;
     }
-    outbox.queue(Frames.probe());
+    sendQueue.queue(Frames.probe());
     return true;
   }
 
@@ -220,10 +220,10 @@ final class Screen {
 
   /** Brings the client up to date in one write, unless its socket is full. */
   boolean write() {
-    if (outbox.isBlocked()) {
+    if (sendQueue.isBlocked()) {
       return false;
     }
-    outbox.begin(lane.batch);
+    sendQueue.begin(lane.batch);
     int room = lane.batch.size() + BYTES_A_WRITE;
     while (dueCount > 0 && lane.batch.size() < room) {
       Watch watch = nextDue();
@@ -234,7 +234,7 @@ final class Screen {
     if (dueCount > 0) {
       lane.sweeper.add(this, Turn.IN_ORDER);
     }
-    return outbox.write(lane.batch);
+    return sendQueue.write(lane.batch);
   }
 
   /** The time of the one sale that it watches, or else the cluster's. */

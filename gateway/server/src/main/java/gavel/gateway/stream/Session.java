@@ -4,10 +4,10 @@ import com.google.protobuf.ByteString;
 import gavel.gateway.auth.Caller;
 import gavel.gateway.auth.KeyWait;
 import gavel.gateway.auth.Role;
-import gavel.gateway.json.Answer;
 import gavel.gateway.json.Bids;
 import gavel.gateway.json.Fields;
 import gavel.gateway.json.Problem;
+import gavel.gateway.json.RenderedAnswer;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Result;
 import gavel.protocol.wire.Topic;
@@ -34,7 +34,7 @@ final class Session {
   private final Streams lane;
   private final Socket socket;
   private final Screen screen;
-  private final Allowance anonymous;
+  private final TokenBucket anonymous;
 
   private @Nullable Pass pass;
   private Bidders.@Nullable Bidder bidder;
@@ -54,11 +54,11 @@ final class Session {
     this.lane = lane;
     this.socket = socket;
     this.screen = screen;
-    anonymous = new Allowance(Allowance.ANONYMOUS, lane.loop.nanos());
+    anonymous = new TokenBucket(TokenBucket.ANONYMOUS, lane.loop.nanos());
   }
 
-  Allowance allowance() {
-    return bidder == null ? anonymous : bidder.allowance();
+  TokenBucket bucket() {
+    return bidder == null ? anonymous : bidder.bucket();
   }
 
   boolean isSignedIn() {
@@ -291,11 +291,11 @@ final class Session {
     Consumer<Outcome<ByteString>> reply =
         outcome -> {
           bidsInFlight--;
-          Answer answer =
+          RenderedAnswer answer =
               switch (outcome) {
                 case Outcome.Done<ByteString> done
                     when onlyARetry && UnsafeKeys.isNew(done.value()) ->
-                    Answer.of(UnsafeKeys.problem());
+                    RenderedAnswer.of(UnsafeKeys.problem());
                 case Outcome.Done<ByteString> done -> take(Bids.result(done.value()), lot, by);
                 case Outcome.Failed<ByteString> failed -> fail(failed.why());
               };
@@ -314,15 +314,15 @@ final class Session {
     lane.tokens.revocations().onBehalfOf(caller, lane.router, send);
   }
 
-  private Answer fail(Failure why) {
+  private RenderedAnswer fail(Failure why) {
     if (why == Failure.NO_QUORUM) {
       lane.owedRetries.add();
     }
-    return Answer.of(Problem.of(why));
+    return RenderedAnswer.of(Problem.of(why));
   }
 
   /** Tells the screen what the client is about to learn from a result. */
-  private Answer take(Result result, Topic lot, Bidders.@Nullable Bidder by) {
+  private RenderedAnswer take(Result result, Topic lot, Bidders.@Nullable Bidder by) {
     if (result.hasReceipt()) {
       if (by != null && bidder != null && by.id().equals(bidder.id())) {
         screen.stands(lot, result.getReceipt());

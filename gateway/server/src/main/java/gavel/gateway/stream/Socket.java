@@ -62,10 +62,10 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
 
   private final Streams lane;
   private final Channel channel;
-  private final Outbox outbox;
+  private final SendQueue sendQueue;
   private final Screen screen;
   private final Session session;
-  private final Allowance quiet;
+  private final TokenBucket quiet;
 
   private State state = State.OPEN;
   private @Nullable ByteArrayOutputStream fragments;
@@ -83,11 +83,11 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     this.lane = lane;
     this.channel = channel;
     inlet = Objects.requireNonNull(channel.pipeline().get(Inlet.class));
-    outbox = new Outbox(channel, this::unblocked);
-    screen = new Screen(lane, outbox);
+    sendQueue = new SendQueue(channel, this::unblocked);
+    screen = new Screen(lane, sendQueue);
     session = new Session(lane, this, screen);
-    quiet = new Allowance(QUIET_FRAMES, QUIET_BURST_SECONDS, lane.loop.nanos());
-    outbox.await(handshake);
+    quiet = new TokenBucket(QUIET_FRAMES, QUIET_BURST_SECONDS, lane.loop.nanos());
+    sendQueue.await(handshake);
     lane.sweeper.welcome(screen);
     inlet.handTo(this);
   }
@@ -136,7 +136,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     if (!(cause instanceof CorruptedWebSocketFrameException corrupt)) {
-      Faults.drop(channel, cause);
+      ConnectionErrors.drop(channel, cause);
     } else if (corrupt.closeStatus().equals(WebSocketCloseStatus.MESSAGE_TOO_BIG)) {
       refuseSize();
     } else {
@@ -162,7 +162,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   }
 
   void charge(int units) {
-    throttle(session.allowance().spend(units, lane.loop.nanos()));
+    throttle(session.bucket().spend(units, lane.loop.nanos()));
   }
 
   @Override
@@ -170,7 +170,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     if (!session.isSignedIn()) {
       return chatty ? Rank.BACKGROUND : Rank.ARRIVALS;
     }
-    boolean overdrawn = session.allowance().isOverdrawnBy(0, lane.loop.nanos());
+    boolean overdrawn = session.bucket().isOverdrawnBy(0, lane.loop.nanos());
     return overdrawn ? Rank.BACKGROUND : Rank.BIDDERS;
   }
 
@@ -208,7 +208,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     inlet.want(
         !throttled
             && session.bidsInFlight() < lane.limits.bidsInFlight()
-            && !(outbox.isBlocked() && outbox.queuedBytes() > MAX_BACKLOG_BYTES));
+            && !(sendQueue.isBlocked() && sendQueue.queuedBytes() > MAX_BACKLOG_BYTES));
   }
 
   /** Sends the client away. A bidder is warned first, since a bid may be on its way here. */
@@ -240,16 +240,16 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
 
   /** Called {@link Streams#CHECKS_A_TIMEOUT} times in each idle timeout. */
   void check() {
-    blockedChecks = outbox.isBlocked() ? blockedChecks + 1 : 0;
+    blockedChecks = sendQueue.isBlocked() ? blockedChecks + 1 : 0;
     if (blockedChecks > Streams.CHECKS_A_TIMEOUT) {
       channel.close();
     } else if (++silentChecks > Streams.CHECKS_A_TIMEOUT && !screen.isWatching()) {
       close(WebSocketCloseStatus.ENDPOINT_UNAVAILABLE);
-    } else if (outbox.writes() == writesAtCheck && state == State.OPEN) {
+    } else if (sendQueue.writes() == writesAtCheck && state == State.OPEN) {
       // Keeps proxies from dropping a quiet stream, and lets TCP find a peer that has gone.
       screen.send(Frames.ping(), Turn.IN_ORDER);
     }
-    writesAtCheck = outbox.writes();
+    writesAtCheck = sendQueue.writes();
   }
 
   void tellIfRevoked() {
@@ -299,8 +299,8 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
    */
   private void awaitOtherWrites() {
     ChannelOutboundBuffer waiting = channel.unsafe().outboundBuffer();
-    if (!outbox.isBlocked() && waiting != null && !waiting.isEmpty()) {
-      outbox.await(channel.writeAndFlush(Unpooled.EMPTY_BUFFER));
+    if (!sendQueue.isBlocked() && waiting != null && !waiting.isEmpty()) {
+      sendQueue.await(channel.writeAndFlush(Unpooled.EMPTY_BUFFER));
     }
   }
 
@@ -314,7 +314,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   private void unblocked() {
     blockedChecks = 0;
     awaitOtherWrites();
-    lane.sweeper.add(screen, outbox.queuedBytes() > 0 ? Turn.FIRST : Turn.IN_ORDER);
+    lane.sweeper.add(screen, sendQueue.queuedBytes() > 0 ? Turn.FIRST : Turn.IN_ORDER);
     pace();
   }
 }

@@ -112,8 +112,8 @@ public final class Streams {
     }
     channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, UNSENT_BYTES);
     // A vanished client never fills its socket, and the kernel would resend to it for 15 minutes.
-    int patience = Math.toIntExact(limits.idleTimeout().toMillis());
-    channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, patience);
+    int timeout = Math.toIntExact(limits.idleTimeout().toMillis());
+    channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, timeout);
     var socket = new Socket(this, channel, place, handshake);
     sockets.add(socket);
     metrics.streams.inc();

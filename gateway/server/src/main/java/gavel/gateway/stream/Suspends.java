@@ -13,7 +13,7 @@ final class Suspends {
   /** Time for a link to be made again, and for ledgers that slept too to set their clocks. */
   static final long DOUBT_MILLIS = 900;
 
-  /** Beats that are heard sooner after a jump may have waited through it. */
+  /** Heartbeats that are heard sooner after a jump may have waited through it. */
   private static final long WAITED_MILLIS = 400;
 
   private final Loop loop;
@@ -41,8 +41,8 @@ final class Suspends {
   }
 
   /**
-   * Runs a task that tells the time: now, or once beats have had time to correct it. If none has
-   * come, the time is unknown and the task is dropped, so the client turns to another gateway.
+   * Runs a task that tells the time: now, or once heartbeats have had time to correct it. If none
+   * has come, the time is unknown and the task is dropped, so the client turns to another gateway.
    */
   void outlast(Runnable tellTime) {
     look();

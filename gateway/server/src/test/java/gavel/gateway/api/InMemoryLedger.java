@@ -16,8 +16,8 @@ import gavel.protocol.directory.Facts;
 import gavel.protocol.directory.ListSales;
 import gavel.protocol.directory.Pull;
 import gavel.protocol.directory.Revocation;
-import gavel.protocol.directory.SaleRecord;
-import gavel.protocol.wire.Beat;
+import gavel.protocol.directory.SalePlacement;
+import gavel.protocol.wire.GatewayHeartbeat;
 import gavel.protocol.wire.Locate;
 import gavel.protocol.wire.Located;
 import gavel.protocol.wire.Message;
@@ -124,8 +124,8 @@ final class InMemoryLedger implements Loop, Network {
   public Link dial(String address, Link.Listener listener) {
     var link = new MemoryLink(listener);
     execute(() -> listener.opened(link));
-    execute(link::beat);
-    every(200, link::beat);
+    execute(link::heartbeat);
+    every(200, link::heartbeat);
     return link;
   }
 
@@ -137,7 +137,7 @@ final class InMemoryLedger implements Loop, Network {
           answer.setReply(
               Reply.newBuilder()
                   .setId(message.getRequest().getId())
-                  .setToken(1)
+                  .setFencingToken(1)
                   .setResult(result(message.getRequest())));
       case CONTROL -> answer.setControl(control(message.getControl()));
       default -> answer;
@@ -219,7 +219,7 @@ final class InMemoryLedger implements Loop, Network {
         if (list.getLimit() > 0 && page.getSalesCount() == list.getLimit()) {
           return page.setNext(place - 1);
         }
-        page.addSales(SaleRecord.newBuilder().setSale(sale.getKey()));
+        page.addSales(SalePlacement.newBuilder().setSale(sale.getKey()));
       }
     }
     return page;
@@ -233,13 +233,20 @@ final class InMemoryLedger implements Loop, Network {
       this.listener = listener;
     }
 
-    void beat() {
+    void heartbeat() {
       var owned =
-          Beat.Owned.newBuilder().setShard(1).setToken(1).setTime(wallMillis()).addReplicas(NODE);
+          GatewayHeartbeat.Owned.newBuilder()
+              .setShard(1)
+              .setFencingToken(1)
+              .setTime(wallMillis())
+              .addReplicas(NODE);
       deliver(
           Message.newBuilder()
-              .setBeat(
-                  Beat.newBuilder().setNode(NODE.getName()).setTime(wallMillis()).addOwned(owned)));
+              .setHeartbeat(
+                  GatewayHeartbeat.newBuilder()
+                      .setNode(NODE.getName())
+                      .setTime(wallMillis())
+                      .addOwned(owned)));
     }
 
     private void deliver(Message.Builder message) {

@@ -17,7 +17,7 @@ class SaleJsonTest {
     var stored = SaleView.newBuilder();
     stored.getTermsBuilder().setTitle("Spring").setCurrency("GBP");
     JsonNode retry =
-        JsonMapper.shared().readTree(Json.object(out -> SaleJson.sale(out, stored.build())));
+        JsonMapper.shared().readTree(JsonWriter.object(out -> SaleJson.sale(out, stored.build())));
     assertThatThrownBy(() -> assertThat(retry.has("edition")).isFalse())
         .isInstanceOf(AssertionError.class);
     assertThat(retry.get("edition").asLong()).isZero();

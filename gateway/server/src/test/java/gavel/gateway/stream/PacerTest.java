@@ -80,8 +80,8 @@ class PacerTest {
       probe.ping(MS);
       pacer.sent(probe);
     }
-    assertThat(pacer.isFull(Pacer.PATIENCE_NANOS)).isTrue();
-    assertThat(pacer.isFull(Pacer.PATIENCE_NANOS + 5 * MS)).isFalse();
+    assertThat(pacer.isFull(Pacer.TIMEOUT_NANOS)).isTrue();
+    assertThat(pacer.isFull(Pacer.TIMEOUT_NANOS + 5 * MS)).isFalse();
   }
 
   @Test
@@ -96,7 +96,7 @@ class PacerTest {
       slow.ping(MS);
       pacer.sent(slow);
     }
-    assertThat(pacer.isFull(Pacer.PATIENCE_NANOS + 5 * MS)).isFalse();
+    assertThat(pacer.isFull(Pacer.TIMEOUT_NANOS + 5 * MS)).isFalse();
   }
 
   @Test

@@ -71,7 +71,7 @@ class ScreenTest {
   private long lowerRanksNanos;
 
   private Screen screen() {
-    return new Screen(lane, new Outbox(new EmbeddedChannel(), () -> {}));
+    return new Screen(lane, new SendQueue(new EmbeddedChannel(), () -> {}));
   }
 
   @Test
@@ -95,7 +95,7 @@ class ScreenTest {
                 written.add(turn);
               }
             };
-        new Screen(lane, new Outbox(new EmbeddedChannel(recorder), () -> {}))
+        new Screen(lane, new SendQueue(new EmbeddedChannel(recorder), () -> {}))
             .send(Frames.ping(), turn);
       }
     }
@@ -119,7 +119,7 @@ class ScreenTest {
           }
         };
     for (int n = 0; n < 40; n++) {
-      new Screen(lane, new Outbox(new EmbeddedChannel(millisecondEach), () -> {}))
+      new Screen(lane, new SendQueue(new EmbeddedChannel(millisecondEach), () -> {}))
           .send(Frames.ping(), Turn.IN_ORDER);
     }
     assertThat(sliceAfter(16 * MILLISECOND)).isEqualTo(2 * MILLISECOND);

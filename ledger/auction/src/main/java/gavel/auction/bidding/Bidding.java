@@ -1,12 +1,12 @@
 package gavel.auction.bidding;
 
-import gavel.auction.catalogue.Limits;
-import gavel.auction.settlement.Outbox;
+import gavel.auction.catalogue.SizeLimits;
+import gavel.auction.settlement.PendingSettlements;
 import gavel.auction.state.Bidder;
-import gavel.auction.state.Books;
 import gavel.auction.state.Code;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Sale;
+import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.LotStatus;
@@ -27,14 +27,14 @@ public final class Bidding {
 
   private static final int MAX_TAKEN_BACK = 16;
 
-  private final Books books;
+  private final WorkingSet workingSet;
   private final Eligibility eligibility;
   private final Charges charges;
 
-  public Bidding(Books books) {
-    this.books = books;
-    eligibility = new Eligibility(books);
-    charges = new Charges(books);
+  public Bidding(WorkingSet workingSet) {
+    this.workingSet = workingSet;
+    eligibility = new Eligibility(workingSet);
+    charges = new Charges(workingSet);
   }
 
   /**
@@ -73,17 +73,17 @@ public final class Bidding {
       long price = lot.state.getPrice();
       accept(sale, lot, bidder, event);
       if (sale.isTimed() && lot.state.getPrice() != price) {
-        long softClose = books.shard.now() + sale.terms().getSoftCloseMs();
+        long softClose = workingSet.shard.now() + sale.terms().getSoftCloseMs();
         lot.state.setEndsAt(Math.max(lot.state.getEndsAt(), softClose));
       }
       charges.note(sale, lot, event, consent);
       if (bidder != null) {
-        OwnBids.remember(books.records, sale, lot, bidder, event);
+        OwnBids.remember(workingSet.records, sale, lot, bidder, event);
       }
     } else {
       event.setType(Event.Type.BID_REFUSED).setCode(refusal.getCode());
     }
-    books.history.add(sale, lot, event.setBidder(bidder == null ? "" : bidder.id));
+    workingSet.history.add(sale, lot, event.setBidder(bidder == null ? "" : bidder.id));
     return refusal;
   }
 
@@ -115,19 +115,20 @@ public final class Bidding {
     }
     accept(sale, lot, bidder, event);
     if (bidder != null) {
-      OwnBids.remember(books.records, sale, lot, bidder, event);
+      OwnBids.remember(workingSet.records, sale, lot, bidder, event);
       if (event.getAmount() < left) {
         var cut = MaximumCut.newBuilder().setMaximum(event.getAmount()).setCode(event.getCode());
-        OwnBids.amend(books.records, sale, lot, bidder, own -> own.setAmount(left).setCut(cut));
+        OwnBids.amend(
+            workingSet.records, sale, lot, bidder, own -> own.setAmount(left).setCut(cut));
       }
     }
-    books.history.add(sale, lot, event);
+    workingSet.history.add(sale, lot, event);
     return null;
   }
 
   /** Refuses a lot that has closed, or whose time is up. */
   Refusal.@Nullable Builder checkNotOver(Sale sale, Lot lot) {
-    long now = books.shard.now();
+    long now = workingSet.shard.now();
     if (!lot.isOver(sale, now)) {
       return null;
     }
@@ -137,7 +138,7 @@ public final class Bidding {
     }
     String detail = "this arrived at " + time(now) + "; the lot ended at " + time(end);
     if (lot.state.getBidsCarried()) {
-      detail += ", and its bidding goes on as lot " + Limits.quote(lot.state.getReofferedAs());
+      detail += ", and its bidding goes on as lot " + SizeLimits.quote(lot.state.getReofferedAs());
     }
     return Code.CLOSED.refusal(detail);
   }
@@ -180,10 +181,10 @@ public final class Bidding {
 
   /** Nobody is told of a close while the books may yet undo it. */
   private boolean mayBeOverruled(Lot lot) {
-    return books.shard.state.getAwaitsBooks()
-        && books.shard.rules().overrulesFully()
+    return workingSet.shard.state.getAwaitsBooks()
+        && workingSet.shard.rules().overrulesFully()
         && lot.isClosed()
-        && !new Outbox(books).isDelivered(lot.state.getSettlement().getSequence());
+        && !new PendingSettlements(workingSet).isDelivered(lot.state.getSettlement().getSequence());
   }
 
   private static Refusal.@Nullable Builder checkAmount(Sale sale, Lot lot, long amount) {
@@ -278,7 +279,7 @@ public final class Bidding {
   /** Moves the lead, and with it the sum that counts against a spending limit. */
   void lead(Sale sale, Lot lot, @Nullable Bidder bidder, long maximum) {
     if (!lot.state.getLeader().isEmpty()) {
-      books.bidder(sale, lot.state.getLeader()).commit(sale, -lot.state.getMaximum());
+      workingSet.bidder(sale, lot.state.getLeader()).commit(sale, -lot.state.getMaximum());
     }
     lot.state.setLeader(bidder == null ? "" : bidder.id).setMaximum(maximum);
     if (bidder != null) {
@@ -289,7 +290,7 @@ public final class Bidding {
   /** Gives the lead back to the room, if only the provisional hammer had named its bidder. */
   void takeBackPaddle(Sale sale, Lot lot) {
     if (lot.state.getNamedAtHammer()) {
-      if (books.shard.rules().explainsReopenings()) {
+      if (workingSet.shard.rules().explainsReopenings()) {
         List<String> latest =
             Stream.concat(
                     Stream.of(lot.state.getLeader()), lot.state.getTakenBackFromList().stream())
@@ -305,7 +306,7 @@ public final class Bidding {
 
   /** Makes the room's leading bid that of the buyer whom the hammer has named. */
   void rememberRoomsBid(Sale sale, Lot lot, Bidder buyer) {
-    OwnBids.remember(books.records, sale, lot, buyer, charges.leadingBid(lot));
+    OwnBids.remember(workingSet.records, sale, lot, buyer, charges.leadingBid(lot));
   }
 
   private static boolean leads(@Nullable Bidder bidder, Lot lot) {

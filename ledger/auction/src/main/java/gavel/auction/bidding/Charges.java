@@ -2,13 +2,13 @@ package gavel.auction.bidding;
 
 import gavel.auction.settlement.Money;
 import gavel.auction.state.Bidder;
-import gavel.auction.state.Books;
 import gavel.auction.state.Code;
 import gavel.auction.state.Editions;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Rules;
 import gavel.auction.state.Sale;
+import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.Refusal;
 import gavel.protocol.auction.SaleTerms;
@@ -31,22 +31,22 @@ public final class Charges {
     boolean isBefore(long changedAt, long changedIn);
   }
 
-  private final Books books;
+  private final WorkingSet workingSet;
 
-  public Charges(Books books) {
-    this.books = books;
+  public Charges(WorkingSet workingSet) {
+    this.workingSet = workingSet;
   }
 
   /** Call before the sale takes these terms. Its first bid may be on its way. */
   public void replace(Sale sale, SaleTerms next) {
     var state = sale.state;
     SaleTerms present = only(sale.terms());
-    Rules rules = books.shard.rules();
+    Rules rules = workingSet.shard.rules();
     boolean hasLots = state.getLots() > 0;
     if (!rules.guardsCharges() || !(hasLots || rules.bindsBids()) || present.equals(only(next))) {
       return;
     }
-    books.records.put(
+    workingSet.records.put(
         Keys.formerTerms(sale.id, state.getChargeChanges()),
         FormerCharges.newBuilder()
             .setTerms(present)
@@ -56,19 +56,19 @@ public final class Charges {
     // A bid may name an edition from before the first lot, but cannot have been made then.
     state
         .setChargeChanges(state.getChargeChanges() + 1)
-        .setChargesChangedAt(hasLots ? books.shard.now() : 0)
-        .setChargesEdition(Editions.ofChange(books.shard, sale));
+        .setChargesChangedAt(hasLots ? workingSet.shard.now() : 0)
+        .setChargesEdition(Editions.ofChange(workingSet.shard, sale));
   }
 
   /** Call before the lot takes this code. Its first bid may be on its way. */
   public void replaceTaxCode(Sale sale, Lot lot, String next) {
-    if (books.shard.rules().guardsCharges() && !next.equals(lot.state.getTaxCode())) {
+    if (workingSet.shard.rules().guardsCharges() && !next.equals(lot.state.getTaxCode())) {
       var previous = lot.state.getTaxCodeChange();
       lot.state.setTaxCodeChange(
           LotRecord.TaxCodeChange.newBuilder()
               .setFrom(lot.state.getTaxCode())
-              .setAt(sale.timeOfEdit(books.shard))
-              .setEdition(Editions.ofChange(books.shard, sale))
+              .setAt(sale.timeOfEdit(workingSet.shard))
+              .setEdition(Editions.ofChange(workingSet.shard, sale))
               .setPreviousAt(previous.getAt())
               .setPreviousEdition(previous.getEdition()));
     }
@@ -93,7 +93,7 @@ public final class Charges {
       return Code.CHARGES_CHANGED.refusal("the premium or tax rose while the bid was on its way");
     }
     long maxTotal = consent.maxTotal();
-    if (maxTotal == 0 || !books.shard.rules().guardsCharges()) {
+    if (maxTotal == 0 || !workingSet.shard.rules().guardsCharges()) {
       return null;
     }
     long total = total(cheaper(sale, lot, number, formerCode, amount), amount);
@@ -127,7 +127,7 @@ public final class Charges {
   }
 
   private void note(Event.Builder bid, int number, boolean formerCode) {
-    if (books.shard.rules().bindsBids()) {
+    if (workingSet.shard.rules().bindsBids()) {
       bid.setChargeChanges(number).setBeforeTaxCode(formerCode);
     }
   }
@@ -143,7 +143,7 @@ public final class Charges {
 
   /** Those of a bidder's last bid on a sold lot, or null if they are not known. */
   public @Nullable ChargeTerms ofBid(Sale sale, Lot lot, Bidder bidder, long hammer) {
-    if (!books.shard.rules().bindsBids()) {
+    if (!workingSet.shard.rules().bindsBids()) {
       return null;
     }
     if (bidder.id.equals(lot.state.getSettlement().getBuyer())) {
@@ -152,7 +152,8 @@ public final class Charges {
     OwnBid bid =
         bidder.state.getLastBid().getLot().equals(lot.id())
             ? bidder.state.getLastBid()
-            : books.records.find(Keys.ownBids(sale.id, bidder.id).lot(lot.id()), OwnBid.parser());
+            : workingSet.records.find(
+                Keys.ownBids(sale.id, bidder.id).lot(lot.id()), OwnBid.parser());
     if (bid == null) {
       return null;
     }
@@ -216,7 +217,7 @@ public final class Charges {
   }
 
   private FormerCharges former(Sale sale, int number) {
-    return books.records.get(Keys.formerTerms(sale.id, number), FormerCharges.parser());
+    return workingSet.records.get(Keys.formerTerms(sale.id, number), FormerCharges.parser());
   }
 
   private static SaleTerms only(SaleTerms terms) {

@@ -1,15 +1,15 @@
 package gavel.auction.bidding;
 
-import gavel.auction.catalogue.Limits;
 import gavel.auction.catalogue.Registry;
+import gavel.auction.catalogue.SizeLimits;
 import gavel.auction.query.Views;
 import gavel.auction.settlement.Settlements;
 import gavel.auction.state.Bidder;
-import gavel.auction.state.Books;
 import gavel.auction.state.Code;
 import gavel.auction.state.History;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Sale;
+import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.BidSource;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Event;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The rostrum of a live sale. Each action returns its refusal, or null once it is done. */
 public final class Clerk {
-  private final Books books;
+  private final WorkingSet workingSet;
   private final Bidding bidding;
   private final Eligibility eligibility;
   private final Registry registry;
@@ -29,10 +29,14 @@ public final class Clerk {
   private final Views views;
 
   public Clerk(
-      Books books, Bidding bidding, Registry registry, Settlements settlements, Views views) {
-    this.books = books;
+      WorkingSet workingSet,
+      Bidding bidding,
+      Registry registry,
+      Settlements settlements,
+      Views views) {
+    this.workingSet = workingSet;
     this.bidding = bidding;
-    eligibility = new Eligibility(books);
+    eligibility = new Eligibility(workingSet);
     this.registry = registry;
     this.settlements = settlements;
     this.views = views;
@@ -83,15 +87,15 @@ public final class Clerk {
     }
     boolean needsAmount = action == Rostrum.Action.BID || action == Rostrum.Action.ASK;
     boolean atThePrice = action == Rostrum.Action.BID && isAtThePrice(rostrum);
-    if (needsAmount && !atThePrice && !Limits.isAmount(rostrum.getAmount())) {
-      return Code.INVALID.refusal("amount " + Limits.AMOUNT_RULE);
+    if (needsAmount && !atThePrice && !SizeLimits.isAmount(rostrum.getAmount())) {
+      return Code.INVALID.refusal("amount " + SizeLimits.AMOUNT_RULE);
     }
     if (sale.isTimed()) {
       return Code.NOT_LIVE.refusal("a timed sale has no rostrum");
     }
     var refusal = bidding.checkNotOver(sale, lot);
     if (refusal == null) {
-      refusal = checkVersion(rostrum.getVersion(), books.shard.version(lot));
+      refusal = checkVersion(rostrum.getVersion(), workingSet.shard.version(lot));
     }
     if (refusal != null) {
       return refusal;
@@ -114,14 +118,14 @@ public final class Clerk {
   }
 
   private Refusal.@Nullable Builder open(Sale sale, Lot lot, Command command) {
-    Lot last = books.lot(sale, sale.state.getCurrentLot());
+    Lot last = workingSet.lot(sale, sale.state.getCurrentLot());
     if (last.is(LotStatus.OPEN)) {
-      return Code.BLOCK_OCCUPIED.refusal("lot " + Limits.quote(last.id()) + " is on the block");
+      return Code.BLOCK_OCCUPIED.refusal("lot " + SizeLimits.quote(last.id()) + " is on the block");
     }
-    if (books.shard.rules().checksLastLot() && isUnseen(last, command.getRostrum())) {
+    if (workingSet.shard.rules().checksLastLot() && isUnseen(last, command.getRostrum())) {
       return Code.STALE_VERSION
-          .refusal("the last lot, " + Limits.quote(last.id()) + ", is not as it was seen")
-          .setVersion(books.shard.version(lot));
+          .refusal("the last lot, " + SizeLimits.quote(last.id()) + ", is not as it was seen")
+          .setVersion(workingSet.shard.version(lot));
     }
     if (last.is(LotStatus.HAMMERED)) {
       close(sale, last, LotStatus.SOLD, command);
@@ -135,7 +139,7 @@ public final class Clerk {
   private boolean isUnseen(Lot last, Rostrum rostrum) {
     boolean seen =
         last.id().equals(rostrum.getLastLot())
-            && books.shard.version(last) == rostrum.getLastVersion();
+            && workingSet.shard.version(last) == rostrum.getLastVersion();
     return !rostrum.getLastLot().isEmpty() && !last.is(LotStatus.UPCOMING) && !seen;
   }
 
@@ -155,10 +159,10 @@ public final class Clerk {
   /** Records a well-formed bid that the rostrum turned away before the bidding saw it. */
   private void noteRefusedBid(
       Sale sale, Lot lot, @Nullable Bidder bidder, Command command, Refusal.Builder refusal) {
-    boolean wellFormed = !sale.isTimed() && Limits.isAmount(command.getRostrum().getAmount());
-    if (wellFormed && books.shard.rules().recordsRostrumRefusals()) {
+    boolean wellFormed = !sale.isTimed() && SizeLimits.isAmount(command.getRostrum().getAmount());
+    if (wellFormed && workingSet.shard.rules().recordsRostrumRefusals()) {
       var event = bidEvent(Event.Type.BID_REFUSED, command).setCode(refusal.getCode());
-      books.history.add(sale, lot, event.setBidder(bidder == null ? "" : bidder.id));
+      workingSet.history.add(sale, lot, event.setBidder(bidder == null ? "" : bidder.id));
     }
   }
 
@@ -176,17 +180,17 @@ public final class Clerk {
       return Code.TOO_LOW.refusal("the ask must be above " + sale.money(lot.state.getPrice()));
     }
     lot.setAsk(sale, ask);
-    books.history.add(sale, lot, History.byStaff(Event.Type.ASK_SET, command).setAmount(ask));
+    workingSet.history.add(sale, lot, History.byStaff(Event.Type.ASK_SET, command).setAmount(ask));
     return null;
   }
 
   private Refusal.@Nullable Builder warn(Sale sale, Lot lot, Command command) {
-    long end = books.shard.now() + sale.terms().getFairWarningMs();
+    long end = workingSet.shard.now() + sale.terms().getFairWarningMs();
     if (end != lot.state.getFairWarningEndsAt()) {
       lot.state.setFairWarningEndsAt(end);
       lot.newVersion();
     }
-    books.history.add(sale, lot, History.byStaff(Event.Type.FAIR_WARNING, command));
+    workingSet.history.add(sale, lot, History.byStaff(Event.Type.FAIR_WARNING, command));
     return null;
   }
 
@@ -209,13 +213,13 @@ public final class Clerk {
         return refusal;
       }
       bidding.lead(sale, lot, buyer, price);
-      if (books.shard.rules().marksNamedBuyers()) {
+      if (workingSet.shard.rules().marksNamedBuyers()) {
         lot.state.setNamedAtHammer(true);
       } else {
         bidding.rememberRoomsBid(sale, lot, buyer);
       }
     } else if (buyer != null && !buyer.id.equals(leader)) {
-      return Code.BUYER_NEEDED.refusal("the leading bid is that of " + Limits.quote(leader));
+      return Code.BUYER_NEEDED.refusal("the leading bid is that of " + SizeLimits.quote(leader));
     } else if (eligibility.isLedBySeller(sale, lot)) {
       return Code.OWN_LOT.refusal("the leading bid is the seller's; pass the lot, or void it");
     }
@@ -237,13 +241,14 @@ public final class Clerk {
       Sale sale, Lot lot, LotStatus status, Event.Type type, Command command) {
     lot.state.setStatus(status).clearFairWarningEndsAt();
     lot.newVersion();
-    books.history.add(sale, lot, History.byStaff(type, command).setBidder(lot.state.getLeader()));
+    workingSet.history.add(
+        sale, lot, History.byStaff(type, command).setBidder(lot.state.getLeader()));
     return null;
   }
 
   private Refusal.@Nullable Builder close(Sale sale, Lot lot, LotStatus outcome, Command command) {
     if (lot.state.getNamedAtHammer()) {
-      Bidder buyer = books.bidder(sale, lot.state.getLeader());
+      Bidder buyer = workingSet.bidder(sale, lot.state.getLeader());
       bidding.rememberRoomsBid(sale, lot, buyer);
     }
     settlements.close(sale, lot, outcome, History.byStaff(Event.Type.CLOSED, command));

@@ -1,18 +1,18 @@
 package gavel.auction.bidding;
 
-import gavel.auction.catalogue.Catalogue;
-import gavel.auction.catalogue.Limits;
+import gavel.auction.catalogue.CatalogueEdits;
 import gavel.auction.catalogue.Problems;
 import gavel.auction.catalogue.Registry;
+import gavel.auction.catalogue.SizeLimits;
 import gavel.auction.query.Views;
 import gavel.auction.settlement.Reoffers;
 import gavel.auction.settlement.Settlements;
 import gavel.auction.state.Bidder;
-import gavel.auction.state.Books;
 import gavel.auction.state.Code;
 import gavel.auction.state.History;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Sale;
+import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.LotEntry;
@@ -28,21 +28,21 @@ import org.jspecify.annotations.Nullable;
 public final class Corrections {
   private static final long REOFFER_MS = 120_000;
 
-  private final Books books;
+  private final WorkingSet workingSet;
   private final Bidding bidding;
-  private final Catalogue catalogue;
+  private final CatalogueEdits catalogue;
   private final Registry registry;
   private final Settlements settlements;
   private final Views views;
 
   public Corrections(
-      Books books,
+      WorkingSet workingSet,
       Bidding bidding,
-      Catalogue catalogue,
+      CatalogueEdits catalogue,
       Registry registry,
       Settlements settlements,
       Views views) {
-    this.books = books;
+    this.workingSet = workingSet;
     this.bidding = bidding;
     this.catalogue = catalogue;
     this.registry = registry;
@@ -56,7 +56,7 @@ public final class Corrections {
       return Code.result(refusal);
     }
     settlements.close(sale, lot, LotStatus.WITHDRAWN, History.byStaff(Event.Type.CLOSED, command));
-    FirstLot.passWithdrawn(books, sale);
+    FirstLot.passWithdrawn(workingSet, sale);
     return views.forStaff(sale, lot);
   }
 
@@ -71,15 +71,15 @@ public final class Corrections {
     }
     LotSpec spec = newSpec(sale, lot, reoffer);
     var problems = new Problems();
-    long clock = reoffer.getEndsAt() == 0 ? clock(sale) : books.shard.now();
+    long clock = reoffer.getEndsAt() == 0 ? clock(sale) : workingSet.shard.now();
     catalogue.checkNew(sale, spec, clock, problems);
-    if (books.findLot(sale, spec.getLot()) != null) {
+    if (workingSet.findLot(sale, spec.getLot()) != null) {
       problems.conflict(Code.LOT_EXISTS, "new_lot", "is already in the sale");
     }
     if (problems.any()) {
       return problems.refusal();
     }
-    var replay = new Replay(books, bidding, sale, lot, command);
+    var replay = new Replay(workingSet, bidding, sale, lot, command);
     refusal = replay.prepare(registry);
     if (refusal != null) {
       return Code.result(refusal);
@@ -100,7 +100,7 @@ public final class Corrections {
   private Refusal.@Nullable Builder checkSecondOffer(Lot lot, Reoffer reoffer) {
     if (!lot.state.getReofferedAs().isEmpty()) {
       return Code.CLOSED.refusal(
-          "the lot has been offered again as lot " + Limits.quote(lot.state.getReofferedAs()));
+          "the lot has been offered again as lot " + SizeLimits.quote(lot.state.getReofferedAs()));
     }
     // A booking does not say why its lot was withdrawn.
     if (lot.state.getDuplicate() || (lot.isRecovered() && lot.is(LotStatus.WITHDRAWN))) {
@@ -132,7 +132,7 @@ public final class Corrections {
     if (lot.isClosed()) {
       sale.state.setHasSecondOffers(true);
       lot.newVersion();
-      books.history.add(sale, lot, History.byStaff(Event.Type.REOFFERED, command));
+      workingSet.history.add(sale, lot, History.byStaff(Event.Type.REOFFERED, command));
     } else {
       settlements.close(sale, lot, LotStatus.VOID, History.byStaff(Event.Type.CLOSED, command));
     }
@@ -149,8 +149,8 @@ public final class Corrections {
   public Result lowerMaximum(Sale sale, Lot lot, Command command) {
     LowerMaximum lower = command.getLowerMaximum();
     long amount = lower.getAmount();
-    if (!Limits.isAmount(amount)) {
-      return Code.INVALID.result("amount " + Limits.AMOUNT_RULE);
+    if (!SizeLimits.isAmount(amount)) {
+      return Code.INVALID.result("amount " + SizeLimits.AMOUNT_RULE);
     }
     var refusal = check(sale, lot, lower.getVersion());
     if (refusal == null) {
@@ -161,13 +161,14 @@ public final class Corrections {
     }
     if (amount < lot.state.getMaximum()) {
       String id = lot.state.getLeader();
-      Bidder leader = id.isEmpty() ? null : books.bidder(sale, id);
+      Bidder leader = id.isEmpty() ? null : workingSet.bidder(sale, id);
       bidding.lead(sale, lot, leader, amount);
       if (leader != null) {
-        OwnBids.amend(books.records, sale, lot, leader, bid -> bid.setAmount(amount).clearCut());
+        OwnBids.amend(
+            workingSet.records, sale, lot, leader, bid -> bid.setAmount(amount).clearCut());
       }
       var event = History.byStaff(Event.Type.MAXIMUM_LOWERED, command);
-      books.history.add(sale, lot, event.setBidder(id).setAmount(amount));
+      workingSet.history.add(sale, lot, event.setBidder(id).setAmount(amount));
     }
     return views.forStaff(sale, lot);
   }
@@ -200,8 +201,8 @@ public final class Corrections {
 
   public Result lowerReserve(Sale sale, Lot lot, Command command) {
     long reserve = command.getLowerReserve().getReserve();
-    if (reserve != 0 && !Limits.isAmount(reserve)) {
-      return Code.INVALID.result("reserve " + Limits.AMOUNT_RULE + ", or 0 for none");
+    if (reserve != 0 && !SizeLimits.isAmount(reserve)) {
+      return Code.INVALID.result("reserve " + SizeLimits.AMOUNT_RULE + ", or 0 for none");
     }
     var refusal = check(sale, lot, 0);
     if (refusal != null) {
@@ -220,7 +221,7 @@ public final class Corrections {
       if (lot.reserveMet() != met) {
         lot.newVersion();
       }
-      books.history.add(
+      workingSet.history.add(
           sale, lot, History.byStaff(Event.Type.RESERVE_LOWERED, command).setAmount(reserve));
     }
     return views.forStaff(sale, lot);
@@ -232,14 +233,14 @@ public final class Corrections {
   }
 
   private Refusal.@Nullable Builder checkSeen(Lot lot, long seen) {
-    return seen == 0 ? null : Clerk.checkVersion(seen, books.shard.version(lot));
+    return seen == 0 ? null : Clerk.checkVersion(seen, workingSet.shard.version(lot));
   }
 
   /** The time on the lots' clocks, which a pause stops until the resume gives it all back. */
   private long clock(Sale sale) {
-    return sale.isPaused() && books.shard.rules().correctsByPausedClock()
+    return sale.isPaused() && workingSet.shard.rules().correctsByPausedClock()
         ? sale.state.getPausedAt()
-        : books.shard.now();
+        : workingSet.shard.now();
   }
 
   private LotSpec newSpec(Sale sale, Lot lot, Reoffer reoffer) {

@@ -1,11 +1,11 @@
 package gavel.auction.bidding;
 
 import gavel.auction.state.Bidder;
-import gavel.auction.state.Books;
 import gavel.auction.state.Code;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Sale;
+import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.MaximumCut;
@@ -18,10 +18,10 @@ import org.jspecify.annotations.Nullable;
  * never has to visit their lots.
  */
 public final class Eligibility {
-  private final Books books;
+  private final WorkingSet workingSet;
 
-  public Eligibility(Books books) {
-    this.books = books;
+  public Eligibility(WorkingSet workingSet) {
+    this.workingSet = workingSet;
   }
 
   /** Refuses a bidder who may not commit this much more on this lot. */
@@ -49,20 +49,20 @@ public final class Eligibility {
   }
 
   public boolean sells(Sale sale, Lot lot, Bidder bidder) {
-    if (!books.shard.rules().barsSellers()) {
+    if (!workingSet.shard.rules().barsSellers()) {
       return false;
     }
     String consignor = consignor(sale, lot);
     // An id may begin or end with a space.
     boolean byExactId = bidder.state.getConsignor().isEmpty() && bidder.id.equals(consignor);
     return bidder.isConsignor(consignor)
-        || (byExactId && books.shard.rules().matchesSellersExactly());
+        || (byExactId && workingSet.shard.rules().matchesSellersExactly());
   }
 
   /** It happens only if staff name the seller after the bid. */
   public boolean isLedBySeller(Sale sale, Lot lot) {
     String leader = lot.state.getLeader();
-    return !leader.isEmpty() && sells(sale, lot, books.bidder(sale, leader));
+    return !leader.isEmpty() && sells(sale, lot, workingSet.bidder(sale, leader));
   }
 
   /** What would become of the leader's maximum if it had to act now, or null if it would stand. */
@@ -71,10 +71,10 @@ public final class Eligibility {
     long maximum = lot.state.getMaximum();
     if (maximum == price
         || lot.state.getLeader().isEmpty()
-        || !books.shard.rules().cutsMaximums()) {
+        || !workingSet.shard.rules().cutsMaximums()) {
       return null;
     }
-    Bidder leader = books.bidder(sale, lot.state.getLeader());
+    Bidder leader = workingSet.bidder(sale, lot.state.getLeader());
     var refusal = check(sale, lot, leader, 0);
     if (refusal == null) {
       return null;
@@ -82,7 +82,7 @@ public final class Eligibility {
     long room = leader.limit(sale) - (leader.state.getCommitted() - maximum);
     boolean mayBidLess = refusal.getCode().equals(Code.OVER_LIMIT.word());
     long affordable = mayBidLess ? sale.increments().floor(room) : 0;
-    if (affordable < lot.ask(sale) && books.shard.rules().cutsUselessMaximums()) {
+    if (affordable < lot.ask(sale) && workingSet.shard.rules().cutsUselessMaximums()) {
       affordable = price;
     }
     return MaximumCut.newBuilder()
@@ -97,11 +97,11 @@ public final class Eligibility {
     if (cut == null) {
       return;
     }
-    Bidder leader = books.bidder(sale, lot.state.getLeader());
+    Bidder leader = workingSet.bidder(sale, lot.state.getLeader());
     leader.commit(sale, cut.getMaximum() - lot.state.getMaximum());
     lot.state.setMaximum(cut.getMaximum());
-    OwnBids.amend(books.records, sale, lot, leader, bid -> bid.setCut(cut));
-    books.history.add(
+    OwnBids.amend(workingSet.records, sale, lot, leader, bid -> bid.setCut(cut));
+    workingSet.history.add(
         sale,
         lot,
         Event.newBuilder()
@@ -115,7 +115,7 @@ public final class Eligibility {
    * Spares later bids a read, if the lot was created in the first format. It must then be saved.
    */
   void upgrade(Sale sale, Lot lot) {
-    if (!lot.state.hasConsignor() && books.shard.rules().barsSellers()) {
+    if (!lot.state.hasConsignor() && workingSet.shard.rules().barsSellers()) {
       lot.state.setConsignor(consignor(sale, lot));
     }
   }
@@ -123,6 +123,6 @@ public final class Eligibility {
   private String consignor(Sale sale, Lot lot) {
     return lot.state.hasConsignor()
         ? lot.state.getConsignor()
-        : books.records.get(Keys.spec(sale.id, lot.id()), LotSpec.parser()).getConsignor();
+        : workingSet.records.get(Keys.spec(sale.id, lot.id()), LotSpec.parser()).getConsignor();
   }
 }

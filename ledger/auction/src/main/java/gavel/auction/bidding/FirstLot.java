@@ -1,10 +1,10 @@
 package gavel.auction.bidding;
 
-import gavel.auction.state.Books;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
+import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.store.LotRecord;
 import java.util.ArrayList;
@@ -16,34 +16,34 @@ import java.util.List;
 public final class FirstLot {
   private FirstLot() {}
 
-  public static void added(Books books, Sale sale, Lot lot) {
+  public static void added(WorkingSet workingSet, Sale sale, Lot lot) {
     String current = sale.state.getCurrentLot();
     if (!sale.state.getStarted()
         && (current.isEmpty() || order(sale).compare(lot.id(), current) < 0)) {
       sale.setCurrentLot(lot.id());
     } else {
-      passWithdrawn(books, sale);
+      passWithdrawn(workingSet, sale);
     }
   }
 
   /** Moves on from a lot that was withdrawn or voided, if there is one to move to. */
-  public static void passWithdrawn(Books books, Sale sale) {
+  public static void passWithdrawn(WorkingSet workingSet, Sale sale) {
     if (sale.isTimed()
         || sale.state.getStarted()
-        || !books.shard.rules().passesWithdrawnFirstLot()) {
+        || !workingSet.shard.rules().passesWithdrawnFirstLot()) {
       return;
     }
-    Lot current = books.lot(sale, sale.state.getCurrentLot());
+    Lot current = workingSet.lot(sale, sale.state.getCurrentLot());
     if (!current.is(LotStatus.WITHDRAWN) && !current.is(LotStatus.VOID)) {
       return;
     }
     // Lots that this entry has made are not yet in the store.
     List<Lot> lots = new ArrayList<>(sale.changedLots);
-    books.records.scanAfter(
+    workingSet.records.scanAfter(
         Keys.lots(sale.id),
         Keys.lots(sale.id).lot(current.id()),
         (_, record) -> {
-          lots.add(books.peekLot(sale, Records.parse(record, LotRecord.parser()).getLot()));
+          lots.add(workingSet.peekLot(sale, Records.parse(record, LotRecord.parser()).getLot()));
           return lots.getLast().isClosed();
         });
     lots.stream()

@@ -4,15 +4,15 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import gavel.auction.AuctionMachine;
 import gavel.auction.Commands;
-import gavel.auction.catalogue.Limits;
 import gavel.auction.catalogue.Registry;
+import gavel.auction.catalogue.SizeLimits;
 import gavel.auction.state.Bidder;
-import gavel.auction.state.Books;
 import gavel.auction.state.Code;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
+import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.Bid;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.Command;
@@ -30,12 +30,12 @@ public final class OnlineBids {
           .result("the lot's end may yet move; retry with the same key")
           .toByteString();
 
-  private final Books books;
+  private final WorkingSet workingSet;
   private final Bidding bidding;
   private final Registry registry;
 
-  public OnlineBids(Books books, Bidding bidding, Registry registry) {
-    this.books = books;
+  public OnlineBids(WorkingSet workingSet, Bidding bidding, Registry registry) {
+    this.workingSet = workingSet;
     this.bidding = bidding;
     this.registry = registry;
   }
@@ -44,33 +44,34 @@ public final class OnlineBids {
     Bid bid = command.getBid();
     String subject = command.getActor().getSubject();
     byte[] key = Keys.bidKey(sale.id, subject, command.getKey()).bytes();
-    Bidder bidder = books.bidder(sale, subject);
-    byte[] known = bidder.mayHaveUsed(command.getKey()) ? books.records.store().get(key) : null;
+    Bidder bidder = workingSet.bidder(sale, subject);
+    byte[] known =
+        bidder.mayHaveUsed(command.getKey()) ? workingSet.records.store().get(key) : null;
     if (known != null) {
       return retried(known, bid);
     }
-    if (books.shard.holdsBids()) {
+    if (workingSet.shard.holdsBids()) {
       return AuctionMachine.AWAITING_BOOKS;
     }
     if (isRegistrationKey(sale, bidder, command.getKey())) {
       return Commands.KEY_REUSED;
     }
-    if (!Limits.isAmount(bid.getAmount())) {
-      return Code.INVALID.result("amount " + Limits.AMOUNT_RULE).toByteString();
+    if (!SizeLimits.isAmount(bid.getAmount())) {
+      return Code.INVALID.result("amount " + SizeLimits.AMOUNT_RULE).toByteString();
     }
     if (bid.getKind() == BidKind.UNRECOGNIZED || !bid.getUnknownFields().isEmpty()) {
       return Code.INVALID.result("a bid has a lot and an amount, exact or max").toByteString();
     }
-    Lot lot = books.findLot(sale, bid.getLot());
+    Lot lot = workingSet.findLot(sale, bid.getLot());
     if (lot == null) {
       return Code.noSuchLot(bid.getLot()).toByteString();
     }
-    if (!lot.isEnding(sale, books.shard)) {
+    if (!lot.isEnding(sale, workingSet.shard)) {
       return record(sale, lot, bidder, command, key, readAt);
     }
     long end = lot.state.getEndsAt();
     return readAt < end
-        ? books.shard.asOf(end - 1, () -> record(sale, lot, bidder, command, key, readAt))
+        ? workingSet.shard.asOf(end - 1, () -> record(sale, lot, bidder, command, key, readAt))
         : UNDECIDED;
   }
 
@@ -93,17 +94,18 @@ public final class OnlineBids {
   /** Whether the sender has used the command's key for a bid, and that bars its other uses. */
   public boolean isBidKey(Sale sale, Command command) {
     Keys key = Keys.bidKey(sale.id, command.getActor().getSubject(), command.getKey());
-    return books.shard.rules().sharesBiddersKeys()
-        && books.records.store().get(key.bytes()) != null;
+    return workingSet.shard.rules().sharesBiddersKeys()
+        && workingSet.records.store().get(key.bytes()) != null;
   }
 
   /** A sign-in link's key is in the same table, but not among the bidder's hashes. */
   private boolean isRegistrationKey(Sale sale, Bidder bidder, String key) {
-    if (!books.shard.rules().sharesBiddersKeys() || !bidder.mayHaveUsed(key)) {
+    if (!workingSet.shard.rules().sharesBiddersKeys() || !bidder.mayHaveUsed(key)) {
       return false;
     }
     var known =
-        books.records.find(Keys.commandKey(sale.id, false, bidder.id, key), CommandRecord.parser());
+        workingSet.records.find(
+            Keys.commandKey(sale.id, false, bidder.id, key), CommandRecord.parser());
     return known != null
         && Records.parse(known.getResult().toByteArray(), Result.parser()).hasRegistration();
   }
@@ -116,7 +118,7 @@ public final class OnlineBids {
     }
     registry.admitIfOpen(sale, bidder);
     byte[] answer = decide(sale, lot, bidder, command, readAt).toByteArray();
-    books.putAnswer(bidder, command.getKey(), key, answer);
+    workingSet.putAnswer(bidder, command.getKey(), key, answer);
     return UnsafeByteOperations.unsafeWrap(answer);
   }
 
@@ -124,13 +126,13 @@ public final class OnlineBids {
     String key = command.getKey();
     Bid bid = command.getBid();
     var event = Event.newBuilder().setKey(key).setAmount(bid.getAmount()).setKind(bid.getKind());
-    var consent = Consent.of(command, readAt, books.shard);
+    var consent = Consent.of(command, readAt, workingSet.shard);
     Refusal.Builder refusal =
         bid.getAbandon()
             ? abandon(sale, lot, bidder, event)
             : bidding.place(sale, lot, bidder, event, consent);
     if (refusal != null) {
-      if (books.shard.rules().datesLateBids() && lot.isOver(sale, event.getAt())) {
+      if (workingSet.shard.rules().datesLateBids() && lot.isOver(sale, event.getAt())) {
         refusal.setReceivedAt(readAt);
       }
       return Code.result(
@@ -165,7 +167,7 @@ public final class OnlineBids {
   private Refusal.Builder abandon(Sale sale, Lot lot, Bidder bidder, Event.Builder event) {
     var refusal = Code.ABANDONED.refusal("the bidder gave this bid up before it arrived");
     event.setType(Event.Type.BID_REFUSED).setCode(refusal.getCode()).setBidder(bidder.id);
-    books.history.add(sale, lot, event);
+    workingSet.history.add(sale, lot, event);
     return refusal;
   }
 
@@ -185,6 +187,6 @@ public final class OnlineBids {
   /** With the epoch, it cannot repeat that of a receipt which a restore or a vouch has lost. */
   private long serial(Bidder bidder) {
     long keys = bidder.state.getKeys();
-    return !books.shard.rules().followsEpochs() ? keys : books.shard.version(keys);
+    return !workingSet.shard.rules().followsEpochs() ? keys : workingSet.shard.version(keys);
   }
 }

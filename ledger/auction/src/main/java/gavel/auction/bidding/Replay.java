@@ -2,11 +2,11 @@ package gavel.auction.bidding;
 
 import gavel.auction.catalogue.Registry;
 import gavel.auction.state.Bidder;
-import gavel.auction.state.Books;
 import gavel.auction.state.Code;
 import gavel.auction.state.History;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Sale;
+import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.BidSource;
 import gavel.protocol.auction.Command;
@@ -30,7 +30,7 @@ final class Replay {
   private static final String STRUCK = "struck";
   private static final String WRONG_PADDLE = "wrong_paddle";
 
-  private final Books books;
+  private final WorkingSet workingSet;
   private final Bidding bidding;
   private final Sale sale;
   private final Lot old;
@@ -48,8 +48,8 @@ final class Replay {
   private boolean askIsUsedUp;
   private int carried;
 
-  Replay(Books books, Bidding bidding, Sale sale, Lot old, Command command) {
-    this.books = books;
+  Replay(WorkingSet workingSet, Bidding bidding, Sale sale, Lot old, Command command) {
+    this.workingSet = workingSet;
     this.bidding = bidding;
     this.sale = sale;
     this.old = old;
@@ -66,7 +66,7 @@ final class Replay {
           : Code.INVALID.refusal("strike and paddles need carry_bids");
     }
     Map<String, Long> ceilings = new HashMap<>();
-    if (!Moves.walk(books.records, sale, old, move -> gather(move, ceilings))) {
+    if (!Moves.walk(workingSet.records, sale, old, move -> gather(move, ceilings))) {
       return Code.TOO_LARGE.refusal(
           "the lot has over " + Moves.MAX_READ + " bids to go through; re-offer it without them");
     }
@@ -90,7 +90,7 @@ final class Replay {
       }
       long held =
           bidder.id.equals(old.state.getLeader()) && !old.isClosed() ? old.state.getMaximum() : 0;
-      var barred = new Eligibility(books).check(sale, old, bidder, bid.getAmount() - held);
+      var barred = new Eligibility(workingSet).check(sale, old, bidder, bid.getAmount() - held);
       if (barred != null) {
         return barred;
       }
@@ -112,7 +112,7 @@ final class Replay {
       }
     }
     if (leadingBid != null) {
-      new Charges(books).carry(sale, lot, leadingBid);
+      new Charges(workingSet).carry(sale, lot, leadingBid);
     }
     keepHammer(lot);
     var listed = dropped.subList(Math.max(0, dropped.size() - MAX_LISTED), dropped.size());
@@ -153,7 +153,7 @@ final class Replay {
     if (holds && !newOpening && ask.getAmount() > price) {
       askIsUsedUp = false;
       lot.setAsk(sale, ask.getAmount());
-      books.history.add(sale, lot, ask);
+      workingSet.history.add(sale, lot, ask);
     }
   }
 
@@ -170,7 +170,7 @@ final class Replay {
     String first = bid.getBidder();
     Bidder bidder = rightBidders.get(bid.getCarriedFrom());
     if (bidder == null) {
-      bidder = first.isEmpty() ? null : books.bidder(sale, first);
+      bidder = first.isEmpty() ? null : workingSet.bidder(sale, first);
     } else if (!bidder.id.equals(first)) {
       drop(lot, bid, WRONG_PADDLE);
     }
@@ -203,7 +203,7 @@ final class Replay {
       lot.state.setStatus(LotStatus.HAMMERED);
       lot.newVersion();
       var hammer = History.byStaff(Event.Type.HAMMERED, command);
-      books.history.add(sale, lot, hammer.setBidder(lot.state.getLeader()));
+      workingSet.history.add(sale, lot, hammer.setBidder(lot.state.getLeader()));
     }
   }
 
@@ -211,13 +211,13 @@ final class Replay {
   private void drop(Lot lot, Event.Builder bid, String code) {
     DroppedBid gone = list(lot, bid, code);
     if (!bid.getBidder().isEmpty()) {
-      Bidder bidder = books.bidder(sale, bid.getBidder());
-      OwnBids.amend(books.records, sale, old, bidder, own -> own.setDropped(gone));
+      Bidder bidder = workingSet.bidder(sale, bid.getBidder());
+      OwnBids.amend(workingSet.records, sale, old, bidder, own -> own.setDropped(gone));
     }
   }
 
   private DroppedBid list(Lot lot, Event.Builder bid, String code) {
-    books.history.add(
+    workingSet.history.add(
         sale,
         lot,
         History.byStaff(Event.Type.BID_DROPPED, command)

@@ -1,9 +1,9 @@
 package gavel.auction.catalogue;
 
-import gavel.auction.state.Books;
 import gavel.auction.state.Code;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Sale;
+import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.Imported;
 import gavel.protocol.auction.RegistrationStatus;
@@ -15,10 +15,10 @@ import gavel.protocol.auction.store.ImportRow;
  * only if it differs from what files last said, and a file lifts no decline but a file's own.
  */
 final class BidderFiles {
-  private final Books books;
+  private final WorkingSet workingSet;
 
-  BidderFiles(Books books) {
-    this.books = books;
+  BidderFiles(WorkingSet workingSet) {
+    this.workingSet = workingSet;
   }
 
   /** What the import's next row changes in the bidder with this id. */
@@ -27,7 +27,7 @@ final class BidderFiles {
     Import.Builder open = sale.state.getImportBuilder();
     BidderSpec last = last(sale, id);
     BidderSpec written = keepWholeName(sale, given.toBuilder().setBidder(id), last, problems);
-    var present = books.bidder(sale, id).state;
+    var present = workingSet.bidder(sale, id).state;
     if (mayHaveUnrecordedFile(sale, id)) {
       refuseOldText("name", written.getName(), last.getName(), present.getName(), problems);
       refuseOldText("email", written.getEmail(), last.getEmail(), present.getEmail(), problems);
@@ -50,7 +50,7 @@ final class BidderFiles {
       open.setRelists(true);
     }
     BidderSpec news = news(sale, written, last);
-    if (books.shard.rules().catchesRespellings()) {
+    if (workingSet.shard.rules().catchesRespellings()) {
       Respellings.consignor(news.getConsignor(), present.getConsignor(), problems);
     }
     if (isDeclined(sale, id) && liftsDecline(written) && !liftsDecline(news)) {
@@ -66,7 +66,7 @@ final class BidderFiles {
   }
 
   void remember(Sale sale, BidderSpec listed) {
-    books.records.put(Keys.listed(sale.id, listed.getBidder()), listed);
+    workingSet.records.put(Keys.listed(sale.id, listed.getBidder()), listed);
   }
 
   private BidderSpec news(Sale sale, BidderSpec row, BidderSpec last) {
@@ -82,7 +82,7 @@ final class BidderFiles {
       news.clearStatus();
     }
     news.setDeclinedByFile(
-        books.shard.rules().guardsEditsFromFiles()
+        workingSet.shard.rules().guardsEditsFromFiles()
             && news.getStatus() == RegistrationStatus.DECLINED);
     return news.setBidder(row.getBidder()).build();
   }
@@ -93,7 +93,7 @@ final class BidderFiles {
    */
   private BidderSpec keepWholeName(
       Sale sale, BidderSpec.Builder row, BidderSpec last, Problems problems) {
-    String whole = books.bidder(sale, row.getBidder()).state.getName();
+    String whole = workingSet.bidder(sale, row.getBidder()).state.getName();
     String half = row.getName();
     boolean onePart =
         last.getHalfName() && row.getHalf() == last.getHalf() && whole.equals(last.getName());
@@ -112,9 +112,9 @@ final class BidderFiles {
    * Whether format 1 may have saved the bidder from a file, and staff have not edited them since.
    */
   private boolean mayHaveUnrecordedFile(Sale sale, String id) {
-    return books.shard.rules().guardsEditsFromFiles()
+    return workingSet.shard.rules().guardsEditsFromFiles()
         && sale.isFromFirstRules()
-        && books.bidder(sale, id).state.getEdited() == 0;
+        && workingSet.bidder(sale, id).state.getEdited() == 0;
   }
 
   private static void refuseOldText(
@@ -136,8 +136,8 @@ final class BidderFiles {
 
   /** Before format 2 nothing kept what files said, so an echo cannot be told from a change. */
   private boolean mayBeOldLimit(Sale sale, BidderSpec row, BidderSpec last) {
-    var present = books.bidder(sale, row.getBidder()).state;
-    return books.shard.rules().guardsEditsFromFiles()
+    var present = workingSet.bidder(sale, row.getBidder()).state;
+    return workingSet.shard.rules().guardsEditsFromFiles()
         && present.getEdited() == 0
         && present.hasLimit()
         && !last.hasLimit()
@@ -146,13 +146,13 @@ final class BidderFiles {
   }
 
   private boolean isFilesDecline(Sale sale, BidderSpec last) {
-    return books.shard.rules().guardsEditsFromFiles()
-        ? books.bidder(sale, last.getBidder()).state.getDeclinedByFile()
+    return workingSet.shard.rules().guardsEditsFromFiles()
+        ? workingSet.bidder(sale, last.getBidder()).state.getDeclinedByFile()
         : last.getStatus() == RegistrationStatus.DECLINED;
   }
 
   private BidderSpec last(Sale sale, String id) {
-    BidderSpec last = books.records.find(Keys.listed(sale.id, id), BidderSpec.parser());
+    BidderSpec last = workingSet.records.find(Keys.listed(sale.id, id), BidderSpec.parser());
     return last != null ? last : BidderSpec.newBuilder().setBidder(id).build();
   }
 
@@ -166,7 +166,7 @@ final class BidderFiles {
   }
 
   private boolean isDeclined(Sale sale, String id) {
-    return books.bidder(sale, id).state.getStatus() == RegistrationStatus.DECLINED;
+    return workingSet.bidder(sale, id).state.getStatus() == RegistrationStatus.DECLINED;
   }
 
   private static boolean liftsDecline(BidderSpec spec) {

@@ -2,11 +2,11 @@ package gavel.auction.catalogue;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
-import gavel.auction.state.Books;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
+import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.CatalogueFile;
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.store.ImportRow;
@@ -19,10 +19,10 @@ final class CatalogueFiles {
   private static final long DEFAULT_GAP_MS = 30_000;
   private static final long SECOND_MS = 1_000;
 
-  private final Books books;
+  private final WorkingSet workingSet;
 
-  CatalogueFiles(Books books) {
-    this.books = books;
+  CatalogueFiles(WorkingSet workingSet) {
+    this.workingSet = workingSet;
   }
 
   /** The whole entry that the import's next row gives the lot with this id. */
@@ -34,13 +34,13 @@ final class CatalogueFiles {
       ImportRow.Builder row,
       Problems problems) {
     LotSpec.Builder spec = given.toBuilder().setLot(id).clearDistinct();
-    LotSpec before = Catalogue.lastGiven(books, sale, id);
+    LotSpec before = CatalogueEdits.lastGiven(workingSet, sale, id);
     if (!file.getAbsentList().contains(LotSpec.RESERVE_FIELD_NUMBER)) {
-      spec.setReserve(new ReserveCells(books).merge(sale, before, given.getReserve(), row));
+      spec.setReserve(new ReserveCells(workingSet).merge(sale, before, given.getReserve(), row));
     }
     if (before != null) {
       keepUnsaid(file, before, spec);
-      if (books.shard.rules().catchesRespellings()) {
+      if (workingSet.shard.rules().catchesRespellings()) {
         Respellings.consignor(spec.getConsignor(), before.getConsignor(), problems);
       }
       row.setMergedWith(digest(before));
@@ -49,7 +49,7 @@ final class CatalogueFiles {
       schedule(sale, file, row, before, spec, problems);
       if (spec.getEndsAt() == 0) {
         problems.require(false, "ends_at", "is needed for a new lot; give a time or a first close");
-        spec.setEndsAt(Limits.MAX_TIME);
+        spec.setEndsAt(SizeLimits.MAX_TIME);
       }
     }
     return spec.build();
@@ -57,7 +57,7 @@ final class CatalogueFiles {
 
   /** Whether another request has changed the lot since the row was merged with it. */
   boolean isStale(Sale sale, ImportRow row) {
-    LotSpec now = Catalogue.lastGiven(books, sale, row.getLot().getLot());
+    LotSpec now = CatalogueEdits.lastGiven(workingSet, sale, row.getLot().getLot());
     return now != null
         && !row.getMergedWith().isEmpty()
         && !row.getMergedWith().equals(digest(now));
@@ -87,7 +87,7 @@ final class CatalogueFiles {
       LotSpec.Builder spec,
       Problems problems) {
     Timetable.Builder table = sale.state.getImportBuilder().getTimetableBuilder();
-    boolean shifts = books.shard.rules().shiftsTimetables();
+    boolean shifts = workingSet.shard.rules().shiftsTimetables();
     if (row.getIndex() == 0 && file.hasFirstClose()) {
       table.setNext(file.getFirstClose());
       table.setShift(before == null || shifts ? 0 : file.getFirstClose() - before.getEndsAt());
@@ -106,7 +106,7 @@ final class CatalogueFiles {
     } else if (table.hasNext()) {
       if (!file.hasGapMs() && !table.getLastLot().isEmpty()) {
         // A pause or an outage may have moved that lot on from the end that staff gave it.
-        long end = books.lot(sale, table.getLastLot()).state.getEndsAt();
+        long end = workingSet.lot(sale, table.getLastLot()).state.getEndsAt();
         table.setNext(Math.max(table.getNext(), end + gap(file, table))).clearLastLot();
       }
       if (shifts && !file.hasGapMs() && (table.getBegun() || !file.hasFirstClose())) {
@@ -128,7 +128,7 @@ final class CatalogueFiles {
     String remedy = " the new first lot; give an earlier first close, or a gap";
     long lead = planned(sale, lot) - file.getFirstClose();
     problems.require(lead != 0, "ends_at", "would be shared with" + remedy);
-    if (file.getGuardsTurn() && !books.peekLot(sale, lot.getLot()).isClosed()) {
+    if (file.getGuardsTurn() && !workingSet.peekLot(sale, lot.getLot()).isClosed()) {
       problems.require(lead >= 0, "ends_at", "would come before that of" + remedy);
     }
   }
@@ -136,12 +136,12 @@ final class CatalogueFiles {
   /** The sale's next lot need not be in the file. */
   private void checkNewFirstLot(Sale sale, CatalogueFile file, String id, Problems problems) {
     LotSpec next = next(sale, id);
-    if (next != null && !books.peekLot(sale, next.getLot()).isClosed()) {
+    if (next != null && !workingSet.peekLot(sale, next.getLot()).isClosed()) {
       problems.require(
           planned(sale, next) != file.getFirstClose(),
           "ends_at",
           "would be shared with lot "
-              + Limits.quote(next.getLot())
+              + SizeLimits.quote(next.getLot())
               + "; give an earlier first close, or a gap if they are to begin together");
     }
   }
@@ -149,13 +149,13 @@ final class CatalogueFiles {
   /** The sale's first lot after a new one. */
   private @Nullable LotSpec next(Sale sale, String id) {
     var found =
-        books.records.first(
+        workingSet.records.first(
             Keys.lots(sale.id), ByteString.copyFrom(Keys.lots(sale.id).lot(id).bytes()));
     if (found == null) {
       return null;
     }
     String next = Records.parse(found.getValue(), LotRecord.parser()).getLot();
-    return books.records.get(Keys.spec(sale.id, next), LotSpec.parser());
+    return workingSet.records.get(Keys.spec(sale.id, next), LotSpec.parser());
   }
 
   /** Brings a new lot's turn forward to halfway, if the sale's next lot would not end after it. */
@@ -175,7 +175,7 @@ final class CatalogueFiles {
         half > 0,
         "ends_at",
         "has no room before lot "
-            + Limits.quote(next.getLot())
+            + SizeLimits.quote(next.getLot())
             + "; give a time, or a gap to space the lots afresh");
     table.setNext(previous + half);
     return true;
@@ -184,7 +184,7 @@ final class CatalogueFiles {
   /** The end to give a lot that the sale has. One that stays where it is keeps the end it had. */
   private long reschedule(Sale sale, CatalogueFile file, LotSpec before, Timetable.Builder table) {
     long planned = planned(sale, before);
-    if (books.shard.rules().shiftsTimetables()) {
+    if (workingSet.shard.rules().shiftsTimetables()) {
       // Its turn is the one that it was given, from which only pauses and outages have moved it.
       if (table.hasNext() && table.getNext() == before.getEndsAt()) {
         table.setNext(planned);
@@ -202,10 +202,10 @@ final class CatalogueFiles {
 
   /** A lot's end with the pauses and outages since it was given, but without its extensions. */
   private long planned(Sale sale, LotSpec given) {
-    if (!books.shard.rules().shiftsTimetables() || sale.state.getShift() == 0) {
+    if (!workingSet.shard.rules().shiftsTimetables() || sale.state.getShift() == 0) {
       return given.getEndsAt();
     }
-    Lot lot = books.lot(sale, given.getLot());
+    Lot lot = workingSet.lot(sale, given.getLot());
     long shifted = given.getEndsAt() + sale.state.getShift() - lot.state.getShiftWhenGiven();
     // A closed lot's end stays behind, but its turn moves with the others.
     return lot.isClosed() && lot.state.hasShiftWhenGiven()
@@ -218,7 +218,7 @@ final class CatalogueFiles {
     long gap = table.getLastEnd() == 0 ? 0 : end - table.getLastEnd();
     table.setNext(end).setLastLot(lot);
     if (gap > 0 && (table.getGap() == 0 || gap < table.getGap())) {
-      if (books.peekLot(sale, lot).state.getSlippedIn()) {
+      if (workingSet.peekLot(sale, lot).state.getSlippedIn()) {
         return;
       }
       table.setGap(gap);

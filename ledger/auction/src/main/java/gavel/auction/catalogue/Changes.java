@@ -1,9 +1,9 @@
 package gavel.auction.catalogue;
 
-import gavel.auction.state.Books;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Sale;
+import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.Change;
 import gavel.protocol.auction.Change.Value;
@@ -21,14 +21,14 @@ import java.util.Locale;
 final class Changes {
   private static final Value NONE = Value.getDefaultInstance();
 
-  private final Books books;
+  private final WorkingSet workingSet;
   private final Sale sale;
   private final boolean wanted;
   private final List<Change> noted = new ArrayList<>();
   private final Change.Builder subject = Change.newBuilder();
 
-  Changes(Books books, Sale sale, boolean wanted) {
-    this.books = books;
+  Changes(WorkingSet workingSet, Sale sale, boolean wanted) {
+    this.workingSet = workingSet;
     this.sale = sale;
     this.wanted = wanted;
   }
@@ -51,11 +51,11 @@ final class Changes {
   /** Revises a copy of the lot, since its live state may differ from what staff last gave. */
   private void note(LotSpec spec, ImportRowOrBuilder row) {
     subject.setId(spec.getLot());
-    LotSpec before = books.records.get(Keys.spec(sale.id, spec.getLot()), LotSpec.parser());
-    var from = books.lot(sale, spec.getLot()).state.build();
+    LotSpec before = workingSet.records.get(Keys.spec(sale.id, spec.getLot()), LotSpec.parser());
+    var from = workingSet.lot(sale, spec.getLot()).state.build();
     var to = new Lot(from.toBuilder());
     to.revise(sale, ReserveCells.basis(before, row), spec);
-    if (books.shard.rules().bindsBids()) {
+    if (workingSet.shard.rules().bindsBids()) {
       add("title", text(before.getTitle()), text(spec.getTitle()));
     }
     add("opening", amount(from.getOpening()), amount(to.state.getOpening()));
@@ -69,7 +69,7 @@ final class Changes {
 
   private void note(BidderSpec spec) {
     subject.setId(spec.getBidder());
-    var from = books.bidder(sale, spec.getBidder()).state;
+    var from = workingSet.bidder(sale, spec.getBidder()).state;
     if (spec.getStatus() != RegistrationStatus.UNREGISTERED) {
       add("status", word(from.getStatus()), word(spec.getStatus()));
     }

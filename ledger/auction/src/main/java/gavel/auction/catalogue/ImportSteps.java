@@ -34,7 +34,7 @@ public final class ImportSteps {
    * is from a file or must name its changes.
    */
   public static List<ByteString> of(Command whole) {
-    return of(whole, Limits.MAX_PART);
+    return of(whole, SizeLimits.MAX_PART);
   }
 
   /** Likewise, with fewer rows in a step than the most that are allowed. */

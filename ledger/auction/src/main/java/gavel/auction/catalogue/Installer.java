@@ -1,9 +1,9 @@
 package gavel.auction.catalogue;
 
-import gavel.auction.state.Books;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
+import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.store.Import;
@@ -21,23 +21,23 @@ import gavel.protocol.auction.store.ImportRow.Effect;
 public final class Installer {
   private static final int PADDLES_A_STEP = 1_000;
 
-  private final Books books;
+  private final WorkingSet workingSet;
   private final Records records;
-  private final Catalogue catalogue;
+  private final CatalogueEdits catalogue;
   private final Registry registry;
   private final BidderFiles bidderFiles;
 
-  public Installer(Books books, Catalogue catalogue, Registry registry) {
-    this.books = books;
-    this.records = books.records;
+  public Installer(WorkingSet workingSet, CatalogueEdits catalogue, Registry registry) {
+    this.workingSet = workingSet;
+    this.records = workingSet.records;
     this.catalogue = catalogue;
     this.registry = registry;
-    bidderFiles = new BidderFiles(books);
+    bidderFiles = new BidderFiles(workingSet);
   }
 
   /** Takes the import's next step, if one is due, and returns whether it did. */
   public boolean advance(Sale sale) {
-    if (sale.importDue(books.shard) > books.shard.previousHeard()) {
+    if (sale.importDue(workingSet.shard) > workingSet.shard.previousHeard()) {
       return false;
     }
     Import.Builder open = sale.state.getImportBuilder();
@@ -73,7 +73,7 @@ public final class Installer {
   /** Likewise the row of a lot that is due, or of its leader. */
   public void prepareForClose(Sale sale, String lot) {
     boolean ofLots = sale.state.getImport().getOfLots();
-    clear(sale, ofLots ? lot : books.lot(sale, lot).state.getLeader(), origin(sale));
+    clear(sale, ofLots ? lot : workingSet.lot(sale, lot).state.getLeader(), origin(sale));
   }
 
   /** Installs all that is left in one go. */
@@ -90,7 +90,7 @@ public final class Installer {
   }
 
   private void clear(Sale sale, String id, Command origin) {
-    ImportRow row = books.findRow(sale, id);
+    ImportRow row = workingSet.findRow(sale, id);
     if (row == null) {
       return;
     }
@@ -107,7 +107,7 @@ public final class Installer {
       bidderFiles.remember(sale, row.getListed());
     }
     if (sale.isInstalling()) {
-      new ReserveCells(books).remember(sale, id, row);
+      new ReserveCells(workingSet).remember(sale, id, row);
     }
     records.delete(Keys.importRow(sale.id, id));
     if (row.getBidder().getPaddle() != 0) {

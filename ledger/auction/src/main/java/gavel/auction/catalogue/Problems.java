@@ -42,7 +42,7 @@ public final class Problems {
   /** Moves on to an item of a list. */
   void at(int index, String id) {
     this.index = index;
-    this.id = Limits.isId(id) ? id : "";
+    this.id = SizeLimits.isId(id) ? id : "";
   }
 
   void require(boolean condition, String field, String rule) {
@@ -65,20 +65,24 @@ public final class Problems {
 
   void line(String field, String text) {
     require(
-        Limits.fits(text, Limits.MAX_LINE), field, "is over " + Limits.MAX_LINE + " characters");
+        SizeLimits.fits(text, SizeLimits.MAX_LINE),
+        field,
+        "is over " + SizeLimits.MAX_LINE + " characters");
   }
 
   void text(String field, String text) {
     require(
-        Limits.fits(text, Limits.MAX_TEXT), field, "is over " + Limits.MAX_TEXT + " characters");
+        SizeLimits.fits(text, SizeLimits.MAX_TEXT),
+        field,
+        "is over " + SizeLimits.MAX_TEXT + " characters");
   }
 
   void amount(String field, long amount) {
-    require(Limits.isAmount(amount), field, Limits.AMOUNT_RULE);
+    require(SizeLimits.isAmount(amount), field, SizeLimits.AMOUNT_RULE);
   }
 
   void amountOrZero(String field, long amount) {
-    require(amount == 0 || Limits.isAmount(amount), field, Limits.AMOUNT_RULE);
+    require(amount == 0 || SizeLimits.isAmount(amount), field, SizeLimits.AMOUNT_RULE);
   }
 
   void within(String field, long value, long least, long most) {
@@ -94,7 +98,7 @@ public final class Problems {
   public Result refusal() {
     Refusal.Problem first = problems.getFirst();
     String detail =
-        (first.getId().isEmpty() ? "" : Limits.quote(first.getId()) + ": ")
+        (first.getId().isEmpty() ? "" : SizeLimits.quote(first.getId()) + ": ")
             + first.getDetail()
             + (problems.size() == 1 ? "" : ", and " + (problems.size() + unlisted - 1) + " more");
     return Code.result(

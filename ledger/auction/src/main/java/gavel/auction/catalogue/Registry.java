@@ -2,11 +2,11 @@ package gavel.auction.catalogue;
 
 import gavel.auction.query.Views;
 import gavel.auction.state.Bidder;
-import gavel.auction.state.Books;
 import gavel.auction.state.Code;
 import gavel.auction.state.History;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Sale;
+import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Event;
@@ -28,19 +28,19 @@ import org.jspecify.annotations.Nullable;
 public final class Registry {
   private static final int PADDLE_STRIDE = 1_000;
 
-  private final Books books;
+  private final WorkingSet workingSet;
 
-  public Registry(Books books) {
-    this.books = books;
+  public Registry(WorkingSet workingSet) {
+    this.workingSet = workingSet;
   }
 
   /** A registered bidder, by id or else by paddle. If both are given they must agree. */
   public @Nullable Bidder find(Sale sale, String id, int paddle) {
     String named = id.isEmpty() ? holder(sale, paddle) : id;
-    if (!Limits.isId(named)) {
+    if (!SizeLimits.isId(named)) {
       return null;
     }
-    Bidder bidder = books.bidder(sale, named);
+    Bidder bidder = workingSet.bidder(sale, named);
     return bidder.isRegistered() && (paddle == 0 || paddle == bidder.state.getPaddle())
         ? bidder
         : null;
@@ -68,11 +68,11 @@ public final class Registry {
    * A buyer whose registration a restore may have lost. Unless it is open, staff must approve them.
    */
   public Bidder recover(Sale sale, String id, int paddle) {
-    Bidder bidder = books.bidder(sale, id);
+    Bidder bidder = workingSet.bidder(sale, id);
     if (!bidder.isRegistered()) {
       boolean free = isPaddle(paddle) && holder(sale, paddle).isEmpty();
       boolean open =
-          books.shard.rules().defersToBooks()
+          workingSet.shard.rules().defersToBooks()
               && sale.terms().getRegistration() == SaleTerms.Admission.OPEN;
       var status = open ? RegistrationStatus.APPROVED : RegistrationStatus.PENDING;
       enrol(sale, bidder, status, free ? paddle : 0);
@@ -85,8 +85,8 @@ public final class Registry {
     var problems = new Problems();
     problems.line("name", request.getName());
     problems.line("email", request.getEmail());
-    Bidder bidder = books.bidder(sale, id);
-    if (books.shard.rules().guardsBiddersDetails()) {
+    Bidder bidder = workingSet.bidder(sale, id);
+    if (workingSet.shard.rules().guardsBiddersDetails()) {
       requireSame("name", bidder.state.getName(), request.getName(), problems);
       requireSame("email", bidder.state.getEmail(), request.getEmail(), problems);
     }
@@ -122,12 +122,13 @@ public final class Registry {
     Result result = putBidders(sale, command, List.of(spec), false);
     return result.hasRefusal()
         ? result
-        : result(sale, books.bidder(sale, spec.getBidder()), result.getImported().getCreated() > 0);
+        : result(
+            sale, workingSet.bidder(sale, spec.getBidder()), result.getImported().getCreated() > 0);
   }
 
   public Result putBidders(Sale sale, Command command, List<BidderSpec> specs, boolean dryRun) {
-    if (specs.size() > Limits.MAX_LIST) {
-      return Code.TOO_LARGE.result("a list may have " + Limits.MAX_LIST + " bidders");
+    if (specs.size() > SizeLimits.MAX_LIST) {
+      return Code.TOO_LARGE.result("a list may have " + SizeLimits.MAX_LIST + " bidders");
     }
     var problems = new Problems();
     Set<String> ids = new HashSet<>();
@@ -154,7 +155,7 @@ public final class Registry {
 
   /** Checks one bidder of a list, who may not be the first to have that id or paddle. */
   void check(Sale sale, BidderSpec spec, boolean first, boolean firstPaddle, Problems problems) {
-    problems.require(Limits.isId(spec.getBidder()), "bidder", Limits.ID_RULE);
+    problems.require(SizeLimits.isId(spec.getBidder()), "bidder", SizeLimits.ID_RULE);
     problems.require(first, "bidder", "is listed twice");
     if (spec.getCreate() && find(sale, spec.getBidder(), 0) != null) {
       problems.conflict(Code.BIDDER_EXISTS, "bidder", "is already registered for this sale");
@@ -175,11 +176,11 @@ public final class Registry {
         "cannot be both set and cleared");
     int paddle = spec.getPaddle();
     if (paddle != 0) {
-      problems.require(isPaddle(paddle), "paddle", "must be from 1 to " + Limits.MAX_PADDLE);
+      problems.require(isPaddle(paddle), "paddle", "must be from 1 to " + SizeLimits.MAX_PADDLE);
       problems.require(firstPaddle, "paddle", "is listed twice");
       String holder = holder(sale, paddle);
       if (!holder.isEmpty() && !holder.equals(spec.getBidder())) {
-        problems.conflict(Code.PADDLE_TAKEN, "paddle", "belongs to " + Limits.quote(holder));
+        problems.conflict(Code.PADDLE_TAKEN, "paddle", "belongs to " + SizeLimits.quote(holder));
       }
     }
   }
@@ -187,18 +188,18 @@ public final class Registry {
   /** Nobody could tell the two apart on a screen. Twins that exist can still be changed. */
   private void refuseTwin(Sale sale, String id, Problems problems) {
     String bare = Respellings.stripped(id);
-    if (books.shard.rules().refusesPaddedTwins()
+    if (workingSet.shard.rules().refusesPaddedTwins()
         && !bare.equals(id)
         && find(sale, id, 0) == null
         && find(sale, bare, 0) != null) {
       problems.conflict(
-          Code.BIDDER_EXISTS, "bidder", "is " + Limits.quote(bare) + " with spaces around it");
+          Code.BIDDER_EXISTS, "bidder", "is " + SizeLimits.quote(bare) + " with spaces around it");
     }
   }
 
   /** Counts what saving a checked bidder would do. */
   Effect count(Sale sale, BidderSpec spec, Imported.Builder counts) {
-    Bidder bidder = books.bidder(sale, spec.getBidder());
+    Bidder bidder = workingSet.bidder(sale, spec.getBidder());
     BidderRecord present = bidder.state.build();
     BidderRecord wanted = merge(present, spec);
     if (wanted.getStatus() == RegistrationStatus.APPROVED) {
@@ -206,13 +207,13 @@ public final class Registry {
     }
     Effect change = bidder.isRegistered() ? Effect.UPDATE : Effect.CREATE;
     Effect effect = wanted.equals(present) ? Effect.NONE : change;
-    Catalogue.count(effect, counts);
+    CatalogueEdits.count(effect, counts);
     return effect;
   }
 
   /** The bidder to whom the sale's import gives this paddle, or "". */
   String namedFor(Sale sale, int paddle) {
-    return books.records.findId(Keys.importPaddle(sale.id, paddle));
+    return workingSet.records.findId(Keys.importPaddle(sale.id, paddle));
   }
 
   /** Steps over up to {@code max} numbers that are taken, and returns whether the next is free. */
@@ -229,7 +230,7 @@ public final class Registry {
   private BidderRecord merge(BidderRecord present, BidderSpec spec) {
     var wanted = present.toBuilder();
     // A long list's rows come back from the store with every field.
-    boolean mayClear = books.shard.rules().guardsBiddersDetails();
+    boolean mayClear = workingSet.shard.rules().guardsBiddersDetails();
     if (!spec.getName().isEmpty() || (mayClear && spec.getClearName())) {
       wanted.setName(spec.getName());
     }
@@ -257,13 +258,13 @@ public final class Registry {
 
   /** Registers or changes a bidder who has been checked. */
   void save(Sale sale, BidderSpec spec, Command command) {
-    Bidder bidder = books.bidder(sale, spec.getBidder());
+    Bidder bidder = workingSet.bidder(sale, spec.getBidder());
     var state = bidder.state;
     BidderRecord wanted = merge(state.build(), spec);
     if (bidder.isRegistered()) {
       setStatus(sale, bidder, wanted.getStatus());
       if (wanted.getPaddle() != state.getPaddle()) {
-        books.records.delete(Keys.paddles(sale.id).number(state.getPaddle()));
+        workingSet.records.delete(Keys.paddles(sale.id).number(state.getPaddle()));
         givePaddle(sale, bidder, wanted.getPaddle());
       }
     } else {
@@ -275,7 +276,7 @@ public final class Registry {
       state.setLimit(wanted.getLimit());
     }
     state.setEdited(Math.max(state.getEdited(), sale.state.getEdits().getBidders()));
-    books.history.add(
+    workingSet.history.add(
         sale,
         History.byStaff(Event.Type.BIDDER_CHANGED, command)
             .setBidder(bidder.id)
@@ -285,7 +286,7 @@ public final class Registry {
 
   private void enrol(Sale sale, Bidder bidder, RegistrationStatus status, int paddle) {
     sale.state.setBidders(sale.state.getBidders() + 1);
-    bidder.state.setNumber(sale.state.getBidders()).setRegisteredAt(books.shard.now());
+    bidder.state.setNumber(sale.state.getBidders()).setRegisteredAt(workingSet.shard.now());
     setStatus(sale, bidder, status);
     givePaddle(sale, bidder, paddle != 0 ? paddle : nextPaddle(sale));
   }
@@ -293,7 +294,7 @@ public final class Registry {
   private int nextPaddle(Sale sale) {
     while (!skipTaken(sale, PADDLE_STRIDE)) {
       // Staff may have given out hundreds of thousands, which is too many to try one by one.
-      while (books.shard.rules().skipsPaddlesInStrides()
+      while (workingSet.shard.rules().skipsPaddlesInStrides()
           && !holder(sale, sale.state.getLastPaddle() + PADDLE_STRIDE).isEmpty()) {
         sale.state.setLastPaddle(sale.state.getLastPaddle() + PADDLE_STRIDE);
       }
@@ -304,16 +305,16 @@ public final class Registry {
 
   private void givePaddle(Sale sale, Bidder bidder, int paddle) {
     bidder.state.setPaddle(paddle);
-    books.records.putId(Keys.paddles(sale.id).number(paddle), bidder.id);
+    workingSet.records.putId(Keys.paddles(sale.id).number(paddle), bidder.id);
   }
 
   private String holder(Sale sale, int paddle) {
-    String holder = books.records.findId(Keys.paddles(sale.id).number(paddle));
+    String holder = workingSet.records.findId(Keys.paddles(sale.id).number(paddle));
     return holder.isEmpty() && sale.isInstalling() ? namedFor(sale, paddle) : holder;
   }
 
   private static boolean isPaddle(int paddle) {
-    return paddle > 0 && paddle <= Limits.MAX_PADDLE;
+    return paddle > 0 && paddle <= SizeLimits.MAX_PADDLE;
   }
 
   private static void setStatus(Sale sale, Bidder bidder, RegistrationStatus status) {

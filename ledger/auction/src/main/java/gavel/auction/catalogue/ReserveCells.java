@@ -1,8 +1,8 @@
 package gavel.auction.catalogue;
 
-import gavel.auction.state.Books;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Sale;
+import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.store.ImportRow;
 import gavel.protocol.auction.store.ImportRowOrBuilder;
@@ -20,10 +20,10 @@ import org.jspecify.annotations.Nullable;
 public final class ReserveCells {
   private static final ReserveCell NONE = ReserveCell.getDefaultInstance();
 
-  private final Books books;
+  private final WorkingSet workingSet;
 
-  ReserveCells(Books books) {
-    this.books = books;
+  ReserveCells(WorkingSet workingSet) {
+    this.workingSet = workingSet;
   }
 
   /**
@@ -36,7 +36,7 @@ public final class ReserveCells {
 
   /** The reserve that a file's cell, 0 if it is empty, gives the entry. */
   long merge(Sale sale, @Nullable LotSpec before, long cell, ImportRow.Builder row) {
-    if (!books.shard.rules().keepsReserveCells()) {
+    if (!workingSet.shard.rules().keepsReserveCells()) {
       return mergeByFigures(sale, before, cell, row);
     }
     var lot = state(sale, before);
@@ -63,7 +63,7 @@ public final class ReserveCells {
     if (!row.hasReserveCell() && !row.hasListedReserve()) {
       return;
     }
-    Lot lot = books.lot(sale, id);
+    Lot lot = workingSet.lot(sale, id);
     if (row.hasReserveCell()) {
       keep(lot.state, row.getReserveCell());
     } else if (row.getListedReserve() == 0) {
@@ -75,7 +75,7 @@ public final class ReserveCells {
   }
 
   void created(Lot lot) {
-    if (books.shard.rules().keepsReserveCells()) {
+    if (workingSet.shard.rules().keepsReserveCells()) {
       keep(lot.state, NONE);
     }
   }
@@ -86,12 +86,12 @@ public final class ReserveCells {
       return;
     }
     boolean changesLot = spec.getReserve() != lot.state.getReserve();
-    if (books.shard.rules().keepsReserveCells()) {
+    if (workingSet.shard.rules().keepsReserveCells()) {
       // An edit that leaves a standing reserve out may not mean to, so the next file restores it.
       keep(lot.state, changesLot && spec.getReserve() == 0 ? NONE : last(lot.state, before));
     } else if (fromFile || changesLot) {
       lot.state.clearSupersededReserve();
-    } else if (books.shard.rules().guardsEditsFromFiles()
+    } else if (workingSet.shard.rules().guardsEditsFromFiles()
         && lot.state.getSupersededReserve() == 0) {
       lot.state.setSupersededReserve(before.getReserve());
     }
@@ -100,7 +100,7 @@ public final class ReserveCells {
   private long mergeByFigures(
       Sale sale, @Nullable LotSpec before, long cell, ImportRow.Builder row) {
     var lot = state(sale, before);
-    if (books.shard.rules().listsReserves() && cell != lot.getListedReserve()) {
+    if (workingSet.shard.rules().listsReserves() && cell != lot.getListedReserve()) {
       row.setListedReserve(cell);
       sale.state.getImportBuilder().setRelists(true);
     }
@@ -110,7 +110,7 @@ public final class ReserveCells {
   }
 
   private LotRecord.Builder state(Sale sale, @Nullable LotSpec entry) {
-    return entry == null ? LotRecord.newBuilder() : books.lot(sale, entry.getLot()).state;
+    return entry == null ? LotRecord.newBuilder() : workingSet.lot(sale, entry.getLot()).state;
   }
 
   /** The last file's cell, or for a lot from before format 4 the figure that stood for it. */

@@ -1,10 +1,10 @@
 package gavel.auction.catalogue;
 
 import com.google.protobuf.ByteString;
-import gavel.auction.state.Books;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
+import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.store.BidderRecord;
@@ -30,10 +30,10 @@ public final class Respellings {
   /** Bounds the look at lots whose ids sort alike. */
   private static final int MAX_ALIKE = 8;
 
-  private final Books books;
+  private final WorkingSet workingSet;
 
-  Respellings(Books books) {
-    this.books = books;
+  Respellings(WorkingSet workingSet) {
+    this.workingSet = workingSet;
   }
 
   /** A text without the spaces, and the invisible marks, that copying leaves around it. */
@@ -70,10 +70,10 @@ public final class Respellings {
   /** The id of the lot that a file's row is for. */
   String lot(Sale sale, LotSpec row, Problems problems) {
     String id = row.getLot();
-    if (sale.state.getLots() == 0 || !Limits.isId(id)) {
+    if (sale.state.getLots() == 0 || !SizeLimits.isId(id)) {
       return id;
     }
-    LotSpec known = Catalogue.lastGiven(books, sale, id);
+    LotSpec known = CatalogueEdits.lastGiven(workingSet, sale, id);
     if (known != null && !mayBeItsTwin(row, known)) {
       return id;
     }
@@ -98,7 +98,7 @@ public final class Respellings {
 
   /** In a sale that has 1.1 and 1.10, a row for either comes back from a spreadsheet as 1.1. */
   private boolean mayBeItsTwin(LotSpec row, LotSpec known) {
-    return books.shard.rules().catchesRespellings()
+    return workingSet.shard.rules().catchesRespellings()
         && !row.getDistinct()
         && !row.getTitle().equals(known.getTitle())
         && DECIMAL.matcher(row.getLot()).matches();
@@ -120,11 +120,12 @@ public final class Respellings {
     if (sale.state.getBidders() == 0
         || id.length() > MAX_DIGITS
         || !DIGITS.matcher(id).matches()
-        || books.bidder(sale, id).isRegistered()) {
+        || workingSet.bidder(sale, id).isRegistered()) {
       return id;
     }
     for (String other = unpadded(id); other.length() <= MAX_DIGITS; other = "0" + other) {
-      BidderRecord known = books.records.find(Keys.bidder(sale.id, other), BidderRecord.parser());
+      BidderRecord known =
+          workingSet.records.find(Keys.bidder(sale.id, other), BidderRecord.parser());
       if (known != null && known.getNumber() != 0) {
         if (agree(row.getName(), known.getName()) || agree(row.getEmail(), known.getEmail())) {
           return other;
@@ -160,7 +161,7 @@ public final class Respellings {
     Keys prefix = Keys.lots(sale.id).lotsLike(spelling);
     String wanted = trimmed(unpadded(spelling));
     int[] seen = {0};
-    books.records.scan(
+    workingSet.records.scan(
         prefix,
         ByteString.copyFrom(prefix.bytes()),
         (_, value) -> {
@@ -181,7 +182,7 @@ public final class Respellings {
         false,
         field,
         "may be the sale's "
-            + Limits.quote(known)
+            + SizeLimits.quote(known)
             + ", respelt by a spreadsheet; format the column as text and retype it");
   }
 }

@@ -1,10 +1,10 @@
 package gavel.auction.catalogue;
 
 import gavel.auction.state.Bidder;
-import gavel.auction.state.Books;
 import gavel.auction.state.Code;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Sale;
+import gavel.auction.state.WorkingSet;
 import gavel.protocol.Epoch;
 import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.Command;
@@ -23,15 +23,17 @@ import org.jspecify.annotations.Nullable;
 public final class Revisions {
   static final String SAVED_MEANWHILE = "was saved by another request meanwhile";
 
-  private final Books books;
+  private final WorkingSet workingSet;
 
-  public Revisions(Books books) {
-    this.books = books;
+  public Revisions(WorkingSet workingSet) {
+    this.workingSet = workingSet;
   }
 
   /** The sale's revision, or 0 if its shard keeps none yet. */
   public long of(Sale sale) {
-    return books.shard.rules().keepsRevisions() ? revision(sale.state.getEdits().getLast()) : 0;
+    return workingSet.shard.rules().keepsRevisions()
+        ? revision(sale.state.getEdits().getLast())
+        : 0;
   }
 
   /**
@@ -39,7 +41,7 @@ public final class Revisions {
    */
   long basisOfImport(Sale sale) {
     long basis = sale.state.getImportOrBuilder().getBasedOn();
-    return basis == 0 ? 0 : books.shard.version(basis % Epoch.start(1));
+    return basis == 0 ? 0 : workingSet.shard.version(basis % Epoch.start(1));
   }
 
   /** Whether this write came after a revision. Every write outranks those of an earlier epoch. */
@@ -74,7 +76,7 @@ public final class Revisions {
           case BID, REGISTER, USE_LINK, MAKE_LINK, ROSTRUM -> false;
           default -> !result.hasRefusal() && !result.hasProgress();
         };
-    if (!wrote || result.getImported().getDryRun() || !books.shard.rules().keepsRevisions()) {
+    if (!wrote || result.getImported().getDryRun() || !workingSet.shard.rules().keepsRevisions()) {
       return;
     }
     Edits.Builder edits = sale.state.getEditsBuilder();
@@ -91,11 +93,11 @@ public final class Revisions {
     } else if (command.hasImportStep()) {
       edits.setBidders(edit);
     } else if (command.hasReoffer()) {
-      stamp(sale, books.lot(sale, result.getLot().getView().getLot()), edit);
+      stamp(sale, workingSet.lot(sale, result.getLot().getView().getLot()), edit);
     }
-    lots(command).forEach(id -> stamp(sale, books.lot(sale, id), edit));
+    lots(command).forEach(id -> stamp(sale, workingSet.lot(sale, id), edit));
     for (String id : bidders(command)) {
-      Bidder bidder = books.bidder(sale, id);
+      Bidder bidder = workingSet.bidder(sale, id);
       bidder.state.setEdited(edit);
       sale.changed(bidder);
     }
@@ -135,26 +137,26 @@ public final class Revisions {
     }
     for (String id : lots) {
       if (isLotEdited(sale, id, seen)) {
-        return "lot " + Limits.quote(id) + " " + SAVED_MEANWHILE;
+        return "lot " + SizeLimits.quote(id) + " " + SAVED_MEANWHILE;
       }
     }
     for (String id : bidders) {
       if (isBidderEdited(sale, id, seen)) {
-        return "bidder " + Limits.quote(id) + " " + SAVED_MEANWHILE;
+        return "bidder " + SizeLimits.quote(id) + " " + SAVED_MEANWHILE;
       }
     }
     return null;
   }
 
   boolean isLotEdited(Sale sale, String id, long since) {
-    Lot lot = isEdited(sale, since) ? books.findLot(sale, id) : null;
+    Lot lot = isEdited(sale, since) ? workingSet.findLot(sale, id) : null;
     return lot != null && isAfter(lot.state.getEdited(), since);
   }
 
   boolean isBidderEdited(Sale sale, String id, long since) {
     return isEdited(sale, since)
-        && Limits.isId(id)
-        && isAfter(books.bidder(sale, id).state.getEdited(), since);
+        && SizeLimits.isId(id)
+        && isAfter(workingSet.bidder(sale, id).state.getEdited(), since);
   }
 
   private boolean isEdited(Sale sale, long since) {
@@ -162,7 +164,7 @@ public final class Revisions {
   }
 
   private long revision(long edit) {
-    return books.shard.version(edit + 1);
+    return workingSet.shard.version(edit + 1);
   }
 
   private static List<String> lots(Command command) {

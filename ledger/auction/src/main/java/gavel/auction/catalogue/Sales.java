@@ -5,12 +5,12 @@ import gavel.auction.query.Views;
 import gavel.auction.settlement.Disputes;
 import gavel.auction.settlement.Money;
 import gavel.auction.state.Bidder;
-import gavel.auction.state.Books;
 import gavel.auction.state.Code;
 import gavel.auction.state.History;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
+import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.Result;
@@ -31,33 +31,35 @@ public final class Sales {
   private static final int MAX_BANDS = 100;
   private static final Pattern CURRENCY = Pattern.compile("[A-Z]{3}");
 
-  private final Books books;
+  private final WorkingSet workingSet;
   private final Charges charges;
 
-  public Sales(Books books) {
-    this.books = books;
-    charges = new Charges(books);
+  public Sales(WorkingSet workingSet) {
+    this.workingSet = workingSet;
+    charges = new Charges(workingSet);
   }
 
   public Result create(Command command) {
     SaleTerms terms = withDefaults(command.getPutSale());
     Problems problems = check(terms);
-    problems.require(Limits.isId(command.getSale()), "sale", Limits.ID_RULE);
+    problems.require(SizeLimits.isId(command.getSale()), "sale", SizeLimits.ID_RULE);
     if (problems.any()) {
       return problems.refusal();
     }
     Sale sale =
-        books.createSale(
+        workingSet.createSale(
             command.getSale(),
             SaleRecord.newBuilder()
                 .setHouse(command.getActor().getHouse())
                 .setTerms(terms)
-                .setCreatedAt(books.shard.now())
+                .setCreatedAt(workingSet.shard.now())
                 .setCreatedEpoch(
-                    books.shard.rules().datesRecoveries() ? books.shard.state.getEpoch() : 0)
+                    workingSet.shard.rules().datesRecoveries()
+                        ? workingSet.shard.state.getEpoch()
+                        : 0)
                 .build());
-    books.history.add(sale, History.byStaff(Event.Type.SALE_CREATED, command));
-    new Disputes(books).saleCreated(sale.id);
+    workingSet.history.add(sale, History.byStaff(Event.Type.SALE_CREATED, command));
+    new Disputes(workingSet).saleCreated(sale.id);
     return result(sale).toBuilder().setCreated(true).build();
   }
 
@@ -74,30 +76,30 @@ public final class Sales {
     if (!terms.equals(sale.terms())) {
       charges.replace(sale, terms);
       sale.setTerms(terms);
-      books.records.put(Keys.sale(sale.id), sale.record());
-      books.history.add(sale, History.byStaff(Event.Type.SALE_CHANGED, command));
+      workingSet.records.put(Keys.sale(sale.id), sale.record());
+      workingSet.history.add(sale, History.byStaff(Event.Type.SALE_CHANGED, command));
     }
     return result(sale);
   }
 
   public Result pause(Sale sale, Command command) {
     if (!sale.isPaused()) {
-      books.clocks.pause(sale, books.shard.heard());
-      books.history.add(sale, History.byStaff(Event.Type.PAUSED, command));
+      workingSet.clocks.pause(sale, workingSet.shard.heard());
+      workingSet.history.add(sale, History.byStaff(Event.Type.PAUSED, command));
     }
     return result(sale);
   }
 
   public Result resume(Sale sale, Command command) {
     if (sale.isPaused()) {
-      long shift = books.clocks.resume(sale);
-      books.history.add(sale, History.byStaff(Event.Type.RESUMED, command).setShiftMs(shift));
+      long shift = workingSet.clocks.resume(sale);
+      workingSet.history.add(sale, History.byStaff(Event.Type.RESUMED, command).setShiftMs(shift));
     }
     return result(sale);
   }
 
   private Result result(Sale sale) {
-    return Result.newBuilder().setSale(Views.sale(books.shard, sale)).build();
+    return Result.newBuilder().setSale(Views.sale(workingSet.shard, sale)).build();
   }
 
   private static SaleTerms withDefaults(SaleTerms given) {
@@ -137,7 +139,7 @@ public final class Sales {
     problems.require(terms.getTaxCodesCount() <= MAX_BANDS, "tax_codes", "has too many entries");
     Set<String> codes = new HashSet<>();
     for (var code : terms.getTaxCodesList()) {
-      problems.require(Limits.isId(code.getCode()), "tax_codes.code", Limits.ID_RULE);
+      problems.require(SizeLimits.isId(code.getCode()), "tax_codes.code", SizeLimits.ID_RULE);
       problems.require(codes.add(code.getCode()), "tax_codes.code", "is listed twice");
       problems.within("tax_codes.hammer_bps", code.getHammerBps(), 0, Money.WHOLE_BPS);
       problems.within("tax_codes.premium_bps", code.getPremiumBps(), 0, Money.WHOLE_BPS);
@@ -148,7 +150,7 @@ public final class Sales {
   private static void checkBands(String field, List<Long> starts, Problems problems) {
     boolean ascending = starts.isEmpty() || starts.getFirst() == 0;
     for (int i = 1; i < starts.size(); i++) {
-      ascending &= starts.get(i) > starts.get(i - 1) && Limits.isAmount(starts.get(i));
+      ascending &= starts.get(i) > starts.get(i - 1) && SizeLimits.isAmount(starts.get(i));
     }
     problems.require(ascending, field, "must start from 0 and ascend");
     problems.require(starts.size() <= MAX_BANDS, field, "may have " + MAX_BANDS + " bands");
@@ -186,18 +188,18 @@ public final class Sales {
           Code.TERMS_FIXED, "currency", rule + "with over " + MAX_BIDDERS_SEARCHED + " bidders");
       return;
     }
-    books.records.scanAfter(
+    workingSet.records.scanAfter(
         Keys.paddles(sale.id),
         Keys.paddles(sale.id).number(0),
         (_, id) -> {
-          Bidder bidder = books.bidder(sale, Records.id(id));
+          Bidder bidder = workingSet.bidder(sale, Records.id(id));
           if (bidder.state.hasLimit()) {
             problems.conflict(
                 Code.TERMS_FIXED,
                 "currency",
                 rule
                     + "while bidders have limits; remove them first, such as that of "
-                    + Limits.quote(bidder.id));
+                    + SizeLimits.quote(bidder.id));
           }
           return !bidder.state.hasLimit();
         });

@@ -2,13 +2,13 @@ package gavel.auction.catalogue;
 
 import com.google.protobuf.ByteString;
 import gavel.auction.state.Bidder;
-import gavel.auction.state.Books;
 import gavel.auction.state.Code;
 import gavel.auction.state.Ends;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
+import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.ImportProgress;
@@ -31,24 +31,24 @@ public final class Staging {
   /** An import whose sender is silent for this long is given up. */
   static final long IDLE_MS = 10_000;
 
-  private final Books books;
+  private final WorkingSet workingSet;
   private final Records records;
-  private final Catalogue catalogue;
+  private final CatalogueEdits catalogue;
   private final Registry registry;
   private final Respellings respellings;
   private final CatalogueFiles catalogueFiles;
   private final BidderFiles bidderFiles;
   private final Revisions revisions;
 
-  public Staging(Books books, Catalogue catalogue, Registry registry) {
-    this.books = books;
-    this.records = books.records;
+  public Staging(WorkingSet workingSet, CatalogueEdits catalogue, Registry registry) {
+    this.workingSet = workingSet;
+    this.records = workingSet.records;
     this.catalogue = catalogue;
     this.registry = registry;
-    respellings = new Respellings(books);
-    catalogueFiles = new CatalogueFiles(books);
-    bidderFiles = new BidderFiles(books);
-    revisions = new Revisions(books);
+    respellings = new Respellings(workingSet);
+    catalogueFiles = new CatalogueFiles(workingSet);
+    bidderFiles = new BidderFiles(workingSet);
+    revisions = new Revisions(workingSet);
   }
 
   public static boolean isDryRun(ImportStep step) {
@@ -79,7 +79,8 @@ public final class Staging {
           ? begin(sale, command)
           : Result.newBuilder().setProgress(ImportProgress.getDefaultInstance()).build();
     }
-    Import.Builder open = sale.state.getImportBuilder().setExpiresAt(books.shard.now() + IDLE_MS);
+    Import.Builder open =
+        sale.state.getImportBuilder().setExpiresAt(workingSet.shard.now() + IDLE_MS);
     if (step.getNumber() != open.getParts() + 1) {
       return progress(sale, step);
     }
@@ -106,7 +107,7 @@ public final class Staging {
   private boolean isUnderWay(Sale sale, Command command) {
     Import open = sale.state.getImport();
     return sale.isStaging()
-        && open.getExpiresAt() > books.shard.now()
+        && open.getExpiresAt() > workingSet.shard.now()
         && open.getDigest().equals(command.getImportStep().getDigest())
         && open.getOfLots() == command.getImportStep().hasLots()
         && open.getKey().equals(command.getKey())
@@ -115,8 +116,8 @@ public final class Staging {
 
   private Result begin(Sale sale, Command command) {
     ImportStep step = command.getImportStep();
-    if (step.getRows() < 0 || step.getRows() > Limits.MAX_IMPORT) {
-      return Code.TOO_LARGE.result("an import may have " + Limits.MAX_IMPORT + " rows");
+    if (step.getRows() < 0 || step.getRows() > SizeLimits.MAX_IMPORT) {
+      return Code.TOO_LARGE.result("an import may have " + SizeLimits.MAX_IMPORT + " rows");
     }
     sale.state.setImport(
         Import.newBuilder()
@@ -128,23 +129,23 @@ public final class Staging {
             .setRows(step.getRows())
             .setTermsDigest(termsDigest(sale))
             .setBasedOn(command.hasBasedOn() ? command.getBasedOn() : revisions.of(sale))
-            .setExpiresAt(books.shard.now() + IDLE_MS));
+            .setExpiresAt(workingSet.shard.now() + IDLE_MS));
     return progress(sale);
   }
 
   private Result stage(Sale sale, ImportStep step) {
     Import.Builder open = sale.state.getImportBuilder();
     int rows = step.getLots().getLotsCount() + step.getBidders().getBiddersCount();
-    if (rows == 0 || rows > Math.min(Limits.MAX_PART, open.getRows() - open.getStaged())) {
+    if (rows == 0 || rows > Math.min(SizeLimits.MAX_PART, open.getRows() - open.getStaged())) {
       return Code.INVALID.result("the step has the wrong number of rows");
     }
     var problems = new Problems(open.getFaults());
     var part = ImportPart.newBuilder();
-    var changes = new Changes(books, sale, namesChanges(step));
+    var changes = new Changes(workingSet, sale, namesChanges(step));
     for (int i = 0; i < rows; i++) {
       var row = ImportRow.newBuilder().setIndex(open.getStaged() + i);
       String id = identify(sale, step, i, row.getIndex(), problems);
-      boolean first = books.findRow(sale, id) == null;
+      boolean first = workingSet.findRow(sale, id) == null;
       if (step.hasLots()) {
         LotSpec spec = step.getLots().getLots(i);
         if (step.getLots().hasFile()) {
@@ -153,13 +154,13 @@ public final class Staging {
         checkLot(sale, spec, first, row, problems);
       } else {
         BidderSpec spec = step.getBidders().getBidders(i);
-        if (step.getBidders().getFromFile() && Limits.isId(id)) {
+        if (step.getBidders().getFromFile() && SizeLimits.isId(id)) {
           spec = bidderFiles.merge(sale, id, spec, row, problems);
         }
         checkBidder(sale, spec, first, row, problems);
       }
       checkUnedited(sale, id, problems);
-      if (first && Limits.isId(id)) {
+      if (first && SizeLimits.isId(id)) {
         setAside(sale, id, row.build());
         part.addIds(id);
         changes.note(row);
@@ -207,7 +208,7 @@ public final class Staging {
       Sale sale, LotSpec spec, boolean first, ImportRow.Builder row, Problems problems) {
     Import.Builder open = sale.state.getImportBuilder();
     row.setEffect(catalogue.check(sale, spec, row, first, open.getSameGoods(), problems));
-    Catalogue.count(row.getEffect(), open.getCountsBuilder());
+    CatalogueEdits.count(row.getEffect(), open.getCountsBuilder());
     if (row.getEffect() == Effect.NONE) {
       return;
     }
@@ -219,8 +220,8 @@ public final class Staging {
     if (row.getEffect() == Effect.CREATE) {
       open.setFirstNewEnd(open.hasFirstNewEnd() ? Math.min(due, open.getFirstNewEnd()) : due);
     } else {
-      long stopped = sale.isPaused() ? books.shard.now() - sale.state.getPausedAt() : 0;
-      due = books.lot(sale, spec.getLot()).state.getEndsAt() + stopped;
+      long stopped = sale.isPaused() ? workingSet.shard.now() - sale.state.getPausedAt() : 0;
+      due = workingSet.lot(sale, spec.getLot()).state.getEndsAt() + stopped;
     }
     if (!open.hasFirstDue() || due < open.getFirstDue().getAt()) {
       open.setFirstDue(
@@ -258,7 +259,7 @@ public final class Staging {
   }
 
   private void recheck(Sale sale, Lot lot, Problems problems) {
-    ImportRow row = books.findRow(sale, lot.id());
+    ImportRow row = workingSet.findRow(sale, lot.id());
     if (row != null && row.getEffect() != Effect.NONE) {
       problems.at(row.getIndex(), lot.id());
       boolean sameGoods = sale.state.getImportOrBuilder().getSameGoods();
@@ -275,12 +276,13 @@ public final class Staging {
 
   private void recheck(Sale sale, Bidder bidder, Problems problems) {
     String named = registry.namedFor(sale, bidder.state.getPaddle());
-    ImportRow row = named.equals(bidder.id) ? null : books.findRow(sale, named);
+    ImportRow row = named.equals(bidder.id) ? null : workingSet.findRow(sale, named);
     if (row != null) {
       problems.at(row.getIndex(), named);
       registry.check(sale, row.getBidder(), true, true, problems);
     }
-    ImportRow own = books.shard.rules().keepsRevisions() ? books.findRow(sale, bidder.id) : null;
+    ImportRow own =
+        workingSet.shard.rules().keepsRevisions() ? workingSet.findRow(sale, bidder.id) : null;
     if (own != null && !problems.any()) {
       problems.at(own.getIndex(), bidder.id);
       checkUnedited(sale, bidder.id, problems);
@@ -321,18 +323,18 @@ public final class Staging {
       return problems.refusal();
     }
     Imported.Builder counts = open.getCounts().toBuilder().setDryRun(isDryRun(step));
-    if (books.shard.rules().keepsReadings() && step.hasReading()) {
+    if (workingSet.shard.rules().keepsReadings() && step.hasReading()) {
       counts.setReading(step.getReading());
     }
     if (!counts.getDryRun() && (counts.getUnchanged() < open.getRows() || open.getRelists())) {
       open.setPhase(Import.Phase.INSTALLING)
           .setClockChanges(sale.state.getClockChanges())
           .setShift(sale.state.getShift());
-      if (open.getOfLots() && books.shard.rules().runsDuringImports()) {
+      if (open.getOfLots() && workingSet.shard.rules().runsDuringImports()) {
         open.setLotsAfter(sale.state.getLots() + counts.getCreated());
-        open.setCommittedAt(books.shard.now());
+        open.setCommittedAt(workingSet.shard.now());
       }
-      books.shard.countOpenLots(sale, open.getOfLots() ? counts.getCreated() : 0);
+      workingSet.shard.countOpenLots(sale, open.getOfLots() ? counts.getCreated() : 0);
     }
     return Result.newBuilder().setImported(counts).build();
   }
@@ -340,12 +342,12 @@ public final class Staging {
   /** Whether the time of a lot that the list creates or changes may be up. */
   private boolean isOverdue(Sale sale) {
     Import open = sale.state.getImport();
-    long now = books.shard.now();
+    long now = workingSet.shard.now();
     if (!open.hasFirstDue() || open.getFirstDue().getAt() > now) {
       return false;
     }
     // A bid may have extended that lot. Any that has closed instead was checked again as it did.
-    return !books.shard.rules().runsDuringImports()
+    return !workingSet.shard.rules().runsDuringImports()
         || sale.state.hasOverdueThrough()
         || Ends.earliest(sale) <= now
         || (open.hasFirstNewEnd() && open.getFirstNewEnd() <= now);

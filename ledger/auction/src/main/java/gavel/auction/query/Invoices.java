@@ -3,12 +3,12 @@ package gavel.auction.query;
 import gavel.auction.settlement.Money;
 import gavel.auction.settlement.Settlements;
 import gavel.auction.state.Bidder;
-import gavel.auction.state.Books;
 import gavel.auction.state.Code;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
+import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.Amounts;
 import gavel.protocol.auction.Invoice;
 import gavel.protocol.auction.InvoicePage;
@@ -18,11 +18,11 @@ import gavel.protocol.auction.SettlementView;
 
 /** Gathers buyers' purchases, no more of them for one query than it allows. */
 final class Invoices {
-  private final Books books;
+  private final WorkingSet workingSet;
   private final Settlements settlements;
 
-  Invoices(Books books, Settlements settlements) {
-    this.books = books;
+  Invoices(WorkingSet workingSet, Settlements settlements) {
+    this.workingSet = workingSet;
     this.settlements = settlements;
   }
 
@@ -38,7 +38,7 @@ final class Invoices {
     var reading = new Reading(query);
     String buyer = nextBuyer(sale, query.getAfter());
     while (!buyer.isEmpty() && reading.left > 0) {
-      Invoice invoice = gather(sale, books.bidder(sale, buyer), "", reading);
+      Invoice invoice = gather(sale, workingSet.bidder(sale, buyer), "", reading);
       if (!(isBlank(invoice) ? page.skip(buyer, false) : page.add(buyer, invoice))) {
         break;
       }
@@ -69,7 +69,7 @@ final class Invoices {
 
   private String nextBuyer(Sale sale, String after) {
     String[] buyer = {""};
-    books.records.scanAfter(
+    workingSet.records.scanAfter(
         Keys.purchases(sale.id),
         Keys.purchases(sale.id).text(after),
         (key, _) -> {
@@ -87,7 +87,7 @@ final class Invoices {
             .setBuyer(Views.registration(sale, buyer))
             .setTotals(Amounts.getDefaultInstance());
     String[] last = {""};
-    books.records.scanAfter(
+    workingSet.records.scanAfter(
         Keys.purchases(sale.id).text(buyer.id),
         Keys.purchases(sale.id).text(buyer.id).lot(after),
         (_, id) -> {
@@ -97,7 +97,7 @@ final class Invoices {
           }
           reading.left--;
           last[0] = Records.id(id);
-          Lot lot = books.lot(sale, last[0]);
+          Lot lot = workingSet.lot(sale, last[0]);
           if (!settlements.buyer(lot, reading.moment).equals(buyer.id)) {
             return true;
           }

@@ -1,8 +1,8 @@
 package gavel.auction.query;
 
-import gavel.auction.state.Books;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Sale;
+import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.Actor.Role;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.Event;
@@ -13,10 +13,10 @@ import gavel.protocol.auction.Result;
 
 /** Keeps bidders' maximums from viewers for as long as someone could bid against them. */
 final class Maximums {
-  private final Books books;
+  private final WorkingSet workingSet;
 
-  Maximums(Books books) {
-    this.books = books;
+  Maximums(WorkingSet workingSet) {
+    this.workingSet = workingSet;
   }
 
   /** A query's answer, as its asker may see it. */
@@ -78,9 +78,9 @@ final class Maximums {
 
   /** A void lot's maximums are as telling while its goods are offered again. */
   private boolean isOnOffer(Sale sale, String id) {
-    Lot lot = books.findLot(sale, id);
+    Lot lot = workingSet.findLot(sale, id);
     while (lot != null && lot.isClosed() && !lot.state.getReofferedAs().isEmpty()) {
-      lot = books.findLot(sale, lot.state.getReofferedAs());
+      lot = workingSet.findLot(sale, lot.state.getReofferedAs());
     }
     return lot != null && !lot.isClosed();
   }

@@ -5,19 +5,19 @@ import gavel.auction.bidding.Eligibility;
 import gavel.auction.bidding.Moves;
 import gavel.auction.bidding.OnlineBids;
 import gavel.auction.catalogue.ImportSteps;
-import gavel.auction.catalogue.Limits;
 import gavel.auction.catalogue.Revisions;
+import gavel.auction.catalogue.SizeLimits;
 import gavel.auction.catalogue.Staging;
 import gavel.auction.settlement.Disputes;
 import gavel.auction.settlement.Settlements;
 import gavel.auction.state.Bidder;
-import gavel.auction.state.Books;
 import gavel.auction.state.Code;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
 import gavel.auction.state.LotOrder;
 import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
+import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.Actor;
 import gavel.protocol.auction.Actor.Role;
 import gavel.protocol.auction.Event;
@@ -47,7 +47,7 @@ import java.util.regex.Pattern;
 public final class Queries {
   private static final Pattern NUMBER = Pattern.compile("[0-9]{0,18}");
 
-  private final Books books;
+  private final WorkingSet workingSet;
   private final Records records;
   private final Settlements settlements;
   private final Views views;
@@ -57,20 +57,20 @@ public final class Queries {
   private final Revisions revisions;
   private final Disputes disputes;
 
-  public Queries(Books books, Settlements settlements, Views views) {
-    this.books = books;
-    this.records = books.records;
+  public Queries(WorkingSet workingSet, Settlements settlements, Views views) {
+    this.workingSet = workingSet;
+    this.records = workingSet.records;
     this.settlements = settlements;
     this.views = views;
-    invoices = new Invoices(books, settlements);
-    maximums = new Maximums(books);
-    eligibility = new Eligibility(books);
-    revisions = new Revisions(books);
-    disputes = new Disputes(books);
+    invoices = new Invoices(workingSet, settlements);
+    maximums = new Maximums(workingSet);
+    eligibility = new Eligibility(workingSet);
+    revisions = new Revisions(workingSet);
+    disputes = new Disputes(workingSet);
   }
 
   public Result answer(Query query) {
-    Sale sale = books.findSale(query.getSale());
+    Sale sale = workingSet.findSale(query.getSale());
     if (sale == null) {
       return Access.noSuchSale(query.getSale());
     }
@@ -79,7 +79,7 @@ public final class Queries {
         && query.getKind() != Query.Kind.BID_ANSWER) {
       return ImportSteps.WAITING;
     }
-    if (!query.getAfter().isEmpty() && !Limits.isId(query.getAfter())) {
+    if (!query.getAfter().isEmpty() && !SizeLimits.isId(query.getAfter())) {
       return badCursor();
     }
     return maximums.withhold(sale, query, answer(sale, query));
@@ -89,7 +89,7 @@ public final class Queries {
     Actor actor = query.getActor();
     boolean staff = Access.hasRole(actor, Role.VIEWER) && Access.isOfHouse(actor, sale);
     return switch (query.getKind()) {
-      case SALE -> Result.newBuilder().setSale(Views.sale(books.shard, sale)).build();
+      case SALE -> Result.newBuilder().setSale(Views.sale(workingSet.shard, sale)).build();
       case LOT -> lot(sale, query.getLot(), staff);
       case LOTS -> lots(sale, query, lot -> Views.adjusted(views.entry(sale, lot, staff), lot));
       case RESULTS -> asStaff(sale, query, () -> atMoment(query, dated -> results(sale, dated)));
@@ -131,13 +131,13 @@ public final class Queries {
     if (refusal != null) {
       return refusal;
     }
-    return Limits.isId(id) ? answer.apply(books.bidder(sale, id)) : Code.noSuchBidder();
+    return SizeLimits.isId(id) ? answer.apply(workingSet.bidder(sale, id)) : Code.noSuchBidder();
   }
 
   /** Answers as of the query's moment, or else of the present one, and says which it was. */
   private Result atMoment(Query query, Function<Query, Result> answer) {
     long moment = query.getMoment() == 0 ? settlements.moment() : query.getMoment();
-    if (moment <= books.shard.version(0) || moment > settlements.moment()) {
+    if (moment <= workingSet.shard.version(0) || moment > settlements.moment()) {
       return Code.INVALID.result("after is from before a recovery; read the list from its start");
     }
     Query dated = query.toBuilder().setMoment(moment).build();
@@ -145,7 +145,7 @@ public final class Queries {
   }
 
   private Result summary(Sale sale) {
-    var summary = Views.summary(books.shard, sale).toBuilder();
+    var summary = Views.summary(workingSet.shard, sale).toBuilder();
     summary.getSaleBuilder().setRevision(revisions.of(sale));
     return Result.newBuilder().setSummary(summary.setChargesHeld(disputes.hold(sale.id))).build();
   }
@@ -187,7 +187,7 @@ public final class Queries {
             if (!filter.wants(lot)) {
               return page.skip(lot.id(), filter.isSpent());
             }
-            books.clocks.fold(sale, lot);
+            workingSet.clocks.fold(sale, lot);
             return page.add(lot.id(), entry.apply(lot).build());
           });
     }
@@ -216,18 +216,18 @@ public final class Queries {
 
   private Result history(Sale sale, Query query, long after) {
     String lot = query.getLot();
-    if (!lot.isEmpty() && books.findLot(sale, lot) == null) {
+    if (!lot.isEmpty() && workingSet.findLot(sale, lot) == null) {
       return Code.noSuchLot(lot);
     }
     var page = new Page<Event>(query);
-    books.history.read(sale.id, lot, after, page);
+    workingSet.history.read(sale.id, lot, after, page);
     return Result.newBuilder()
         .setHistory(EventPage.newBuilder().addAllEvents(page.items).setNext(page.next()))
         .build();
   }
 
   private Result bids(Sale sale, Query query, long before) {
-    Lot lot = books.findLot(sale, query.getLot());
+    Lot lot = workingSet.findLot(sale, query.getLot());
     if (lot == null) {
       return Code.noSuchLot(query.getLot());
     }
@@ -246,7 +246,7 @@ public final class Queries {
   }
 
   private Result settlement(Sale sale, String id) {
-    Lot lot = books.findLot(sale, id);
+    Lot lot = workingSet.findLot(sale, id);
     if (lot == null) {
       return Code.noSuchLot(id);
     }
@@ -268,7 +268,7 @@ public final class Queries {
         Keys.paddles(sale.id),
         Keys.paddles(sale.id).number(after),
         (_, id) -> {
-          Bidder bidder = books.bidder(sale, Records.id(id));
+          Bidder bidder = workingSet.bidder(sale, Records.id(id));
           String paddle = Integer.toString(bidder.state.getPaddle());
           return filter.wants(bidder)
               ? page.add(paddle, Views.registration(sale, bidder))
@@ -315,7 +315,7 @@ public final class Queries {
         Keys.purchases(sale.id).text(bidder.id).lot(after),
         (_, value) -> {
           String id = Records.id(value);
-          SettlementView owed = settlements.view(books.lot(sale, id));
+          SettlementView owed = settlements.view(workingSet.lot(sale, id));
           if (!owed.getBuyer().equals(bidder.id)) {
             return true;
           }
@@ -327,7 +327,7 @@ public final class Queries {
   }
 
   private MyBid myBid(Sale sale, Bidder bidder, OwnBid bid) {
-    Lot lot = books.lot(sale, bid.getLot());
+    Lot lot = workingSet.lot(sale, bid.getLot());
     MyBid.Standing standing;
     if (lot.isClosed()) {
       boolean won = settlements.view(lot).getBuyer().equals(bidder.id);

@@ -1,15 +1,15 @@
 package gavel.auction.query;
 
-import gavel.auction.catalogue.Limits;
+import gavel.auction.catalogue.SizeLimits;
 import gavel.auction.settlement.Money;
 import gavel.auction.settlement.Settlements;
 import gavel.auction.state.Bidder;
-import gavel.auction.state.Books;
 import gavel.auction.state.Editions;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Sale;
 import gavel.auction.state.Shard;
+import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.Adjustment;
 import gavel.protocol.auction.LotEntry;
 import gavel.protocol.auction.LotSpec;
@@ -23,22 +23,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Records as callers see them. A secret is in a view only if it is put there by name. */
 public final class Views {
-  private final Books books;
+  private final WorkingSet workingSet;
   private final Settlements settlements;
 
-  public Views(Books books, Settlements settlements) {
-    this.books = books;
+  public Views(WorkingSet workingSet, Settlements settlements) {
+    this.workingSet = workingSet;
     this.settlements = settlements;
   }
 
   /** A lot, or with no id, the sale's current one. */
   @Nullable Lot topic(Sale sale, String lot) {
-    return books.findLot(sale, lot.isEmpty() ? sale.state.getCurrentLot() : lot);
+    return workingSet.findLot(sale, lot.isEmpty() ? sale.state.getCurrentLot() : lot);
   }
 
   /** What orders the views of a topic that moves from lot to lot. */
   long turn(Sale sale, String lot) {
-    return lot.isEmpty() ? books.shard.version(sale.state.getTurn()) : 0;
+    return lot.isEmpty() ? workingSet.shard.version(sale.state.getTurn()) : 0;
   }
 
   /** The public state. */
@@ -49,7 +49,7 @@ public final class Views {
         .setSale(sale.id)
         .setLot(lot.id())
         .setTitle(state.getTitle())
-        .setVersion(books.shard.version(lot))
+        .setVersion(workingSet.shard.version(lot))
         .setStatus(state.getStatus())
         .setPrice(state.getPrice())
         .setAsk(lot.ask(sale))
@@ -71,7 +71,7 @@ public final class Views {
   /** What gateways are told of a topic, or null if there is no such lot. */
   public @Nullable LotView watched(Sale sale, String id) {
     if (id.equals(Editions.TOPIC)) {
-      return Editions.view(books.shard, sale);
+      return Editions.view(workingSet.shard, sale);
     }
     Lot lot = topic(sale, id);
     if (lot == null) {
@@ -104,7 +104,7 @@ public final class Views {
 
   /** The whole catalogue entry, with the reserve that is now in force. */
   public LotSpec.Builder spec(Sale sale, Lot lot) {
-    return books.records.get(Keys.spec(sale.id, lot.id()), LotSpec.parser()).toBuilder()
+    return workingSet.records.get(Keys.spec(sale.id, lot.id()), LotSpec.parser()).toBuilder()
         .setReserve(lot.state.getReserve());
   }
 
@@ -201,6 +201,7 @@ public final class Views {
             .setCommitted(state.getCommitted())
             .setRegisteredAt(state.getRegisteredAt());
     long limit = bidder.limit(sale);
-    return (limit == Limits.MAX_COMMITTED ? registration : registration.setLimit(limit)).build();
+    return (limit == SizeLimits.MAX_COMMITTED ? registration : registration.setLimit(limit))
+        .build();
   }
 }

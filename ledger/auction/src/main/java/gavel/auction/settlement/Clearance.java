@@ -1,8 +1,8 @@
 package gavel.auction.settlement;
 
-import gavel.auction.state.Books;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Shard;
+import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.BooksGiven;
 import gavel.protocol.auction.BooksPosition;
 import gavel.protocol.auction.Dispute;
@@ -14,17 +14,17 @@ import org.jspecify.annotations.Nullable;
 /** What an owner reads to decide which settlements may go to the receiver. It changes nothing. */
 public final class Clearance {
   private final Shard shard;
-  private final Outbox outbox;
+  private final PendingSettlements pendingSettlements;
   private final Disputes disputes;
   private final Reoffers reoffers;
   private final LostVoids lostVoids;
 
-  public Clearance(Books books, Outbox outbox) {
-    shard = books.shard;
-    this.outbox = outbox;
-    disputes = new Disputes(books);
-    reoffers = new Reoffers(books);
-    lostVoids = new LostVoids(books, outbox);
+  public Clearance(WorkingSet workingSet, PendingSettlements pendingSettlements) {
+    shard = workingSet.shard;
+    this.pendingSettlements = pendingSettlements;
+    disputes = new Disputes(workingSet);
+    reoffers = new Reoffers(workingSet);
+    lostVoids = new LostVoids(workingSet, pendingSettlements);
   }
 
   /** Whether the shard's format has disputes, and takes {@link SettlementCommands}. */
@@ -84,7 +84,7 @@ public final class Clearance {
     String sale = pending.getSale();
     String first =
         pending.getAdjusts().isEmpty() ? reoffers.voidOf(sale, pending.getLot()) : pending.getLot();
-    if (first.isEmpty() || !outbox.hasCloseOf(sale, first)) {
+    if (first.isEmpty() || !pendingSettlements.hasCloseOf(sale, first)) {
       return lostVoids.holdUp(pending);
     }
     // Charges wait for voids, so a void waits for no charge, and no wait is circular.

@@ -1,10 +1,10 @@
 package gavel.auction.settlement;
 
 import gavel.auction.catalogue.Installer;
-import gavel.auction.catalogue.Limits;
-import gavel.auction.state.Books;
+import gavel.auction.catalogue.SizeLimits;
 import gavel.auction.state.Code;
 import gavel.auction.state.Lot;
+import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.Dispute;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.Result;
@@ -23,11 +23,11 @@ public final class Comparison {
   private final KeptBookings kept;
   private final Disputes disputes;
 
-  public Comparison(Books books, Reconciliation reconciliation) {
+  public Comparison(WorkingSet workingSet, Reconciliation reconciliation) {
     this.reconciliation = reconciliation;
-    reoffers = new Reoffers(books);
-    kept = new KeptBookings(books);
-    disputes = new Disputes(books);
+    reoffers = new Reoffers(workingSet);
+    kept = new KeptBookings(workingSet);
+    disputes = new Disputes(workingSet);
   }
 
   public Result booked(Settlement booking, Installer installer) {
@@ -70,7 +70,7 @@ public final class Comparison {
 
   /** A lot's close and its adjustments, whether the sale has the lot or only its bookings. */
   private List<Settlement> known(String sale, String id) {
-    if (!Limits.isId(sale) || !Limits.isId(id)) {
+    if (!SizeLimits.isId(sale) || !SizeLimits.isId(id)) {
       return List.of();
     }
     Lot lot = reoffers.find(sale, id);

@@ -1,9 +1,9 @@
 package gavel.auction.settlement;
 
 import com.google.protobuf.ByteString;
-import gavel.auction.state.Books;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Records;
+import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.BooksGiven;
 import gavel.protocol.auction.Dispute;
 import gavel.protocol.auction.Hold;
@@ -24,14 +24,14 @@ public final class Disputes {
   private static final int SAMPLED_SALES = 20;
   private static final int SAMPLE_OF_A_SALE = 5;
 
-  private final Books books;
+  private final WorkingSet workingSet;
   private final Records records;
   private final ShardRecord.Builder shard;
 
-  public Disputes(Books books) {
-    this.books = books;
-    records = books.records;
-    shard = books.shard.state;
+  public Disputes(WorkingSet workingSet) {
+    this.workingSet = workingSet;
+    records = workingSet.records;
+    shard = workingSet.shard.state;
   }
 
   public boolean hold(String sale) {
@@ -71,7 +71,7 @@ public final class Disputes {
   /** A settlement as the receiver has it, which is the same for each of its copies. */
   static Settlement asBooked(Settlement settlement) {
     return settlement.toBuilder()
-        .setSequence(Outbox.told(settlement))
+        .setSequence(PendingSettlements.told(settlement))
         .clearPublicSequence()
         .clearSequenceLost()
         .build();
@@ -103,7 +103,7 @@ public final class Disputes {
     if (shard.getFenceDoubted() > shard.getFenceShown()) {
       raise(Dispute.newBuilder().setKind(Dispute.Kind.UNFENCED).setSale(sale).build());
       if (!shard.hasUnfencedSaleAt()) {
-        shard.setUnfencedSaleAt(books.shard.now());
+        shard.setUnfencedSaleAt(workingSet.shard.now());
       }
     }
   }
@@ -128,7 +128,7 @@ public final class Disputes {
 
   public Hold view(String sale) {
     var hold = Hold.newBuilder().setVersion(version(sale));
-    new KeptBookings(books)
+    new KeptBookings(workingSet)
         .after(sale, "", MOST_SHOWN).stream()
             .filter(it -> it.getOutcome() == LotStatus.SOLD)
             .forEach(hold::addLostLots);
@@ -157,7 +157,7 @@ public final class Disputes {
 
   private long version(String sale) {
     Hold hold = records.find(Keys.hold(sale), Hold.parser());
-    return books.shard.next(hold == null ? 0 : hold.getVersion()) - 1;
+    return workingSet.shard.next(hold == null ? 0 : hold.getVersion()) - 1;
   }
 
   private List<Dispute> open(Keys prefix, int most) {

@@ -1,13 +1,13 @@
 package gavel.auction.settlement;
 
 import com.google.protobuf.ByteString;
-import gavel.auction.catalogue.Limits;
-import gavel.auction.state.Books;
+import gavel.auction.catalogue.SizeLimits;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
 import gavel.auction.state.Shard;
+import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.Settlement;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,9 +20,9 @@ final class KeptBookings {
   private final Records records;
   private final Shard shard;
 
-  KeptBookings(Books books) {
-    records = books.records;
-    shard = books.shard;
+  KeptBookings(WorkingSet workingSet) {
+    records = workingSet.records;
+    shard = workingSet.shard;
   }
 
   void keep(Settlement booking) {
@@ -34,7 +34,7 @@ final class KeptBookings {
 
   /** Any one of the sale's, or null if it has none. */
   @Nullable Settlement any(String sale) {
-    if (shard.state.getKeptBookings() == 0 || !Limits.isId(sale)) {
+    if (shard.state.getKeptBookings() == 0 || !SizeLimits.isId(sale)) {
       return null;
     }
     Keys prefix = Keys.keptBookings(sale);

@@ -1,11 +1,11 @@
 package gavel.auction.settlement;
 
 import com.google.protobuf.ByteString;
-import gavel.auction.state.Books;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
+import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.Settlement;
 import gavel.protocol.auction.store.LotRecord;
@@ -18,18 +18,18 @@ import org.jspecify.annotations.Nullable;
  * of the sale may be one, so none is charged again until the receiver has taken such a void.
  */
 public final class LostVoids {
-  private final Books books;
+  private final WorkingSet workingSet;
   private final Records records;
-  private final Outbox outbox;
+  private final PendingSettlements pendingSettlements;
   private final KeptBookings kept;
   private final Reoffers reoffers;
 
-  public LostVoids(Books books, Outbox outbox) {
-    this.books = books;
-    this.records = books.records;
-    this.outbox = outbox;
-    kept = new KeptBookings(books);
-    reoffers = new Reoffers(books);
+  public LostVoids(WorkingSet workingSet, PendingSettlements pendingSettlements) {
+    this.workingSet = workingSet;
+    this.records = workingSet.records;
+    this.pendingSettlements = pendingSettlements;
+    kept = new KeptBookings(workingSet);
+    reoffers = new Reoffers(workingSet);
   }
 
   /** Notes and returns the sale's. It may read all of the sale's lots. */
@@ -38,7 +38,7 @@ public final class LostVoids {
     kept.after(saleId, "", Integer.MAX_VALUE).stream()
         .filter(booking -> booking.getOutcome() == LotStatus.VOID)
         .forEach(booking -> voids.add(booking.getLot()));
-    Sale sale = books.findSale(saleId);
+    Sale sale = workingSet.findSale(saleId);
     if (sale != null && sale.state.getVoided() > 0) {
       Keys lots = Keys.lots(saleId);
       records.scan(
@@ -56,7 +56,7 @@ public final class LostVoids {
 
   /** For a resend that is under way when a shard stops guessing re-offers from their ids. */
   public void notePending() {
-    outbox.pending(0, Integer.MAX_VALUE).stream()
+    pendingSettlements.pending(0, Integer.MAX_VALUE).stream()
         .filter(it -> it.getOutcome() == LotStatus.VOID)
         .map(Settlement::getSale)
         .distinct()
@@ -65,7 +65,7 @@ public final class LostVoids {
 
   /** Whether the sale may have re-offered anything. */
   boolean mayHaveReoffers(String saleId) {
-    Sale sale = books.findSale(saleId);
+    Sale sale = workingSet.findSale(saleId);
     return kept.any(saleId) != null
         || (sale != null && (sale.state.getVoided() > 0 || sale.state.getHasSecondOffers()));
   }
@@ -86,7 +86,7 @@ public final class LostVoids {
 
   /** A vouch that only reads the books begins no epoch, which format 3 overlooked. */
   boolean mayHaveAny() {
-    return books.shard.state.getEpoch() > 0 || books.shard.rules().holdsDisputedCharges();
+    return workingSet.shard.state.getEpoch() > 0 || workingSet.shard.rules().holdsDisputedCharges();
   }
 
   /** Whether the last lot that is known to have offered these goods is void. */
@@ -96,7 +96,7 @@ public final class LostVoids {
 
   /** The lot's close, if that is a void which is still to be delivered. */
   @Nullable Settlement pendingVoid(String sale, String lot) {
-    return outbox.hasCloseOf(sale, lot) ? voidClose(sale, lot) : null;
+    return pendingSettlements.hasCloseOf(sale, lot) ? voidClose(sale, lot) : null;
   }
 
   private @Nullable Settlement voidClose(String sale, String id) {

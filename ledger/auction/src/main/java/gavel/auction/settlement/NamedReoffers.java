@@ -1,9 +1,9 @@
 package gavel.auction.settlement;
 
 import gavel.auction.catalogue.Installer;
-import gavel.auction.catalogue.Limits;
-import gavel.auction.state.Books;
+import gavel.auction.catalogue.SizeLimits;
 import gavel.auction.state.Code;
+import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.OwnerCommand;
 import gavel.protocol.auction.Result;
@@ -14,20 +14,21 @@ import gavel.protocol.auction.Settlement;
  * booking. {@link Disputes} have taken its place.
  */
 public final class NamedReoffers {
-  private final Books books;
-  private final Outbox outbox;
+  private final WorkingSet workingSet;
+  private final PendingSettlements pendingSettlements;
   private final Reconciliation reconciliation;
   private final KeptBookings kept;
   private final Reoffers reoffers;
   private final LostVoids lostVoids;
 
-  public NamedReoffers(Books books, Outbox outbox, Reconciliation reconciliation) {
-    this.books = books;
-    this.outbox = outbox;
+  public NamedReoffers(
+      WorkingSet workingSet, PendingSettlements pendingSettlements, Reconciliation reconciliation) {
+    this.workingSet = workingSet;
+    this.pendingSettlements = pendingSettlements;
     this.reconciliation = reconciliation;
-    kept = new KeptBookings(books);
-    reoffers = new Reoffers(books);
-    lostVoids = new LostVoids(books, outbox);
+    kept = new KeptBookings(workingSet);
+    reoffers = new Reoffers(workingSet);
+    lostVoids = new LostVoids(workingSet, pendingSettlements);
   }
 
   /** A void whose re-offer is not known gives way only once an operator has named that. */
@@ -49,7 +50,7 @@ public final class NamedReoffers {
     Result result = reconciliation.booked(booking, installer);
     if (!named.isEmpty() && !result.hasRefusal()) {
       // The resend may have stopped before it, and only what is queued can be taken back.
-      new Resending(books, outbox).resendChain(sale, named);
+      new Resending(workingSet, pendingSettlements).resendChain(sale, named);
       reconciliation.withdrawReoffer(sale, reoffers.chain(sale, named).getLast());
     }
     return result;
@@ -57,8 +58,8 @@ public final class NamedReoffers {
 
   private boolean contradictsLostVoid(Settlement booking) {
     if (!lostVoids.mayHaveAny()
-        || !Limits.isId(booking.getSale())
-        || !Limits.isId(booking.getLot())) {
+        || !SizeLimits.isId(booking.getSale())
+        || !SizeLimits.isId(booking.getLot())) {
       return false;
     }
     Settlement known = lostVoids.pendingVoid(booking.getSale(), booking.getLot());
@@ -68,7 +69,7 @@ public final class NamedReoffers {
   }
 
   private boolean mayBeLastOffer(String sale, String lot) {
-    return Limits.isId(lot)
+    return SizeLimits.isId(lot)
         && (reoffers.find(sale, lot) != null || !kept.of(sale, lot).isEmpty())
         && !lostVoids.endsInOne(sale, lot);
   }

@@ -2,14 +2,14 @@ package gavel.auction.settlement;
 
 import gavel.auction.Access;
 import gavel.auction.catalogue.Installer;
-import gavel.auction.catalogue.Limits;
 import gavel.auction.catalogue.Registry;
-import gavel.auction.state.Books;
+import gavel.auction.catalogue.SizeLimits;
 import gavel.auction.state.Code;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Sale;
 import gavel.auction.state.Shard;
 import gavel.auction.state.Timers;
+import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.Actor.Role;
 import gavel.protocol.auction.Adjustment;
 import gavel.protocol.auction.Amounts;
@@ -39,27 +39,31 @@ public final class Reconciliation {
       Pattern.compile("(_[1-9][0-9]{0,6})?_[1-9][0-9]{0,2}");
   private static final Result DONE = Result.getDefaultInstance();
 
-  private final Books books;
+  private final WorkingSet workingSet;
   private final Shard shard;
   private final Timers timers;
   private final Registry registry;
   private final Settlements settlements;
-  private final Outbox outbox;
+  private final PendingSettlements pendingSettlements;
   private final KeptBookings kept;
   private final Reoffers reoffers;
   private final Withdrawals withdrawals;
 
   public Reconciliation(
-      Books books, Timers timers, Registry registry, Settlements settlements, Outbox outbox) {
-    this.books = books;
-    this.shard = books.shard;
+      WorkingSet workingSet,
+      Timers timers,
+      Registry registry,
+      Settlements settlements,
+      PendingSettlements pendingSettlements) {
+    this.workingSet = workingSet;
+    this.shard = workingSet.shard;
     this.timers = timers;
     this.registry = registry;
     this.settlements = settlements;
-    this.outbox = outbox;
-    kept = new KeptBookings(books);
-    reoffers = new Reoffers(books);
-    withdrawals = new Withdrawals(books, timers, settlements);
+    this.pendingSettlements = pendingSettlements;
+    kept = new KeptBookings(workingSet);
+    reoffers = new Reoffers(workingSet);
+    withdrawals = new Withdrawals(workingSet, timers, settlements);
   }
 
   /** Refuses a client's command that could contradict the books. The refusal is not recorded. */
@@ -77,7 +81,7 @@ public final class Reconciliation {
     if (booking == null || !Access.hasRole(command.getActor(), Role.ADMIN)) {
       return null;
     }
-    Sale sale = books.findSale(command.getSale());
+    Sale sale = workingSet.findSale(command.getSale());
     if (!booking.getHouse().equals(command.getActor().getHouse())) {
       return sale == null && command.hasPutSale()
           ? Code.SALE_ID_TAKEN.result("another house has a sale with this id")
@@ -92,7 +96,7 @@ public final class Reconciliation {
   }
 
   public Result booked(Settlement booking, Installer installer) {
-    Sale sale = books.findSaleToChange(booking.getSale());
+    Sale sale = workingSet.findSaleToChange(booking.getSale());
     if (sale == null) {
       return shard.rules().defersToBooks() ? keep(booking) : Access.noSuchSale(booking.getSale());
     }
@@ -100,7 +104,7 @@ public final class Reconciliation {
       return Code.SALE_ID_TAKEN.result("another house has a sale with this id");
     }
     installer.finish(sale);
-    Lot lot = books.findLot(sale, booking.getLot());
+    Lot lot = workingSet.findLot(sale, booking.getLot());
     if (lot == null) {
       return shard.rules().defersToBooks() ? keep(booking) : Code.noSuchLot(booking.getLot());
     }
@@ -118,26 +122,30 @@ public final class Reconciliation {
 
   /** A sale that staff had paused before the history was lost stays so. */
   public void reconciled(String id) {
-    Sale sale = books.findSaleToChange(id);
+    Sale sale = workingSet.findSaleToChange(id);
     long pausedAt = shard.rules().datesRecoveries() ? shard.pausedAllAt() : shard.now();
     if (sale != null
         && sale.isPaused()
         && isFinished(sale)
         && sale.state.getPausedAt() == pausedAt) {
-      books.clocks.resume(sale);
+      workingSet.clocks.resume(sale);
       timers.reindex(sale);
     }
   }
 
   private Result keep(Settlement booking) {
-    if (!Limits.isId(booking.getSale()) || !Limits.isId(booking.getLot()) || !isSound(booking)) {
+    if (!SizeLimits.isId(booking.getSale())
+        || !SizeLimits.isId(booking.getLot())
+        || !isSound(booking)) {
       return unsound();
     }
     if (shard.rules().followsLostLots()) {
       for (Settlement known : kept.of(booking.getSale(), booking.getLot())) {
         if (known.getId().equals(booking.getId())
             && (!chargesAlike(known, booking) || differsInForm(known, booking))) {
-          return outbox.hasKeptCopy(known.getId()) ? overruleKept(known, booking) : differs();
+          return pendingSettlements.hasKeptCopy(known.getId())
+              ? overruleKept(known, booking)
+              : differs();
         }
       }
     }
@@ -148,7 +156,7 @@ public final class Reconciliation {
   /** A kept booking that is being sent again gives way, with the adjustments that follow it. */
   private Result overruleKept(Settlement known, Settlement booking) {
     String last = reoffers.chain(known.getSale(), known.getLot()).getLast();
-    withdrawals.forgetKept(known.getSale(), known.getLot(), Outbox.told(known));
+    withdrawals.forgetKept(known.getSale(), known.getLot(), PendingSettlements.told(known));
     kept.keep(booking);
     if (booking.getOutcome() != LotStatus.VOID && !last.equals(known.getLot())) {
       withdrawReoffer(known.getSale(), last);
@@ -181,11 +189,12 @@ public final class Reconciliation {
           sale,
           lot,
           it ->
-              mayOverrule(asSent(lot, it)) && Outbox.told(asSent(lot, it)) <= Outbox.told(booking));
+              mayOverrule(asSent(lot, it))
+                  && PendingSettlements.told(asSent(lot, it)) <= PendingSettlements.told(booking));
       lot.state.setSettlement(recover(sale, booking));
       sale.changed(lot);
     }
-    outbox.delivered(List.of(known.getSequence()));
+    pendingSettlements.delivered(List.of(known.getSequence()));
     return DONE;
   }
 
@@ -194,13 +203,14 @@ public final class Reconciliation {
    * prove to have the same charge, and otherwise gives way to them.
    */
   private void compareUnnumberedCopies(Sale sale, Lot lot, Settlement booking) {
-    if (!lot.isClosed() || Settlements.asSent(lot).allMatch(it -> Outbox.told(it) != 0)) {
+    if (!lot.isClosed()
+        || Settlements.asSent(lot).allMatch(it -> PendingSettlements.told(it) != 0)) {
       return;
     }
-    for (Settlement copy : outbox.pendingOf(sale, lot)) {
+    for (Settlement copy : pendingSettlements.pendingOf(sale, lot)) {
       if (copy.getSequenceLost() && copy.getId().equals(booking.getId())) {
         if (chargesAlike(copy, booking) && copy.getClosedAt() == booking.getClosedAt()) {
-          outbox.delivered(List.of(copy.getSequence()));
+          pendingSettlements.delivered(List.of(copy.getSequence()));
         } else {
           takeUpResentCopies(sale, lot, booking.getId());
         }
@@ -211,7 +221,7 @@ public final class Reconciliation {
   private boolean hasAnotherBody(Lot lot, Settlement booking) {
     return Settlements.asSent(lot)
         .filter(known -> known.getId().equals(booking.getId()) && !mayOverrule(known))
-        .filter(known -> Outbox.told(known) != 0)
+        .filter(known -> PendingSettlements.told(known) != 0)
         .anyMatch(known -> !chargesAlike(known, booking) || differsInForm(known, booking));
   }
 
@@ -221,15 +231,15 @@ public final class Reconciliation {
    */
   private void takeUpResentCopies(Sale sale, Lot lot, String id) {
     Set<String> seen = new HashSet<>();
-    for (Settlement copy : outbox.pendingOf(sale, lot).reversed()) {
+    for (Settlement copy : pendingSettlements.pendingOf(sale, lot).reversed()) {
       if (copy.getSequenceLost() && !shard.rules().holdsDisputedCharges()) {
         continue;
       }
       if (!seen.add(copy.getId())) {
-        outbox.delivered(List.of(copy.getSequence()));
+        pendingSettlements.delivered(List.of(copy.getSequence()));
         continue;
       }
-      long told = Outbox.told(copy);
+      long told = PendingSettlements.told(copy);
       if (copy.getId().equals(id) && copy.getAdjusts().isEmpty()) {
         lot.state.getSettlementBuilder().setSequence(copy.getSequence()).setPublicSequence(told);
       }
@@ -247,12 +257,12 @@ public final class Reconciliation {
    * had replaced, or was decided anew in ignorance of a booking.
    */
   private boolean mayOverrule(Settlement known) {
-    return shard.rules().defersToBooks() && !outbox.isDelivered(known.getSequence());
+    return shard.rules().defersToBooks() && !pendingSettlements.isDelivered(known.getSequence());
   }
 
   /** Whether the books have the same charge in other bytes, or have a sequence that was lost. */
   private boolean takesBookedForm(Settlement known, Settlement booking) {
-    if (Outbox.told(known) == 0) {
+    if (PendingSettlements.told(known) == 0) {
       return shard.rules().defersToBooks() && known.getClosedAt() == booking.getClosedAt();
     }
     return mayOverrule(known) && differsInForm(known, booking);
@@ -260,7 +270,7 @@ public final class Reconciliation {
 
   private static boolean differsInForm(Settlement known, Settlement booking) {
     return known.getClosedAt() != booking.getClosedAt()
-        || Outbox.told(known) != Outbox.told(booking)
+        || PendingSettlements.told(known) != PendingSettlements.told(booking)
         || known.getPaddle() != booking.getPaddle();
   }
 
@@ -284,7 +294,7 @@ public final class Reconciliation {
   void withdrawReoffer(String sale, String id) {
     Lot lot = reoffers.find(sale, id);
     if (lot != null && lot.is(LotStatus.SOLD) && !shard.rules().followsLostLots()) {
-      takeBackIfUnsent(books.saleToChange(sale), lot);
+      takeBackIfUnsent(workingSet.saleToChange(sale), lot);
     }
     String why = "the accounts system has booked the lot that this re-offers";
     withdrawals.withdraw(sale, id, Event.newBuilder().setReason(why));
@@ -292,7 +302,7 @@ public final class Reconciliation {
 
   /** For entries that format 3 logged at first. */
   private void takeBackIfUnsent(Sale sale, Lot lot) {
-    if (!outbox.isDelivered(lot.state.getResentAs())) {
+    if (!pendingSettlements.isDelivered(lot.state.getResentAs())) {
       takeUpResentCopies(sale, lot, lot.state.getSettlement().getId());
     }
     if ((shard.rules().overrulesFully() || shard.state.getAwaitsBooks())
@@ -336,7 +346,7 @@ public final class Reconciliation {
     lot.state.setReofferLost(
         shard.rules().guessesReoffers()
             && booking.getOutcome() == LotStatus.VOID
-            && books.findLot(sale, Reoffers.usualId(lot.id())) == null);
+            && workingSet.findLot(sale, Reoffers.usualId(lot.id())) == null);
     record(booking, () -> settlements.recordClose(sale, lot, recover(sale, booking), event()));
     timers.reindex(sale);
   }
@@ -355,7 +365,8 @@ public final class Reconciliation {
     if (!lot.isClosed()) {
       close(sale, lot, standIn);
     } else if (mayOverrule(close)
-        && (!lot.is(LotStatus.SOLD) || Outbox.told(close) >= Outbox.told(booking))) {
+        && (!lot.is(LotStatus.SOLD)
+            || PendingSettlements.told(close) >= PendingSettlements.told(booking))) {
       result = overrule(sale, lot, standIn);
     }
     if (!lot.is(LotStatus.SOLD)) {
@@ -387,9 +398,9 @@ public final class Reconciliation {
   /** The books go by sequences. Ids decide only where those were lost. */
   private boolean replacesTheLast(Lot lot, Settlement booking) {
     var known = lot.state.getAdjustmentsList();
-    long told = known.isEmpty() ? 0 : Outbox.told(asSent(lot, known.getLast()));
+    long told = known.isEmpty() ? 0 : PendingSettlements.told(asSent(lot, known.getLast()));
     return (shard.rules().overrulesFully() && told != 0)
-        ? Outbox.told(booking) > told
+        ? PendingSettlements.told(booking) > told
         : Settlements.adjustmentRank(booking.getId()) > Settlements.lastAdjustment(lot);
   }
 
@@ -401,7 +412,7 @@ public final class Reconciliation {
     return known.getId().equals(booking.getId())
         ? !chargesAlike(known, booking) || takesBookedForm(known, booking)
         : Settlements.adjustmentRank(known.getId()) < Settlements.adjustmentRank(booking.getId())
-            && Outbox.told(known) >= Outbox.told(booking);
+            && PendingSettlements.told(known) >= PendingSettlements.told(booking);
   }
 
   private Result confirmAdjustment(Sale sale, Lot lot, int index, Settlement booking) {
@@ -412,10 +423,10 @@ public final class Reconciliation {
     }
     if (takesBookedForm(known, booking)) {
       lot.state.setAdjustments(
-          index, adjustment.toBuilder().setPublicSequence(Outbox.told(booking)));
+          index, adjustment.toBuilder().setPublicSequence(PendingSettlements.told(booking)));
       sale.changed(lot);
     }
-    outbox.delivered(List.of(known.getSequence()));
+    pendingSettlements.delivered(List.of(known.getSequence()));
     return DONE;
   }
 
@@ -438,8 +449,8 @@ public final class Reconciliation {
     if (booking.getOutcome() == LotStatus.SOLD) {
       registry.recover(sale, booking.getBuyer(), booking.getPaddle());
     }
-    long told = shard.rules().numbersSettlementsBySale() ? Outbox.told(booking) : 0;
-    outbox.outrank(sale, told);
+    long told = shard.rules().numbersSettlementsBySale() ? PendingSettlements.told(booking) : 0;
+    pendingSettlements.outrank(sale, told);
     return booking.toBuilder().clearSequence().setPublicSequence(told).build();
   }
 
@@ -462,8 +473,8 @@ public final class Reconciliation {
     long hammer = booking.getHammer();
     return switch (booking.getOutcome()) {
       case SOLD ->
-          Limits.isId(booking.getBuyer())
-              && Limits.isAmount(hammer)
+          SizeLimits.isId(booking.getBuyer())
+              && SizeLimits.isAmount(hammer)
               && LongStream.of(booking.getPremium(), booking.getTax())
                   .allMatch(line -> line >= 0 && line <= 2 * hammer)
               && booking.getTotal() == hammer + booking.getPremium() + booking.getTax();

@@ -1,11 +1,11 @@
 package gavel.auction.settlement;
 
 import gavel.auction.bidding.FirstLot;
-import gavel.auction.state.Books;
 import gavel.auction.state.Code;
 import gavel.auction.state.History;
 import gavel.auction.state.Sale;
 import gavel.auction.state.Timers;
+import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.Release;
@@ -13,14 +13,14 @@ import gavel.protocol.auction.Result;
 
 /** Staff's decision on a sale's {@link Disputes}: which lots to withdraw before charges go out. */
 public final class Releases {
-  private final Books books;
+  private final WorkingSet workingSet;
   private final Disputes disputes;
   private final Withdrawals withdrawals;
 
-  public Releases(Books books, Timers timers, Settlements settlements) {
-    this.books = books;
-    disputes = new Disputes(books);
-    withdrawals = new Withdrawals(books, timers, settlements);
+  public Releases(WorkingSet workingSet, Timers timers, Settlements settlements) {
+    this.workingSet = workingSet;
+    disputes = new Disputes(workingSet);
+    withdrawals = new Withdrawals(workingSet, timers, settlements);
   }
 
   public Result release(Sale sale, Command command) {
@@ -39,10 +39,10 @@ public final class Releases {
     }
     for (String lot : release.getWithdrawList()) {
       withdrawals.withdraw(sale.id, lot, History.byStaff(Event.Type.CLOSED, command));
-      FirstLot.passWithdrawn(books, sale);
+      FirstLot.passWithdrawn(workingSet, sale);
     }
     disputes.decide(sale.id);
-    books.history.add(sale, History.byStaff(Event.Type.CHARGES_RELEASED, command));
+    workingSet.history.add(sale, History.byStaff(Event.Type.CHARGES_RELEASED, command));
     return Result.newBuilder().setHold(disputes.view(sale.id)).build();
   }
 }

@@ -1,8 +1,8 @@
 package gavel.auction.settlement;
 
-import gavel.auction.state.Books;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Sale;
+import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.LotStatus;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
@@ -15,12 +15,12 @@ import org.jspecify.annotations.Nullable;
 public final class Reoffers {
   private static final String SUFFIX = "-R";
 
-  private final Books books;
+  private final WorkingSet workingSet;
   private final KeptBookings kept;
 
-  public Reoffers(Books books) {
-    this.books = books;
-    kept = new KeptBookings(books);
+  public Reoffers(WorkingSet workingSet) {
+    this.workingSet = workingSet;
+    kept = new KeptBookings(workingSet);
   }
 
   /** The id of a lot's re-offer, unless staff give another. */
@@ -44,7 +44,7 @@ public final class Reoffers {
     if (lot != null && !lot.state.getReofferedAs().isEmpty()) {
       return lot.state.getReofferedAs();
     }
-    return books.shard.rules().guessesReoffers() ? guess(sale, id, lot) : "";
+    return workingSet.shard.rules().guessesReoffers() ? guess(sale, id, lot) : "";
   }
 
   private String guess(String sale, String id, @Nullable Lot lot) {
@@ -76,8 +76,8 @@ public final class Reoffers {
   }
 
   @Nullable Lot find(String saleId, String lot) {
-    Sale sale = books.findSale(saleId);
-    return sale == null ? null : books.findLot(sale, lot);
+    Sale sale = workingSet.findSale(saleId);
+    return sale == null ? null : workingSet.findLot(sale, lot);
   }
 
   private boolean isKeptVoid(String sale, String lot) {

@@ -1,11 +1,11 @@
 package gavel.auction.settlement;
 
-import gavel.auction.catalogue.Limits;
-import gavel.auction.state.Books;
+import gavel.auction.catalogue.SizeLimits;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
+import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.LotPage;
 import gavel.protocol.auction.OwnerCommand;
 import gavel.protocol.auction.Result;
@@ -24,34 +24,35 @@ public final class Resending {
   /** Begins a cursor that is among the kept bookings. No lot's id has a control character. */
   private static final String AMONG_KEPT = "\t";
 
-  private final Books books;
-  private final Outbox outbox;
+  private final WorkingSet workingSet;
+  private final PendingSettlements pendingSettlements;
   private final Set<String> queued = new HashSet<>();
 
-  public Resending(Books books, Outbox outbox) {
-    this.books = books;
-    this.outbox = outbox;
+  public Resending(WorkingSet workingSet, PendingSettlements pendingSettlements) {
+    this.workingSet = workingSet;
+    this.pendingSettlements = pendingSettlements;
   }
 
   /** Kept bookings come first, so that none is missed if its lot is entered between two steps. */
   public Result step(OwnerCommand.Resend resend) {
-    if (!books.shard.rules().resendsSettlements() || !Limits.isId(resend.getSale())) {
+    if (!workingSet.shard.rules().resendsSettlements() || !SizeLimits.isId(resend.getSale())) {
       return Result.getDefaultInstance();
     }
     String after = resend.getAfter();
     if (!after.isEmpty() && !after.startsWith(AMONG_KEPT)) {
       return resendLots(resend.getSale(), after);
     }
-    var lostVoids = new LostVoids(books, outbox);
+    var lostVoids = new LostVoids(workingSet, pendingSettlements);
     if (after.isEmpty() && resend.getLostVoidsFirst() && lostVoids.mayHaveAny()) {
       lostVoids.note(resend.getSale()).forEach(lot -> resendChain(resend.getSale(), lot));
     }
     List<Settlement> kept =
-        new KeptBookings(books).after(resend.getSale(), after.replace(AMONG_KEPT, ""), LOTS_A_STEP);
-    if (books.shard.rules().followsLostLots()) {
+        new KeptBookings(workingSet)
+            .after(resend.getSale(), after.replace(AMONG_KEPT, ""), LOTS_A_STEP);
+    if (workingSet.shard.rules().followsLostLots()) {
       kept.forEach(booking -> resendChain(resend.getSale(), booking.getLot()));
     } else {
-      kept.forEach(outbox::addKept);
+      kept.forEach(pendingSettlements::addKept);
     }
     return kept.size() < LOTS_A_STEP
         ? resendLots(resend.getSale(), "")
@@ -59,12 +60,12 @@ public final class Resending {
   }
 
   private Result resendLots(String saleId, String after) {
-    Sale sale = books.findSaleToChange(saleId);
+    Sale sale = workingSet.findSaleToChange(saleId);
     if (sale == null) {
       return Result.getDefaultInstance();
     }
     List<LotRecord> lots = new ArrayList<>();
-    books.records.scanAfter(
+    workingSet.records.scanAfter(
         Keys.lots(sale.id),
         Keys.lots(sale.id).lot(after),
         (_, value) -> {
@@ -81,19 +82,19 @@ public final class Resending {
    */
   private void resendLot(Sale sale, LotRecord lot) {
     Settlement close = lot.getSettlement();
-    if (books.shard.rules().followsLostLots()) {
+    if (workingSet.shard.rules().followsLostLots()) {
       resendChain(sale.id, lot.getLot());
-    } else if (books.shard.rules().overrulesFully()) {
-      resendWithItsVoids(sale, books.lot(sale, lot.getLot()));
+    } else if (workingSet.shard.rules().overrulesFully()) {
+      resendWithItsVoids(sale, workingSet.lot(sale, lot.getLot()));
     } else if (!isStandIn(lot)) {
-      outbox.addAgain(sale, close, 1);
+      pendingSettlements.addAgain(sale, close, 1);
     }
     int count = lot.getAdjustmentsCount();
     for (int number = 1; number <= count; number++) {
-      outbox.addAgain(
+      pendingSettlements.addAgain(
           sale,
           Settlements.asSent(close, lot.getAdjustments(number - 1)),
-          number == count ? books.shard.version(0) : number + 1);
+          number == count ? workingSet.shard.version(0) : number + 1);
     }
   }
 
@@ -105,16 +106,16 @@ public final class Resending {
     if (queued.contains(lotId)) {
       return;
     }
-    Sale sale = books.findSaleToChange(saleId);
-    for (String id : new Reoffers(books).chain(saleId, lotId)) {
+    Sale sale = workingSet.findSaleToChange(saleId);
+    for (String id : new Reoffers(workingSet).chain(saleId, lotId)) {
       queued.add(id);
-      new KeptBookings(books)
+      new KeptBookings(workingSet)
           .of(saleId, id).stream()
-              .filter(booking -> !outbox.hasKeptCopy(booking.getId()))
+              .filter(booking -> !pendingSettlements.hasKeptCopy(booking.getId()))
               .toList()
-              .forEach(outbox::addKept);
-      Lot lot = sale == null ? null : books.findLot(sale, id);
-      if (sale != null && lot != null && lot.isClosed() && !outbox.hasCloseOf(lot)) {
+              .forEach(pendingSettlements::addKept);
+      Lot lot = sale == null ? null : workingSet.findLot(sale, id);
+      if (sale != null && lot != null && lot.isClosed() && !pendingSettlements.hasCloseOf(lot)) {
         resendClose(sale, lot);
       }
     }
@@ -122,8 +123,8 @@ public final class Resending {
 
   private void resendClose(Sale sale, Lot lot) {
     if (!isStandIn(lot.state)) {
-      outbox.addAgain(sale, lot.state.getSettlement(), 1);
-      lot.state.setResentAs(books.shard.state.getSettlements());
+      pendingSettlements.addAgain(sale, lot.state.getSettlement(), 1);
+      lot.state.setResentAs(workingSet.shard.state.getSettlements());
       sale.changed(lot);
     }
   }
@@ -131,17 +132,17 @@ public final class Resending {
   /** As format 3 did at first, for entries that were logged then. */
   private void resendWithItsVoids(Sale sale, Lot last) {
     Lot lot = last;
-    while (lot != null && lot.isClosed() && !outbox.hasCloseOf(lot)) {
+    while (lot != null && lot.isClosed() && !pendingSettlements.hasCloseOf(lot)) {
       resendClose(sale, lot);
       String voided = lot.state.getReofferOf();
-      lot = voided.isEmpty() ? null : books.findLot(sale, voided);
+      lot = voided.isEmpty() ? null : workingSet.findLot(sale, voided);
     }
   }
 
   /** Whether a recovery made the close from an adjustment, so that it was never booked. */
   private static boolean isStandIn(LotRecordOrBuilder lot) {
     Settlement close = lot.getSettlement();
-    return Outbox.told(close) == 0
+    return PendingSettlements.told(close) == 0
         && lot.getAdjustmentsList().stream()
             .limit(1)
             .anyMatch(

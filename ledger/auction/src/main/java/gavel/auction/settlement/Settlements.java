@@ -3,10 +3,9 @@ package gavel.auction.settlement;
 import com.google.protobuf.ByteString;
 import gavel.auction.bidding.Charges;
 import gavel.auction.bidding.Eligibility;
-import gavel.auction.catalogue.Limits;
 import gavel.auction.catalogue.Registry;
+import gavel.auction.catalogue.SizeLimits;
 import gavel.auction.state.Bidder;
-import gavel.auction.state.Books;
 import gavel.auction.state.Code;
 import gavel.auction.state.History;
 import gavel.auction.state.Keys;
@@ -14,6 +13,7 @@ import gavel.auction.state.Lot;
 import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
 import gavel.auction.state.Timers;
+import gavel.auction.state.WorkingSet;
 import gavel.protocol.Epoch;
 import gavel.protocol.auction.Adjust;
 import gavel.protocol.auction.Adjustment;
@@ -36,20 +36,24 @@ public final class Settlements {
   private static final int MAX_ADJUSTMENTS = 100;
   private static final int ID_BYTES = 16;
 
-  private final Books books;
+  private final WorkingSet workingSet;
   private final Charges charges;
   private final Timers timers;
   private final Registry registry;
-  private final Outbox outbox;
+  private final PendingSettlements pendingSettlements;
   private final Eligibility eligibility;
 
-  public Settlements(Books books, Timers timers, Registry registry, Outbox outbox) {
-    this.books = books;
-    charges = new Charges(books);
+  public Settlements(
+      WorkingSet workingSet,
+      Timers timers,
+      Registry registry,
+      PendingSettlements pendingSettlements) {
+    this.workingSet = workingSet;
+    charges = new Charges(workingSet);
     this.timers = timers;
     this.registry = registry;
-    this.outbox = outbox;
-    eligibility = new Eligibility(books);
+    this.pendingSettlements = pendingSettlements;
+    eligibility = new Eligibility(workingSet);
   }
 
   public void closeOnTime(Sale sale, Lot lot) {
@@ -71,10 +75,10 @@ public final class Settlements {
             .setOutcome(outcome)
             .setCurrency(sale.terms().getCurrency());
     if (outcome == LotStatus.SOLD) {
-      Bidder buyer = books.bidder(sale, lot.state.getLeader());
+      Bidder buyer = workingSet.bidder(sale, lot.state.getLeader());
       charge(settlement, buyer, Money.charge(charges.ofClose(sale, lot), lot.state.getPrice()));
     }
-    recordClose(sale, lot, outbox.add(sale, settlement), event);
+    recordClose(sale, lot, pendingSettlements.add(sale, settlement), event);
   }
 
   /** The one place where a lot closes. */
@@ -84,7 +88,7 @@ public final class Settlements {
     }
     var state = lot.state;
     if (!state.getLeader().isEmpty()) {
-      books.bidder(sale, state.getLeader()).commit(sale, -state.getMaximum());
+      workingSet.bidder(sale, state.getLeader()).commit(sale, -state.getMaximum());
     }
     if (settlement.getOutcome() == LotStatus.SOLD) {
       state.setLeader(settlement.getBuyer()).setCharges(charges.ofClose(sale, lot));
@@ -97,7 +101,7 @@ public final class Settlements {
     }
     count(sale, settlement.getOutcome(), 1);
     event.setType(Event.Type.CLOSED).setBidder(settlement.getBuyer());
-    books.history.add(sale, lot, event.setAmount(settlement.getHammer()));
+    workingSet.history.add(sale, lot, event.setAmount(settlement.getHammer()));
   }
 
   /** Undoes a close that was never delivered. The same command must close the lot again. */
@@ -105,15 +109,15 @@ public final class Settlements {
     var state = lot.state;
     Settlement settlement = state.getSettlement();
     dropAdjustments(sale, lot, _ -> true);
-    outbox.delivered(List.of(settlement.getSequence()));
+    pendingSettlements.delivered(List.of(settlement.getSequence()));
     if (settlement.getOutcome() == LotStatus.SOLD) {
       bill(sale, lot, settlement.getBuyer(), -1, amounts(settlement));
     }
     if (!state.getLeader().isEmpty()) {
-      books.bidder(sale, state.getLeader()).commit(sale, state.getMaximum());
+      workingSet.bidder(sale, state.getLeader()).commit(sale, state.getMaximum());
     }
     count(sale, settlement.getOutcome(), -1);
-    state.clearSettlement().clearCharges().setOverruled(books.shard.rules().overrulesFully());
+    state.clearSettlement().clearCharges().setOverruled(workingSet.shard.rules().overrulesFully());
   }
 
   /** Whether a command's first answer told of a close or adjustment that has since been undone. */
@@ -127,7 +131,9 @@ public final class Settlements {
           default -> "";
         };
     Lot lot =
-        books.shard.rules().overrulesFully() && !id.isEmpty() ? books.findLot(sale, id) : null;
+        workingSet.shard.rules().overrulesFully() && !id.isEmpty()
+            ? workingSet.findLot(sale, id)
+            : null;
     if (lot == null) {
       return false;
     }
@@ -155,7 +161,7 @@ public final class Settlements {
     SettlementView before = view(lot);
     lot.state.clearAdjustments();
     all.stream().filter(it -> !dropped.contains(it)).forEach(lot.state::addAdjustments);
-    outbox.delivered(dropped.stream().map(Adjustment::getSequence).toList());
+    pendingSettlements.delivered(dropped.stream().map(Adjustment::getSequence).toList());
     SettlementView after = view(lot);
     bill(sale, lot, before.getBuyer(), -1, before.getAmounts());
     bill(sale, lot, after.getBuyer(), 1, after.getAmounts());
@@ -170,7 +176,7 @@ public final class Settlements {
 
   /** Above the sequence of every close and adjustment so far. */
   public long moment() {
-    return Math.max(books.shard.state.getSettlements(), books.shard.version(0)) + 1;
+    return Math.max(workingSet.shard.state.getSettlements(), workingSet.shard.version(0)) + 1;
   }
 
   public static boolean wasClosed(Lot lot, long moment) {
@@ -188,7 +194,7 @@ public final class Settlements {
     var view =
         SettlementView.newBuilder()
             .setSettlement(settlement)
-            .setSettled(outbox.isDelivered(settlement.getSequence()))
+            .setSettled(pendingSettlements.isDelivered(settlement.getSequence()))
             .addAllAdjustments(
                 lot.state.getAdjustmentsList().stream()
                     .takeWhile(adjustment -> adjustment.getSequence() < moment)
@@ -199,20 +205,22 @@ public final class Settlements {
     }
     Adjustment last = view.getAdjustmentsList().getLast();
     view.setBuyer(last.getBuyer()).setPaddle(last.getPaddle()).setAmounts(last.getAmounts());
-    return view.setSettled(view.getSettled() && outbox.isDelivered(last.getSequence())).build();
+    return view.setSettled(view.getSettled() && pendingSettlements.isDelivered(last.getSequence()))
+        .build();
   }
 
   public Result adjust(Sale sale, Lot lot, Command command) {
     Adjust adjust = command.getAdjust();
     boolean newBuyer = !adjust.getBidder().isEmpty() || adjust.getPaddle() != 0;
     boolean other = newBuyer || adjust.hasPremium() || adjust.hasTax();
-    if (adjust.getHammer() == 0 ? !other : !Limits.isAmount(adjust.getHammer())) {
-      return Code.INVALID.result("name a buyer or a hammer price, which " + Limits.AMOUNT_RULE);
+    if (adjust.getHammer() == 0 ? !other : !SizeLimits.isAmount(adjust.getHammer())) {
+      return Code.INVALID.result("name a buyer or a hammer price, which " + SizeLimits.AMOUNT_RULE);
     }
     if (!lot.is(LotStatus.SOLD)) {
       return Code.NOT_SOLD.result("only a sold lot can be adjusted");
     }
-    long last = books.shard.rules().overrulesFully() ? highestAdjustment(lot) : lastAdjustment(lot);
+    long last =
+        workingSet.shard.rules().overrulesFully() ? highestAdjustment(lot) : lastAdjustment(lot);
     int number = (int) last + 1;
     if (number > MAX_ADJUSTMENTS) {
       return Code.TOO_LARGE.result("a lot may have " + MAX_ADJUSTMENTS + " adjustments");
@@ -221,7 +229,7 @@ public final class Settlements {
     Bidder buyer =
         newBuyer
             ? registry.find(sale, adjust.getBidder(), adjust.getPaddle())
-            : books.bidder(sale, before.getBuyer());
+            : workingSet.bidder(sale, before.getBuyer());
     if (buyer == null) {
       return Code.noSuchBidder();
     }
@@ -230,7 +238,7 @@ public final class Settlements {
     }
     long hammer = adjust.getHammer() == 0 ? before.getAmounts().getHammer() : adjust.getHammer();
     // The purchase is a fact, so the buyer's own limit does not stand in its way.
-    if (buyer.state.getCommitted() + hammer > Limits.MAX_COMMITTED) {
+    if (buyer.state.getCommitted() + hammer > SizeLimits.MAX_COMMITTED) {
       return Code.OVER_LIMIT.result("the buyer's invoice would be too large");
     }
     Settlement original = before.getSettlement();
@@ -241,7 +249,7 @@ public final class Settlements {
     Amounts amounts = owed(sale, lot, buyer, given, adjustedAmounts(sale, lot, before, hammer));
     if (amounts == null) {
       return Code.TERMS_UNKNOWN.result(
-          books.shard.rules().bindsBids()
+          workingSet.shard.rules().bindsBids()
               ? "the terms of this close were lost; give the adjustment's premium and tax"
               : "the terms of this close were lost; first give the sale the premium and tax that it had");
     }
@@ -249,8 +257,9 @@ public final class Settlements {
       return Code.INVALID.result("a premium may be up to the hammer price, and tax up to both");
     }
     // An adjustment that was lost with an earlier epoch may have had this number.
-    long epoch = books.shard.rules().outranksLostCounts() ? books.shard.state.getEpoch() : 0;
-    if (books.shard.rules().overrulesFully()) {
+    long epoch =
+        workingSet.shard.rules().outranksLostCounts() ? workingSet.shard.state.getEpoch() : 0;
+    if (workingSet.shard.rules().overrulesFully()) {
       // The books may have brought one from a later epoch, which this must outrank.
       epoch = Math.max(epoch, Epoch.of(last));
     }
@@ -258,7 +267,10 @@ public final class Settlements {
     var correction = original.toBuilder().setId(id).setAdjusts(original.getId());
     charge(correction, buyer, amounts);
     recordAdjustment(
-        sale, lot, outbox.add(sale, correction), History.byStaff(Event.Type.ADJUSTED, command));
+        sale,
+        lot,
+        pendingSettlements.add(sale, correction),
+        History.byStaff(Event.Type.ADJUSTED, command));
     return Result.newBuilder().setSettlement(view(lot)).build();
   }
 
@@ -294,17 +306,17 @@ public final class Settlements {
    */
   private @Nullable Amounts adjustedAmounts(
       Sale sale, Lot lot, SettlementView before, long hammer) {
-    if (!books.shard.rules().defersToBooks() || before.getSettlement().getSequence() != 0) {
+    if (!workingSet.shard.rules().defersToBooks() || before.getSettlement().getSequence() != 0) {
       return Money.charge(lot.state.getCharges(), hammer);
     }
     // The last adjustment may have had another bidder's charges.
-    if (books.shard.rules().bindsBids() && hammer == before.getSettlement().getHammer()) {
+    if (workingSet.shard.rules().bindsBids() && hammer == before.getSettlement().getHammer()) {
       return amounts(before.getSettlement());
     }
     if (hammer == before.getAmounts().getHammer()) {
       return before.getAmounts();
     }
-    if (!books.shard.rules().guessesLostTerms()) {
+    if (!workingSet.shard.rules().guessesLostTerms()) {
       return null;
     }
     List<Amounts> booked = List.of(amounts(before.getSettlement()), before.getAmounts());
@@ -334,7 +346,7 @@ public final class Settlements {
             .setReason(event.getReason()));
     lot.changedVisibly = true;
     event.setType(Event.Type.ADJUSTED).setBidder(correction.getBuyer());
-    books.history.add(sale, lot, event.setAmount(correction.getHammer()));
+    workingSet.history.add(sale, lot, event.setAmount(correction.getHammer()));
   }
 
   /** The {@link #adjustmentRank} of a lot's last adjustment, or 0. */
@@ -414,11 +426,11 @@ public final class Settlements {
   private void bill(Sale sale, Lot lot, String buyer, int sign, Amounts amounts) {
     Keys purchase = Keys.purchases(sale.id).text(buyer).lot(lot.id());
     if (sign > 0) {
-      books.records.putId(purchase, lot.id());
-    } else if (!books.shard.rules().keepsFormerPurchases()) {
-      books.records.delete(purchase);
+      workingSet.records.putId(purchase, lot.id());
+    } else if (!workingSet.shard.rules().keepsFormerPurchases()) {
+      workingSet.records.delete(purchase);
     }
-    books.bidder(sale, buyer).commit(sale, sign * amounts.getHammer());
+    workingSet.bidder(sale, buyer).commit(sale, sign * amounts.getHammer());
     if (!sale.state.getTotalsOverflowed()) {
       try {
         sale.state.setTotals(Money.add(sale.state.getTotals(), sign, amounts));
@@ -437,6 +449,6 @@ public final class Settlements {
       case VOID -> counts.setVoided(counts.getVoided() + more);
       default -> throw new IllegalStateException(outcome + " is not a close");
     }
-    books.shard.countOpenLots(sale, -more);
+    workingSet.shard.countOpenLots(sale, -more);
   }
 }

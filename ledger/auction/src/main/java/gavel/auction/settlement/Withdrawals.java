@@ -1,11 +1,11 @@
 package gavel.auction.settlement;
 
-import gavel.auction.catalogue.Limits;
-import gavel.auction.state.Books;
+import gavel.auction.catalogue.SizeLimits;
 import gavel.auction.state.Code;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Sale;
 import gavel.auction.state.Timers;
+import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.Result;
@@ -15,38 +15,38 @@ import org.jspecify.annotations.Nullable;
 
 /** Withdraws a lot that would sell goods a second time, unless its sale has been delivered. */
 final class Withdrawals {
-  private final Books books;
+  private final WorkingSet workingSet;
   private final Timers timers;
   private final Settlements settlements;
-  private final Outbox outbox;
+  private final PendingSettlements pendingSettlements;
   private final KeptBookings kept;
   private final Reoffers reoffers;
 
-  Withdrawals(Books books, Timers timers, Settlements settlements) {
-    this.books = books;
+  Withdrawals(WorkingSet workingSet, Timers timers, Settlements settlements) {
+    this.workingSet = workingSet;
     this.timers = timers;
     this.settlements = settlements;
-    outbox = new Outbox(books);
-    kept = new KeptBookings(books);
-    reoffers = new Reoffers(books);
+    pendingSettlements = new PendingSettlements(workingSet);
+    kept = new KeptBookings(workingSet);
+    reoffers = new Reoffers(workingSet);
   }
 
   /** Why withdrawing the lot might leave its goods charged, or null. */
   @Nullable Result check(String sale, String id) {
     Lot lot = reoffers.find(sale, id);
-    List<Settlement> bookings = Limits.isId(id) ? kept.of(sale, id) : List.of();
+    List<Settlement> bookings = SizeLimits.isId(id) ? kept.of(sale, id) : List.of();
     if (lot == null && bookings.isEmpty()) {
       return Code.noSuchLot(id);
     }
     LotStatus status = lot == null ? bookings.getFirst().getOutcome() : lot.state.getStatus();
     if (status == LotStatus.VOID) {
       return Code.CLOSED.result(
-          "lot %s is void; name the lot that re-offered it".formatted(Limits.quote(id)));
+          "lot %s is void; name the lot that re-offered it".formatted(SizeLimits.quote(id)));
     }
-    return status == LotStatus.SOLD && !outbox.hasCloseOf(sale, id)
+    return status == LotStatus.SOLD && !pendingSettlements.hasCloseOf(sale, id)
         ? Code.CLOSED.result(
             "the accounts system has booked lot %s; if it has lost that, run 'gavel resend' first"
-                .formatted(Limits.quote(id)))
+                .formatted(SizeLimits.quote(id)))
         : null;
   }
 
@@ -55,18 +55,20 @@ final class Withdrawals {
     if (lot == null) {
       kept.of(saleId, id).stream()
           .filter(it -> it.getAdjusts().isEmpty() && it.getOutcome() == LotStatus.SOLD)
-          .filter(it -> outbox.hasKeptCopy(it.getId()))
+          .filter(it -> pendingSettlements.hasKeptCopy(it.getId()))
           .findFirst()
           .ifPresent(this::withdrawKept);
       return;
     }
-    Sale sale = books.saleToChange(saleId);
-    if (books.shard.rules().marksDuplicates()) {
+    Sale sale = workingSet.saleToChange(saleId);
+    if (workingSet.shard.rules().marksDuplicates()) {
       lot.state.setDuplicate(true);
       sale.changed(lot);
     }
-    if (lot.is(LotStatus.SOLD) && books.shard.rules().followsLostLots() && outbox.hasCloseOf(lot)) {
-      outbox.drop(saleId, id, 0);
+    if (lot.is(LotStatus.SOLD)
+        && workingSet.shard.rules().followsLostLots()
+        && pendingSettlements.hasCloseOf(lot)) {
+      pendingSettlements.drop(saleId, id, 0);
       settlements.takeBack(sale, lot);
     }
     if (!lot.isClosed()) {
@@ -77,8 +79,10 @@ final class Withdrawals {
 
   /** Forgets a lost lot's bookings from this sequence on, and sends them no more. */
   void forgetKept(String sale, String lot, long from) {
-    kept.of(sale, lot).stream().filter(it -> Outbox.told(it) >= from).forEach(kept::forget);
-    outbox.drop(sale, lot, from);
+    kept.of(sale, lot).stream()
+        .filter(it -> PendingSettlements.told(it) >= from)
+        .forEach(kept::forget);
+    pendingSettlements.drop(sale, lot, from);
   }
 
   /** Merely forgotten, the lot could be entered and sold again. */
@@ -87,6 +91,6 @@ final class Withdrawals {
     withdrawn.clearHammer().clearPremium().clearTax().clearTotal();
     forgetKept(sold.getSale(), sold.getLot(), 0);
     kept.keep(withdrawn.build());
-    outbox.addKept(withdrawn.build());
+    pendingSettlements.addKept(withdrawn.build());
   }
 }

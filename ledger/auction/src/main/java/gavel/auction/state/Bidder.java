@@ -1,6 +1,6 @@
 package gavel.auction.state;
 
-import gavel.auction.catalogue.Limits;
+import gavel.auction.catalogue.SizeLimits;
 import gavel.protocol.auction.RegistrationStatus;
 import gavel.protocol.auction.store.BidderRecord;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +48,9 @@ public final class Bidder extends Cached {
     if (state.hasLimit()) {
       return state.getLimit();
     }
-    return sale.terms().hasDefaultLimit() ? sale.terms().getDefaultLimit() : Limits.MAX_COMMITTED;
+    return sale.terms().hasDefaultLimit()
+        ? sale.terms().getDefaultLimit()
+        : SizeLimits.MAX_COMMITTED;
   }
 
   /** Changes the sum that the spending limit covers. */

@@ -23,7 +23,7 @@ final class ClockChanges {
   private final Records records;
   private final Cache.Shelf<Long, Saved> saved;
 
-  /** The newest. A read can fold outages into a sale without saving what comes of them. */
+  /** The newest. A read can fold gaps into a sale without saving what comes of them. */
   private final List<ClockChange> unsaved = new ArrayList<>();
 
   ClockChanges(String sale, SaleState.Builder state, Records records, Cache cache) {

@@ -1,13 +1,13 @@
 package gavel.auction.state;
 
 import gavel.protocol.auction.store.ClockChange;
-import gavel.protocol.auction.store.Outage;
+import gavel.protocol.auction.store.GapRecord;
 
 /**
- * Gives lost time back without visiting the lots. An outage is one record in the shard. A sale
- * folds it in when next used, which may add a clock change to the sale; a lot folds those in when
- * next used. Nothing changes a sale or a lot before it has folded, so the result does not depend on
- * when, or how often, the folding is done. Folding never writes to the store.
+ * Gives gaps back without visiting the lots. A gap is one record in the shard. A sale folds it in
+ * when next used, which may add a clock change to the sale; a lot folds those in when next used.
+ * Nothing changes a sale or a lot before it has folded, so the result does not depend on when, or
+ * how often, the folding is done. Folding never writes to the store.
  */
 public final class Clocks {
   private static final long MAX_GRACE_MS = 120_000;
@@ -24,13 +24,13 @@ public final class Clocks {
 
   void fold(Sale sale) {
     var state = sale.state;
-    long last = shard.state.getOutages();
-    while (state.getOutages() < last) {
+    long last = shard.state.getGaps();
+    while (state.getGaps() < last) {
       long number = sale.isPaused() ? NONE : Math.min(nextRestore(sale), nextNearGap(sale));
       if (number <= last) {
         fold(sale, number);
       }
-      state.setOutages(Math.min(number, last));
+      state.setGaps(Math.min(number, last));
     }
   }
 
@@ -75,12 +75,12 @@ public final class Clocks {
     return amount;
   }
 
-  /** The sale has no restore to fold in before the outage with this number. */
+  /** The sale has no restore to fold in before the gap with this number. */
   private long nextRestore(Sale sale) {
-    long folded = sale.state.getOutages();
+    long folded = sale.state.getGaps();
     long next = NONE;
     for (long number = shard.state.getLastRestore(); number > folded; ) {
-      Outage restore = shard.outage(number);
+      GapRecord restore = shard.gap(number);
       if (!restore.hasPreviousRestore()) {
         return folded + 1;
       }
@@ -96,26 +96,26 @@ public final class Clocks {
     return earliest == Long.MAX_VALUE
         ? NONE
         : Search.first(
-            sale.state.getOutages() + 1,
-            shard.state.getOutages(),
-            number -> shard.outage(number).getTo() + MAX_GRACE_MS >= earliest);
+            sale.state.getGaps() + 1,
+            shard.state.getGaps(),
+            number -> shard.gap(number).getTo() + MAX_GRACE_MS >= earliest);
   }
 
   private void fold(Sale sale, long number) {
-    Outage outage = shard.outage(number);
-    long from = outage.getFrom();
-    long to = outage.getTo();
-    long length = to - outage.getSince();
+    GapRecord gap = shard.gap(number);
+    long from = gap.getFrom();
+    long to = gap.getTo();
+    long length = to - gap.getSince();
     boolean isShort = length < Shard.LONG_GAP_MS;
-    if (!outage.getSale().isEmpty() && !outage.getSale().equals(sale.id)) {
+    if (!gap.getSale().isEmpty() && !gap.getSale().equals(sale.id)) {
       return;
     }
-    if (outage.getRestore()) {
-      pause(sale, Shard.pausesAt(outage));
-    } else if (isShort && !outage.getKeepsSpacing()) {
+    if (gap.getRestore()) {
+      pause(sale, Shard.pausesAt(gap));
+    } else if (isShort && !gap.getKeepsSpacing()) {
       long until = to + Shard.LONG_GAP_MS;
       if (Ends.earliest(sale) < until) {
-        var kind = outage.getUnlimited() ? ClockChange.Kind.UNLIMITED_HOLD : ClockChange.Kind.HOLD;
+        var kind = gap.getUnlimited() ? ClockChange.Kind.UNLIMITED_HOLD : ClockChange.Kind.HOLD;
         Ends.extend(sale, until);
         sale.clockChanges.add(kind, from, until);
       }
@@ -123,7 +123,7 @@ public final class Clocks {
       long grace = Math.clamp(length, Shard.LONG_GAP_MS, MAX_GRACE_MS);
       // A read may have folded it already, so the rules are those of when it was recorded.
       boolean firstRules =
-          !shard.rules().tracksExtensions() || number <= shard.state.getFirstRulesOutages();
+          !shard.rules().tracksExtensions() || number <= shard.state.getFirstRulesGaps();
       long until = to + grace;
       Ends.First first = ends.first(sale, from, until + 1, firstRules);
       // The first lot gets its grace, and a long gap is given back whole.
@@ -131,7 +131,7 @@ public final class Clocks {
       if (first.end() > until || (isShort && amount == 0)) {
         return;
       }
-      if (!outage.getThirdRules()
+      if (!gap.getThirdRules()
           || first.isSeen()
           || ends.seesEndPastBacklog(sale, from, until + 1)) {
         shift(sale, ClockChange.Kind.SHIFT, from, amount);

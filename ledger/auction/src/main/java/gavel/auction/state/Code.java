@@ -1,6 +1,6 @@
 package gavel.auction.state;
 
-import gavel.auction.catalogue.Limits;
+import gavel.auction.catalogue.SizeLimits;
 import gavel.protocol.auction.Refusal;
 import gavel.protocol.auction.Result;
 import java.util.Locale;
@@ -83,7 +83,7 @@ public enum Code {
   }
 
   public static Result noSuchLot(String lot) {
-    return NO_SUCH_LOT.result("the sale has no lot " + Limits.quote(lot));
+    return NO_SUCH_LOT.result("the sale has no lot " + SizeLimits.quote(lot));
   }
 
   public static Result noSuchBidder() {

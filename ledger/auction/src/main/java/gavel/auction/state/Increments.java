@@ -1,6 +1,6 @@
 package gavel.auction.state;
 
-import gavel.auction.catalogue.Limits;
+import gavel.auction.catalogue.SizeLimits;
 import gavel.auction.settlement.Money;
 import gavel.protocol.auction.SaleTerms;
 import java.util.Arrays;
@@ -50,7 +50,7 @@ public sealed interface Increments {
       long major = Math.powExact(10L, minorDigits);
       var rungs = LongStream.builder();
       LongStream.concat(run(1, 10, 1), run(10, 100, 5)).forEach(rung -> rungs.add(rung * major));
-      for (long scale = major; 10 * scale <= Limits.MAX_AMOUNT; scale *= 10) {
+      for (long scale = major; 10 * scale <= SizeLimits.MAX_AMOUNT; scale *= 10) {
         for (long rung : hundredToThousand()) {
           rungs.add(rung * scale);
         }

@@ -35,8 +35,8 @@ public final class Keys {
     return new Keys('l');
   }
 
-  /** An Outage. */
-  static Keys outage(long number) {
+  /** A GapRecord. */
+  static Keys gap(long number) {
     return new Keys('O').number(number);
   }
 

@@ -201,7 +201,7 @@ public record Rules(
     return format >= 3;
   }
 
-  /** An outage shifts a whole sale only for a lot that is known to be due. */
+  /** A gap shifts a whole sale only for a lot that is known to be due. */
   boolean shiftsOnlyForKnownEnds() {
     return format >= 3;
   }

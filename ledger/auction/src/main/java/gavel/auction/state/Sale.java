@@ -15,7 +15,7 @@ public final class Sale extends Cached {
   public final String id;
   public final SaleState.Builder state;
 
-  /** The state in the store. A read can fold outages into {@link #state} without saving them. */
+  /** The state in the store. A read can fold gaps into {@link #state} without saving them. */
   SaleState saved;
 
   final ClockChanges clockChanges;

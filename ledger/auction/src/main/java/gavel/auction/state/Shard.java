@@ -5,14 +5,14 @@ import gavel.protocol.Epoch;
 import gavel.protocol.auction.BooksGiven;
 import gavel.protocol.auction.LeaseTable;
 import gavel.protocol.auction.OwnerCommand;
-import gavel.protocol.auction.store.Outage;
+import gavel.protocol.auction.store.GapRecord;
 import gavel.protocol.auction.store.ShardRecord;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** What all of a shard's sales share: its time, its outages and its epoch. */
+/** What all of a shard's sales share: its time, its gaps and its epoch. */
 public final class Shard {
   /** A gap this long counts as a pause. A shorter one is an ordinary failover. */
   public static final long LONG_GAP_MS = Deadlines.GAP;
@@ -22,8 +22,8 @@ public final class Shard {
 
   public final ShardRecord.Builder state;
 
-  /** The sales that the entry's outages concern. "" stands for all. */
-  public final Set<String> salesWithOutages = new TreeSet<>();
+  /** The sales that the entry's gaps concern. "" stands for all. */
+  public final Set<String> salesWithGaps = new TreeSet<>();
 
   private final Records records;
   private long previousStamp;
@@ -65,7 +65,7 @@ public final class Shard {
       return;
     }
     if (!rules().tracksExtensions()) {
-      state.setFirstRulesOutages(state.getOutages());
+      state.setFirstRulesGaps(state.getGaps());
     }
     state.setFormat(format);
   }
@@ -77,7 +77,7 @@ public final class Shard {
 
   /** Ends up to this time are final: no bid from before them is still on its way. */
   public long heard() {
-    return state.getStamp() - state.getUnheardMs();
+    return state.getStamp() - state.getWatermarkLagMs();
   }
 
   /** {@link #heard} as of the entry before, which is committed. */
@@ -120,7 +120,7 @@ public final class Shard {
     }
     previousStamp = now();
     previousHeard = heard();
-    state.setStamp(stamp).setUnheardMs(stamp - Math.clamp(heard, previousHeard, stamp));
+    state.setStamp(stamp).setWatermarkLagMs(stamp - Math.clamp(heard, previousHeard, stamp));
     gapInEntry = false;
     // An owner ticks every second, so it was frozen or its time has jumped.
     if (stamp - previousStamp >= LONG_GAP_MS) {
@@ -138,14 +138,14 @@ public final class Shard {
       return;
     }
     gapInEntry = true;
-    // Owners that fall one after another make one long outage, not many ordinary failovers.
-    Outage last = state.getLastGap();
+    // Owners that fall one after another make one long gap, not many ordinary failovers.
+    GapRecord last = state.getLastGap();
     boolean runsOn =
         state.hasLastGap()
             && last.getTo() - last.getSince() < LONG_GAP_MS
             && previousStamp - last.getTo() < FLEETING_OWNER_MS;
     long since = runsOn ? Math.min(last.getSince(), previousHeard) : previousHeard;
-    var gap = Outage.newBuilder().setFrom(previousHeard).setTo(now()).setSince(since);
+    var gap = GapRecord.newBuilder().setFrom(previousHeard).setTo(now()).setSince(since);
     state.setLastGap(gap.setUnlimited(rules().extendsForEveryFailover()));
     recordGap(state.getLastGap());
   }
@@ -157,7 +157,7 @@ public final class Shard {
     }
     if (state.getOpenTimedLots() > 0) {
       recordGap(
-          Outage.newBuilder()
+          GapRecord.newBuilder()
               .setFrom(Math.clamp(gap.getFrom(), state.getMovedThrough(), now()))
               .setTo(now())
               .setSince(Math.clamp(gap.getSince(), 0, now()))
@@ -167,12 +167,12 @@ public final class Shard {
     }
   }
 
-  private void recordGap(Outage gap) {
+  private void recordGap(GapRecord gap) {
     record(gap);
     if (rules().waitsForWatermarks()
         && gap.getSale().isEmpty()
         && (gap.getUnlimited() || gap.getTo() - gap.getSince() >= LONG_GAP_MS)) {
-      state.setMovedThrough(now()).clearUnheardMs();
+      state.setMovedThrough(now()).clearWatermarkLagMs();
     }
   }
 
@@ -187,7 +187,7 @@ public final class Shard {
   }
 
   public void recordRestore(long epoch) {
-    // Ends that were not final at the backup fell in an outage, whose bids are gone.
+    // Ends that were not final at the backup fell in a gap, whose bids are gone.
     // A gap in this entry has already given that time back.
     pauseAll(rules().datesRecoveries() && !gapInEntry ? previousHeard : 0);
     enterEpoch(epoch);
@@ -200,12 +200,12 @@ public final class Shard {
    * Enters the epoch of an entry's token, and returns whether that is a later one. After a vouch
    * the shard may have forgotten closes, so nothing is sold until it has been given the bookings.
    */
-  public boolean followToken(long token) {
-    long epoch = Epoch.of(token);
+  public boolean followToken(long fencingToken) {
+    long epoch = Epoch.of(fencingToken);
     if (epoch > Epoch.MAX) {
       return false;
     }
-    if (isNewVouch(token)) {
+    if (isNewVouch(fencingToken)) {
       upgrade(3);
       pauseAll(heard());
       BooksGiven given = state.getBooksGiven();
@@ -222,8 +222,8 @@ public final class Shard {
     return later;
   }
 
-  public boolean isNewVouch(long token) {
-    return Epoch.isVouched(token) && Epoch.of(token) > state.getRecovered();
+  public boolean isNewVouch(long fencingToken) {
+    return Epoch.isVouched(fencingToken) && Epoch.of(fencingToken) > state.getRecovered();
   }
 
   /** Bookings that were gathered before the last vouch do not count. */
@@ -268,33 +268,33 @@ public final class Shard {
 
   /** When the last restore or vouch paused the sales. */
   public long pausedAllAt() {
-    return state.getLastRestore() == 0 ? 0 : pausesAt(outage(state.getLastRestore()));
+    return state.getLastRestore() == 0 ? 0 : pausesAt(gap(state.getLastRestore()));
   }
 
-  static long pausesAt(Outage restore) {
+  static long pausesAt(GapRecord restore) {
     return restore.getFrom() == 0 ? restore.getTo() : restore.getFrom();
   }
 
   private void pauseAll(long from) {
-    var restore = Outage.newBuilder().setFrom(from).setTo(now()).setRestore(true);
+    var restore = GapRecord.newBuilder().setFrom(from).setTo(now()).setRestore(true);
     record(restore.setPreviousRestore(state.getLastRestore()).build());
-    state.setLastRestore(state.getOutages());
+    state.setLastRestore(state.getGaps());
   }
 
   private void enterEpoch(long epoch) {
     state.setEpoch(epoch).setSettlements(version(0));
   }
 
-  Outage outage(long number) {
-    return records.get(Keys.outage(number), Outage.parser());
+  GapRecord gap(long number) {
+    return records.get(Keys.gap(number), GapRecord.parser());
   }
 
-  private void record(Outage outage) {
-    salesWithOutages.add(outage.getSale());
-    state.setOutages(state.getOutages() + 1);
+  private void record(GapRecord gap) {
+    salesWithGaps.add(gap.getSale());
+    state.setGaps(state.getGaps() + 1);
     records.put(
-        Keys.outage(state.getOutages()),
-        outage.toBuilder()
+        Keys.gap(state.getGaps()),
+        gap.toBuilder()
             .setThirdRules(rules().shiftsOnlyForKnownEnds())
             .setKeepsSpacing(rules().keepsSpacing())
             .build());

@@ -10,18 +10,18 @@ import java.util.function.BiConsumer;
 /**
  * The index of deadlines, in two levels. Each sale files its lots by sale time, so a pause moves
  * them all without a write. The shard files each sale by the real time of its first timer. Both
- * times are lower bounds: extensions and outages leave them alone, and a timer that fires early is
+ * times are lower bounds: extensions and gaps leave them alone, and a timer that fires early is
  * filed again. Each level remembers its first key, so that scans start past the deleted ones.
  */
 public final class Timers {
-  private final Books books;
+  private final WorkingSet workingSet;
   private final Records records;
   private final Shard shard;
 
-  public Timers(Books books) {
-    this.books = books;
-    this.records = books.records;
-    this.shard = books.shard;
+  public Timers(WorkingSet workingSet) {
+    this.workingSet = workingSet;
+    this.records = workingSet.records;
+    this.shard = workingSet.shard;
   }
 
   public long nextDeadline() {
@@ -54,7 +54,7 @@ public final class Timers {
 
   /**
    * Handles up to {@code max} timers, closing the lots whose time was up at the previous entry.
-   * That entry is committed, so no outage recorded later can give them their time back.
+   * That entry is committed, so no gap recorded later can give them their time back.
    *
    * @param installer takes a step of a sale's import if one is due, which fills the batch
    */
@@ -69,7 +69,7 @@ public final class Timers {
             sales.size() < max && wakes.numberIn(key) <= cutoff && sales.add(Records.id(sale)));
     int left = max;
     for (int i = 0; i < sales.size() && left > 0; i++) {
-      Sale sale = books.saleToChange(sales.get(i));
+      Sale sale = workingSet.saleToChange(sales.get(i));
       if (sale.isInstalling() && !sale.isPaused() && shard.rules().runsDuringImports()) {
         sweepDuringImport(sale, cutoff, left, close, installer);
       }
@@ -102,11 +102,11 @@ public final class Timers {
           if (timers.numberIn(key) > through) {
             return false;
           }
-          Lot lot = books.peekLot(sale, Records.id(id));
+          Lot lot = workingSet.peekLot(sale, Records.id(id));
           boolean fires =
               lot.state.getEndsAt() <= cutoff || lot.state.getTimer() != saleTime(sale, lot);
           if (fires) {
-            fired.add(books.keep(sale, lot));
+            fired.add(workingSet.keep(sale, lot));
           }
           if (fires || shard.rules().boundsSweeps()) {
             handled.add(key);
@@ -140,7 +140,7 @@ public final class Timers {
         (key, id) -> ids.size() < max && timers.numberIn(key) <= due && ids.add(Records.id(id)));
     for (String id : ids) {
       installer.prepareForClose(sale, id);
-      Lot lot = books.lot(sale, id);
+      Lot lot = workingSet.lot(sale, id);
       if (lot.state.getEndsAt() > cutoff) {
         refile(sale, lot);
       } else {

@@ -10,7 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import gavel.auction.Saleroom;
-import gavel.auction.catalogue.Limits;
+import gavel.auction.catalogue.SizeLimits;
 import gavel.auction.state.Increments;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.Event;
@@ -101,7 +101,7 @@ class BiddingTest {
             180L, 190L, 200L, 220L, 240L, 260L, 280L, 300L, 320L, 350L, 380L, 400L, 420L, 450L,
             480L, 500L, 550L, 600L, 650L, 700L, 750L, 800L, 850L, 900L, 950L, 1000L, 1100L, 1200L,
             1300L, 1400L, 1500L, 1600L, 1700L, 1800L, 1900L, 2000L, 2200L);
-    assertThat(ladder.next(Limits.MAX_AMOUNT)).isEqualTo(9_500_000_000_000_000L);
+    assertThat(ladder.next(SizeLimits.MAX_AMOUNT)).isEqualTo(9_500_000_000_000_000L);
     assertThat(Increments.of(terms().setCurrency("KWD").build()).next(1)).isEqualTo(1_000);
   }
 

@@ -169,7 +169,8 @@ class DelayedBidsTest {
 
   private ByteString apply(long stamp, long heard, ByteString command, long readAt) {
     room.now = stamp;
-    var entry = Batch.newBuilder().setStamp(stamp).setUnheardMs(stamp - heard).addCommands(command);
+    var entry =
+        Batch.newBuilder().setStamp(stamp).setWatermarkLagMs(stamp - heard).addCommands(command);
     return room.machine.apply(1, entry.addWaitedMs((int) (stamp - readAt)).build()).getFirst();
   }
 }

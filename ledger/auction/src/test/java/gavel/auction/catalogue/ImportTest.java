@@ -194,7 +194,7 @@ class ImportTest {
   }
 
   @Test
-  void lotsNotYetInPlaceGetBackTheTimeOfAnOutage() {
+  void lotsNotYetInPlaceGetBackTheTimeOfAGap() {
     room.runUntil(at("20:00:00"));
     long end = at("20:01:00");
     commit(lots(lot("3").setEndsAt(end), lot("4").setEndsAt(end), lot("5").setEndsAt(end)));
@@ -204,7 +204,7 @@ class ImportTest {
   }
 
   @Test
-  void aNewLotThatRanOutBeforeItWasInPlaceDoesNotLetAnOutageMoveTheRest() {
+  void aNewLotThatRanOutBeforeItWasInPlaceDoesNotLetAGapMoveTheRest() {
     long soon = room.now + 1_000;
     commit(lots(lot("3").setEndsAt(soon), lot("4").setEndsAt(soon + 2_000), lot("5")));
     room.tickUntil(soon + 1_000);

@@ -25,7 +25,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 /**
- * A list in steps, among bids, repeated steps and outages, must look exactly like the same list
+ * A list in steps, among bids, repeated steps and gaps, must look exactly like the same list
  * applied whole at the moment of its last step.
  */
 class ImportTwinTest {
@@ -115,7 +115,7 @@ class ImportTwinTest {
     void disturb() {
       if (random.nextInt(12) == 0) {
         // Never to within seconds of an end: a lot that runs out while still unfiled makes the
-        // next outage give back more, by design.
+        // next gap give back more, by design.
         pass(random.nextBoolean() ? 500 : 5 * MINUTE + 17_000);
         both(AuctionMachine.takeOver(false));
       }

@@ -49,7 +49,11 @@ final class Histories {
       room.entry(AuctionMachine.settled(sent.stream().map(Settlement::getSequence).toList()));
       sent.forEach(
           it ->
-              books.add(it.toBuilder().setSequence(Outbox.told(it)).clearPublicSequence().build()));
+              books.add(
+                  it.toBuilder()
+                      .setSequence(PendingSettlements.told(it))
+                      .clearPublicSequence()
+                      .build()));
     }
     return books;
   }

@@ -389,12 +389,13 @@ class LostHistoryTest {
   }
 
   @Test
-  void aLotThatFellDueInAnOutageAtTheBackupGetsItsTimeBack() {
+  void aLotThatFellDueInAGapAtTheBackupGetsItsTimeBack() {
     var room = Saleroom.of(terms(), lot("1"));
     room.runUntil(at("19:59:59"));
     for (int second = 1; second <= 5; second++) {
       room.now += Saleroom.SECOND;
-      var unheard = Batch.newBuilder().setStamp(room.now).setUnheardMs(second * Saleroom.SECOND);
+      var unheard =
+          Batch.newBuilder().setStamp(room.now).setWatermarkLagMs(second * Saleroom.SECOND);
       room.machine.apply(1, unheard.build());
     }
 

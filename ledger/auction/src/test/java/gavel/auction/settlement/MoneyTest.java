@@ -11,7 +11,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import gavel.auction.AuctionMachine;
 import gavel.auction.Saleroom;
-import gavel.auction.catalogue.Limits;
+import gavel.auction.catalogue.SizeLimits;
 import gavel.protocol.auction.Adjust;
 import gavel.protocol.auction.Amounts;
 import gavel.protocol.auction.BidKind;
@@ -107,19 +107,19 @@ class MoneyTest {
   void aSummaryGivesNoTotalRatherThanAWrongOne() {
     var room = Saleroom.of(terms().addPremium(tier(0, 10_000)).setTaxBps(10_000));
     for (int n = 0; n < 400; n++) {
-      room.send(room.staff().setPutLot(lot("" + n).setOpening(Limits.MAX_AMOUNT)));
-      accepted(room.send(room.bid("b" + n, "" + n, Limits.MAX_AMOUNT, BidKind.EXACT)));
+      room.send(room.staff().setPutLot(lot("" + n).setOpening(SizeLimits.MAX_AMOUNT)));
+      accepted(room.send(room.bid("b" + n, "" + n, SizeLimits.MAX_AMOUNT, BidKind.EXACT)));
     }
     room.runUntil(at("20:00:00"));
 
-    assertThat(room.settlement("399").getAmounts().getTotal()).isEqualTo(3 * Limits.MAX_AMOUNT);
+    assertThat(room.settlement("399").getAmounts().getTotal()).isEqualTo(3 * SizeLimits.MAX_AMOUNT);
     assertThat(room.ask(query(Query.Kind.SUMMARY)).getSummary().hasTotals()).isFalse();
   }
 
   @Property
   void chargesMatchDecimalArithmetic(
-      @ForAll @LongRange(min = 1, max = Limits.MAX_AMOUNT) long hammer,
-      @ForAll @LongRange(min = 1, max = Limits.MAX_AMOUNT) long threshold,
+      @ForAll @LongRange(min = 1, max = SizeLimits.MAX_AMOUNT) long hammer,
+      @ForAll @LongRange(min = 1, max = SizeLimits.MAX_AMOUNT) long threshold,
       @ForAll @IntRange(max = 10_000) int lower,
       @ForAll @IntRange(max = 10_000) int upper,
       @ForAll @IntRange(max = 10_000) int tax) {

@@ -194,7 +194,7 @@ class OverruledTailTest {
 
     adjust(survivor, 80);
 
-    assertThat(Outbox.told(settle(survivor).getFirst())).isGreaterThan(booked);
+    assertThat(PendingSettlements.told(settle(survivor).getFirst())).isGreaterThan(booked);
   }
 
   @Test

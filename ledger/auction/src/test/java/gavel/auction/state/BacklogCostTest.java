@@ -47,7 +47,7 @@ class BacklogCostTest {
   }
 
   @Test
-  void pausesAndOutagesReadNoOverdueLot() {
+  void pausesAndGapsReadNoOverdueLot() {
     room.upgrade();
     open();
     room.tickUntil(at("20:00:01"));
@@ -79,7 +79,7 @@ class BacklogCostTest {
   }
 
   @Test
-  void anOutageBehindABacklogMovesNoLotWhenNoneWasDue() {
+  void aGapBehindABacklogMovesNoLotWhenNoneWasDue() {
     runOnBehindTheBacklog();
     room.failOver(3 * SECOND);
 
@@ -121,7 +121,7 @@ class BacklogCostTest {
   }
 
   @Test
-  void lotsThatAFailoverHasHeldAreNotAllReadInTheNextOutage() {
+  void lotsThatAFailoverHasHeldAreNotAllReadInTheNextGap() {
     room.upgrade();
     open();
     room.tickUntil(at("19:59:59"));
@@ -171,7 +171,7 @@ class BacklogCostTest {
 
   /** Version 0.3.0 gave this answer, so its logs must replay to it. */
   @Test
-  void anOutageBehindABacklogUnderTheSecondRulesMovesTheSaleEvenAfterAnUpgrade() {
+  void aGapBehindABacklogUnderTheSecondRulesMovesTheSaleEvenAfterAnUpgrade() {
     open();
     room.tickUntil(at("20:00:01"));
     room.failOver(3 * SECOND);
@@ -186,7 +186,7 @@ class BacklogCostTest {
   }
 
   @Test
-  void anOutageFromBeforeTheUpgradeKeepsItsRulesAndALaterOneIsBounded() {
+  void aGapFromBeforeTheUpgradeKeepsItsRulesAndALaterOneIsBounded() {
     open();
     room.tickUntil(at("20:00:01"));
     room.failOver(3 * SECOND);

@@ -9,7 +9,7 @@ import gavel.ports.Loop;
 
 /**
  * An owner's timer. It proposes a close only after an entry that makes the lot's end final has
- * committed, so an owner that is cut off can never log a close ahead of the outage's record.
+ * committed, so an owner that is cut off can never log a close ahead of the gap's record.
  */
 public final class Closer {
   /** Few enough that a backlog of closes shares the log, and the loop, with bids. */

@@ -17,7 +17,7 @@ import gavel.ports.Deadlines;
 import gavel.ports.Loop;
 import gavel.protocol.auction.LeaseTable;
 import gavel.protocol.directory.SickGateway;
-import gavel.protocol.wire.Beat;
+import gavel.protocol.wire.GatewayHeartbeat;
 import gavel.protocol.wire.Reply.Status;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -140,7 +140,7 @@ public final class Finality implements Leases.Host {
     strainedAt = loop.millis();
   }
 
-  public Beat.Lease leaseOf(long lane) {
+  public GatewayHeartbeat.Lease leaseOf(long lane) {
     return leases.leaseOf(lane);
   }
 

@@ -4,8 +4,8 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.auction.AuctionMachine;
 import gavel.ledger.leases.LaneReport;
-import gavel.ledger.requests.Answer;
-import gavel.ledger.requests.Backlog;
+import gavel.ledger.requests.CommandQueue;
+import gavel.ledger.requests.Completion;
 import gavel.ledger.requests.QueueRoom;
 import gavel.ledger.requests.Undecided;
 import gavel.ports.Deadlines;
@@ -29,32 +29,32 @@ public final class HammerQueue {
   private static final long REMEMBER_MILLIS = 30_000;
   private static final int MAX_HELD = 4096;
 
-  private static final Answer NOBODY = (_, _) -> {};
+  private static final Completion NOBODY = (_, _) -> {};
 
   /** One attempt. Its answer goes to {@link #NOBODY} once it has been told to try again. */
   private record Held(
-      String sale, ByteString command, Answer answer, long firstCameAt, long cameAt) {
+      String sale, ByteString command, Completion answer, long firstCameAt, long cameAt) {
     boolean isAnswered() {
       return answer.equals(NOBODY);
     }
   }
 
   private final Finality finality;
-  private final Backlog backlog;
+  private final CommandQueue commandQueue;
   private final Loop loop;
   private final List<Held> held = new ArrayList<>();
 
   /** For commands that were told to try again. */
   private final Map<ByteString, Long> firstCameAt = new LinkedHashMap<>();
 
-  public HammerQueue(Finality finality, Backlog backlog, Loop loop) {
+  public HammerQueue(Finality finality, CommandQueue commandQueue, Loop loop) {
     this.finality = finality;
-    this.backlog = backlog;
+    this.commandQueue = commandQueue;
     this.loop = loop;
   }
 
   /** Takes the command if it ends a live lot, and returns whether it does. */
-  public boolean offer(ByteString bytes, Answer answer) {
+  public boolean offer(ByteString bytes, Completion answer) {
     if (QueueRoom.isBulk(bytes)) {
       return false;
     }
@@ -72,7 +72,7 @@ public final class HammerQueue {
     return endsALot;
   }
 
-  private void add(String sale, ByteString command, Answer answer) {
+  private void add(String sale, ByteString command, Completion answer) {
     long now = loop.millis();
     firstCameAt.values().removeIf(at -> now - at >= REMEMBER_MILLIS);
     if (held.size() + firstCameAt.size() >= MAX_HELD) {
@@ -113,7 +113,7 @@ public final class HammerQueue {
       if (endOf(each) <= finality.watermark() || logged.contains(each.command)) {
         firstCameAt.remove(each.command);
         if (logged.add(each.command) || !each.isAnswered()) {
-          backlog.offer(each.command, Long.MAX_VALUE, each.answer);
+          commandQueue.offer(each.command, Long.MAX_VALUE, each.answer);
         }
       } else if (each.isAnswered()) {
         // After a gap, bidders come back with newer dates.

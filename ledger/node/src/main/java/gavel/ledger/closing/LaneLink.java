@@ -26,7 +26,7 @@ public final class LaneLink {
 
     long firstHeardAt = Long.MAX_VALUE;
     long laggedAt = NEVER;
-    long beat = NEVER;
+    long heartbeat = NEVER;
   }
 
   public final Link link;
@@ -64,11 +64,11 @@ public final class LaneLink {
     owedAnEcho = mark.hasSentAt();
     history = last == null ? history : last.history;
     history.firstHeardAt = Math.min(history.firstHeardAt, now);
-    if (mark.getBeat() > history.beat && now - mark.getBeat() > Deadlines.LAG) {
+    if (mark.getHeartbeat() > history.heartbeat && now - mark.getHeartbeat() > Deadlines.LAG) {
       history.laggedAt = now;
     }
-    history.beat = Math.max(history.beat, mark.getBeat());
-    return mark.getBeat() == history.beat;
+    history.heartbeat = Math.max(history.heartbeat, mark.getHeartbeat());
+    return mark.getHeartbeat() == history.heartbeat;
   }
 
   /** Tells the lane when its last watermark came, which bounds the error in its dates. */
@@ -81,12 +81,13 @@ public final class LaneLink {
   }
 
   /**
-   * Reads the watermark. One that answers a beat from before {@code ownedAt} vouches for nothing.
+   * Reads the watermark. One that answers a heartbeat from before {@code ownedAt} vouches for
+   * nothing.
    */
   LaneReport report(int shard, long ownedAt, Predicate<String> hasSale) {
     Watermark mark = Objects.requireNonNull(watermark);
-    long beat = mark.getBeat() > ownedAt ? mark.getBeat() : NEVER;
-    long answered = mark.hasLocating() ? Math.min(beat, mark.getLocating()) : beat;
+    long heartbeat = mark.getHeartbeat() > ownedAt ? mark.getHeartbeat() : NEVER;
+    long answered = mark.hasLocating() ? Math.min(heartbeat, mark.getLocating()) : heartbeat;
     Map<String, Long> turnedAway = new HashMap<>();
     boolean leaseLost = false;
     for (Watermark.Shard own : mark.getShardsList()) {
@@ -110,16 +111,18 @@ public final class LaneLink {
         history.firstHeardAt,
         heardAt,
         history.laggedAt,
-        beat,
+        heartbeat,
         answered,
         turnedAway,
         leaseLost);
   }
 
-  private Stage stage(Watermark mark) {
-    if (mark.getStopping()) {
+  private Stage stage(Watermark watermark) {
+    if (watermark.getStopping()) {
       return closed ? Stage.STOPPED : Stage.ASIDE;
     }
-    return mark.getStarting() ? Stage.STARTING : mark.getLeaving() ? Stage.ASIDE : Stage.WAY_IN;
+    return watermark.getStarting()
+        ? Stage.STARTING
+        : watermark.getLeaving() ? Stage.ASIDE : Stage.WAY_IN;
   }
 }

@@ -21,10 +21,10 @@ public final class LaneLinks {
     this.loop = loop;
   }
 
-  public void reported(LaneLink link, Watermark mark) {
+  public void reported(LaneLink link, Watermark watermark) {
     firstHeardAt = Math.min(firstHeardAt, loop.millis());
-    if (link.reported(mark, byLane.get(mark.getLane()), loop.millis())) {
-      byLane.put(mark.getLane(), link);
+    if (link.reported(watermark, byLane.get(watermark.getLane()), loop.millis())) {
+      byLane.put(watermark.getLane(), link);
       changes++;
     }
   }

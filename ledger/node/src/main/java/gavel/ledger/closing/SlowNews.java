@@ -3,7 +3,7 @@ package gavel.ledger.closing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.auction.AuctionMachine;
-import gavel.ledger.requests.Backlog;
+import gavel.ledger.requests.CommandQueue;
 import gavel.ports.Deadlines;
 import gavel.protocol.auction.Receipt;
 import gavel.protocol.auction.Result;
@@ -42,7 +42,7 @@ public final class SlowNews {
    * @param now on the loop's clock, like {@code proposedAt}
    */
   public void applied(
-      List<Backlog.Waiting> commands, List<ByteString> results, long proposedAt, long now) {
+      List<CommandQueue.Waiting> commands, List<ByteString> results, long proposedAt, long now) {
     boolean slow = now - proposedAt >= SLOW_COMMIT_MILLIS;
     if (slow) {
       finality.strained();
@@ -62,7 +62,7 @@ public final class SlowNews {
   private boolean isFreshOnAnEndingLot(Receipt receipt, long age) {
     long now = clock.now();
     return receipt.getEndsAt() > finality.through()
-        && receipt.getEndsAt() < now + AuctionMachine.OUTAGE_MILLIS
+        && receipt.getEndsAt() < now + AuctionMachine.GAP_MILLIS
         && receipt.getAt() >= now - age - Deadlines.SLACK;
   }
 

@@ -44,10 +44,10 @@ public final class WallClocks {
   }
 
   /** Takes a gateway's reading, unless it was so slow to come that the clock would look wrong. */
-  public void heard(Watermark mark) {
+  public void heard(Watermark watermark) {
     long now = loop.millis();
-    if (mark.hasWallClock() && now - mark.getBeat() < Deadlines.STALE) {
-      Watermark.WallClock clock = mark.getWallClock();
+    if (watermark.hasWallClock() && now - watermark.getHeartbeat() < Deadlines.STALE) {
+      Watermark.WallClock clock = watermark.getWallClock();
       gateways.put(clock.getGateway(), new Reading(clock.getTime() - now, now));
     }
   }

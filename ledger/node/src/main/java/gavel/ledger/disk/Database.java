@@ -5,7 +5,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The applied state of all of a node's shards, each in its own numbered space of keys. Writes take
+ * The applied state of all of a node's shards, each in its own numbered keyspace. Writes take
  * effect in order and in the background. A crash keeps some prefix of them that includes the last
  * durable one, and what the next start finds is itself durable. Any failure to read or write stops
  * the node.
@@ -20,13 +20,13 @@ public interface Database {
     return value == DELETED;
   }
 
-  byte @Nullable [] get(long space, byte[] key);
+  byte @Nullable [] get(long keyspace, byte[] key);
 
   /** The keys from {@code from} up to {@code to} (or the end), as they are at this moment. */
-  Cursor cursor(long space, byte[] from, byte @Nullable [] to);
+  Cursor cursor(long keyspace, byte[] from, byte @Nullable [] to);
 
-  /** The spaces that hold any key. */
-  List<Long> spaces();
+  /** The keyspaces that hold any key. */
+  List<Long> keyspaces();
 
   /**
    * Makes all the changes or none, then runs {@code done} on the node's loop.
@@ -37,9 +37,9 @@ public interface Database {
   void write(List<Changes> changes, boolean durable, Runnable done);
 
   /**
-   * Adds pairs, in key order, to a space that is new and gets no other writes, and then runs {@code
-   * done} on the node's loop. They are read off the loop. With the {@code last} the whole space
-   * becomes readable and durable in one step.
+   * Adds pairs, in key order, to a keyspace that is new and gets no other writes, and then runs
+   * {@code done} on the node's loop. They are read off the loop. With the {@code last} the whole
+   * keyspace becomes readable and durable in one step.
    */
   void load(Changes sorted, boolean last, Runnable done);
 
@@ -49,11 +49,11 @@ public interface Database {
    */
   void inBackground(Runnable work, Runnable done);
 
-  /** Deletes a whole space, after earlier writes. */
-  void clear(long space);
+  /** Deletes a whole keyspace, after earlier writes. */
+  void clear(long keyspace);
 
-  /** New values, or {@link #DELETED}, for keys of one space. A key's last value wins. */
-  record Changes(long space, Iterable<Map.Entry<byte[], byte[]>> pairs) {}
+  /** New values, or {@link #DELETED}, for keys of one keyspace. A key's last value wins. */
+  record Changes(long keyspace, Iterable<Map.Entry<byte[], byte[]>> pairs) {}
 
   /** Walks pairs in key order. It starts before the first. */
   interface Cursor extends AutoCloseable {

@@ -11,7 +11,7 @@ import java.util.random.RandomGenerator;
  * then the state notes that the log has it: a crash at any point leaves a pair that passes.
  */
 public final class FolderId {
-  // In the local space, below the keys of the directory's copy.
+  // In the local keyspace, below the keys of the directory's copy.
   private static final byte[] ID = {0, 1};
   private static final byte[] LOGGED = {0, 2};
 
@@ -25,8 +25,9 @@ public final class FolderId {
   static void check(long ofLog, Database state) {
     boolean paired =
         ofLog == 0
-            ? state.get(Spaces.LOCAL, LOGGED) == null
-            : Arrays.equals(bytes(ofLog), state.get(Spaces.LOCAL, ID)) || state.spaces().isEmpty();
+            ? state.get(Keyspaces.LOCAL, LOGGED) == null
+            : Arrays.equals(bytes(ofLog), state.get(Keyspaces.LOCAL, ID))
+                || state.keyspaces().isEmpty();
     if (!paired) {
       throw new DamagedDiskException("the log and the state are not of one data folder");
     }
@@ -34,7 +35,11 @@ public final class FolderId {
 
   /** Takes whichever steps are left. It must make the first change to the database. */
   public static void pair(
-      Recovered recovered, Store local, Spaces spaces, Journal journal, RandomGenerator random) {
+      Recovered recovered,
+      Store local,
+      Keyspaces keyspaces,
+      WalWriter walWriter,
+      RandomGenerator random) {
     if (local.get(LOGGED) != null) {
       return;
     }
@@ -42,7 +47,7 @@ public final class FolderId {
     long known = saved == null ? recovered.folder() : ByteBuffer.wrap(saved).getLong();
     long id = known == 0 ? random.nextLong() | 1 : known;
     local.put(ID, bytes(id));
-    spaces.makeDurable(() -> journal.addFolder(id, () -> local.put(LOGGED, new byte[] {1})));
+    keyspaces.makeDurable(() -> walWriter.addFolder(id, () -> local.put(LOGGED, new byte[] {1})));
   }
 
   private static byte[] bytes(long id) {

@@ -19,20 +19,20 @@ public final class Recovered {
    */
   public static final int FORMAT = 3;
 
-  /** One replica's log, and the space that holds what it has applied. */
-  public record Shard(SavedState state, long space) {}
+  /** One replica's log, and the keyspace that holds what it has applied. */
+  public record Shard(SavedState state, long keyspace) {}
 
   private final String node;
   private final Wal wal;
   private final ReplayBudget budget;
   private final long witnessed;
   private final SortedMap<Integer, Shard> shards = new TreeMap<>();
-  private final Map<String, Long> lives = new TreeMap<>();
+  private final Map<String, Long> generations = new TreeMap<>();
   private final Map<String, Long> othersProgress = new TreeMap<>();
   private long progress;
   private Affiliation affiliation = Affiliations.NONE;
   private long folder;
-  private long lastMark;
+  private long lastBatchId;
   private boolean trusted;
   private boolean checkpointed;
   private int format;
@@ -56,7 +56,7 @@ public final class Recovered {
     FolderId.check(folder, disk.database());
     if (trusted) {
       // The log may be a batch ahead of the witness, and the node is about to act on that batch.
-      disk.witness().write(lastMark);
+      disk.witness().write(lastBatchId);
     } else {
       shards.values().forEach(shard -> shard.state().distrust());
     }
@@ -66,9 +66,9 @@ public final class Recovered {
     return Collections.unmodifiableSortedMap(shards);
   }
 
-  /** The newest life of each node that this one has heard of, itself included. */
-  public Map<String, Long> lives() {
-    return Collections.unmodifiableMap(lives);
+  /** The newest generation of each node that this one has heard of, itself included. */
+  public Map<String, Long> generations() {
+    return Collections.unmodifiableMap(generations);
   }
 
   /** The folder's cluster, as far as the log names one. */
@@ -108,8 +108,8 @@ public final class Recovered {
     folder = batch.getFolder() == 0 ? folder : batch.getFolder();
     progress = batch.getProgress();
     othersProgress.putAll(batch.getOthersProgressMap());
-    lastMark = batch.getMark();
-    lives.putAll(batch.getLivesMap());
+    lastBatchId = batch.getMark();
+    generations.putAll(batch.getGenerationsMap());
     trusted |= batch.getMark() == witnessed;
     bytesSinceCheckpoint += wal.footprint(batch);
     if (checkpointed) {
@@ -140,6 +140,6 @@ public final class Recovered {
     Shard known = shards.get(save.getShard());
     SavedState state = known == null ? SavedState.empty() : known.state();
     state.fold(budget.fit(save));
-    shards.put(save.getShard(), new Shard(state, save.getSpace()));
+    shards.put(save.getShard(), new Shard(state, save.getKeyspace()));
   }
 }

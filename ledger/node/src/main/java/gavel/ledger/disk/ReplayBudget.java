@@ -18,8 +18,8 @@ import java.util.Set;
  */
 final class ReplayBudget {
   private final Database database;
-  private final Map<Long, Long> appliedBySpace = new HashMap<>();
-  private final Set<Long> emptiedSpaces = new HashSet<>();
+  private final Map<Long, Long> appliedByKeyspace = new HashMap<>();
+  private final Set<Long> emptiedKeyspaces = new HashSet<>();
   private long room;
 
   ReplayBudget(Database database, long bytes) {
@@ -29,14 +29,14 @@ final class ReplayBudget {
 
   /** The save, without the commands that are neither needed nor affordable. */
   Save fit(ShardSave logged) {
-    long applied = applied(logged.getSpace());
+    long applied = applied(logged.getKeyspace());
     Save.Builder save = logged.getSave().toBuilder();
     for (int i = 0; i < save.getEntriesCount() && save.getEntries(i).getIndex() <= applied; i++) {
       Entry entry = save.getEntries(i);
       room -= Raft.heapBytes(entry);
       if (room < 0 && entry.hasCommand()) {
         save.setEntries(i, entry.toBuilder().clearCommand());
-        emptiedSpaces.add(logged.getSpace());
+        emptiedKeyspaces.add(logged.getKeyspace());
       }
     }
     return save.build();
@@ -46,24 +46,24 @@ final class ReplayBudget {
    * Call for each shard after its last save. A log that its state does not fit is left as it is.
    */
   void dropEmptied(Recovered.Shard shard) {
-    long applied = applied(shard.space());
-    if (emptiedSpaces.contains(shard.space())
+    long applied = applied(shard.keyspace());
+    if (emptiedKeyspaces.contains(shard.keyspace())
         && shard.state().baseIndex() < applied
         && applied <= shard.state().lastIndex()) {
       shard.state().startAfter(applied);
     }
   }
 
-  private long applied(long space) {
-    return appliedBySpace.computeIfAbsent(space, this::readApplied);
+  private long applied(long keyspace) {
+    return appliedByKeyspace.computeIfAbsent(keyspace, this::readApplied);
   }
 
-  private long readApplied(long space) {
-    byte[] saved = database.get(space, Space.APPLIED.toByteArray());
+  private long readApplied(long keyspace) {
+    byte[] saved = database.get(keyspace, Keyspace.APPLIED.toByteArray());
     try {
       return saved == null ? 0 : Applied.parseFrom(saved).getIndex();
     } catch (InvalidProtocolBufferException e) {
-      throw new DamagedDiskException("space " + space + " has an unreadable applied index", e);
+      throw new DamagedDiskException("space " + keyspace + " has an unreadable applied index", e);
     }
   }
 }

@@ -10,5 +10,5 @@ public interface Witness {
 
   long read();
 
-  void write(long mark);
+  void write(long batchId);
 }

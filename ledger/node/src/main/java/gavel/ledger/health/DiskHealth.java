@@ -1,7 +1,7 @@
 package gavel.ledger.health;
 
 import gavel.ledger.replication.Replicas;
-import gavel.protocol.wire.Pulse;
+import gavel.protocol.wire.PeerHeartbeat;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +32,7 @@ public final class DiskHealth {
   private long suspectUntil;
   private boolean outrun;
 
-  /** Takes the journal's state, and the least {@link #quorumTicks} among this node's shards. */
+  /** Takes the WAL writer's state, and the least {@link #quorumTicks} among this node's shards. */
   public void tick(boolean syncing, long syncs, IntSupplier rival) {
     now++;
     reports.values().removeIf(report -> report.expires() <= now);
@@ -111,17 +111,17 @@ public final class DiskHealth {
     return race.wantsSync();
   }
 
-  public void describe(Pulse.Builder pulse) {
-    pulse.setSuspectDisk(isSuspect()).setSyncMillis(race.syncTicks() * Replicas.TICK_MILLIS);
-    pulse.setDatabaseBehind(ticksBehind > 0);
+  public void describe(PeerHeartbeat.Builder heartbeat) {
+    heartbeat.setSuspectDisk(isSuspect()).setSyncMillis(race.syncTicks() * Replicas.TICK_MILLIS);
+    heartbeat.setDatabaseBehind(ticksBehind > 0);
   }
 
-  public void heard(String peer, Pulse pulse) {
-    if (pulse.getDatabaseBehind()) {
+  public void heard(String peer, PeerHeartbeat heartbeat) {
+    if (heartbeat.getDatabaseBehind()) {
       lastBehind.put(peer, now);
     }
-    if (pulse.hasSyncMillis()) {
-      int ticks = pulse.getSyncMillis() / Replicas.TICK_MILLIS;
+    if (heartbeat.hasSyncMillis()) {
+      int ticks = heartbeat.getSyncMillis() / Replicas.TICK_MILLIS;
       reports.put(peer, new Report(ticks, now + REPORT_TICKS));
     }
   }

@@ -7,8 +7,9 @@ import java.util.Map;
  *
  * @param firstHeardAt when the node first heard the lane
  * @param heardAt when it last did
- * @param laggedAt when the lane last answered a beat late, or {@link #NEVER}
- * @param beat the last beat that it has answered, or {@link #NEVER} if that did not name the shard
+ * @param laggedAt when the lane last answered a heartbeat late, or {@link #NEVER}
+ * @param heartbeat the last heartbeat that it has answered, or {@link #NEVER} if that did not name
+ *     the shard
  * @param answered every bid that it read before this has had an answer
  * @param turnedAway by sale, or {@link Gap#EVERY_SALE}, when a bid was last turned away
  * @param leaseLost whether it tells the shard's bidders to go elsewhere
@@ -20,7 +21,7 @@ public record LaneReport(
     long firstHeardAt,
     long heardAt,
     long laggedAt,
-    long beat,
+    long heartbeat,
     long answered,
     Map<String, Long> turnedAway,
     boolean leaseLost) {

@@ -6,7 +6,7 @@ import gavel.ledger.leases.LaneReport.Stage;
 import gavel.ports.Deadlines;
 import gavel.protocol.auction.LeaseTable;
 import gavel.protocol.directory.SickGateway;
-import gavel.protocol.wire.Beat;
+import gavel.protocol.wire.GatewayHeartbeat;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -45,10 +45,10 @@ public final class Leases {
     /** Logs the gaps, and after them the table, if it has changed. */
     void log(List<Gap> gaps, @Nullable LeaseTable table);
 
-    /** Asks a lane for its watermark ahead of the next beat. */
+    /** Asks a lane for its watermark ahead of the next heartbeat. */
     void ask(long lane);
 
-    /** Sends a lane a beat, because {@link #leaseOf} has changed. */
+    /** Sends a lane a heartbeat, because {@link #leaseOf} has changed. */
     void tell(long lane);
 
     void note(Event event, String gateway, String symptom);
@@ -75,7 +75,7 @@ public final class Leases {
       boolean mayBar) {}
 
   private final Host host;
-  private final Map<Long, Lane> lanes = new LinkedHashMap<>();
+  private final Map<Long, TrackedLane> lanes = new LinkedHashMap<>();
   private final Probations probations;
   private final OwedTime owed = new OwedTime();
   private final long ownedAt;
@@ -110,7 +110,7 @@ public final class Leases {
     watermark = Math.min(finalAt, now - 1);
     probations = new Probations(table.getProbationsList());
     for (LeaseTable.Lease lease : table.getLeasesList()) {
-      var lane = new Lane(LaneReport.unheard(lease.getLane(), lease.getGateway()));
+      var lane = new TrackedLane(LaneReport.unheard(lease.getLane(), lease.getGateway()));
       lane.grant(lease.getGrantedAt());
       lane.confirm();
       lanes.put(lane.id(), lane);
@@ -149,30 +149,32 @@ public final class Leases {
 
   /** Whether the lane waits out a probation, so that its bids may move no end. */
   public boolean isBarred(long id) {
-    Lane lane = lanes.get(id);
+    TrackedLane lane = lanes.get(id);
     return lane != null && !lane.isLeased() && probations.has(lane.gateway());
   }
 
   /** What to tell a lane. */
-  public Beat.Lease leaseOf(long id) {
-    Lane lane = lanes.get(id);
+  public GatewayHeartbeat.Lease leaseOf(long id) {
+    TrackedLane lane = lanes.get(id);
     if (lane == null) {
-      return Beat.Lease.PENDING;
+      return GatewayHeartbeat.Lease.PENDING;
     }
     return switch (lane.lease()) {
-      case NONE -> isBarred(id) ? Beat.Lease.LOST : Beat.Lease.PENDING;
-      case GRANTING -> Beat.Lease.PENDING;
-      case HELD -> Beat.Lease.HELD;
-      case REVOKED -> Beat.Lease.LOST;
+      case NONE -> isBarred(id) ? GatewayHeartbeat.Lease.LOST : GatewayHeartbeat.Lease.PENDING;
+      case GRANTING -> GatewayHeartbeat.Lease.PENDING;
+      case HELD -> GatewayHeartbeat.Lease.HELD;
+      case REVOKED -> GatewayHeartbeat.Lease.LOST;
     };
   }
 
   /** The gateways that have lately held up an end, and those that wait to regain a lease. */
   public Collection<SickGateway> sickGateways(long now) {
     Map<String, SickGateway> sick = new TreeMap<>();
-    for (Lane lane : lanes.values()) {
+    for (TrackedLane lane : lanes.values()) {
       boolean holds = lane.isLeased() && now - lane.heldUpAt < Deadlines.SICKNESS;
-      if (holds || (leaseOf(lane.id()) == Beat.Lease.LOST && !sick.containsKey(lane.gateway()))) {
+      if (holds
+          || (leaseOf(lane.id()) == GatewayHeartbeat.Lease.LOST
+              && !sick.containsKey(lane.gateway()))) {
         var entry = SickGateway.newBuilder().setGateway(lane.gateway()).setHoldsCloses(holds);
         sick.put(lane.gateway(), entry.setSymptom(lane.symptom(now)).build());
       }
@@ -184,8 +186,8 @@ public final class Leases {
   public void committed() {
     committing = false;
     committingGaps = false;
-    for (Lane lane : lanes.values()) {
-      if (lane.lease() == Lane.Lease.GRANTING) {
+    for (TrackedLane lane : lanes.values()) {
+      if (lane.lease() == TrackedLane.Lease.GRANTING) {
         lane.confirm();
         host.tell(lane.id());
       }
@@ -202,8 +204,8 @@ public final class Leases {
     collectDebts(at);
     advance(at);
     boolean mayBlame = at.mayBar() && mostAreSound(at.now());
-    for (Lane lane : lanes.values()) {
-      if (lane.lease() == Lane.Lease.HELD || lane.lease() == Lane.Lease.REVOKED) {
+    for (TrackedLane lane : lanes.values()) {
+      if (lane.lease() == TrackedLane.Lease.HELD || lane.lease() == TrackedLane.Lease.REVOKED) {
         judge(lane, at, mayBlame);
       }
     }
@@ -216,7 +218,7 @@ public final class Leases {
     long lastHeardAt = anyHeardAt;
     lanes.values().forEach(lane -> lane.isKnown = false);
     for (LaneReport report : reports) {
-      Lane lane = lanes.computeIfAbsent(report.lane(), _ -> meet(report, now));
+      TrackedLane lane = lanes.computeIfAbsent(report.lane(), _ -> meet(report, now));
       lane.report = report;
       lane.isKnown = true;
       anyHeardAt = Math.max(anyHeardAt, report.heardAt());
@@ -225,7 +227,7 @@ public final class Leases {
     if (Math.max(now - anyHeardAt, anyHeardAt - lastHeardAt) >= Deadlines.QUIET) {
       listeningSince = now;
     }
-    for (Lane lane : lanes.values()) {
+    for (TrackedLane lane : lanes.values()) {
       lane.examine(now, at.isClosing() && !at.isStrained());
       // A long silence is one fault, and says no more of a lane than a short one.
       boolean counts = lane.isHeardWithin(Deadlines.SILENCE, now);
@@ -234,8 +236,8 @@ public final class Leases {
     reviewedAt = now;
   }
 
-  private Lane meet(LaneReport report, long now) {
-    var lane = new Lane(report);
+  private TrackedLane meet(LaneReport report, long now) {
+    var lane = new TrackedLane(report);
     if (probations.has(lane.gateway()) && now - report.laggedAt() < Deadlines.SECOND_SPELL) {
       lane.health.presumeChronic();
     }
@@ -246,7 +248,7 @@ public final class Leases {
   private void grant(Situation at) {
     long now = at.now();
     boolean hasWayIn = hasWayIn(now);
-    for (Lane lane : lanes.values()) {
+    for (TrackedLane lane : lanes.values()) {
       if (lane.isLeased() || !lane.wantsLease(now)) {
         continue;
       }
@@ -262,7 +264,7 @@ public final class Leases {
   }
 
   /** A probation is cut short while the others cannot do without the lane. */
-  private boolean hasRecovered(Lane lane, long now) {
+  private boolean hasRecovered(TrackedLane lane, long now) {
     return mostAreSound(now)
         ? lane.health.isCured(now) && lane.healthyFor(now) >= probations.spell(lane.gateway())
         : lane.healthyFor(now) >= Deadlines.FIRST_SPELL;
@@ -276,7 +278,7 @@ public final class Leases {
     } else if (!shut) {
       owed.oweOutage(shutSince);
     }
-    for (Lane lane : lanes.values()) {
+    for (TrackedLane lane : lanes.values()) {
       if (lane.isLeased()) {
         for (var refusal : lane.report.turnedAway().entrySet()) {
           if (refusal.getValue() + Deadlines.GAP > watermark) {
@@ -290,7 +292,7 @@ public final class Leases {
   private void advance(Situation at) {
     long now = at.now();
     long vouched = Math.min(now, owed.settledThrough());
-    for (Lane lane : lanes.values()) {
+    for (TrackedLane lane : lanes.values()) {
       if (lane.isLeased()) {
         vouched = Math.min(vouched, lane.report.answered());
         if (lane.report.answered() + Deadlines.SLACK < at.wanted()) {
@@ -306,7 +308,7 @@ public final class Leases {
     owed.forgetBefore(watermark);
   }
 
-  private void waitFor(Lane lane, Situation at) {
+  private void waitFor(TrackedLane lane, Situation at) {
     long now = at.now();
     host.ask(lane.id());
     if (now - Math.max(at.wanted(), listeningSince) > Deadlines.LAG && lane.health.isSick(now)) {
@@ -317,9 +319,9 @@ public final class Leases {
     }
   }
 
-  private void judge(Lane lane, Situation at, boolean mayBlame) {
+  private void judge(TrackedLane lane, Situation at, boolean mayBlame) {
     long now = at.now();
-    boolean revoked = lane.lease() == Lane.Lease.REVOKED;
+    boolean revoked = lane.lease() == TrackedLane.Lease.REVOKED;
     if (lane.hasReleased()) {
       end(lane, revoked, at);
     } else if (isSilent(lane, now) || lane.hasOutstayed(now)) {
@@ -338,19 +340,19 @@ public final class Leases {
   /**
    * A gateway's lanes share a machine, so once one has lost its lease, the rest need less proof.
    */
-  private boolean isUnfit(Lane lane, long now) {
+  private boolean isUnfit(TrackedLane lane, long now) {
     return lane.health.isChronic(now)
         || (!lane.health.isSound(now) && probations.isStruckSinceGrant(lane));
   }
 
   /** The second clause bounds the table while lanes come and go too quickly for the first. */
-  private boolean isSilent(Lane lane, long now) {
+  private boolean isSilent(TrackedLane lane, long now) {
     long heardAt = Math.max(lane.report.heardAt(), ownedAt);
     return now - Math.max(heardAt, listeningSince) >= Deadlines.SILENCE
         || anyHeardAt - heardAt >= Deadlines.FORGIVEN;
   }
 
-  private void end(Lane lane, boolean atFault, Situation at) {
+  private void end(TrackedLane lane, boolean atFault, Situation at) {
     lane.end();
     tableChanged = true;
     if (atFault) {
@@ -377,7 +379,7 @@ public final class Leases {
 
   private LeaseTable table() {
     LeaseTable.Builder table = LeaseTable.newBuilder().addAllProbations(probations.all());
-    for (Lane lane : lanes.values()) {
+    for (TrackedLane lane : lanes.values()) {
       if (lane.isLeased()) {
         table
             .addLeasesBuilder()
@@ -398,7 +400,7 @@ public final class Leases {
     int all = 0;
     int sound = 0;
     boolean hasWayIn = false;
-    for (Lane lane : lanes.values()) {
+    for (TrackedLane lane : lanes.values()) {
       all += lane.isLeased() || lane.wantsLease(now) ? 1 : 0;
       if (lane.takesBids() && lane.health.isSound(now)) {
         sound++;

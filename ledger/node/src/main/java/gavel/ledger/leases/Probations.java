@@ -36,12 +36,12 @@ final class Probations {
   }
 
   /** Whether its gateway has lost another lease since this lane's was granted. */
-  boolean isStruckSinceGrant(Lane lane) {
+  boolean isStruckSinceGrant(TrackedLane lane) {
     return has(lane.gateway()) && lane.grantedAt <= of(lane.gateway()).getSince();
   }
 
   /** Counts a lost lease, unless it dates from before the last strike, as a fellow lane's does. */
-  void strike(Lane lane, long stamp) {
+  void strike(TrackedLane lane, long stamp) {
     Probation last = of(lane.gateway());
     if (!isStruckSinceGrant(lane)) {
       var next = Probation.newBuilder().setGateway(lane.gateway()).setSince(stamp);
@@ -50,12 +50,12 @@ final class Probations {
   }
 
   /** Ends the probation of gateways that have long been well or gone. Returns whether any ended. */
-  boolean forgive(Collection<Lane> lanes, long stamp) {
+  boolean forgive(Collection<TrackedLane> lanes, long stamp) {
     return byGateway.values().removeIf(each -> isOver(each, lanes, stamp));
   }
 
-  private static boolean isOver(Probation probation, Collection<Lane> lanes, long stamp) {
-    List<Lane> own =
+  private static boolean isOver(Probation probation, Collection<TrackedLane> lanes, long stamp) {
+    List<TrackedLane> own =
         lanes.stream().filter(lane -> lane.gateway().equals(probation.getGateway())).toList();
     long since = probation.getSince();
     return own.isEmpty()

@@ -2,7 +2,7 @@ package gavel.ledger.peers;
 
 import gavel.directory.Settings;
 import gavel.ledger.Services;
-import gavel.ledger.disk.Journal;
+import gavel.ledger.disk.WalWriter;
 import gavel.ports.Affiliations;
 import gavel.ports.Canvass;
 import gavel.ports.Deadlines;
@@ -39,16 +39,16 @@ public final class Joining {
   private static final Logger LOG = LoggerFactory.getLogger(Joining.class);
 
   /** How long founders wait for a silent seed. A sole founder waits without limit. */
-  private static final long PATIENCE_MILLIS = 2000;
+  private static final long TIMEOUT_MILLIS = 2000;
 
   /** A lost cluster's nodes are silent for good, but a live one's may only be restarting. */
-  private static final long RESTORED_PATIENCE_MILLIS = 8000;
+  private static final long RESTORED_TIMEOUT_MILLIS = 8000;
 
   private final Settings place;
   private final int format;
   private final Loop loop;
   private final RandomGenerator random;
-  private final Journal journal;
+  private final WalWriter walWriter;
   private final Network network;
   private final OwnCluster own;
   private final Runnable joined;
@@ -83,7 +83,7 @@ public final class Joining {
     format = services.settings().format();
     loop = services.loop();
     random = services.random();
-    journal = services.journal();
+    walWriter = services.walWriter();
     this.network = network;
     this.own = own;
     this.joined = joined;
@@ -171,11 +171,11 @@ public final class Joining {
           "this folder was restored from a backup, and is held because "
               + claims
               + "; to rejoin them, start this node on an empty folder, or to go on from the backup, stop them, move their folders away and restart this node");
-    } else if (!canvass.silent().isEmpty() && waited < RESTORED_PATIENCE_MILLIS) {
+    } else if (!canvass.silent().isEmpty() && waited < RESTORED_TIMEOUT_MILLIS) {
       await("this folder was restored from a backup, and asks its seeds before it begins");
     } else {
       Affiliation cluster = own.get().toBuilder().setStage(Stage.MEMBER).build();
-      journal.addAffiliation(cluster, () -> {});
+      walWriter.addAffiliation(cluster, () -> {});
       becomeMember(cluster);
     }
   }
@@ -230,7 +230,7 @@ public final class Joining {
                 seed ->
                     isAmong(founders, seed)
                         ? isAmong(voters, seed)
-                        : sole || waited < PATIENCE_MILLIS)
+                        : sole || waited < TIMEOUT_MILLIS)
             .toList();
     if (!awaited.isEmpty()) {
       await(
@@ -241,7 +241,7 @@ public final class Joining {
       await("waiting for " + voters.getFirst().getName() + " to found the cluster");
     } else if (sole && place.replicas() > 1 && waited < Deadlines.LISTEN) {
       await("listening for the members of a cluster before it founds one");
-    } else if (sole && !gateway.isEmpty() && loop.millis() - gatewayCalledAt < PATIENCE_MILLIS) {
+    } else if (sole && !gateway.isEmpty() && loop.millis() - gatewayCalledAt < TIMEOUT_MILLIS) {
       await(
           "not founding a cluster while it is called by gateway %s; start that cluster's other ledgers, or stop its gateways"
               .formatted(gateway));
@@ -268,8 +268,8 @@ public final class Joining {
   private void join(Affiliation cluster) {
     waiting = "";
     own.set(cluster.toBuilder().setStage(Stage.HELD).build());
-    journal.addAffiliation(cluster, () -> becomeMember(cluster));
-    journal.sync(List::of);
+    walWriter.addAffiliation(cluster, () -> becomeMember(cluster));
+    walWriter.sync(List::of);
   }
 
   /** The commands that were let in may be of any cluster. */
@@ -289,7 +289,7 @@ public final class Joining {
 
   private void await(String why) {
     waiting = why;
-    if (!why.equals(logged) && loop.millis() - startedAt > 2 * PATIENCE_MILLIS) {
+    if (!why.equals(logged) && loop.millis() - startedAt > 2 * TIMEOUT_MILLIS) {
       logged = why;
       LOG.warn(why);
     }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a node that has moved from a second process under a live node's name, by calling the
- * address that the directory has for it. Pulses show that only to fellow members.
+ * address that the directory has for it. Peer heartbeats show that only to fellow members.
  */
 public final class Namesakes {
   private static final Message CALL =

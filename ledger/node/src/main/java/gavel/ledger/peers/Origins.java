@@ -8,7 +8,7 @@ import gavel.protocol.Epoch;
 import gavel.protocol.cluster.Origin;
 import gavel.protocol.directory.Policy;
 import gavel.protocol.wire.Message;
-import gavel.protocol.wire.Pulse;
+import gavel.protocol.wire.PeerHeartbeat;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Guards a cluster that began under 0.4.0 or earlier. Its handshake must admit ledgers that state
- * no id, so their pulses have to name the same founding and the same restore.
+ * no id, so their peer heartbeats have to name the same founding and the same restore.
  */
 public final class Origins {
   private static final Logger LOG = LoggerFactory.getLogger(Origins.class);
@@ -59,11 +59,11 @@ public final class Origins {
         .build();
   }
 
-  public void describe(Pulse.Builder pulse) {
+  public void describe(PeerHeartbeat.Builder heartbeat) {
     own()
         .ifPresent(
             origin ->
-                pulse
+                heartbeat
                     .setFoundedAt(origin.getFoundedAt())
                     .setRestoredIn(origin.getRestoredIn())
                     .setRestoredAt(origin.getRestoredAt()));
@@ -71,20 +71,20 @@ public final class Origins {
 
   /** Whether this message, or an earlier one, shows that the ledger has another origin. */
   public boolean isForeign(Link link, Message message) {
-    Pulse pulse = message.getPulse();
-    if (pulse.hasFoundedAt() && pulse.hasRestoredIn()) {
+    PeerHeartbeat heartbeat = message.getPeerHeartbeat();
+    if (heartbeat.hasFoundedAt() && heartbeat.hasRestoredIn()) {
       stated.put(
           link,
           Origin.newBuilder()
-              .setFoundedAt(pulse.getFoundedAt())
-              .setRestoredIn(pulse.getRestoredIn())
-              .setRestoredAt(pulse.getRestoredAt())
+              .setFoundedAt(heartbeat.getFoundedAt())
+              .setRestoredIn(heartbeat.getRestoredIn())
+              .setRestoredAt(heartbeat.getRestoredAt())
               .build());
     }
     Origin theirs = stated.get(link);
     Origin ours = theirs == null && !message.hasFoundedAt() ? null : own().orElse(null);
     boolean differs =
-        pulse.getRestoredIn() > logsEpoch
+        heartbeat.getRestoredIn() > logsEpoch
             || (ours != null && theirs != null && !ours.equals(theirs))
             || (ours != null
                 && message.hasFoundedAt()

@@ -6,7 +6,7 @@ import gavel.ports.Loop;
 import gavel.ports.Network;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Node;
-import gavel.protocol.wire.Pulse;
+import gavel.protocol.wire.PeerHeartbeat;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -25,7 +25,10 @@ public final class Peers {
   private static final long FIRST_RECHECK_MILLIS = 1000;
   private static final long LONGEST_RECHECK_MILLIS = 30_000;
 
-  /** For this long after its last pulse, a node keeps its name against one at another address. */
+  /**
+   * For this long after its last peer heartbeat, a node keeps its name against one at another
+   * address.
+   */
   static final long TENURE_MILLIS = Deadlines.STALE;
 
   /** Another node. Both ends may dial at once, so it can have several links; the newest is used. */
@@ -33,8 +36,8 @@ public final class Peers {
     final List<Link> links = new ArrayList<>();
     String address = "";
     long usedAt;
-    long pulseAt;
-    @Nullable Pulse pulse;
+    long heartbeatAt;
+    @Nullable PeerHeartbeat peerHeartbeat;
   }
 
   /** An attempt to reach an address, and the messages that wait for it. */
@@ -145,13 +148,13 @@ public final class Peers {
     }
     Peer peer = peers.computeIfAbsent(link.peer(), _ -> new Peer());
     if (!peer.links.isEmpty() && !peer.address.equals(link.peerAddress())) {
-      if (loop.millis() - peer.pulseAt < TENURE_MILLIS
+      if (loop.millis() - peer.heartbeatAt < TENURE_MILLIS
           && !link.peerAddress().equals(directory.apply(link.peer()))) {
         return false;
       }
       rivals.addAll(peer.links);
       peer.links.clear();
-      peer.pulseAt = loop.millis();
+      peer.heartbeatAt = loop.millis();
     }
     rivals.remove(link);
     peer.links.add(link);
@@ -172,33 +175,34 @@ public final class Peers {
     }
   }
 
-  public void heard(String name, Pulse pulse) {
+  public void heard(String name, PeerHeartbeat heartbeat) {
     Peer peer = peers.get(name);
     if (peer != null) {
       peer.usedAt = loop.millis();
-      peer.pulse = pulse;
-      peer.pulseAt = loop.millis();
+      peer.peerHeartbeat = heartbeat;
+      peer.heartbeatAt = loop.millis();
     }
   }
 
-  /** Whether the last pulse from some node is between these two ages. */
+  /** Whether the last peer heartbeat from some node is between these two ages. */
   public boolean anySilentFor(long fromMillis, long toMillis) {
     long now = loop.millis();
     return peers.values().stream()
-        .filter(peer -> peer.pulse != null)
-        .anyMatch(peer -> now - peer.pulseAt >= fromMillis && now - peer.pulseAt < toMillis);
+        .filter(peer -> peer.peerHeartbeat != null)
+        .anyMatch(
+            peer -> now - peer.heartbeatAt >= fromMillis && now - peer.heartbeatAt < toMillis);
   }
 
   /** What a node last said of itself, or null if there is no link to it. */
-  public @Nullable Pulse lastPulse(String name) {
+  public @Nullable PeerHeartbeat lastPeerHeartbeat(String name) {
     Peer peer = peers.get(name);
-    return peer == null || peer.links.isEmpty() ? null : peer.pulse;
+    return peer == null || peer.links.isEmpty() ? null : peer.peerHeartbeat;
   }
 
   /** The newest shard format that a node was last heard to know, or 0. */
   public int format(String name) {
     Peer peer = peers.get(name);
-    return peer == null || peer.pulse == null ? 0 : peer.pulse.getFormat();
+    return peer == null || peer.peerHeartbeat == null ? 0 : peer.peerHeartbeat.getFormat();
   }
 
   /** Returns whether that was an open link, and the last one to its node. */

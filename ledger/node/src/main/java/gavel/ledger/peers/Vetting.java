@@ -2,7 +2,7 @@ package gavel.ledger.peers;
 
 import gavel.directory.Agent;
 import gavel.ports.Link;
-import gavel.protocol.wire.Pulse;
+import gavel.protocol.wire.PeerHeartbeat;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -10,75 +10,86 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds out whether the ledger at the other end of a link is an earlier life of its name, or this
- * node one of its own. A link's first message is a pulse, which names the lives.
+ * Finds out whether the ledger at the other end of a link is an earlier generation of its name, or
+ * this node one of its own. A link's first message is a peer heartbeat, which names the
+ * generations.
  */
 public final class Vetting {
   private static final Logger LOG = LoggerFactory.getLogger(Vetting.class);
 
-  /** What a pulse has changed. */
+  /** What a peer heartbeat has changed. */
   public enum News {
     NONE,
-    /** Fellow members must hear of a later life before they take an entry that readmits it. */
-    LATER_LIFE,
+    /**
+     * Fellow members must hear of a later generation before they take an entry that readmits it.
+     */
+    LATER_GENERATION,
     /** The sender must be told that it has been outlived. */
     SENDER_OUTLIVED,
-    /** This node has been outlived, and has begun a new life in which nothing is proven. */
+    /** This node has been outlived, and has begun a new generation in which nothing is proven. */
     OUTLIVED
   }
 
   private final String self;
-  private final Lives lives;
+  private final Generations generations;
   private final Agent agent;
-  private final Map<Link, Long> lifeOf = new HashMap<>();
+  private final Map<Link, Long> generationOf = new HashMap<>();
 
-  /** Whether any pulse on a link has told of as many syncs as that life is known to have made. */
+  /**
+   * Whether any peer heartbeat on a link has told of as many syncs as that generation is known to
+   * have made.
+   */
   private final Map<Link, Boolean> level = new HashMap<>();
 
-  /** By name, the address of a later life, until the node at the directory's address knows. */
+  /**
+   * By name, the address of a later generation, until the node at the directory's address knows.
+   */
   private final Map<String, String> untold = new HashMap<>();
 
-  public Vetting(String self, Lives lives, Agent agent) {
+  public Vetting(String self, Generations generations, Agent agent) {
     this.self = self;
-    this.lives = lives;
+    this.generations = generations;
     this.agent = agent;
   }
 
   /** Says who this node is, and what it knows of these others. */
-  public void describe(Pulse.Builder pulse, Iterable<String> others) {
-    pulse.putLives(self, lives.of(self)).setProgress(lives.progressOf(self));
-    others.forEach(other -> pulse.putLives(other, lives.of(other)));
+  public void describe(PeerHeartbeat.Builder heartbeat, Iterable<String> others) {
+    heartbeat.putGenerations(self, generations.of(self)).setProgress(generations.progressOf(self));
+    others.forEach(other -> heartbeat.putGenerations(other, generations.of(other)));
   }
 
   /** Tells one node how far it had got, which shows it if its witness went back with its disk. */
-  public void remind(Pulse.Builder pulse, String to) {
-    pulse.setYourProgress(lives.progressOf(to));
+  public void remind(PeerHeartbeat.Builder heartbeat, String to) {
+    heartbeat.setYourProgress(generations.progressOf(to));
   }
 
-  /** Notes the sender's own life, even if nothing else that it says is believed yet. */
-  public void introduced(Link link, Pulse pulse) {
-    if (pulse.containsLives(link.peer())) {
-      lifeOf.merge(link, pulse.getLivesOrThrow(link.peer()), Math::max);
+  /** Notes the sender's own generation, even if nothing else that it says is believed yet. */
+  public void introduced(Link link, PeerHeartbeat heartbeat) {
+    if (heartbeat.containsGenerations(link.peer())) {
+      generationOf.merge(link, heartbeat.getGenerationsOrThrow(link.peer()), Math::max);
     }
   }
 
-  public News heard(Link link, Pulse pulse) {
+  public News heard(Link link, PeerHeartbeat heartbeat) {
     News news = News.NONE;
-    for (var life : pulse.getLivesMap().entrySet()) {
-      String node = life.getKey();
-      if (!node.equals(self) && !node.equals(link.peer()) && life.getValue() > lives.of(node)) {
-        lives.record(node, life.getValue());
-        news = News.LATER_LIFE;
+    for (var generation : heartbeat.getGenerationsMap().entrySet()) {
+      String node = generation.getKey();
+      if (!node.equals(self)
+          && !node.equals(link.peer())
+          && generation.getValue() > generations.of(node)) {
+        generations.record(node, generation.getValue());
+        news = News.LATER_GENERATION;
       }
     }
     if (isLater(link)) {
       untold.remove(link.peer());
     }
-    noteProgress(link, pulse);
-    long own = pulse.getLivesOrDefault(self, 0);
-    boolean wentBack = own == lives.of(self) && pulse.getYourProgress() > lives.progressOf(self);
-    if (own > lives.of(self) || wentBack) {
-      lives.beginAfter(own);
+    noteProgress(link, heartbeat);
+    long own = heartbeat.getGenerationsOrDefault(self, 0);
+    boolean wentBack =
+        own == generations.of(self) && heartbeat.getYourProgress() > generations.progressOf(self);
+    if (own > generations.of(self) || wentBack) {
+      generations.beginAfter(own);
       LOG.atWarn()
           .addKeyValue("says", link.peer())
           .log(
@@ -89,54 +100,60 @@ public final class Vetting {
   }
 
   /** A node that went back with its witness may send entries before it reads that it has. */
-  private void noteProgress(Link link, Pulse pulse) {
+  private void noteProgress(Link link, PeerHeartbeat heartbeat) {
     String peer = link.peer();
-    long life = pulse.getLivesOrDefault(peer, 0);
-    lives.heardProgress(peer, life, pulse.getProgress());
-    boolean behind = life == lives.of(peer) && pulse.getProgress() < lives.progressOf(peer);
+    long generation = heartbeat.getGenerationsOrDefault(peer, 0);
+    generations.heardProgress(peer, generation, heartbeat.getProgress());
+    boolean behind =
+        generation == generations.of(peer)
+            && heartbeat.getProgress() < generations.progressOf(peer);
     level.merge(link, !behind, Boolean::logicalOr);
   }
 
   /**
-   * Call before a replica takes a message from this link. A life counts only from then: until it
-   * takes part in a shard it can promise nothing, and may be a second process that is about to
+   * Call before a replica takes a message from this link. A generation counts only from then: until
+   * it takes part in a shard it can promise nothing, and may be a second process that is about to
    * stop.
    *
-   * @return whether that is a later life, of which fellow members must hear at once
+   * @return whether that is a later generation, of which fellow members must hear at once
    */
   public boolean takesPart(Link link) {
     if (!isLater(link)) {
       return false;
     }
-    lives.record(link.peer(), lifeOf.getOrDefault(link, 0L));
+    generations.record(link.peer(), generationOf.getOrDefault(link, 0L));
     untold.put(link.peer(), link.peerAddress());
     return true;
   }
 
   /** Nodes that may be running on, outlived. News that came only at a fault could stop a shard. */
   public Set<String> untold() {
-    untold.entrySet().removeIf(life -> life.getValue().equals(agent.addressOf(life.getKey())));
+    untold
+        .entrySet()
+        .removeIf(generation -> generation.getValue().equals(agent.addressOf(generation.getKey())));
     return untold.keySet();
   }
 
   public boolean isLater(Link link) {
-    return lifeOf.getOrDefault(link, 0L) > lives.of(link.peer());
+    return generationOf.getOrDefault(link, 0L) > generations.of(link.peer());
   }
 
   public boolean isOutlived(Link link) {
-    Long life = lifeOf.get(link);
-    return life != null && (life < lives.of(link.peer()) || !level.getOrDefault(link, true));
+    Long generation = generationOf.get(link);
+    return generation != null
+        && (generation < generations.of(link.peer()) || !level.getOrDefault(link, true));
   }
 
   /**
-   * An answer to a survey may prove the asker, so the life that it proves must not be forgotten.
+   * An answer to a survey may prove the asker, so the generation that it proves must not be
+   * forgotten.
    */
   public boolean mayAnswerSurvey(String peer) {
-    return lives.isSynced(peer);
+    return generations.isSynced(peer);
   }
 
   public void closed(Link link) {
-    lifeOf.remove(link);
+    generationOf.remove(link);
     level.remove(link);
   }
 }

@@ -6,10 +6,10 @@ import gavel.ledger.publishing.Watches.Watch;
 import gavel.ledger.requests.Credits;
 import gavel.ports.Link;
 import gavel.ports.Loop;
-import gavel.protocol.wire.Beat;
+import gavel.protocol.wire.GatewayHeartbeat;
+import gavel.protocol.wire.LedgerList;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Node;
-import gavel.protocol.wire.Roster;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -47,7 +47,7 @@ public final class Publisher {
 
   /** What the owner of one of the node's shards tells a lane. */
   public interface LeaseLookup {
-    Beat.Lease of(int shard, long lane);
+    GatewayHeartbeat.Lease of(int shard, long lane);
   }
 
   /** A link to a gateway, and what it is owed. */
@@ -57,7 +57,7 @@ public final class Publisher {
     /** By shard, its account with the latest owner that it has sent a command. */
     public final Map<Integer, Credits.Account> accounts = new HashMap<>();
 
-    /** From a beat to the last watermark, which answered it. */
+    /** From a heartbeat to the last watermark, which answered it. */
     public long roundTripMillis;
 
     private final Link link;
@@ -102,7 +102,7 @@ public final class Publisher {
   }
 
   private final Loop loop;
-  private final Supplier<Beat.Builder> beat;
+  private final Supplier<GatewayHeartbeat.Builder> heartbeat;
   private final LeaseLookup leases;
   private final LaneLinks lanes;
   private final Pace pace = new Pace();
@@ -120,12 +120,12 @@ public final class Publisher {
   private long budgetSpentUntil;
 
   private boolean running;
-  private @Nullable Beat question;
-  private Message roster = Message.getDefaultInstance();
+  private @Nullable GatewayHeartbeat question;
+  private Message ledgerList = Message.getDefaultInstance();
 
-  public Publisher(Loop loop, Supplier<Beat.Builder> beat, LeaseLookup leases) {
+  public Publisher(Loop loop, Supplier<GatewayHeartbeat.Builder> heartbeat, LeaseLookup leases) {
     this.loop = loop;
-    this.beat = beat;
+    this.heartbeat = heartbeat;
     this.leases = leases;
     lanes = new LaneLinks(loop);
     budgetSpentUntil = loop.nanos();
@@ -134,15 +134,16 @@ public final class Publisher {
   public void opened(Link link) {
     var gateway = new Gateway(link);
     gateways.put(link, gateway);
-    link.send(roster);
-    send(beat(), gateway.lane);
+    link.send(ledgerList);
+    send(heartbeat(), gateway.lane);
   }
 
   /** Tells gateways of any change in the cluster's nodes, to all of which they must link. */
   public void name(List<Node> nodes) {
-    if (!nodes.equals(roster.getRoster().getNodesList())) {
-      roster = Message.newBuilder().setRoster(Roster.newBuilder().addAllNodes(nodes)).build();
-      gateways.keySet().forEach(link -> link.send(roster));
+    if (!nodes.equals(ledgerList.getLedgerList().getNodesList())) {
+      ledgerList =
+          Message.newBuilder().setLedgerList(LedgerList.newBuilder().addAllNodes(nodes)).build();
+      gateways.keySet().forEach(link -> link.send(ledgerList));
     }
   }
 
@@ -185,7 +186,7 @@ public final class Publisher {
     if (gateways.isEmpty()) {
       return;
     }
-    Beat common = beat();
+    GatewayHeartbeat common = heartbeat();
     for (Gateway gateway : gateways.values()) {
       gateway.lane.echo();
       send(common, gateway.lane);
@@ -205,29 +206,31 @@ public final class Publisher {
     return lanes;
   }
 
-  /** Asks a lane for its watermark ahead of the next beat, if it has answered the last request. */
+  /**
+   * Asks a lane for its watermark ahead of the next heartbeat, if it has answered the last request.
+   */
   public void ask(long id) {
     LaneLink lane = lanes.of(id);
     long now = loop.millis();
     if (lane != null
         && lane.watermark != null
-        && lane.watermark.getBeat() >= lane.askedAt
+        && lane.watermark.getHeartbeat() >= lane.askedAt
         && now
             >= lane.askedAt
                 + Math.max(ASK_MILLIS, 2L * gateways.size() * NANOS_PER_WRITE / 1_000_000)) {
       lane.askedAt = now;
       if (question == null || question.getClock() != now) {
-        question = beat();
+        question = heartbeat();
       }
       send(question, lane);
     }
   }
 
-  /** Tells a lane of its leases ahead of the next beat. */
+  /** Tells a lane of its leases ahead of the next heartbeat. */
   public void tell(long id) {
     LaneLink lane = lanes.of(id);
     if (lane != null) {
-      send(beat(), lane);
+      send(heartbeat(), lane);
     }
   }
 
@@ -236,7 +239,7 @@ public final class Publisher {
     pace.count(gateway.link);
   }
 
-  /** A storm is announced at once, and its end with the next beat. */
+  /** A storm is announced at once, and its end with the next heartbeat. */
   public void reviewPace() {
     boolean wasPaced = pace.gapMicros() > 0;
     pace.endPeriod();
@@ -245,15 +248,15 @@ public final class Publisher {
     }
   }
 
-  private Beat beat() {
-    return beat.get().setWriteGapMicros(pace.gapMicros()).setClock(loop.millis()).build();
+  private GatewayHeartbeat heartbeat() {
+    return heartbeat.get().setWriteGapMicros(pace.gapMicros()).setClock(loop.millis()).build();
   }
 
-  private void send(Beat common, LaneLink to) {
+  private void send(GatewayHeartbeat common, LaneLink to) {
     long lane = to.id();
-    Beat.Builder own = common.toBuilder();
+    GatewayHeartbeat.Builder own = common.toBuilder();
     own.getOwnedBuilderList().forEach(owned -> owned.setLease(leases.of(owned.getShard(), lane)));
-    to.link.send(Message.newBuilder().setBeat(own).build());
+    to.link.send(Message.newBuilder().setHeartbeat(own).build());
   }
 
   /**

@@ -28,7 +28,7 @@ public final class Watches implements AuctionMachine.Listener {
   private final Map<String, Long> bytesBySale = new HashMap<>();
   private @Nullable AuctionMachine auction;
   private Runnable onSettlement = () -> {};
-  private long token;
+  private long fencingToken;
 
   /** One topic. Its update is encoded when a gateway is about to be sent it, once a version. */
   final class Watch {
@@ -45,7 +45,8 @@ public final class Watches implements AuctionMachine.Listener {
       if (update == null && !gateways.isEmpty()) {
         ByteString view = view(topic);
         if (!view.isEmpty()) {
-          var body = Update.newBuilder().setShard(shard).setToken(token).setTopic(topic);
+          var body =
+              Update.newBuilder().setShard(shard).setFencingToken(fencingToken).setTopic(topic);
           update = Message.newBuilder().setUpdate(body.setView(view)).build();
           publisher.encoded(this);
         }
@@ -86,9 +87,9 @@ public final class Watches implements AuctionMachine.Listener {
   }
 
   /** Starts publishing for a new owner. */
-  public void serve(AuctionMachine auction, long token, Runnable onSettlement) {
+  public void serve(AuctionMachine auction, long fencingToken, Runnable onSettlement) {
     this.auction = auction;
-    this.token = token;
+    this.fencingToken = fencingToken;
     this.onSettlement = onSettlement;
   }
 

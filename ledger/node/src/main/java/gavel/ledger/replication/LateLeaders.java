@@ -3,7 +3,7 @@ package gavel.ledger.replication;
 import gavel.consensus.PeerStatus;
 import gavel.consensus.Raft;
 import gavel.ledger.peers.Peers;
-import gavel.protocol.wire.Pulse;
+import gavel.protocol.wire.PeerHeartbeat;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -40,8 +40,8 @@ final class LateLeaders {
   }
 
   private static boolean isFit(PeerStatus peer, Peers peers) {
-    Pulse pulse = peers.lastPulse(peer.name());
-    boolean willing = pulse != null && !pulse.getSuspectDisk() && !pulse.getLeaving();
+    PeerHeartbeat heartbeat = peers.lastPeerHeartbeat(peer.name());
+    boolean willing = heartbeat != null && !heartbeat.getSuspectDisk() && !heartbeat.getLeaving();
     return willing && peer.voter() && peer.proven() && peer.active();
   }
 }

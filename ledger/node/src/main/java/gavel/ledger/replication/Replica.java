@@ -2,14 +2,14 @@ package gavel.ledger.replication;
 
 import com.google.protobuf.ByteString;
 import gavel.consensus.Raft;
+import gavel.consensus.RaftRole;
 import gavel.consensus.RaftSettings;
 import gavel.consensus.Ready;
-import gavel.consensus.Role;
 import gavel.ledger.Services;
 import gavel.ledger.closing.ShardClock;
 import gavel.ledger.disk.DamagedDiskException;
+import gavel.ledger.disk.Keyspace;
 import gavel.ledger.disk.Recovered;
-import gavel.ledger.disk.Space;
 import gavel.ledger.health.DiskHealth;
 import gavel.ledger.publishing.Watches;
 import gavel.ledger.requests.Owner;
@@ -56,8 +56,8 @@ public final class Replica {
   private final Watches watches;
   private final SnapshotReceiver receiver;
 
-  /** Spaces that stay until a save that names their successor is synced. */
-  private final List<Space> replaced = new ArrayList<>();
+  /** Keyspaces that stay until a save that names their successor is synced. */
+  private final List<Keyspace> replaced = new ArrayList<>();
 
   private final Set<String> strays = new HashSet<>();
 
@@ -79,7 +79,9 @@ public final class Replica {
     this.scheduler = scheduler;
     clock = new ShardClock(services.loop());
     watches = new Watches(shard, services.publisher());
-    state = new ShardState(shard, services.spaces().open(saved.space()), watches, services.cache());
+    state =
+        new ShardState(
+            shard, services.keyspaces().open(saved.keyspace()), watches, services.cache());
     if (state.index() < saved.state().baseIndex() || state.index() > saved.state().lastIndex()) {
       throw new DamagedDiskException(
           "shard %d has applied entry %d, but its log runs from %d to %d"
@@ -173,18 +175,18 @@ public final class Replica {
       wake();
       return;
     }
-    int grace = services.crowding().graceFor(raft.leader(), raft.membership().getVotersList());
+    int grace = services.contention().graceFor(raft.leader(), raft.membership().getVotersList());
     int withGrace = (services.settings().electionMillis() + grace) / Replicas.TICK_MILLIS;
     raft.setElectionTicks(Math.max(electionTicks, withGrace));
     List<String> voters = raft.membership().getVotersList();
     leaderlessTicks = raft.leader() == null ? leaderlessTicks + 1 : 0;
-    suspectWhenElected = raft.role() == Role.LEADER ? suspectWhenElected : disk.isSuspect();
+    suspectWhenElected = raft.role() == RaftRole.LEADER ? suspectWhenElected : disk.isSuspect();
     // That it won shows that the voters which it cannot hear may be gone.
     boolean mayGuess = !suspectWhenElected || disk.hasBeenInOneSyncFor(DEFER_TICKS);
     raft.setStalled(
         (disk.isAloneStalled(voters) && leaderlessTicks < DEFER_TICKS)
             || disk.isAloneBehind(voters.size(), this::countingVoters)
-            || (raft.role() == Role.LEADER
+            || (raft.role() == RaftRole.LEADER
                 && ((mayGuess && disk.mayBeAloneStalled(voters))
                     || disk.yieldsTo(() -> rivalTicks(disk)))));
     receiver.tick(!raft.isSurveying());
@@ -225,7 +227,7 @@ public final class Replica {
     }
     boolean serves = owner != null || (raft.canPropose() && raft.hasCommittedInTerm());
     // While the database is behind, or an election needs short turns, applying waits for a tick.
-    boolean mayApply = !services.spaces().isBehind() && (serves || !electing);
+    boolean mayApply = !services.keyspaces().isBehind() && (serves || !electing);
     int links = owner == null ? 0 : services.publisher().gatewayCount();
     int share =
         serves ? APPLY_BYTES + links * APPLY_BYTES_A_LINK : Math.clamp(roomBytes, 0, APPLY_BYTES);
@@ -234,14 +236,14 @@ public final class Replica {
       wake();
     }
     if (ready.save() != null) {
-      List<Space> unused = List.copyOf(replaced);
+      List<Keyspace> unused = List.copyOf(replaced);
       replaced.clear();
       services
-          .journal()
+          .walWriter()
           .add(
               describe(ready.save()),
               () -> {
-                unused.forEach(services.spaces()::discard);
+                unused.forEach(services.keyspaces()::discard);
                 drive(core -> core.saved(ready.saveId()));
               });
     }
@@ -262,7 +264,7 @@ public final class Replica {
       services.expectEntry().accept(entry.getCommand().size());
       long start = services.loop().nanos();
       List<ByteString> results = state.apply(entry);
-      services.allowance().measured(results.size(), services.loop().nanos() - start);
+      services.inFlightLimit().measured(results.size(), services.loop().nanos() - start);
       appliedTerm = entry.getTerm();
       if (entry.hasCommand()) {
         commandTerm = appliedTerm;
@@ -286,15 +288,15 @@ public final class Replica {
 
   /** Whether a peer's snapshot makes up for a voter that does not count, which may be itself. */
   private boolean isRepair(String peer) {
-    return raft.role() != Role.LEADER
+    return raft.role() != RaftRole.LEADER
         || raft.peers().stream()
             .anyMatch(p -> p.voter() && (p.name().equals(peer) || !p.proven() || !p.active()));
   }
 
   /** A leader becomes the owner once it has applied all earlier terms and knows the time. */
   private void followRole() {
-    boolean leads = raft.role() == Role.LEADER;
-    if (owner != null && !(leads && owner.token() == raft.term())) {
+    boolean leads = raft.role() == RaftRole.LEADER;
+    if (owner != null && !(leads && owner.fencingToken() == raft.term())) {
       resign();
     }
     if (owner == null && leads && appliedTerm == raft.term()) {
@@ -319,14 +321,14 @@ public final class Replica {
       owner = null;
       LOG.atInfo()
           .addKeyValue("shard", shard)
-          .addKeyValue("token", deposed.token())
+          .addKeyValue("token", deposed.fencingToken())
           .log("no longer owning");
       watches.clear();
       deposed.depose();
     }
   }
 
-  private void install(String from, RaftMessage snapshot, Space data) {
+  private void install(String from, RaftMessage snapshot, Keyspace data) {
     if (!isFromAnotherHistory(from, snapshot) && raft.install(from, snapshot)) {
       switchTo(data);
       LOG.atInfo()
@@ -335,22 +337,22 @@ public final class Replica {
           .addKeyValue("from", from)
           .log("installed a snapshot");
     } else {
-      services.spaces().discard(data);
+      services.keyspaces().discard(data);
     }
     drive(_ -> {});
   }
 
   private void forgetIfRemoved() {
     if (raft.removed() && state.index() > 0) {
-      switchTo(services.spaces().open(services.spaces().newId()));
+      switchTo(services.keyspaces().open(services.keyspaces().newId()));
       LOG.atInfo().addKeyValue("shard", shard).log("removed");
     }
   }
 
-  private void switchTo(Space space) {
+  private void switchTo(Keyspace keyspace) {
     resign();
-    replaced.add(state.space());
-    state = new ShardState(shard, space, watches, services.cache());
+    replaced.add(state.keyspace());
+    state = new ShardState(shard, keyspace, watches, services.cache());
     if (state.index() != raft.appliedIndex()) {
       throw new IllegalStateException(
           "state at " + state.index() + " stands in for entry " + raft.appliedIndex());
@@ -364,7 +366,7 @@ public final class Replica {
   private ShardSave describe(Save save) {
     return ShardSave.newBuilder()
         .setShard(shard)
-        .setSpace(state.space().id())
+        .setKeyspace(state.keyspace().id())
         .setSave(save)
         .build();
   }

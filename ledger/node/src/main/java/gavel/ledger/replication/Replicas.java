@@ -36,7 +36,7 @@ public final class Replicas {
   public Replicas(Services services, Recovered recovered) {
     this.services = services;
     logMemory = new LogMemory(services.settings().logMemoryBytes(), services.snapshots());
-    services.spaces().numberFrom(services.loop().wallMillis());
+    services.keyspaces().numberFrom(services.loop().wallMillis());
     recovered.shards().forEach(this::open);
   }
 
@@ -63,7 +63,7 @@ public final class Replicas {
     Replica replica = byShard.get(shard);
     return replica != null
         ? replica
-        : open(shard, new Recovered.Shard(SavedState.empty(), services.spaces().newId()));
+        : open(shard, new Recovered.Shard(SavedState.empty(), services.keyspaces().newId()));
   }
 
   private Replica open(int shard, Recovered.Shard saved) {
@@ -74,12 +74,13 @@ public final class Replicas {
 
   /** The disk is charged one tick at most, since it is not to blame for a late loop. */
   private void tick(int ticks) {
-    diskHealth.tick(services.journal().isSyncing(), services.journal().syncs(), this::rivalTicks);
-    diskHealth.tickDatabase(services.spaces().isBehind());
+    diskHealth.tick(
+        services.walWriter().isSyncing(), services.walWriter().syncs(), this::rivalTicks);
+    diskHealth.tickDatabase(services.keyspaces().isBehind());
     if (diskHealth.wantsSync()) {
-      services.journal().probe();
+      services.walWriter().probe();
     }
-    int electionTicks = services.patience().electionMillis() / TICK_MILLIS;
+    int electionTicks = services.electionTimeout().electionMillis() / TICK_MILLIS;
     for (int i = 0; i < ticks; i++) {
       byShard.values().forEach(replica -> replica.tick(diskHealth, electionTicks));
     }
@@ -125,7 +126,7 @@ public final class Replicas {
       // Those who had to wait go first next time.
       served.stream().filter(awake::remove).forEach(awake::add);
     }
-    services.journal().sync(() -> byShard.values().stream().map(Replica::checkpoint).toList());
+    services.walWriter().sync(() -> byShard.values().stream().map(Replica::checkpoint).toList());
     for (Ready ready : work) {
       ready.messages().forEach(message -> services.peers().flush(message.to()));
     }

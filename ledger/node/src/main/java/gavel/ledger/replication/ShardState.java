@@ -6,30 +6,30 @@ import gavel.auction.AuctionMachine;
 import gavel.auction.state.Cache;
 import gavel.directory.DirectoryMachine;
 import gavel.directory.Shards;
-import gavel.ledger.disk.Space;
+import gavel.ledger.disk.Keyspace;
 import gavel.ports.StateMachine;
 import gavel.protocol.disk.Applied;
 import gavel.protocol.disk.Batch;
 import gavel.protocol.raft.Entry;
 import java.util.List;
 
-/** What one replica has applied: a state machine over a space, and how far it has got. */
+/** What one replica has applied: a state machine over a keyspace, and how far it has got. */
 public final class ShardState {
-  /** The key of the {@link Applied} record in every space. */
-  public static final byte[] APPLIED = Space.APPLIED.toByteArray();
+  /** The key of the {@link Applied} record in every keyspace. */
+  public static final byte[] APPLIED = Keyspace.APPLIED.toByteArray();
 
-  private final Space space;
+  private final Keyspace keyspace;
   private final StateMachine machine;
   private long index;
   private long stamp;
 
-  public ShardState(int shard, Space space, AuctionMachine.Listener listener, Cache cache) {
-    this.space = space;
+  public ShardState(int shard, Keyspace keyspace, AuctionMachine.Listener listener, Cache cache) {
+    this.keyspace = keyspace;
     machine =
         shard == Shards.DIRECTORY
-            ? new DirectoryMachine(space)
-            : new AuctionMachine(space, listener, cache);
-    byte[] saved = space.get(APPLIED);
+            ? new DirectoryMachine(keyspace)
+            : new AuctionMachine(keyspace, listener, cache);
+    byte[] saved = keyspace.get(APPLIED);
     if (saved != null) {
       try {
         Applied applied = Applied.parseFrom(saved);
@@ -59,7 +59,8 @@ public final class ShardState {
               : machine.apply(entry.getTerm(), stamp, batch.getCommandsList());
     }
     index = entry.getIndex();
-    space.put(APPLIED, Applied.newBuilder().setIndex(index).setStamp(stamp).build().toByteArray());
+    keyspace.put(
+        APPLIED, Applied.newBuilder().setIndex(index).setStamp(stamp).build().toByteArray());
     return results;
   }
 
@@ -71,8 +72,8 @@ public final class ShardState {
     }
   }
 
-  public Space space() {
-    return space;
+  public Keyspace keyspace() {
+    return keyspace;
   }
 
   public StateMachine machine() {

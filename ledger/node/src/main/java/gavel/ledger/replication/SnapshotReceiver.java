@@ -1,7 +1,7 @@
 package gavel.ledger.replication;
 
 import gavel.ledger.Services;
-import gavel.ledger.disk.Space;
+import gavel.ledger.disk.Keyspace;
 import gavel.protocol.raft.RaftMessage;
 import gavel.protocol.raft.Survey;
 import gavel.protocol.wire.Message;
@@ -12,22 +12,22 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Gathers a streamed snapshot in a space of its own, which nothing uses until it is durable. */
+/** Gathers a streamed snapshot in a keyspace of its own, which nothing uses until it is durable. */
 public final class SnapshotReceiver {
-  /** Takes over a complete and durable snapshot's space. */
+  /** Takes over a complete and durable snapshot's keyspace. */
   interface Installer {
-    void install(String from, RaftMessage snapshot, Space data);
+    void install(String from, RaftMessage snapshot, Keyspace data);
   }
 
   private static final int YIELD_TICKS = 1000 / Replicas.TICK_MILLIS;
 
-  private record Complete(String from, SnapshotChunk last, Space space) {}
+  private record Complete(String from, SnapshotChunk last, Keyspace keyspace) {}
 
   private final int shard;
   private final Services services;
   private @Nullable Complete complete;
   private String sender = "";
-  private @Nullable Space staging;
+  private @Nullable Keyspace staging;
   private long transfer;
   private int expected;
   private int stored;
@@ -50,7 +50,7 @@ public final class SnapshotReceiver {
     if (chunk.getSequence() == 0 && chunk.getTransfer() != transfer && mayBegin(from)) {
       abandon();
       sender = from;
-      staging = services.spaces().open(services.spaces().newId());
+      staging = services.keyspaces().open(services.keyspaces().newId());
       transfer = chunk.getTransfer();
       expected = 0;
       stored = 0;
@@ -76,19 +76,19 @@ public final class SnapshotReceiver {
   }
 
   /** A chunk is acknowledged once the database has it, so the sender keeps to its pace. */
-  private void store(String from, SnapshotChunk chunk, Space space) {
+  private void store(String from, SnapshotChunk chunk, Keyspace keyspace) {
     expected++;
     Runnable done = () -> stored(from, chunk);
     if (chunk.hasInstall()) {
       staging = null;
       installing = true;
-      done = () -> hold(from, chunk, space);
+      done = () -> hold(from, chunk, keyspace);
     }
-    services.spaces().load(space, () -> pairsOf(chunk).iterator(), chunk.hasInstall(), done);
+    services.keyspaces().load(keyspace, () -> pairsOf(chunk).iterator(), chunk.hasInstall(), done);
   }
 
-  private void hold(String from, SnapshotChunk last, Space space) {
-    complete = new Complete(from, last, space);
+  private void hold(String from, SnapshotChunk last, Keyspace keyspace) {
+    complete = new Complete(from, last, keyspace);
     ticksAsking = 0;
   }
 
@@ -106,13 +106,13 @@ public final class SnapshotReceiver {
     } else if (mayInstall) {
       complete = null;
       installing = false;
-      installer.install(from, ready.last().getInstall(), ready.space());
+      installer.install(from, ready.last().getInstall(), ready.keyspace());
       stored(from, ready.last());
     }
   }
 
   private void dropComplete(Complete held) {
-    services.spaces().discard(held.space());
+    services.keyspaces().discard(held.keyspace());
     complete = null;
     installing = false;
   }
@@ -159,7 +159,7 @@ public final class SnapshotReceiver {
   /** Drops a snapshot that has not all arrived. */
   void abandon() {
     if (staging != null) {
-      services.spaces().discard(staging);
+      services.keyspaces().discard(staging);
       staging = null;
     }
   }

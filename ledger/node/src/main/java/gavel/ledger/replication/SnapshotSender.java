@@ -59,7 +59,7 @@ public final class SnapshotSender {
               shard,
               peer,
               database,
-              state.space().snapshot(),
+              state.keyspace().snapshot(),
               install,
               random.nextLong(),
               message -> peers.send(peer, message));

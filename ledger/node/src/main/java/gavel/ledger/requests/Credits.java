@@ -15,7 +15,7 @@ public final class Credits {
   private static final long PERIOD_MILLIS = 250;
 
   /** So that an owner which has been idle or stalled has full batches to start with. */
-  private static final int LEAST_ROOM = 2 * Backlog.BATCH_COMMANDS;
+  private static final int LEAST_ROOM = 2 * CommandQueue.BATCH_COMMANDS;
 
   /** What a lane may queue, however much the others have. */
   private static final int ASSURED = 4;
@@ -37,7 +37,7 @@ public final class Credits {
     }
 
     /** Counts a command until the answer that this returns is given. */
-    Answer received(Answer answer) {
+    Completion received(Completion answer) {
       active += unanswered++ == 0 ? 1 : 0;
       touch();
       return (status, result) -> {
@@ -110,6 +110,6 @@ public final class Credits {
   }
 
   private boolean isCrowded() {
-    return allQueued >= Backlog.BATCH_COMMANDS;
+    return allQueued >= CommandQueue.BATCH_COMMANDS;
   }
 }

@@ -3,7 +3,7 @@ package gavel.ledger.requests;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.auction.AuctionMachine;
-import gavel.directory.Epochs;
+import gavel.directory.Recoveries;
 import gavel.directory.Shards;
 import gavel.ledger.closing.LaneLinks;
 import gavel.ledger.peers.Peers;
@@ -71,10 +71,15 @@ public final class GatewayRequests {
       refuse(gateway, shard, Reply.newBuilder().setId(id).setStatus(Status.NOT_OWNER));
       return;
     }
-    Answer answer =
+    Completion answer =
         (status, result) -> {
           if (status == Status.OK) {
-            reply(gateway, Reply.newBuilder().setId(id).setToken(owner.token()).setResult(result));
+            reply(
+                gateway,
+                Reply.newBuilder()
+                    .setId(id)
+                    .setFencingToken(owner.fencingToken())
+                    .setResult(result));
           } else {
             refuse(
                 gateway, shard, Reply.newBuilder().setId(id).setStatus(status).setResult(result));
@@ -84,7 +89,7 @@ public final class GatewayRequests {
       case COMMAND -> {
         int voters = replica.raft().membership().getVotersCount();
         Policy known = policy.get();
-        if (!Epochs.mayBeRestored(owner.token())
+        if (!Recoveries.mayBeRestored(owner.fencingToken())
             || (known != null && voters >= known.getLeastVoters())) {
           submit(gateway, owner, request, answer);
         } else if (known == null) {
@@ -108,27 +113,28 @@ public final class GatewayRequests {
   }
 
   private static void submit(
-      Publisher.Gateway gateway, Owner owner, Request request, Answer reply) {
+      Publisher.Gateway gateway, Owner owner, Request request, Completion reply) {
     Credits.Account account = null;
-    Answer answer = reply;
+    Completion answer = reply;
     if (!QueueRoom.isBulk(request.getCommand())) {
       account = accountOf(gateway, owner);
       answer = account.received(reply);
     }
-    long patience = request.hasPatienceMs() ? request.getPatienceMs() : Deadlines.CALL;
+    long timeout = request.hasTimeoutMs() ? request.getTimeoutMs() : Deadlines.CALL;
     long doubt = request.getBeforeEcho() ? gateway.roundTripMillis : 0;
     owner.submit(
         request.getCommand(),
         request.hasReadAt() ? request.getReadAt() + doubt : Long.MAX_VALUE,
-        new Backlog.Sender(
-            account, Deadlines.queueing(patience), owner.isBarred(gateway.lane.id())),
+        new CommandQueue.Sender(
+            account, Deadlines.queueing(timeout), owner.isBarred(gateway.lane.id())),
         request.hasPerhapsFrom() ? new Undecided.Vague(answer, request.getPerhapsFrom()) : answer);
   }
 
   private static Credits.Account accountOf(Publisher.Gateway gateway, Owner owner) {
     Credits.Account account = gateway.accounts.get(owner.shard());
     if (account == null || !account.isWith(owner.credits())) {
-      Credit.Builder grant = Credit.newBuilder().setShard(owner.shard()).setToken(owner.token());
+      Credit.Builder grant =
+          Credit.newBuilder().setShard(owner.shard()).setFencingToken(owner.fencingToken());
       IntConsumer tell =
           commands ->
               gateway.reply(Message.newBuilder().setCredit(grant.setCommands(commands)).build());
@@ -149,7 +155,7 @@ public final class GatewayRequests {
 
   /** Only a watch that is confirmed takes up room. That a lot is missing is said even with none. */
   private static void watch(
-      Watches watches, Owner owner, Topic topic, Publisher.Gateway gateway, Answer answer) {
+      Watches watches, Owner owner, Topic topic, Publisher.Gateway gateway, Completion answer) {
     owner.read(
         Reads.Reader.of(topic.getSale(), Actor.getDefaultInstance(), false),
         topic.getSerializedSize(),
@@ -181,7 +187,7 @@ public final class GatewayRequests {
   }
 
   public void handle(Publisher.Gateway gateway, Watermark watermark) {
-    gateway.roundTripMillis = loop.millis() - watermark.getBeat();
+    gateway.roundTripMillis = loop.millis() - watermark.getHeartbeat();
     lanes.reported(gateway.lane, watermark);
     for (Replica replica : replicas.all()) {
       Owner owner = replica.owner();

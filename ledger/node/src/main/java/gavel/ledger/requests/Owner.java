@@ -5,7 +5,7 @@ import gavel.auction.AuctionMachine;
 import gavel.auction.Formats;
 import gavel.auction.settlement.SettlementCommands;
 import gavel.consensus.Raft;
-import gavel.consensus.Role;
+import gavel.consensus.RaftRole;
 import gavel.ledger.Services;
 import gavel.ledger.closing.Closer;
 import gavel.ledger.closing.Finality;
@@ -19,7 +19,7 @@ import gavel.protocol.directory.SickGateway;
 import gavel.protocol.disk.Batch;
 import gavel.protocol.raft.Entry;
 import gavel.protocol.raft.Membership;
-import gavel.protocol.wire.Beat;
+import gavel.protocol.wire.GatewayHeartbeat;
 import gavel.protocol.wire.Reply.Status;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -39,17 +39,18 @@ public final class Owner {
 
   private static final int MAX_IN_FLIGHT = 32;
 
-  /** The most by which a command's stamp follows its arrival, outages apart. */
+  /** The most by which a command's stamp follows its arrival, gaps apart. */
   private static final long STAMP_SLACK_MILLIS = 20;
 
-  private record Proposal(long index, List<Backlog.Waiting> commands, boolean endsBatch, long at) {}
+  private record Proposal(
+      long index, List<CommandQueue.Waiting> commands, boolean endsBatch, long at) {}
 
   private final Replica replica;
   private final Raft raft;
   private final Services services;
-  private final long token;
+  private final long fencingToken;
   private final Reads reads;
-  private final Backlog waiting;
+  private final CommandQueue waiting;
   private final Credits credits;
   private final Deque<Proposal> inFlight = new ArrayDeque<>();
   private final @Nullable Closer closer;
@@ -75,9 +76,9 @@ public final class Owner {
     this.replica = replica;
     this.raft = raft;
     this.services = services;
-    token = raft.term();
+    fencingToken = raft.term();
     reads = new Reads(services.readTurns());
-    waiting = new Backlog(services.loop(), services.queueRoom());
+    waiting = new CommandQueue(services.loop(), services.queueRoom());
     credits = new Credits(services.loop());
     if (state.machine() instanceof AuctionMachine auction) {
       finality = new Finality(this, auction, replica, services);
@@ -86,12 +87,12 @@ public final class Owner {
       hammers = new HammerQueue(finality, waiting, services.loop());
       closer = new Closer(auction, finality, replica, services.loop());
       settler = new Settler(auction, replica, services);
-      replica.watches().serve(auction, token, settler::created);
+      replica.watches().serve(auction, fencingToken, settler::created);
       enqueue(
           AuctionMachine.takeOver(
-              replica.wasHandedOver(), auction.format() >= 3 || auction.isNewVouch(token)),
+              replica.wasHandedOver(), auction.format() >= 3 || auction.isNewVouch(fencingToken)),
           (status, _) -> established = status == Status.OK);
-      if (auction.isNewVouch(token) || auction.awaitsBooks()) {
+      if (auction.isNewVouch(fencingToken) || auction.awaitsBooks()) {
         enqueue(AuctionMachine.overruleFully(), (_, _) -> {});
       }
       format = auction.format();
@@ -111,8 +112,8 @@ public final class Owner {
     }
   }
 
-  public long token() {
-    return token;
+  public long fencingToken() {
+    return fencingToken;
   }
 
   Credits credits() {
@@ -152,8 +153,8 @@ public final class Owner {
     return (finality != null && finality.isUrgent()) || (hammers != null && hammers.isHolding());
   }
 
-  public Beat.Lease leaseOf(long lane) {
-    return finality == null ? Beat.Lease.UNSTATED : finality.leaseOf(lane);
+  public GatewayHeartbeat.Lease leaseOf(long lane) {
+    return finality == null ? GatewayHeartbeat.Lease.UNSTATED : finality.leaseOf(lane);
   }
 
   boolean isBarred(long lane) {
@@ -166,11 +167,11 @@ public final class Owner {
 
   /** Whether it has more commands than it can log. */
   public boolean isFull() {
-    return waiting.isFull() || services.spaces().isBehind();
+    return waiting.isFull() || services.keyspaces().isBehind();
   }
 
-  public void submit(ByteString command, Answer answer) {
-    submit(command, Long.MAX_VALUE, Backlog.Sender.UNKNOWN, answer);
+  public void submit(ByteString command, Completion answer) {
+    submit(command, Long.MAX_VALUE, CommandQueue.Sender.UNKNOWN, answer);
   }
 
   /**
@@ -178,8 +179,8 @@ public final class Owner {
    *
    * @param readAt when a gateway read it, on the loop's clock
    */
-  void submit(ByteString command, long readAt, Backlog.Sender sender, Answer answer) {
-    if (deposed || services.spaces().isBehind()) {
+  void submit(ByteString command, long readAt, CommandQueue.Sender sender, Completion answer) {
+    if (deposed || services.keyspaces().isBehind()) {
       answer.fail(deposed ? Status.NOT_OWNER : Status.OVERLOADED);
     } else if (format < AuctionMachine.FORMAT && Formats.neededBy(command) > format) {
       answer.give(Status.OK, Formats.TOO_NEW);
@@ -192,7 +193,7 @@ public final class Owner {
   }
 
   /** Logs one of the owner's own commands, which are few, whatever else is waiting. */
-  public void enqueue(ByteString command, Answer answer) {
+  public void enqueue(ByteString command, Completion answer) {
     if (deposed) {
       answer.fail(Status.NOT_OWNER);
       return;
@@ -202,11 +203,11 @@ public final class Owner {
   }
 
   /** Looks at the state once a quorum has confirmed that nothing newer can exist. */
-  public void read(Supplier<ByteString> look, Answer answer) {
+  public void read(Supplier<ByteString> look, Completion answer) {
     read(Reads.Reader.NODE, 0, look, answer);
   }
 
-  void read(Reads.Reader reader, int requestBytes, Supplier<ByteString> look, Answer answer) {
+  void read(Reads.Reader reader, int requestBytes, Supplier<ByteString> look, Completion answer) {
     if (deposed) {
       answer.fail(Status.NOT_OWNER);
     } else {
@@ -217,7 +218,7 @@ public final class Owner {
 
   /** Hands the core everything that has built up since the last turn. */
   public void propose() {
-    if (raft.term() != token || raft.role() != Role.LEADER) {
+    if (raft.term() != fencingToken || raft.role() != RaftRole.LEADER) {
       return;
     }
     boolean tickWanted = false;
@@ -260,8 +261,8 @@ public final class Owner {
     }
     Membership members = raft.membership();
     if (Stream.concat(members.getVotersList().stream(), members.getLearnersList().stream())
-        .map(services.peers()::lastPulse)
-        .allMatch(pulse -> pulse == null || pulse.getFormat() >= agreed)) {
+        .map(services.peers()::lastPeerHeartbeat)
+        .allMatch(heartbeat -> heartbeat == null || heartbeat.getFormat() >= agreed)) {
       stepTo(agreed);
     }
   }
@@ -274,7 +275,7 @@ public final class Owner {
   }
 
   private boolean hasRoom() {
-    if (services.allowance().isSpent()) {
+    if (services.inFlightLimit().isSpent()) {
       return inFlight.isEmpty();
     }
     return batchesInFlight < (waiting.hasFullBatch() ? MAX_IN_FLIGHT : PIPELINE);
@@ -287,22 +288,22 @@ public final class Owner {
   private void proposeBatch() {
     long now = replica.clock().now();
     long toShardTime = now - services.loop().millis();
-    // A wait as long as an outage must show in the stamps, so that its time is given back.
-    boolean outage = now - lastStamp >= AuctionMachine.OUTAGE_MILLIS;
-    List<Backlog.Waiting> batch = waiting.takeBatch();
-    services.allowance().take(batch.size());
+    // A wait as long as a gap must show in the stamps, so that its time is given back.
+    boolean gap = now - lastStamp >= AuctionMachine.GAP_MILLIS;
+    List<CommandQueue.Waiting> batch = waiting.takeBatch();
+    services.inFlightLimit().take(batch.size());
     batchesInFlight++;
     int next = 0;
     do {
-      long arrived = outage || batch.isEmpty() ? now : batch.get(next).since() + toShardTime;
+      long arrived = gap || batch.isEmpty() ? now : batch.get(next).since() + toShardTime;
       lastStamp = Math.clamp(arrived + STAMP_SLACK_MILLIS, lastStamp, now);
       lastHeard = finality == null ? lastStamp : Math.min(lastStamp, finality.through());
       Batch.Builder entry =
-          Batch.newBuilder().setStamp(lastStamp).setUnheardMs(lastStamp - lastHeard);
+          Batch.newBuilder().setStamp(lastStamp).setWatermarkLagMs(lastStamp - lastHeard);
       int first = next;
       while (next < batch.size()
           && Math.min(batch.get(next).since() + toShardTime, now) <= lastStamp) {
-        Backlog.Waiting command = batch.get(next++);
+        CommandQueue.Waiting command = batch.get(next++);
         entry.addCommands(command.command());
         entry.addWaitedMs(
             Math.clamp(lastStamp - toShardTime - command.readAt(), 0, Integer.MAX_VALUE));
@@ -316,20 +317,20 @@ public final class Owner {
   /** Answers an entry's commands, if this owner logged it. */
   public void applied(Entry entry, List<ByteString> results) {
     Proposal oldest = inFlight.peek();
-    if (oldest == null || oldest.index() != entry.getIndex() || entry.getTerm() != token) {
+    if (oldest == null || oldest.index() != entry.getIndex() || entry.getTerm() != fencingToken) {
       return;
     }
     inFlight.remove();
     if (oldest.endsBatch()) {
       batchesInFlight--;
     }
-    services.allowance().giveBack(oldest.commands().size());
+    services.inFlightLimit().giveBack(oldest.commands().size());
     if (undecided != null && slowNews != null) {
       slowNews.applied(oldest.commands(), results, oldest.at(), services.loop().millis());
       undecided.release();
     }
     for (int i = 0; i < results.size(); i++) {
-      Backlog.Waiting command = oldest.commands().get(i);
+      CommandQueue.Waiting command = oldest.commands().get(i);
       if (undecided != null && AuctionMachine.isUndecided(results.get(i))) {
         undecided.add(command, results.get(i));
       } else {
@@ -355,6 +356,6 @@ public final class Owner {
     }
     waiting.abandon();
     reads.abandon();
-    inFlight.forEach(entry -> services.allowance().giveBack(entry.commands().size()));
+    inFlight.forEach(entry -> services.inFlightLimit().giveBack(entry.commands().size()));
   }
 }

@@ -23,7 +23,7 @@ public final class QueueRoom {
   }
 
   /** Counts a long command until the answer that this returns is given. */
-  Answer holdBulk(ByteString command, Answer answer) {
+  Completion holdBulk(ByteString command, Completion answer) {
     int size = command.size();
     bulkBytes += size;
     return (status, result) -> {

@@ -33,7 +33,12 @@ final class Reads {
   }
 
   record Read(
-      Reads of, long round, Reader reader, int bytes, Supplier<ByteString> look, Answer answer) {}
+      Reads of,
+      long round,
+      Reader reader,
+      int bytes,
+      Supplier<ByteString> look,
+      Completion answer) {}
 
   private final ReadTurns turns;
   private final Deque<Read> unconfirmed = new ArrayDeque<>();
@@ -44,7 +49,7 @@ final class Reads {
     this.turns = turns;
   }
 
-  void add(Reader reader, int requestBytes, Supplier<ByteString> look, Answer answer) {
+  void add(Reader reader, int requestBytes, Supplier<ByteString> look, Completion answer) {
     var read = new Read(this, nextRound, reader, requestBytes + OVERHEAD_BYTES, look, answer);
     if (turns.admit(read)) {
       unconfirmed.add(read);

@@ -31,18 +31,18 @@ public final class Undecided {
    *
    * @param from the start of that span, on the loop's clock
    */
-  record Vague(Answer answer, long from) implements Answer {
+  record Vague(Completion answer, long from) implements Completion {
     @Override
     public void give(Status status, ByteString result) {
       answer.give(status, result);
     }
   }
 
-  private record Held(Backlog.Waiting waiting, ByteString tryAgain) {}
+  private record Held(CommandQueue.Waiting waiting, ByteString tryAgain) {}
 
   private final AuctionMachine auction;
   private final Finality finality;
-  private final Backlog backlog;
+  private final CommandQueue commandQueue;
   private final ShardClock clock;
   private final Loop loop;
   private final List<Held> held = new ArrayList<>();
@@ -51,16 +51,20 @@ public final class Undecided {
   private long expiredAt;
 
   Undecided(
-      AuctionMachine auction, Finality finality, Backlog backlog, ShardClock clock, Loop loop) {
+      AuctionMachine auction,
+      Finality finality,
+      CommandQueue commandQueue,
+      ShardClock clock,
+      Loop loop) {
     this.auction = auction;
     this.finality = finality;
-    this.backlog = backlog;
+    this.commandQueue = commandQueue;
     this.clock = clock;
     this.loop = loop;
     expiredAt = loop.millis();
   }
 
-  void add(Backlog.Waiting command, ByteString result) {
+  void add(CommandQueue.Waiting command, ByteString result) {
     // Its end came before it was read. The timers may have lost that end, to a pause in the same
     // entry, and no later time can become final while a bid holds back its lane's watermark.
     long readAt = command.readAt() + clock.now() - loop.millis();
@@ -100,7 +104,7 @@ public final class Undecided {
 
   /**
    * Call on each turn. A gap's 2 s run from its stamp, so a retry could miss them while it commits.
-   * Commands then wait on, and one that outlasts its gateway's patience earns another gap.
+   * Commands then wait on, and one that outlasts its gateway's timeout earns another gap.
    */
   void expire() {
     long now = loop.millis();
@@ -125,11 +129,11 @@ public final class Undecided {
   }
 
   private void requeue(Held each) {
-    Answer answer = each.waiting.answer();
-    backlog.offer(
+    Completion answer = each.waiting.answer();
+    commandQueue.offer(
         each.waiting.command(),
         each.waiting.readAt(),
-        new Backlog.Sender(null, Deadlines.QUEUE, each.waiting.sender().barred()),
+        new CommandQueue.Sender(null, Deadlines.QUEUE, each.waiting.sender().barred()),
         (status, result) -> {
           if (status == Status.OVERLOADED && !isNowInTime(each)) {
             answer.give(Status.OK, each.tryAgain);
@@ -144,7 +148,7 @@ public final class Undecided {
   }
 
   /** Whether it is a bid whose lot ends after this time on the loop's clock. */
-  private boolean endsAfter(Backlog.Waiting waiting, long time) {
+  private boolean endsAfter(CommandQueue.Waiting waiting, long time) {
     Command command = commandOf(waiting);
     try {
       ByteString view =
@@ -156,7 +160,7 @@ public final class Undecided {
     }
   }
 
-  private static Command commandOf(Backlog.Waiting waiting) {
+  private static Command commandOf(CommandQueue.Waiting waiting) {
     try {
       return Command.parseFrom(waiting.command());
     } catch (InvalidProtocolBufferException e) {

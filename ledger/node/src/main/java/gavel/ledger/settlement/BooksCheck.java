@@ -51,7 +51,7 @@ final class BooksCheck {
     asking = true;
     Consumer<Outcome> done = outcome -> answered(owner, given, outcome);
     if (!given.getRestored() && !given.hasRestore()) {
-      shutOut(given, given, owner.shard(), owner.token(), done);
+      shutOut(given, given, owner.shard(), owner.fencingToken(), done);
       return;
     }
     // The lost cluster may have had shards that this one lacks.
@@ -64,7 +64,7 @@ final class BooksCheck {
         outcome -> {
           // Another receiver may not know that one number stands for every shard.
           if (outcome == Outcome.BOOKED && (given.getByMark() || given.hasRestore())) {
-            shutOut(given, given, owner.shard(), owner.token(), done);
+            shutOut(given, given, owner.shard(), owner.fencingToken(), done);
           } else {
             done.accept(outcome);
           }
@@ -89,17 +89,17 @@ final class BooksCheck {
   }
 
   private void shutOut(
-      BooksGiven given, BooksGiven recovery, int shard, long token, Consumer<Outcome> then) {
+      BooksGiven given, BooksGiven recovery, int shard, long fencingToken, Consumer<Outcome> then) {
     Consumer<Outcome> done = books.hearing(then);
     long time = wallTime.getAsLong();
     if (given.getByMark()) {
       ByteString mark = Marks.of(recovery, shard).toByteString();
-      services.accounts().deliver(shard, token, time, mark, done);
+      services.accounts().deliver(shard, fencingToken, time, mark, done);
     } else {
       long firstToken = Epoch.start(recovery.getEpoch());
       var read =
           new BooksRead(recovery.getId(), firstToken, given.getBookings(), given.getDigest());
-      services.accounts().fence(shard, token, time, read, done);
+      services.accounts().fence(shard, fencingToken, time, read, done);
     }
   }
 

@@ -105,7 +105,7 @@ public final class BooksWatch {
         .accounts()
         .check(
             owner.shard(),
-            owner.token(),
+            owner.fencingToken(),
             wallTime.getAsLong(),
             forSink(asked),
             outcome -> services.loop().execute(() -> answered(asked, outcome)));

@@ -11,10 +11,10 @@ import java.util.Set;
 import java.util.function.Predicate;
 
 /**
- * Decides which settlements an owner sends next. One cursor takes new ones from the outbox, and
- * another sweeps behind it for those to be sent again, so neither kind waits for the other and
- * memory does not grow with the number that fail. A failed call keeps its place in the window while
- * it rests, which is what spares a receiver that is down.
+ * Decides which settlements an owner sends next. One cursor takes new ones from the pending
+ * settlements, and another sweeps behind it for those to be sent again, so neither kind waits for
+ * the other and memory does not grow with the number that fail. A failed call keeps its place in
+ * the window while it rests, which is what spares a receiver that is down.
  */
 final class DeliveryWindow {
   static final int PLACES = 256;
@@ -27,7 +27,7 @@ final class DeliveryWindow {
   private static final long CONFLICT_RETRY_MILLIS = 60_000;
 
   /** The settlements whose delivery has yet to be logged, in order. */
-  interface Outbox {
+  interface Source {
     List<Settlement> pending(long afterSequence, int max);
   }
 
@@ -61,7 +61,7 @@ final class DeliveryWindow {
     }
   }
 
-  private final Outbox outbox;
+  private final Source source;
   private final Predicate<Settlement> mustWait;
 
   // Whatever is in flight or resting has a place, as a first attempt or as a retry.
@@ -84,8 +84,8 @@ final class DeliveryWindow {
   private long conflictsDueAt;
 
   /** {@code mustWait} is true until the delivery of the settlement that one follows is logged. */
-  DeliveryWindow(Outbox outbox, Predicate<Settlement> mustWait) {
-    this.outbox = outbox;
+  DeliveryWindow(Source source, Predicate<Settlement> mustWait) {
+    this.source = source;
     this.mustWait = mustWait;
   }
 
@@ -117,7 +117,7 @@ final class DeliveryWindow {
     }
     int room = room();
     if (mayBeMore && room > 0) {
-      List<Settlement> fresh = outbox.pending(reached, room);
+      List<Settlement> fresh = source.pending(reached, room);
       mayBeMore = fresh.size() == room;
       for (Settlement settlement : fresh) {
         reached = settlement.getSequence();
@@ -157,7 +157,7 @@ final class DeliveryWindow {
 
   private void takeRetries(List<Settlement> taken) {
     int most = (int) Math.min(PLACES, sweep.last - sweep.first + 1);
-    List<Settlement> pending = outbox.pending(sweep.first - 1, most);
+    List<Settlement> pending = source.pending(sweep.first - 1, most);
     for (Settlement settlement : pending) {
       long sequence = settlement.getSequence();
       if (sequence > sweep.last) {

@@ -109,7 +109,7 @@ public final class Settler {
         .accounts()
         .deliver(
             replica.shard(),
-            owner.token(),
+            owner.fencingToken(),
             time,
             settlement.toByteString(),
             BooksWatch.forSink(clearance.presumedBy(settlement)),

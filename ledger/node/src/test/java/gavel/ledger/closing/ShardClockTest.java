@@ -98,7 +98,7 @@ class ShardClockTest {
     run(100, RIGHT, RIGHT, RIGHT);
     clock.continueFrom(RIGHT + 60_000);
     while (loop.millis < 60_000) {
-      pulse(RIGHT, RIGHT, RIGHT);
+      peerHeartbeat(RIGHT, RIGHT, RIGHT);
       assertThat(clock.now()).isEqualTo(RIGHT + 60_000);
       assertThat(clock.isDisputed()).isTrue();
     }
@@ -107,7 +107,7 @@ class ShardClockTest {
     assertThat(clock.trouble()).isEmpty();
   }
 
-  private void pulse(long... offsets) {
+  private void peerHeartbeat(long... offsets) {
     loop.millis += 100;
     clock.adjust(offsets, 3, majority);
   }
@@ -116,7 +116,7 @@ class ShardClockTest {
     Arrays.sort(offsets);
     for (long passed = 0; passed < millis; passed += 100) {
       long before = clock.now();
-      pulse(offsets);
+      peerHeartbeat(offsets);
       assertThat(clock.now()).isGreaterThan(before);
     }
   }

@@ -58,8 +58,8 @@ class WallClocksTest {
   }
 
   private void report(long gateway, long offset, long age) {
-    var mark = Watermark.newBuilder().setBeat(loop.millis - age);
-    mark.getWallClockBuilder().setGateway(gateway).setTime(mark.getBeat() + offset);
-    clocks.heard(mark.build());
+    var watermark = Watermark.newBuilder().setHeartbeat(loop.millis - age);
+    watermark.getWallClockBuilder().setGateway(gateway).setTime(watermark.getHeartbeat() + offset);
+    clocks.heard(watermark.build());
   }
 }

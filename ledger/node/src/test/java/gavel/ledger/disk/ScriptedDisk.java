@@ -22,7 +22,7 @@ public final class ScriptedDisk implements Wal, Database, Witness {
   final List<WalBatch> batches = new ArrayList<>();
   final List<Runnable> flushes = new ArrayList<>();
   public final List<Runnable> background = new ArrayList<>();
-  public final List<Long> spaces = new ArrayList<>();
+  public final List<Long> keyspaces = new ArrayList<>();
   Consumer<Runnable> onSync = Runnable::run;
   long applied;
   int trims;
@@ -33,7 +33,7 @@ public final class ScriptedDisk implements Wal, Database, Witness {
     for (long index = first; index <= last; index++) {
       save.addEntries(Entry.newBuilder().setTerm(term).setIndex(index).setCommand(COMMAND));
     }
-    return ShardSave.newBuilder().setShard(SHARD).setSpace(1).setSave(save).build();
+    return ShardSave.newBuilder().setShard(SHARD).setKeyspace(1).setSave(save).build();
   }
 
   Disk disk() {
@@ -62,15 +62,15 @@ public final class ScriptedDisk implements Wal, Database, Witness {
   }
 
   @Override
-  public byte @Nullable [] get(long space, byte[] key) {
-    return space == Spaces.LOCAL
+  public byte @Nullable [] get(long keyspace, byte[] key) {
+    return keyspace == Keyspaces.LOCAL
         ? null
         : Applied.newBuilder().setIndex(applied).build().toByteArray();
   }
 
   @Override
-  public List<Long> spaces() {
-    return List.copyOf(spaces);
+  public List<Long> keyspaces() {
+    return List.copyOf(keyspaces);
   }
 
   @Override
@@ -83,7 +83,7 @@ public final class ScriptedDisk implements Wal, Database, Witness {
   }
 
   @Override
-  public Cursor cursor(long space, byte[] from, byte @Nullable [] to) {
+  public Cursor cursor(long keyspace, byte[] from, byte @Nullable [] to) {
     throw new UnsupportedOperationException();
   }
 
@@ -99,8 +99,8 @@ public final class ScriptedDisk implements Wal, Database, Witness {
   }
 
   @Override
-  public void clear(long space) {
-    spaces.remove(Long.valueOf(space));
+  public void clear(long keyspace) {
+    keyspaces.remove(Long.valueOf(keyspace));
   }
 
   @Override
@@ -109,5 +109,5 @@ public final class ScriptedDisk implements Wal, Database, Witness {
   }
 
   @Override
-  public void write(long mark) {}
+  public void write(long batchId) {}
 }

@@ -3,7 +3,7 @@ package gavel.ledger.health;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.ledger.replication.Replicas;
-import gavel.protocol.wire.Pulse;
+import gavel.protocol.wire.PeerHeartbeat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -30,8 +30,8 @@ class DiskHealthTest {
   private void stayBehind(int millis, String alsoBehind) {
     for (int tick = 0; tick < millis / Replicas.TICK_MILLIS; tick++) {
       for (String peer : PEERS) {
-        Pulse.Builder pulse = Pulse.newBuilder().setSyncMillis(1);
-        health.heard(peer, pulse.setDatabaseBehind(peer.equals(alsoBehind)).build());
+        PeerHeartbeat.Builder heartbeat = PeerHeartbeat.newBuilder().setSyncMillis(1);
+        health.heard(peer, heartbeat.setDatabaseBehind(peer.equals(alsoBehind)).build());
       }
       health.tick(false, 0, () -> SyncRace.NO_RIVAL);
       health.tickDatabase(true);

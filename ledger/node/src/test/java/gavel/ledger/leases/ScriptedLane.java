@@ -4,14 +4,16 @@ import static gavel.ledger.leases.LaneReport.NEVER;
 
 import gavel.ledger.leases.LaneReport.Stage;
 import gavel.ports.Deadlines;
-import gavel.protocol.wire.Beat;
+import gavel.protocol.wire.GatewayHeartbeat;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A lane that answers beats as a script tells it to. Lanes "a.1" and "a.2" are of gateway "a". */
+/**
+ * A lane that answers heartbeats as a script tells it to. Lanes "a.1" and "a.2" are of gateway "a".
+ */
 final class ScriptedLane {
   final long id;
   final String name;
@@ -34,11 +36,11 @@ final class ScriptedLane {
     this.name = name;
   }
 
-  void beat(long now, Beat.Lease lease) {
+  void heartbeat(long now, GatewayHeartbeat.Lease lease) {
     if (silent) {
       return;
     }
-    if (refusedSale != null && lease != Beat.Lease.LOST) {
+    if (refusedSale != null && lease != GatewayHeartbeat.Lease.LOST) {
       turnedAway.put(refusedSale, now);
     }
     long arrival = now + lag;
@@ -55,7 +57,7 @@ final class ScriptedLane {
             now,
             Math.min(now, oldestBid),
             Map.copyOf(turnedAway),
-            lease == Beat.Lease.LOST));
+            lease == GatewayHeartbeat.Lease.LOST));
     silent = stage == Stage.STOPPED;
   }
 

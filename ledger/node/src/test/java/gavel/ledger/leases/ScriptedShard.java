@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** An owner, its log and its lanes, which a script drives. Times are printed in seconds. */
 final class ScriptedShard implements Leases.Host {
   private static final long STEP = 20;
-  private static final long BEAT = 200;
+  private static final long HEARTBEAT = 200;
 
   private final Consumer<String> out;
   private final List<ScriptedLane> lanes = new ArrayList<>();
@@ -87,7 +87,7 @@ final class ScriptedShard implements Leases.Host {
         leases.committed();
       }
       for (ScriptedLane lane : lanes) {
-        if (now % BEAT == 0) {
+        if (now % HEARTBEAT == 0) {
           ask(lane.id);
         }
         lane.deliver(now);
@@ -124,7 +124,7 @@ final class ScriptedShard implements Leases.Host {
 
   @Override
   public void ask(long lane) {
-    lane(lane).beat(now, leases.leaseOf(lane));
+    lane(lane).heartbeat(now, leases.leaseOf(lane));
   }
 
   @Override

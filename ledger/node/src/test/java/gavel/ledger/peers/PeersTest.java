@@ -6,7 +6,7 @@ import gavel.ledger.StillLoop;
 import gavel.ports.Link;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Node;
-import gavel.protocol.wire.Pulse;
+import gavel.protocol.wire.PeerHeartbeat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -75,7 +75,7 @@ class PeersTest implements Link.Listener {
     var first = new Wire("a", "host:2");
     var second = new Wire("a", "host:3");
     peers.opened(first);
-    peers.heard("a", Pulse.getDefaultInstance());
+    peers.heard("a", PeerHeartbeat.getDefaultInstance());
     peers.opened(second);
 
     peers.send("a", MESSAGE);

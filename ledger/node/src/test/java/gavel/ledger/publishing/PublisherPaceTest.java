@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.ledger.StillLoop;
 import gavel.ports.Link;
-import gavel.protocol.wire.Beat;
+import gavel.protocol.wire.GatewayHeartbeat;
 import gavel.protocol.wire.Message;
 import java.util.List;
 import java.util.stream.Stream;
@@ -13,7 +13,8 @@ import org.junit.jupiter.api.Test;
 
 class PublisherPaceTest {
   private final Publisher publisher =
-      new Publisher(new StillLoop(), Beat::newBuilder, (_, _) -> Beat.Lease.HELD);
+      new Publisher(
+          new StillLoop(), GatewayHeartbeat::newBuilder, (_, _) -> GatewayHeartbeat.Lease.HELD);
   private final List<Gaps> links = Stream.generate(Gaps::new).limit(480).toList();
 
   PublisherPaceTest() {
@@ -62,7 +63,7 @@ class PublisherPaceTest {
 
     @Override
     public void send(Message message) {
-      there = message.getBeat().getWriteGapMicros();
+      there = message.getHeartbeat().getWriteGapMicros();
     }
 
     @Override

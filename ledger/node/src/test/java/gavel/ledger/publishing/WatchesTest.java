@@ -15,7 +15,7 @@ import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.LotView;
 import gavel.protocol.auction.PutLots;
 import gavel.protocol.auction.SaleTerms;
-import gavel.protocol.wire.Beat;
+import gavel.protocol.wire.GatewayHeartbeat;
 import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Topic;
 import java.lang.reflect.Proxy;
@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class WatchesTest {
   private final StillLoop loop = new StillLoop();
   private final Publisher publisher =
-      new Publisher(loop, Beat::newBuilder, (_, _) -> Beat.Lease.HELD);
+      new Publisher(loop, GatewayHeartbeat::newBuilder, (_, _) -> GatewayHeartbeat.Lease.HELD);
   private final Watches watches = new Watches(1, publisher);
   private final AuctionMachine auction = new AuctionMachine(new MemoryStore(), watches);
   private final List<Message> sent = new ArrayList<>();

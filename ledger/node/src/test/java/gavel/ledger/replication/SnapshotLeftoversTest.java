@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.ledger.StillLoop;
 import gavel.ledger.disk.Database;
+import gavel.ledger.disk.Keyspaces;
 import gavel.ledger.disk.ScriptedDisk;
-import gavel.ledger.disk.Spaces;
 import gavel.protocol.raft.RaftMessage;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,13 +16,13 @@ class SnapshotLeftoversTest {
   private final ScriptedDisk disk = new ScriptedDisk();
 
   @Test
-  void aStartClearsAHalfLoadedSpaceAndNeverGivesItOutAgain() {
-    disk.spaces.addAll(List.of(Spaces.LOCAL, 1L, 2L));
+  void aStartClearsAHalfLoadedKeyspaceAndNeverGivesItOutAgain() {
+    disk.keyspaces.addAll(List.of(Keyspaces.LOCAL, 1L, 2L));
 
-    var spaces = new Spaces(new StillLoop(), disk, List.of(1L));
+    var keyspaces = new Keyspaces(new StillLoop(), disk, List.of(1L));
 
-    assertThat(disk.spaces).containsExactly(Spaces.LOCAL, 1L);
-    assertThat(spaces.newId()).isEqualTo(3);
+    assertThat(disk.keyspaces).containsExactly(Keyspaces.LOCAL, 1L);
+    assertThat(keyspaces.newId()).isEqualTo(3);
   }
 
   @Test

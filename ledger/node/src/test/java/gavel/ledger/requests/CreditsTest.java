@@ -18,10 +18,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Lanes that obey their credit, 5 ms from an owner that logs a batch every 25 ms. */
 class CreditsTest {
   private static final ByteString BID = ByteString.copyFrom(new byte[100]);
-  private static final int LOGGED_A_SECOND = 40 * Backlog.BATCH_COMMANDS;
+  private static final int LOGGED_A_SECOND = 40 * CommandQueue.BATCH_COMMANDS;
 
   private final StillLoop loop = new StillLoop();
-  private final Backlog backlog = new Backlog(loop, new QueueRoom());
+  private final CommandQueue commandQueue = new CommandQueue(loop, new QueueRoom());
   private final Credits credits = new Credits(loop);
   private final List<Lane> lanes = new ArrayList<>();
   private final TreeMap<Long, List<Runnable>> due = new TreeMap<>();
@@ -48,8 +48,9 @@ class CreditsTest {
 
     void send() {
       for (int i = 0; i < wantsAMilli && unanswered < credit; i++, unanswered++, sent++) {
-        var sender = new Backlog.Sender(account, Deadlines.QUEUE);
-        backlog.offer(BID, loop.millis, sender, account.received((status, _) -> answered(status)));
+        var sender = new CommandQueue.Sender(account, Deadlines.QUEUE);
+        commandQueue.offer(
+            BID, loop.millis, sender, account.received((status, _) -> answered(status)));
       }
     }
 
@@ -71,7 +72,7 @@ class CreditsTest {
     pass(8000);
     assertThat(refused).isZero();
     assertThat(longestWait).isLessThan(400);
-    assertThat(backlog.isFull()).isTrue();
+    assertThat(commandQueue.isFull()).isTrue();
     int all = 8 * LOGGED_A_SECOND;
     assertThat(lanes.stream().mapToInt(lane -> lane.sent).sum()).isGreaterThan(all * 95 / 100);
     assertThat(lanes).allSatisfy(lane -> assertThat(lane.sent).isGreaterThan(all / count * 2 / 3));
@@ -91,7 +92,7 @@ class CreditsTest {
     Stream.generate(() -> new Lane(1)).limit(7).forEach(lanes::add);
     pass(3000);
     assertThat(grants).isZero();
-    assertThat(backlog.isFull()).isFalse();
+    assertThat(commandQueue.isFull()).isFalse();
   }
 
   @Test
@@ -113,12 +114,12 @@ class CreditsTest {
       }
       lanes.forEach(Lane::send);
       if (loop.millis % 25 == 0) {
-        for (Backlog.Waiting logged : backlog.takeBatch()) {
+        for (CommandQueue.Waiting logged : commandQueue.takeBatch()) {
           longestWait = Math.max(longestWait, loop.millis - logged.since());
           after(commitMillis, () -> logged.answer().give(Status.OK, BID));
         }
       }
-      backlog.turnEnded();
+      commandQueue.turnEnded();
       credits.review();
     }
   }

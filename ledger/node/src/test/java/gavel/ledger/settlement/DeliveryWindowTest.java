@@ -19,18 +19,18 @@ import java.util.TreeMap;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 
-/** A window between an outbox and a scripted receiver, in steps of 25 ms. */
+/** A window between the pending settlements and a scripted receiver, in steps of 25 ms. */
 class DeliveryWindowTest {
   private static final long STEP = 25;
 
   private record Call(long sequence, long answeredAt, Outcome outcome) {}
 
-  private final TreeMap<Long, Settlement> outbox = new TreeMap<>();
+  private final TreeMap<Long, Settlement> pending = new TreeMap<>();
   private final Map<Long, Long> adjusted = new HashMap<>();
   private final DeliveryWindow window =
       new DeliveryWindow(
-          (after, max) -> outbox.tailMap(after, false).values().stream().limit(max).toList(),
-          settlement -> outbox.containsKey(adjusted.getOrDefault(settlement.getSequence(), 0L)));
+          (after, max) -> pending.tailMap(after, false).values().stream().limit(max).toList(),
+          settlement -> pending.containsKey(adjusted.getOrDefault(settlement.getSequence(), 0L)));
   private final List<Call> open = new ArrayList<>();
   private final Set<Long> openOrBooked = new HashSet<>();
   private final Map<Long, List<Long>> sent = new HashMap<>();
@@ -48,7 +48,7 @@ class DeliveryWindowTest {
     close(5000);
     pass(10_000);
     assertThat(sent.get(7L)).hasSize(2).last().isEqualTo(2500L + 100);
-    assertThat(outbox).isNotEmpty().doesNotContainKey(7L);
+    assertThat(pending).isNotEmpty().doesNotContainKey(7L);
   }
 
   @Test
@@ -61,7 +61,7 @@ class DeliveryWindowTest {
     assertThat(calls).isBetween(25 * PLACES, 31 * PLACES);
     receiver = _ -> BOOKED;
     pass(4000);
-    assertThat(outbox).isEmpty();
+    assertThat(pending).isEmpty();
   }
 
   @Test
@@ -69,10 +69,10 @@ class DeliveryWindowTest {
     receiver = sequence -> sequence <= 1000 ? FAILED : BOOKED;
     close(3000);
     pass(10_000);
-    assertThat(outbox).hasSize(1000);
+    assertThat(pending).hasSize(1000);
     close(1);
     pass(2500);
-    assertThat(outbox).hasSize(1000);
+    assertThat(pending).hasSize(1000);
   }
 
   @Test
@@ -91,7 +91,7 @@ class DeliveryWindowTest {
     pass(5000);
     assertThat(sent).containsOnlyKeys(1L, 2L, 4L);
     pass(2500);
-    assertThat(outbox).containsOnlyKeys(2L);
+    assertThat(pending).containsOnlyKeys(2L);
   }
 
   @Test
@@ -110,13 +110,13 @@ class DeliveryWindowTest {
       pass(STEP * random.nextInt(20));
     }
     pass(300_000);
-    assertThat(outbox).isEmpty();
+    assertThat(pending).isEmpty();
   }
 
   private void close(int lots) {
     for (int i = 0; i < lots; i++) {
       closes++;
-      outbox.put(closes, Settlement.newBuilder().setSequence(closes).build());
+      pending.put(closes, Settlement.newBuilder().setSequence(closes).build());
     }
     window.created();
   }
@@ -124,7 +124,7 @@ class DeliveryWindowTest {
   private void pass(long millis) {
     for (long end = now + millis; now < end; now += STEP) {
       if (!unlogged.isEmpty()) {
-        unlogged.forEach(outbox::remove);
+        unlogged.forEach(pending::remove);
         window.logged(unlogged);
       }
       unlogged = answer();

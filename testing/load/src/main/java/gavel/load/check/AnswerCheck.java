@@ -5,7 +5,7 @@ import static gavel.load.trace.Violation.Promise.RECEIPTS;
 
 import gavel.client.Answer;
 import gavel.client.Json;
-import gavel.load.check.Books.Event;
+import gavel.load.check.FinalState.Event;
 import gavel.load.check.Replay.Decision;
 import gavel.load.plan.PlannedBid;
 import gavel.load.plan.Workload;

@@ -31,24 +31,27 @@ public final class Checker {
   private record Version(int lot, long version) {}
 
   private final Recording recording;
-  private final Books books;
+  private final FinalState finalState;
   private final Findings findings = new Findings();
   private final List<Replay> replays;
 
-  private Checker(Recording recording, Books books) {
+  private Checker(Recording recording, FinalState finalState) {
     this.recording = recording;
-    this.books = books;
+    this.finalState = finalState;
     this.replays =
         recording.workload().lots().stream()
             .map(
                 lot ->
                     new Replay(
-                        lot, recording.start(), books.lots().get(lot.index()).events(), findings))
+                        lot,
+                        recording.start(),
+                        finalState.lots().get(lot.index()).events(),
+                        findings))
             .toList();
   }
 
-  public static Verdict check(Recording recording, Books books) {
-    Checker checker = new Checker(recording, books);
+  public static Verdict check(Recording recording, FinalState finalState) {
+    Checker checker = new Checker(recording, finalState);
     // Order on each connection is checked by the workers, as the messages arrive.
     recording
         .all(Trace::violations)
@@ -57,7 +60,7 @@ public final class Checker {
     checker.checkSightings();
     checker.checkFinalStates();
     checker.checkNotices();
-    SettlementCheck.run(checker.replays, books, checker.findings);
+    SettlementCheck.run(checker.replays, finalState, checker.findings);
     int lateRefusals = InTimeCheck.run(recording, checker.replays, checker.findings);
     return new Verdict(checker.findings, checker.replays, lateRefusals);
   }
@@ -66,7 +69,7 @@ public final class Checker {
     AnswerCheck answers = new AnswerCheck(findings);
     for (Placed placed : recording.bids()) {
       answers.check(
-          placed, replays.get(placed.bid().lot()), books.retries().get(placed.bid().id()));
+          placed, replays.get(placed.bid().lot()), finalState.retries().get(placed.bid().id()));
     }
     for (Replay replay : replays) {
       for (Replay.Decision decision : replay.decisions()) {
@@ -100,7 +103,7 @@ public final class Checker {
 
   private void checkFinalStates() {
     for (Replay replay : replays) {
-      State state = books.lots().get(replay.lot().index()).state();
+      State state = finalState.lots().get(replay.lot().index()).state();
       if (replay.close() == null) {
         continue;
       }

@@ -5,7 +5,7 @@ import static gavel.load.trace.Violation.Promise.ORDER;
 import static gavel.load.trace.Violation.Promise.RECEIPTS;
 import static gavel.load.trace.Violation.Promise.RIGHT_ANSWERS;
 
-import gavel.load.check.Books.Event;
+import gavel.load.check.FinalState.Event;
 import gavel.load.plan.Lot;
 import gavel.load.trace.State;
 import java.util.ArrayList;

@@ -2,8 +2,8 @@ package gavel.load.check;
 
 import static gavel.load.trace.Violation.Promise.ONE_SETTLEMENT;
 
-import gavel.load.check.Books.Booking;
-import gavel.load.check.Books.Settlement;
+import gavel.load.check.FinalState.Booking;
+import gavel.load.check.FinalState.Settlement;
 import gavel.load.plan.Lot;
 import gavel.load.plan.Lot.Sale;
 import java.util.HashSet;
@@ -16,9 +16,9 @@ import java.util.stream.Collectors;
 final class SettlementCheck {
   private SettlementCheck() {}
 
-  static void run(List<Replay> replays, Books books, Findings findings) {
+  static void run(List<Replay> replays, FinalState finalState, Findings findings) {
     Map<String, List<Booking>> booked =
-        books.bookings().stream()
+        finalState.bookings().stream()
             .collect(Collectors.groupingBy(booking -> booking.sale() + "/" + booking.lot()));
     Set<String> ids = new HashSet<>();
     for (Replay replay : replays) {
@@ -27,7 +27,7 @@ final class SettlementCheck {
       }
       Lot lot = replay.lot();
       List<Booking> bookings = booked.remove(lot.toString());
-      Settlement actual = books.lots().get(lot.index()).settlement();
+      Settlement actual = finalState.lots().get(lot.index()).settlement();
       if (actual == null) {
         findings.add(ONE_SETTLEMENT, lot + " closed with no settlement");
         continue;

@@ -1,6 +1,6 @@
 package gavel.load.check;
 
-import gavel.load.check.Books.Event;
+import gavel.load.check.FinalState.Event;
 import gavel.load.plan.Lot;
 import java.util.List;
 

@@ -1,7 +1,7 @@
 package gavel.load.report;
 
-import gavel.load.check.Books.Event;
 import gavel.load.check.Checker.Verdict;
+import gavel.load.check.FinalState.Event;
 import gavel.load.check.Replay;
 import gavel.load.plan.Plan;
 import gavel.load.trace.Recording;

@@ -4,11 +4,11 @@ import static gavel.client.GavelClient.path;
 
 import gavel.client.Answer;
 import gavel.client.Bid;
-import gavel.load.check.Books;
-import gavel.load.check.Books.Booking;
-import gavel.load.check.Books.Event;
-import gavel.load.check.Books.LotBook;
-import gavel.load.check.Books.Settlement;
+import gavel.load.check.FinalState;
+import gavel.load.check.FinalState.Booking;
+import gavel.load.check.FinalState.Event;
+import gavel.load.check.FinalState.LotBook;
+import gavel.load.check.FinalState.Settlement;
 import gavel.load.check.StrikeCheck;
 import gavel.load.plan.Lot;
 import gavel.load.plan.PlannedBid;
@@ -40,7 +40,8 @@ public final class Audit {
   }
 
   /** Reads the books. A settlement that is still pending gets until the deadline. */
-  public Books read(List<Placed> bids, Instant deadline) throws IOException, InterruptedException {
+  public FinalState read(List<Placed> bids, Instant deadline)
+      throws IOException, InterruptedException {
     Map<Integer, Answer> retries = retry(bids);
     List<LotBook> lots = staff.each(workload.lots(), lot -> read(lot, deadline));
     List<Booking> bookings = new ArrayList<>();
@@ -48,7 +49,7 @@ public final class Audit {
       bookings.addAll(new Bookings(staff, room.sale().id()).read());
     }
     bookings.removeIf(it -> it.lot().equals(StrikeCheck.LOT) && it.total() == 0);
-    return new Books(lots, bookings, retries);
+    return new FinalState(lots, bookings, retries);
   }
 
   /** Sends a spread of the answered bids once more, now that their lots have closed. */

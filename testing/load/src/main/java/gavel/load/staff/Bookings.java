@@ -1,6 +1,6 @@
 package gavel.load.staff;
 
-import gavel.load.check.Books.Booking;
+import gavel.load.check.FinalState.Booking;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -12,9 +12,9 @@ import static gavel.load.trace.Violation.Promise.RIGHT_ANSWERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.client.Answer;
-import gavel.load.check.Books.Booking;
-import gavel.load.check.Books.Event;
-import gavel.load.check.Books.Settlement;
+import gavel.load.check.FinalState.Booking;
+import gavel.load.check.FinalState.Event;
+import gavel.load.check.FinalState.Settlement;
 import gavel.load.trace.Request.Attempt;
 import gavel.load.trace.Request.Purpose;
 import gavel.load.trace.State;

@@ -6,7 +6,7 @@ import static gavel.load.check.SampleRun.request;
 import static gavel.load.check.SampleRun.timed;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.load.check.Books.Event;
+import gavel.load.check.FinalState.Event;
 import gavel.load.trace.Request.Attempt;
 import gavel.load.trace.Request.Purpose;
 import gavel.load.trace.State;

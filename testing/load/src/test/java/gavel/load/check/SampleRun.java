@@ -1,10 +1,10 @@
 package gavel.load.check;
 
 import gavel.client.Answer;
-import gavel.load.check.Books.Booking;
-import gavel.load.check.Books.Event;
-import gavel.load.check.Books.LotBook;
-import gavel.load.check.Books.Settlement;
+import gavel.load.check.FinalState.Booking;
+import gavel.load.check.FinalState.Event;
+import gavel.load.check.FinalState.LotBook;
+import gavel.load.check.FinalState.Settlement;
 import gavel.load.plan.Clients;
 import gavel.load.plan.Plan;
 import gavel.load.plan.PlannedBid;
@@ -155,8 +155,8 @@ final class SampleRun {
             List.of(),
             Trace.Links.NONE,
             List.of());
-    Books books =
-        new Books(List.of(new LotBook(history, finalState, settlement)), bookings, retries);
+    FinalState books =
+        new FinalState(List.of(new LotBook(history, finalState, settlement)), bookings, retries);
     return Checker.check(Recording.of(new Workload(PLAN), 0, List.of(trace)), books);
   }
 }

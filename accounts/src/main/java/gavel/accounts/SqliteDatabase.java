@@ -1,0 +1,177 @@
+package gavel.accounts;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import gavel.files.Folders;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.sqlite.SQLiteConfig;
+
+/** One connection to the receiver's SQLite file, for one thread at a time. */
+final class SqliteDatabase implements AutoCloseable {
+  static final String FILE = "accounts.db";
+
+  private static final int FORMAT = 1;
+
+  /** Who made each booking. Earlier releases ignore it, so it needs no format of its own. */
+  private static final String SENDERS =
+      "CREATE TABLE IF NOT EXISTS senders (booking INTEGER PRIMARY KEY REFERENCES bookings,"
+          + " shard INTEGER NOT NULL, token INTEGER NOT NULL) STRICT";
+
+  /** Which recovery was confirmed in each epoch. Earlier releases ignore it too. */
+  private static final String RECOVERIES =
+      "CREATE TABLE IF NOT EXISTS recoveries (shard INTEGER, first_token INTEGER,"
+          + " recovery INTEGER NOT NULL, PRIMARY KEY (shard, first_token)) STRICT";
+
+  private final Connection connection;
+  private final Map<String, PreparedStatement> statements = new HashMap<>();
+
+  interface RowReader<T> {
+    T read(ResultSet row) throws SQLException;
+  }
+
+  interface Work<T> {
+    T run() throws SQLException;
+  }
+
+  private SqliteDatabase(Connection connection) {
+    this.connection = connection;
+  }
+
+  static SqliteDatabase open(Path folder) throws IOException {
+    Path file = Folders.create(folder).resolve(FILE);
+    var config = new SQLiteConfig();
+    config.setJournalMode(SQLiteConfig.JournalMode.WAL);
+    config.setSynchronous(SQLiteConfig.SynchronousMode.FULL);
+    config.setGetGeneratedKeys(false);
+    try (InputStream schema = SqliteDatabase.class.getResourceAsStream("schema.sql")) {
+      var database = new SqliteDatabase(config.createConnection("jdbc:sqlite:" + file.toUri()));
+      database.prepare(new String(schema.readAllBytes(), UTF_8));
+      Folders.makePrivate(folder, Set.of(FILE, FILE + "-wal", FILE + "-shm"));
+      return database;
+    } catch (SQLException e) {
+      throw new IOException("cannot open " + file + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Opens books that must already be there, changes nothing, and refuses any that are damaged. */
+  static SqliteDatabase openToRead(Path folder) throws IOException, SQLException {
+    var config = new SQLiteConfig();
+    config.setReadOnly(true);
+    var database =
+        new SqliteDatabase(config.createConnection("jdbc:sqlite:" + folder.resolve(FILE).toUri()));
+    try {
+      requireFormat(database.format());
+      String verdict = database.rows("PRAGMA integrity_check", row -> row.getString(1)).getFirst();
+      if (!verdict.equals("ok")
+          || WriteAheadLog.hidesCommits(folder.resolve(FILE + "-wal"), database)) {
+        throw new SQLException("they are damaged");
+      }
+      return database;
+    } catch (IOException | SQLException e) {
+      database.close();
+      throw e;
+    }
+  }
+
+  private int format() throws SQLException {
+    return rows("PRAGMA user_version", row -> row.getInt(1)).getFirst();
+  }
+
+  private static void requireFormat(int format) throws SQLException {
+    if (format != FORMAT) {
+      throw new SQLException("its format is " + format + ", and this version reads " + FORMAT);
+    }
+  }
+
+  private void prepare(String schema) throws SQLException {
+    int format = format();
+    if (format == 0) {
+      transaction(() -> script(schema));
+    } else {
+      requireFormat(format);
+    }
+    script(SENDERS);
+    script(RECOVERIES);
+    script(Runs.TABLE);
+    script(ServedCluster.TABLE);
+    // A crash can leave a commit written but not synced, and a repeat would be told it is booked.
+    rows("PRAGMA wal_checkpoint(FULL)", row -> row.getInt(1));
+  }
+
+  /** Returns only once the work is on disk. */
+  <T> T transaction(Work<T> work) throws SQLException {
+    script("BEGIN IMMEDIATE");
+    try {
+      T result = work.run();
+      script("COMMIT");
+      return result;
+    } catch (SQLException | RuntimeException e) {
+      try {
+        // The driver closes a statement that meets an I/O error.
+        for (PreparedStatement statement : statements.values()) {
+          statement.close();
+        }
+        statements.clear();
+        script("ROLLBACK");
+      } catch (SQLException alreadyRolledBack) {
+        e.addSuppressed(alreadyRolledBack);
+      }
+      throw e;
+    }
+  }
+
+  void update(String sql, Object... values) throws SQLException {
+    bind(sql, values).executeUpdate();
+  }
+
+  <T> List<T> rows(String sql, RowReader<T> reader, Object... values) throws SQLException {
+    var rows = new ArrayList<T>();
+    try (ResultSet row = bind(sql, values).executeQuery()) {
+      while (row.next()) {
+        rows.add(reader.read(row));
+      }
+    }
+    return rows;
+  }
+
+  <T> @Nullable T first(String sql, RowReader<T> reader, Object... values) throws SQLException {
+    List<T> rows = rows(sql, reader, values);
+    return rows.isEmpty() ? null : rows.getFirst();
+  }
+
+  private int script(String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      return statement.executeUpdate(sql);
+    }
+  }
+
+  private PreparedStatement bind(String sql, Object[] values) throws SQLException {
+    PreparedStatement statement = statements.get(sql);
+    if (statement == null) {
+      statement = connection.prepareStatement(sql);
+      statements.put(sql, statement);
+    }
+    for (int i = 0; i < values.length; i++) {
+      statement.setObject(i + 1, values[i]);
+    }
+    return statement;
+  }
+
+  @Override
+  public void close() throws SQLException {
+    connection.close();
+  }
+}

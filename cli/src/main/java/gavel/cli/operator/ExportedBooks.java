@@ -1,0 +1,53 @@
+package gavel.cli.operator;
+
+import gavel.accounts.Bookings;
+import gavel.cli.ClusterFile;
+import gavel.cli.ClusterFolder;
+import gavel.ledger.settlement.Marks;
+import gavel.protocol.Epoch;
+import gavel.protocol.auction.Settlement;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * What the accounts system knows, for a restore or a vouch.
+ *
+ * @param bookings oldest first
+ * @param marks those of recoveries, which are not among the bookings
+ * @param lastEpoch the latest from which it has heard
+ * @param bundled whether they are the bundled receiver's, which can confirm that it has no more
+ * @param digest by which that receiver knows them for its own
+ */
+record ExportedBooks(
+    List<Settlement> bookings,
+    List<Settlement> marks,
+    long lastEpoch,
+    boolean bundled,
+    long digest) {
+  static final String HELP =
+      "What the accounts system has booked: the bundled receiver's data folder, or a file with one"
+          + " webhook body a line.";
+
+  static ExportedBooks read(Path source) throws IOException {
+    List<Settlement> bookings = Bookings.read(source);
+    long sequence = bookings.isEmpty() ? 0 : bookings.getLast().getSequence();
+    long lastEpoch = Epoch.of(Math.max(sequence, Bookings.highestToken(source)));
+    return new ExportedBooks(
+        bookings.stream().filter(booking -> !Marks.isMark(booking)).toList(),
+        bookings.stream().filter(Marks::isMark).toList(),
+        lastEpoch,
+        Files.isDirectory(source),
+        Bookings.digest(source, bookings.size()));
+  }
+
+  int size() {
+    return bookings.size() + marks.size();
+  }
+
+  /** Where a local cluster's receiver keeps them. */
+  static Path in(ClusterFolder folder) throws IOException {
+    return folder.dataDir(folder.read().nodes(ClusterFile.Role.ACCOUNTS).getFirst().name());
+  }
+}

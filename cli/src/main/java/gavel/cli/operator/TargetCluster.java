@@ -1,0 +1,40 @@
+package gavel.cli.operator;
+
+import gavel.cli.ClusterFile;
+import gavel.cli.ClusterFolder;
+import gavel.cli.CommandFailure;
+import gavel.cli.Secrets;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options that name a cluster: a local one's folder, or ledger nodes and the secrets. */
+final class TargetCluster {
+  @Mixin ClusterFolder folder;
+
+  @Option(
+      names = "--ledger",
+      paramLabel = "HOST:PORT",
+      split = ",",
+      description = "Instead of --dir: any ledger nodes of a cluster on other machines.")
+  List<String> ledgers = new ArrayList<>();
+
+  @Option(names = "--secrets", paramLabel = "FILE", description = "With --ledger: its secrets.")
+  @Nullable Path secrets;
+
+  /** The processes of a local cluster. Of any other, only the directory knows. */
+  List<ClusterFile.Node> localNodes() throws IOException {
+    return ledgers.isEmpty() ? folder.read().nodes() : List.of();
+  }
+
+  Ledgers connect() throws IOException {
+    if (ledgers.isEmpty() != (secrets == null)) {
+      throw new CommandFailure("--ledger and --secrets go together");
+    }
+    return secrets == null ? Ledgers.of(folder) : Ledgers.of(ledgers, Secrets.read(secrets));
+  }
+}

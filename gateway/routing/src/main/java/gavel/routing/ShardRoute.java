@@ -1,0 +1,53 @@
+package gavel.routing;
+
+import gavel.ports.Link;
+import gavel.protocol.wire.Node;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What a router knows of one shard. */
+final class ShardRoute {
+  final int id;
+  final Window window = new Window();
+  final OpenBids bids = new OpenBids();
+  final TurnedAway turnedAway = new TurnedAway();
+  final Lease lease = new Lease();
+  final Set<Subscription> subscriptions = new LinkedHashSet<>();
+
+  /** The highest fencing token seen. Whatever bears a lower one is refused. */
+  long fencingToken;
+
+  /** The link to the holder of {@link #fencingToken}, while it is taking requests. */
+  @Nullable Link owner;
+
+  /** How often {@link #owner} has been set anew. */
+  int route;
+
+  /** When that last happened. */
+  long routedAt;
+
+  /** Its commands that have no outcome yet. */
+  int commands;
+
+  /** Its time, once an owner has told it. */
+  @Nullable ClusterClock clock;
+
+  List<Node> replicas = List.of();
+
+  /** When an owner last claimed the shard. */
+  long claimedAt;
+
+  /** Its watchers have been told that the owner is silent. */
+  boolean stale;
+
+  /** A sale in it, by which to ask where its replicas are now. Null while it is not in use. */
+  @Nullable String sale;
+
+  long usedAt;
+
+  ShardRoute(int id) {
+    this.id = id;
+  }
+}

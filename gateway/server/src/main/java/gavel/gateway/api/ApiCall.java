@@ -1,0 +1,342 @@
+package gavel.gateway.api;
+
+import com.google.protobuf.ByteString;
+import gavel.gateway.auth.KeyWait;
+import gavel.gateway.auth.Role;
+import gavel.gateway.json.Bids;
+import gavel.gateway.json.Problem;
+import gavel.gateway.json.RenderedAnswer;
+import gavel.protocol.auction.Command;
+import gavel.protocol.auction.Query;
+import gavel.protocol.auction.Result;
+import gavel.protocol.auction.SaleView;
+import gavel.protocol.directory.Answer.Status;
+import gavel.protocol.directory.Ask;
+import gavel.routing.Failure;
+import gavel.routing.Outcome;
+import gavel.routing.Router;
+import gavel.transport.HttpHeads;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One request on its way to an answer. Each step either replies or starts the next, and a {@link
+ * Problem} thrown in any of them becomes the reply.
+ *
+ * <p>Its calls to the ledger share one deadline. Only work that is long by nature puts that off: a
+ * step of an import, a page of a long answer, and a wait for an import or a worker.
+ */
+final class ApiCall {
+  private static final Logger log = LoggerFactory.getLogger(ApiCall.class);
+
+  /** A result larger than this is decoded and rendered by a worker. */
+  private static final int LANE_BYTES = 8 << 10;
+
+  /** Whoever sent the request: whether they are still there, and how to answer them. */
+  record Client(BooleanSupplier awaited, Consumer<FullHttpResponse> reply) {}
+
+  private final Api.Lane lane;
+  private final Request request;
+  private final Client client;
+  private long gathered;
+
+  /** The time from which its deadline is counted, on the loop's clock. */
+  private long cameAt;
+
+  private ApiCall(Api.Lane lane, Request request, Client client) {
+    this.lane = lane;
+    this.request = request;
+    this.client = client;
+    cameAt = lane.router().cameAt();
+  }
+
+  static void start(Api.Lane lane, FullHttpRequest http, Client client) {
+    if (http.method().equals(HttpMethod.OPTIONS)) {
+      client.reply().accept(Responses.preflight());
+      return;
+    }
+    start(lane, http, ByteBufUtil.getBytes(http.content()), client, true);
+  }
+
+  private static void start(
+      Api.Lane lane, HttpRequest http, byte[] body, Client client, boolean mayWait) {
+    try {
+      var request = new Request(http, body, lane.tokens());
+      if (request.route().maxBody() == Route.LARGE_BODY) {
+        startInTurn(lane, request, client);
+      } else {
+        request.route().handler().accept(new ApiCall(lane, request, client));
+      }
+    } catch (Problem problem) {
+      if (mayWait && KeyWait.helps(problem) && Api.isBid(http)) {
+        int bytes = HttpHeads.heapBytes(http.uri(), http.headers()) + body.length;
+        if (lane.keyWaitRoom().tryAcquire(bytes)) {
+          KeyWait.outlast(
+              lane.loop(),
+              lane.router().intake().hold(),
+              () -> new Request(http, body, lane.tokens()),
+              () -> {
+                lane.keyWaitRoom().release(bytes);
+                start(lane, http, body, client, false);
+              });
+          return;
+        }
+      }
+      FullHttpResponse response = Api.response(problem);
+      if (problem.status() == 405) {
+        response.headers().set("allow", Routes.methods(Target.parse(http.uri())));
+      }
+      client.reply().accept(response);
+    } catch (RuntimeException e) {
+      client.reply().accept(failure(e));
+    }
+  }
+
+  private static void startInTurn(Api.Lane lane, Request request, Client client) {
+    Consumer<FullHttpResponse> leave = _ -> lane.uploads().leave(request.body());
+    var call =
+        new ApiCall(lane, request, new Client(client.awaited(), leave.andThen(client.reply())));
+    Runnable handle =
+        () -> {
+          call.renewDeadline();
+          call.step(() -> request.route().handler().accept(call));
+        };
+    if (!lane.uploads().enter(request.body(), () -> lane.loop().execute(handle))) {
+      throw Problem.of(Failure.OVERLOADED);
+    }
+  }
+
+  Api.Lane lane() {
+    return lane;
+  }
+
+  Request request() {
+    return request;
+  }
+
+  void reply(FullHttpResponse response) {
+    if (gathered > 0) {
+      lane.gatherings().giveBack(gathered, isStaff());
+      gathered = 0;
+    }
+    client.reply().accept(response);
+  }
+
+  /** Takes room, until the reply, for one more part of a long answer that somebody still awaits. */
+  void gather(long bytes) {
+    if (!client.awaited().getAsBoolean() || !lane.gatherings().take(bytes, isStaff())) {
+      throw new Problem(503, "overloaded", "this gateway is making too many long answers");
+    }
+    gathered += bytes;
+    renewDeadline();
+  }
+
+  private void renewDeadline() {
+    cameAt = lane.loop().millis();
+  }
+
+  /** Makes a call to the ledger, within the request's deadline. */
+  void route(Consumer<Router> call) {
+    Router router = lane.router();
+    router.since(cameAt, () -> request.onItsBehalf(router, () -> call.accept(router)));
+  }
+
+  private boolean isStaff() {
+    return request.caller().role() != Role.BIDDER;
+  }
+
+  /** Commits a command, and replies with its refusal or else with what {@code render} makes. */
+  void command(Command command, Function<Result, FullHttpResponse> render) {
+    commit(command.toByteString(), rendering(render));
+  }
+
+  /** Likewise for a bid, if its bidder is within their rate. */
+  void bid(Command bid, Function<Result, FullHttpResponse> render) {
+    lane.bidRates().admit(request.caller());
+    Router router = lane.router();
+    request.onItsBehalf(
+        router,
+        () ->
+            router.bid(
+                request.sale(), request.callerName(), bid.toByteString(), rendering(render)));
+  }
+
+  /** Likewise for a command that may be the sale's first. */
+  void create(Command command, Function<Result, FullHttpResponse> render) {
+    SaleClaim.check(
+        this,
+        () -> placeAndSend(command, render),
+        () -> withSale(sale -> placeAndSend(guarded(command, sale), render)),
+        () -> command(command, render));
+  }
+
+  /** A sale has no revision until its shard can read the mark. */
+  private static Command guarded(Command putSale, SaleView sale) {
+    return putSale.toBuilder().setGuardsLimits(sale.getRevision() != 0).build();
+  }
+
+  private void placeAndSend(Command command, Function<Result, FullHttpResponse> render) {
+    String house = command.getActor().getHouse();
+    ImportWait.outlast(
+        lane.loop(),
+        done -> route(router -> router.create(request.sale(), house, command.toByteString(), done)),
+        this::renewDeadline,
+        rendering(render));
+  }
+
+  /** Commits a command that has a deadline of its own, and leaves its outcome to the caller. */
+  void send(ByteString command, Consumer<Outcome<ByteString>> next) {
+    renewDeadline();
+    commit(
+        command,
+        outcome -> {
+          renewDeadline();
+          next.accept(outcome);
+        });
+  }
+
+  private void commit(ByteString command, Consumer<Outcome<ByteString>> next) {
+    ImportWait.outlast(
+        lane.loop(),
+        done ->
+            route(router -> router.command(request.sale(), request.callerName(), command, done)),
+        this::renewDeadline,
+        next);
+  }
+
+  /** Asks a query, and leaves its outcome to the caller. */
+  void fetch(Query query, Consumer<Outcome<ByteString>> next) {
+    ImportWait.outlast(
+        lane.loop(),
+        done -> route(router -> router.query(query.getSale(), query.toByteString(), done)),
+        this::renewDeadline,
+        next);
+  }
+
+  // Never on a worker: a full queue would say "not recorded" of a command that was.
+  private Consumer<Outcome<ByteString>> rendering(Function<Result, FullHttpResponse> render) {
+    return then(bytes -> reply(respond(Bids.result(bytes), render)));
+  }
+
+  /** Asks a query, and replies with its refusal or else with what {@code render} makes. */
+  void query(Query.Builder query, Function<Result, FullHttpResponse> render) {
+    read(query, result -> respond(result, render), this::reply);
+  }
+
+  /** Asks a query and carries on with what {@code digest}, perhaps on a worker, makes of it. */
+  <T> void read(Query.Builder query, Function<Result, T> digest, Consumer<T> next) {
+    Consumer<ByteString> digesting =
+        bytes -> {
+          if (bytes.size() > LANE_BYTES) {
+            offLane(() -> digest.apply(Bids.result(bytes)), next);
+          } else {
+            next.accept(digest.apply(Bids.result(bytes)));
+          }
+        };
+    fetch(query.build(), then(digesting));
+  }
+
+  /** Carries on with the sale, if it is the caller's house's. */
+  void withSale(Consumer<SaleView> next) {
+    read(
+        request.query(Query.Kind.SUMMARY),
+        result -> unrefused(result).getSummary().getSale(),
+        next);
+  }
+
+  /** Carries on with the directory's answer. */
+  void ask(Ask ask, Consumer<gavel.protocol.directory.Answer> next) {
+    lane.router()
+        .ask(
+            ask,
+            then(
+                answer -> {
+                  if (answer.getStatus() != Status.OK) {
+                    throw Problem.of(Failure.NO_QUORUM);
+                  }
+                  next.accept(answer);
+                }));
+  }
+
+  /** Throws a query's refusal. */
+  static Result unrefused(Result result) {
+    if (result.hasRefusal()) {
+      var refusal = result.getRefusal();
+      throw new Problem(refusal.getStatus(), refusal.getCode(), refusal.getDetail());
+    }
+    return result;
+  }
+
+  /** Does slow work on a worker, then carries on back on the lane. */
+  <T> void offLane(Supplier<T> work, Consumer<T> next) {
+    offLane(lane.workers(), work, next);
+  }
+
+  <T> void offLane(Executor threads, Supplier<T> work, Consumer<T> next) {
+    long spent = lane.loop().millis() - cameAt;
+    Consumer<T> resume =
+        value -> {
+          cameAt = lane.loop().millis() - spent;
+          step(() -> next.accept(value));
+        };
+    Runnable job =
+        () -> {
+          try {
+            T value = work.get();
+            lane.loop().execute(() -> resume.accept(value));
+          } catch (RuntimeException e) {
+            lane.loop().execute(() -> reply(failure(e)));
+          }
+        };
+    try {
+      threads.execute(job);
+    } catch (RejectedExecutionException e) {
+      throw Problem.of(Failure.OVERLOADED);
+    }
+  }
+
+  /** A callback for the router that replies with any failure, and otherwise carries on. */
+  <T> Consumer<Outcome<T>> then(Consumer<T> next) {
+    return outcome -> {
+      switch (outcome) {
+        case Outcome.Done<T>(T value) -> step(() -> next.accept(value));
+        case Outcome.Failed<T>(Failure why) -> reply(Api.response(Problem.of(why)));
+      }
+    };
+  }
+
+  /** Runs a step, and replies with whatever it throws. */
+  void step(Runnable step) {
+    try {
+      step.run();
+    } catch (RuntimeException e) {
+      reply(failure(e));
+    }
+  }
+
+  /** The refusal, or else what {@code render} makes. */
+  static FullHttpResponse respond(Result result, Function<Result, FullHttpResponse> render) {
+    return result.hasRefusal()
+        ? Responses.of(RenderedAnswer.of(result.getRefusal()))
+        : render.apply(result);
+  }
+
+  private static FullHttpResponse failure(RuntimeException e) {
+    if (e instanceof Problem problem) {
+      return Api.response(problem);
+    }
+    log.error("A request failed", e);
+    return Api.response(new Problem(500, "internal", "the gateway failed; its log says how"));
+  }
+}

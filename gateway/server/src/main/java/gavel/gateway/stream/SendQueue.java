@@ -1,0 +1,115 @@
+package gavel.gateway.stream;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelOutboundInvoker;
+import io.netty.channel.unix.Socket;
+import io.netty.channel.unix.UnixChannel;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import javax.net.ssl.SSLEngine;
+import org.jspecify.annotations.Nullable;
+
+/** The frames on their way to one socket. At most one write is ever left waiting in Netty. */
+final class SendQueue {
+  private final Channel channel;
+  private final Runnable unblocked;
+
+  /** Null without epoll. */
+  private final @Nullable Socket socket;
+
+  private final @Nullable SSLEngine tls;
+
+  /** The part of the pipeline that lies beyond TLS. */
+  private final ChannelOutboundInvoker wire;
+
+  private @Nullable List<byte[]> queued;
+  private int queuedBytes;
+  private boolean blocked;
+  private int writes;
+
+  SendQueue(Channel channel, Runnable unblocked) {
+    this.channel = channel;
+    this.unblocked = unblocked;
+    socket = channel instanceof UnixChannel unix && unix.fd() instanceof Socket fd ? fd : null;
+    SslHandler secure = channel.pipeline().get(SslHandler.class);
+    tls = secure == null ? null : secure.engine();
+    wire = secure == null ? channel : channel.pipeline().context(secure);
+  }
+
+  /** Keeps a frame for the next write. */
+  void queue(byte[] frame) {
+    if (queued == null) {
+      queued = new ArrayList<>();
+    }
+    queued.add(frame);
+    queuedBytes += frame.length;
+  }
+
+  int queuedBytes() {
+    return queuedBytes;
+  }
+
+  /** Changes with every write. */
+  int writes() {
+    return writes;
+  }
+
+  /** Whether the socket has yet to take the last write. */
+  boolean isBlocked() {
+    return blocked;
+  }
+
+  /** Holds everything back until a write made through the pipeline has left. */
+  void await(ChannelFuture write) {
+    if (write.isSuccess()) {
+      return;
+    }
+    blocked = true;
+    write.addListener(
+        done -> {
+          if (done.isSuccess()) {
+            blocked = false;
+            unblocked.run();
+          } else {
+            channel.close();
+          }
+        });
+  }
+
+  /** Starts a write with what was queued. */
+  void begin(Batch batch) {
+    batch.clear();
+    if (queued != null) {
+      queued.forEach(batch::add);
+      queued = null;
+      queuedBytes = 0;
+    }
+  }
+
+  /** Returns whether there was anything to write. Not to be called while blocked. */
+  boolean write(Batch batch) {
+    if (batch.size() == 0) {
+      return false;
+    }
+    writes++;
+    try {
+      ByteBuffer bytes = tls == null ? batch.bytes() : batch.encrypt(tls);
+      // In a long sweep each channel's pipeline is out of cache, so it is used only for what the
+      // socket will not take now. Netty closes on this thread, so an open descriptor is still ours.
+      if (socket != null && socket.isOpen()) {
+        bytes.position(socket.send(bytes, 0, bytes.limit()));
+      }
+      if (bytes.hasRemaining()) {
+        await(wire.writeAndFlush(channel.alloc().ioBuffer(bytes.remaining()).writeBytes(bytes)));
+      }
+    } catch (IOException gone) {
+      blocked = true;
+      channel.close();
+    }
+    return true;
+  }
+}

@@ -1,0 +1,56 @@
+package gavel.auction.catalogue;
+
+/** The sizes that the rules accept. */
+public final class SizeLimits {
+  /** The largest amount that a caller may give: the largest that JavaScript holds exactly. */
+  public static final long MAX_AMOUNT = (1L << 53) - 1;
+
+  /** The most lots or bidders in one command. */
+  public static final int MAX_LIST = 10_000;
+
+  /** The most in a list that comes in steps. */
+  public static final int MAX_IMPORT = 200_000;
+
+  /** The most in one of those steps. Like a batch of closes, it takes a few milliseconds. */
+  static final int MAX_PART = 200;
+
+  public static final int MAX_ID = 128;
+  public static final int MAX_KEY = 255;
+
+  public static final int MAX_LINE = 1_000;
+  static final int MAX_TEXT = 20_000;
+  static final int MAX_PADDLE = 999_999_999;
+
+  /** The end of the year 9999, after which RFC 3339 cannot write a time. */
+  static final long MAX_TIME = 253_402_300_799_999L;
+
+  /** What a bidder with no limit may commit. It keeps every invoice's total within a long. */
+  public static final long MAX_COMMITTED = 1L << 60;
+
+  public static final String AMOUNT_RULE = "must be from 1 to " + MAX_AMOUNT;
+  static final String ID_RULE = "must be 1 to " + MAX_ID + " characters, with no control character";
+
+  private SizeLimits() {}
+
+  public static boolean isId(String id) {
+    for (int i = 0; i < id.length(); i++) {
+      if (Character.isISOControl(id.charAt(i))) {
+        return false;
+      }
+    }
+    return !id.isEmpty() && fits(id, MAX_ID);
+  }
+
+  public static boolean isAmount(long amount) {
+    return amount >= 1 && amount <= MAX_AMOUNT;
+  }
+
+  public static boolean fits(String text, int characters) {
+    return text.length() <= characters || text.codePointCount(0, text.length()) <= characters;
+  }
+
+  /** An id as a refusal may repeat it, however long the caller made it. */
+  public static String quote(String id) {
+    return isId(id) ? '"' + id + '"' : "with that id";
+  }
+}

@@ -1,0 +1,258 @@
+package gavel.auction.state;
+
+import gavel.auction.AuctionMachine;
+import gavel.auction.catalogue.ReserveCells;
+import gavel.auction.catalogue.SizeLimits;
+import gavel.protocol.auction.LotSpec;
+import gavel.protocol.auction.store.BidderRecord;
+import gavel.protocol.auction.store.ImportRow;
+import gavel.protocol.auction.store.LotRecord;
+import gavel.protocol.auction.store.SaleRecord;
+import gavel.protocol.auction.store.SaleState;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sales, lots and bidders, decoded and with gaps folded in. Each that an entry changes is written
+ * once, at the entry's end. What is written depends only on the log, never on what happened to be
+ * in memory.
+ */
+public final class WorkingSet {
+  public final Records records;
+  public final Shard shard;
+  public final Clocks clocks;
+  public final History history;
+
+  private final Cache cache;
+  private final Cache.Shelf<String, Sale> sales;
+  private final List<Sale> salesInEntry = new ArrayList<>();
+
+  public WorkingSet(Records records, Cache cache) {
+    this.records = records;
+    this.cache = cache;
+    sales = cache.newShelf();
+    shard = new Shard(records);
+    clocks = new Clocks(shard, new Ends(records, this::peekLot));
+    history = new History(records, shard);
+  }
+
+  /** A sale to read. */
+  public @Nullable Sale findSale(String id) {
+    Sale sale = sales.get(id);
+    if (sale == null) {
+      SaleRecord record =
+          SizeLimits.isId(id) ? records.find(Keys.sale(id), SaleRecord.parser()) : null;
+      if (record == null) {
+        return null;
+      }
+      SaleState state = records.get(Keys.saleState(id), SaleState.parser());
+      sale = new Sale(id, record, state, records, cache);
+      sales.add(id, sale, Weights.of(sale));
+    }
+    if (sale.state.getGaps() < shard.state.getGaps()) {
+      clocks.fold(sale);
+      cache.reweigh(sale, Weights.of(sale));
+    }
+    return sale;
+  }
+
+  /** A sale that the entry being applied may change. */
+  public @Nullable Sale findSaleToChange(String id) {
+    Sale sale = findSale(id);
+    if (sale != null && !sale.inEntry) {
+      sale.inEntry = true;
+      salesInEntry.add(sale);
+    }
+    return sale;
+  }
+
+  /** As {@link #findSaleToChange}, for a sale that another record names. */
+  public Sale saleToChange(String id) {
+    return named(findSaleToChange(id), id);
+  }
+
+  public Sale createSale(String id, SaleRecord record) {
+    records.put(Keys.sale(id), record);
+    var state = SaleState.newBuilder().setGaps(shard.state.getGaps());
+    if (shard.rules().tracksExtensions()) {
+      state.setExtendedThrough(0);
+    }
+    records.put(Keys.saleState(id), state.build());
+    return saleToChange(id);
+  }
+
+  public @Nullable Lot findLot(Sale sale, String id) {
+    return findLot(sale, id, true);
+  }
+
+  /** A lot that another record names, for a walk. {@link #keep} it before changing it. */
+  public Lot peekLot(Sale sale, String id) {
+    return named(findLot(sale, id, false), id);
+  }
+
+  /** Makes this the lot's one copy in memory, unless it is already. */
+  Lot keep(Sale sale, Lot lot) {
+    Lot kept = sale.lots.get(lot.id());
+    return kept != null ? kept : sale.lots.add(lot.id(), lot, Weights.of(lot.state.build()));
+  }
+
+  private @Nullable Lot findLot(Sale sale, String id, boolean keep) {
+    Lot lot = sale.lots.get(id);
+    if (lot == null && SizeLimits.isId(id)) {
+      LotRecord record = records.find(Keys.lots(sale.id).lot(id), LotRecord.parser());
+      if (record != null) {
+        lot = new Lot(record.toBuilder());
+        if (keep) {
+          sale.lots.add(id, lot, Weights.of(record));
+        }
+      }
+    }
+    if (sale.isInstalling() && sale.state.getImport().getOfLots()) {
+      lot = withRow(sale, id, lot);
+    }
+    if (lot != null) {
+      clocks.fold(sale, lot);
+    }
+    return lot;
+  }
+
+  /** Folds in a row that is committed but not yet installed, as of the commit. */
+  private @Nullable Lot withRow(Sale sale, String id, @Nullable Lot lot) {
+    ImportRow row = findRow(sale, id);
+    if (row == null) {
+      return lot;
+    }
+    long committed = sale.state.getImport().getClockChanges();
+    if (lot == null) {
+      lot = fromRow(sale, row);
+    } else if (row.getEffect() == ImportRow.Effect.UPDATE) {
+      clocks.fold(sale, lot, committed);
+      LotSpec before = records.get(Keys.spec(sale.id, id), LotSpec.parser());
+      lot.revise(sale, ReserveCells.basis(before, row), row.getLot());
+    }
+    return lot;
+  }
+
+  /** The lot that a committed row creates, without looking for either in the store. */
+  public Lot newLot(Sale sale, ImportRow row) {
+    Lot lot = fromRow(sale, row);
+    clocks.fold(sale, lot);
+    return lot;
+  }
+
+  private Lot fromRow(Sale sale, ImportRow row) {
+    return keep(
+        sale, new Lot(row.getLot(), Lot.blank(sale), sale.state.getImport().getClockChanges()));
+  }
+
+  /** The row that the sale's import has set aside for a lot or bidder. */
+  public @Nullable ImportRow findRow(Sale sale, String id) {
+    return SizeLimits.isId(id)
+        ? records.find(Keys.importRow(sale.id, id), ImportRow.parser())
+        : null;
+  }
+
+  /** A lot that another record names. */
+  public Lot lot(Sale sale, String id) {
+    return named(findLot(sale, id), id);
+  }
+
+  public Lot createLot(Sale sale, LotSpec spec, LotRecord.Builder record) {
+    Lot lot = keep(sale, new Lot(spec, record, sale.state.getClockChanges()));
+    sale.changed(lot);
+    return lot;
+  }
+
+  /** A bidder, who is blank if the sale has not met them. The id must be valid. */
+  public Bidder bidder(Sale sale, String id) {
+    Bidder bidder = sale.bidders.get(id);
+    if (bidder == null) {
+      BidderRecord found = records.find(Keys.bidder(sale.id, id), BidderRecord.parser());
+      BidderRecord record = found == null ? BidderRecord.getDefaultInstance() : found;
+      bidder = new Bidder(id, record.toBuilder());
+      sale.bidders.add(id, bidder, Weights.of(bidder, record));
+    }
+    return bidder;
+  }
+
+  /** Stores a bid's answer under its key. */
+  public void putAnswer(Bidder bidder, String key, byte[] storeKey, byte[] answer) {
+    records.store().put(storeKey, answer);
+    bidder.noteKey(key);
+  }
+
+  /** The sales that the entry being applied may have changed. */
+  public List<Sale> salesInEntry() {
+    return salesInEntry;
+  }
+
+  /** Writes what the entry changed, and returns the news for the listener. */
+  public List<Runnable> save(AuctionMachine.Listener listener) {
+    List<Runnable> news = new ArrayList<>();
+    for (Sale sale : salesInEntry) {
+      Ends.noteChangedLots(sale);
+      saveLots(sale, listener, news);
+      for (Bidder bidder : sale.changedBidders) {
+        BidderRecord record = bidder.state.build();
+        records.put(Keys.bidder(sale.id, bidder.id), record);
+        cache.reweigh(bidder, Weights.of(bidder, record));
+        bidder.changed = false;
+      }
+      sale.changedBidders.clear();
+      saveState(sale);
+      sale.inEntry = false;
+    }
+    salesInEntry.clear();
+    return news;
+  }
+
+  /** Forgets what the cache has no room for. Not for use in the middle of an entry. */
+  public void trim() {
+    cache.trim();
+  }
+
+  private void saveLots(Sale sale, AuctionMachine.Listener listener, List<Runnable> news) {
+    boolean currentChanged = sale.state.getTurn() != sale.saved.getTurn();
+    for (Lot lot : sale.changedLots) {
+      LotRecord record = lot.state.build();
+      records.put(Keys.lots(sale.id).lot(lot.id()), record);
+      cache.reweigh(lot, Weights.of(record));
+      history.save(sale.id, lot.id(), lot.newEvents);
+      if (lot.changedVisibly) {
+        news.add(() -> listener.lotChanged(sale.id, lot.id()));
+        currentChanged |= lot.id().equals(sale.state.getCurrentLot());
+      }
+      lot.changed = false;
+      lot.changedVisibly = false;
+    }
+    sale.changedLots.clear();
+    if (currentChanged) {
+      news.add(() -> listener.lotChanged(sale.id, ""));
+    }
+    if (Editions.isNews(sale)) {
+      news.add(() -> listener.lotChanged(sale.id, Editions.TOPIC));
+    }
+    if (sale.state.getClockChanges() != sale.saved.getClockChanges()) {
+      news.add(() -> listener.saleChanged(sale.id));
+    }
+  }
+
+  private void saveState(Sale sale) {
+    history.save(sale.id, "", sale.newEvents);
+    SaleState state = sale.state.build();
+    sale.clockChanges.save(shard);
+    if (!state.equals(sale.saved)) {
+      records.put(Keys.saleState(sale.id), state);
+      sale.saved = state;
+    }
+    cache.reweigh(sale, Weights.of(sale));
+  }
+
+  private static <T> T named(@Nullable T record, String id) {
+    if (record == null) {
+      throw new IllegalStateException("the store lacks a record for " + id);
+    }
+    return record;
+  }
+}

@@ -1,0 +1,373 @@
+package gavel.directory;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import gavel.ports.Store;
+import gavel.protocol.Epoch;
+import gavel.protocol.directory.Answer;
+import gavel.protocol.directory.Fact;
+import gavel.protocol.directory.Facts;
+import gavel.protocol.directory.HouseIds;
+import gavel.protocol.directory.ListSales;
+import gavel.protocol.directory.NodeRecord;
+import gavel.protocol.directory.Policy;
+import gavel.protocol.directory.Pull;
+import gavel.protocol.directory.Revocation;
+import gavel.protocol.directory.SalePlacement;
+import gavel.protocol.directory.ShardRecord;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The directory's facts in a store: the original under {@link DirectoryMachine}, or a node's copy.
+ * Nodes and shards are also kept in memory. Sales, which only grow in number, are not.
+ */
+final class DirectoryRecords {
+  private static final int PAGE = 1000;
+
+  // The first byte of each key.
+  private static final byte REVISION = 1;
+  private static final byte POLICY = 2;
+  private static final byte NODE = 3;
+  private static final byte SHARD = 4;
+  private static final byte SALE = 5;
+  private static final byte BY_REVISION = 6;
+  private static final byte BY_HOUSE = 7;
+  private static final byte IDS = 8;
+  private static final byte REVOCATION = 9;
+  private static final byte REVOCATIONS_BY_REVISION = 10;
+  private static final byte REVOCATIONS_BY_PERSON = 11;
+  private static final byte END = Byte.MAX_VALUE;
+
+  private final Store store;
+  private final NavigableMap<String, NodeRecord> nodes = new TreeMap<>();
+  private final NavigableMap<Integer, ShardRecord> shards = new TreeMap<>();
+  private final Map<String, SortedSet<Integer>> shardsByHolder = new HashMap<>();
+  private @Nullable Policy policy;
+  private long revision;
+
+  DirectoryRecords(Store store) {
+    this.store = store;
+    byte[] saved = store.get(new byte[] {REVISION});
+    revision = saved == null ? 0 : ByteBuffer.wrap(saved).getLong();
+    store.scan(
+        new byte[] {POLICY},
+        new byte[] {SALE},
+        (key, value) -> {
+          remember(fact(value));
+          return true;
+        });
+  }
+
+  /** Every change up to this revision is here, or has been overtaken by a later one. */
+  long revision() {
+    return revision;
+  }
+
+  @Nullable Policy policy() {
+    return policy;
+  }
+
+  /** Zero if none is recorded. */
+  int agreedFormat() {
+    return policy == null ? 0 : policy.getFormat();
+  }
+
+  Collection<NodeRecord> nodes() {
+    return nodes.values();
+  }
+
+  Collection<ShardRecord> shards() {
+    return shards.values();
+  }
+
+  @Nullable NodeRecord node(String name) {
+    return nodes.get(name);
+  }
+
+  @Nullable ShardRecord shard(int shard) {
+    return shards.get(shard);
+  }
+
+  /** The shards that a node holds or is about to. */
+  List<ShardRecord> shardsOn(String node) {
+    return idsOn(node).stream().map(shards::get).toList();
+  }
+
+  @Nullable SalePlacement sale(String sale) {
+    byte[] value = store.get(key(SALE, sale));
+    return value == null ? null : fact(value).getSale();
+  }
+
+  HouseIds ids(String house) {
+    byte[] value = store.get(key(IDS, house));
+    return value == null ? HouseIds.newBuilder().setHouse(house).build() : fact(value).getIds();
+  }
+
+  /** What is recorded under a revocation's key, which may be of another person. */
+  @Nullable Revocation underKeyOf(Revocation revocation) {
+    byte[] value = store.get(revocationKey(revocation));
+    return value == null ? null : fact(value).getRevocation();
+  }
+
+  /** The date of the same person's last revocation, or 0. */
+  long lastRevokedAt(Revocation person) {
+    long[] last = {0};
+    store.scan(
+        personKey(person, 0),
+        personKey(person, Long.MAX_VALUE),
+        (_, value) -> {
+          last[0] = fact(value).getRevocation().getAt();
+          return true;
+        });
+    return last[0];
+  }
+
+  static boolean isListed(SalePlacement sale, String house) {
+    return houses(sale).anyMatch(house::equals);
+  }
+
+  private static Stream<String> houses(SalePlacement sale) {
+    return Stream.concat(Stream.of(sale.getHouse()), sale.getClaimantsList().stream());
+  }
+
+  /** Adds a fact to the original, under the next revision. */
+  void write(Fact.Builder fact) {
+    put(fact.setRevision(revision + 1).build());
+    advance(revision + 1);
+  }
+
+  /** Adds facts to a copy. They may come late, twice, and from any other copy. */
+  void merge(Facts facts) {
+    for (Fact fact : facts.getFactsList()) {
+      enterEpoch(Epoch.of(fact.getRevision()));
+      if (Epoch.of(fact.getRevision()) == Epoch.of(revision)) {
+        put(fact);
+      }
+    }
+    if (facts.getThrough() > revision) {
+      advance(facts.getThrough());
+    }
+  }
+
+  /** Forgets everything from before a restore, which may have lost any of it. */
+  void enterEpoch(long epoch) {
+    if (epoch <= Epoch.of(revision)) {
+      return;
+    }
+    List<byte[]> keys = new ArrayList<>();
+    store.scan(new byte[] {POLICY}, new byte[] {END}, (key, _) -> keys.add(key));
+    keys.forEach(store::delete);
+    nodes.clear();
+    shards.clear();
+    shardsByHolder.clear();
+    policy = null;
+    advance(Epoch.start(epoch));
+  }
+
+  /** Carries every fact of the original into a later epoch, in the same order. */
+  void renew(long epoch) {
+    if (epoch <= Epoch.of(revision)) {
+      return;
+    }
+    List<Fact> facts = new ArrayList<>();
+    store.scan(
+        new byte[] {BY_REVISION}, new byte[] {BY_HOUSE}, (_, value) -> facts.add(fact(value)));
+    enterEpoch(epoch);
+    facts.forEach(fact -> write(fact.toBuilder()));
+  }
+
+  /** Asks for what this copy lacks. */
+  Pull request() {
+    return Pull.newBuilder().setSince(revision).setReadsIds(true).build();
+  }
+
+  /** One page of the facts that changed after a revision. */
+  Facts since(long since) {
+    return since(BY_REVISION, since);
+  }
+
+  /** Likewise for revocations alone. The time that it takes depends only on those returned. */
+  Facts revocationsSince(long since) {
+    return since(REVOCATIONS_BY_REVISION, since);
+  }
+
+  private Facts since(byte index, long since) {
+    Facts.Builder page = Facts.newBuilder();
+    if (since < 0) {
+      return page.build();
+    }
+    if (since >= revision) {
+      return page.setThrough(revision).build();
+    }
+    store.scan(
+        key(index, since + 1),
+        key(index, revision + 1),
+        (key, value) -> page.addFacts(fact(value)).getFactsCount() < PAGE);
+    boolean more = page.getFactsCount() == PAGE;
+    return page.setMore(more)
+        .setThrough(more ? page.getFacts(PAGE - 1).getRevision() : revision)
+        .build();
+  }
+
+  /** All that a node needs to route a sale: nothing, if there is no such sale. */
+  Facts route(String sale) {
+    Facts.Builder facts = Facts.newBuilder();
+    SalePlacement record = sale(sale);
+    ShardRecord shard = record == null ? null : shards.get(record.getShard());
+    if (shard != null) {
+      Shards.holders(shard).forEach(name -> collect(key(NODE, name), facts));
+      collect(key(SHARD, shard.getShard()), facts);
+      collect(key(SALE, sale), facts);
+    }
+    return facts.build();
+  }
+
+  Answer.Sales list(ListSales request) {
+    int limit = request.getLimit() <= 0 ? PAGE : Math.min(PAGE, request.getLimit());
+    Answer.Sales.Builder page = Answer.Sales.newBuilder();
+    long after = Math.clamp(request.getAfter(), 0, Long.MAX_VALUE - 1);
+    long[] last = {0};
+    store.scan(
+        houseKey(request.getHouse(), after + 1),
+        houseKey(request.getHouse(), Long.MAX_VALUE),
+        (key, value) -> {
+          if (page.getSalesCount() == limit) {
+            page.setNext(last[0]);
+            return false;
+          }
+          Fact fact = fact(value);
+          last[0] = fact.getRevision();
+          page.addSales(fact.getSale());
+          return true;
+        });
+    return page.build();
+  }
+
+  private void collect(byte[] key, Facts.Builder facts) {
+    byte[] value = store.get(key);
+    if (value != null) {
+      facts.addFacts(fact(value));
+    }
+  }
+
+  private void put(Fact fact) {
+    byte[] key =
+        switch (fact.getBodyCase()) {
+          case POLICY -> new byte[] {POLICY};
+          case NODE -> key(NODE, fact.getNode().getName());
+          case SHARD -> key(SHARD, fact.getShard().getShard());
+          case SALE -> key(SALE, fact.getSale().getSale());
+          case IDS -> key(IDS, fact.getIds().getHouse());
+          case REVOCATION -> revocationKey(fact.getRevocation());
+          case BODY_NOT_SET -> throw new IllegalStateException("a fact from a newer version");
+        };
+    byte[] old = store.get(key);
+    if (old != null) {
+      long replaced = fact(old).getRevision();
+      if (replaced >= fact.getRevision()) {
+        return;
+      }
+      store.delete(key(BY_REVISION, replaced));
+      listings(fact(old)).forEach(store::delete);
+    }
+    byte[] value = fact.toByteArray();
+    store.put(key(BY_REVISION, fact.getRevision()), value);
+    listings(fact).forEach(listing -> store.put(listing, value));
+    store.put(key, value);
+    remember(fact);
+  }
+
+  /** These follow from the newest fact alone, because a copy may never see the earlier ones. */
+  private static Stream<byte[]> listings(Fact fact) {
+    if (fact.hasRevocation()) {
+      return Stream.of(
+          key(REVOCATIONS_BY_REVISION, fact.getRevision()),
+          personKey(fact.getRevocation(), fact.getRevocation().getAt()));
+    }
+    return fact.hasSale()
+        ? houses(fact.getSale()).map(house -> houseKey(house, fact.getRevision()))
+        : Stream.empty();
+  }
+
+  private void remember(Fact fact) {
+    switch (fact.getBodyCase()) {
+      case POLICY -> policy = fact.getPolicy();
+      case NODE -> nodes.put(fact.getNode().getName(), fact.getNode());
+      case SHARD -> remember(fact.getShard());
+      case SALE, IDS, REVOCATION, BODY_NOT_SET -> {}
+    }
+  }
+
+  private void remember(ShardRecord shard) {
+    ShardRecord old = shards.put(shard.getShard(), shard);
+    if (old != null) {
+      Shards.holders(old).forEach(name -> idsOn(name).remove(shard.getShard()));
+    }
+    Shards.holders(shard).forEach(name -> idsOn(name).add(shard.getShard()));
+  }
+
+  private SortedSet<Integer> idsOn(String node) {
+    return shardsByHolder.computeIfAbsent(node, name -> new TreeSet<>());
+  }
+
+  private void advance(long to) {
+    revision = to;
+    store.put(new byte[] {REVISION}, ByteBuffer.allocate(8).putLong(to).array());
+  }
+
+  private static byte[] key(byte kind, long number) {
+    return ByteBuffer.allocate(9).put(kind).putLong(number).array();
+  }
+
+  private static byte[] key(byte kind, String name) {
+    byte[] text = name.getBytes(StandardCharsets.UTF_8);
+    return ByteBuffer.allocate(1 + text.length).put(kind).put(text).array();
+  }
+
+  private static byte[] houseKey(String house, long revision) {
+    return key(BY_HOUSE, List.of(house), revision);
+  }
+
+  private static byte[] revocationKey(Revocation of) {
+    return key(REVOCATION, List.of(of.getHouse(), of.getBy(), of.getKey()), 0);
+  }
+
+  private static byte[] personKey(Revocation of, long at) {
+    String kind = of.getStaff() ? "staff" : "bidder";
+    return key(REVOCATIONS_BY_PERSON, List.of(of.getHouse(), kind, of.getName()), at);
+  }
+
+  private static byte[] key(byte kind, List<String> names, long number) {
+    List<byte[]> texts = names.stream().map(name -> name.getBytes(StandardCharsets.UTF_8)).toList();
+    var key = ByteBuffer.allocate(9 + texts.stream().mapToInt(text -> 4 + text.length).sum());
+    key.put(kind);
+    texts.forEach(text -> key.putInt(text.length).put(text));
+    return key.putLong(number).array();
+  }
+
+  private static Fact fact(byte[] value) {
+    return parse(Fact.parser(), ByteString.copyFrom(value));
+  }
+
+  /** Parses bytes that this code wrote. */
+  static <T> T parse(Parser<T> parser, ByteString bytes) {
+    try {
+      return parser.parseFrom(bytes);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("the directory's data is damaged", e);
+    }
+  }
+}

@@ -1,0 +1,196 @@
+package gavel.directory;
+
+import gavel.protocol.directory.NodeRecord;
+import gavel.protocol.directory.NodeStatus;
+import gavel.protocol.directory.ReplicaStatus;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the directory's owner has heard from the nodes. None of it is logged: a new owner starts
+ * with nothing, and so gives every node the whole delay again before calling it lost.
+ */
+final class NodeReports {
+  private static final double RATE_MEMORY_MILLIS = 10_000;
+
+  private record Report(NodeStatus status, long at) {}
+
+  /** A shard as its owner last described it. */
+  static final class Owned {
+    String owner = "";
+    ReplicaStatus status = ReplicaStatus.getDefaultInstance();
+
+    /** Since when it has had this owner, and every member has been answering. */
+    long steadySince;
+
+    /** Commands a second: between the last two reports, and over about ten seconds. */
+    double burst;
+
+    double rate;
+    private long at;
+  }
+
+  private final DirectoryRecords records;
+  private final LongSupplier clock;
+  private final long replaceAfterMillis;
+  private final long since;
+  private final Map<String, Report> reports = new TreeMap<>();
+  private final Map<Integer, Owned> shards = new HashMap<>();
+  private long lastArrival;
+  private int agreedFormat;
+
+  NodeReports(DirectoryRecords records, LongSupplier clock, long replaceAfterMillis) {
+    this.records = records;
+    this.clock = clock;
+    this.replaceAfterMillis = replaceAfterMillis;
+    since = clock.getAsLong();
+    lastArrival = since;
+  }
+
+  /** Nodes report less often as they multiply, so the owner hears about 200 a second at most. */
+  static long reportPeriodMillis(DirectoryRecords records) {
+    return Math.max(250, 5L * records.nodes().size());
+  }
+
+  /** After this long without a report, a node is no longer up. */
+  static long silenceMillis(DirectoryRecords records) {
+    return 2 * reportPeriodMillis(records) + 1500;
+  }
+
+  void heard(NodeStatus status) {
+    long now = clock.getAsLong();
+    String name = status.getNode().getName();
+    if (status(name) == null) {
+      lastArrival = now;
+    }
+    reports.put(name, new Report(status, now));
+    agreedFormat = Math.max(agreedFormat(), status.getAgreedFormat());
+    if (status.getFormat() > agreedFormat && gatewaysAreUpgraded() && allKnow(status.getFormat())) {
+      agreedFormat = status.getFormat();
+    }
+    for (ReplicaStatus replica : status.getReplicasList()) {
+      Owned shard = shards.computeIfAbsent(replica.getShard(), id -> new Owned());
+      if (replica.getOwner() && replica.getFencingToken() >= shard.status.getFencingToken()) {
+        update(shard, name, replica, now);
+      } else if (shard.owner.equals(name)) {
+        shard.owner = "";
+      }
+    }
+  }
+
+  /**
+   * The newest shard format that all nodes and gateways have known at once, the lost apart. Waiting
+   * for all, and not just for a shard's members, lets replicas be rebuilt on any node during an
+   * upgrade.
+   */
+  int agreedFormat() {
+    return Math.max(agreedFormat, records.agreedFormat());
+  }
+
+  private boolean gatewaysAreUpgraded() {
+    List<NodeStatus> up =
+        reports.values().stream().filter(report -> fresh(report.at)).map(Report::status).toList();
+    return up.stream().allMatch(status -> status.getOldGatewaysCount() == 0)
+        && up.stream().anyMatch(status -> !status.getAwaitsGateways());
+  }
+
+  private boolean allKnow(int format) {
+    return !records.nodes().isEmpty()
+        && records.nodes().stream()
+            .map(NodeRecord::getName)
+            .allMatch(
+                name -> {
+                  Report report = reports.get(name);
+                  return (report != null && report.status.getFormat() >= format)
+                      || health(name) == Placement.Health.LOST;
+                });
+  }
+
+  private static void update(Owned shard, String owner, ReplicaStatus status, long now) {
+    boolean sameOwner =
+        shard.owner.equals(owner) && shard.status.getFencingToken() == status.getFencingToken();
+    if (sameOwner && now > shard.at) {
+      long elapsed = now - shard.at;
+      shard.burst = (status.getCommands() - shard.status.getCommands()) * 1000.0 / elapsed;
+      shard.rate += (shard.burst - shard.rate) * Math.min(1, elapsed / RATE_MEMORY_MILLIS);
+    }
+    if (!sameOwner
+        || !status.getPeersList().stream().allMatch(p -> p.getActive() && p.getProven())) {
+      shard.steadySince = now;
+    }
+    shard.owner = owner;
+    shard.status = status;
+    shard.at = now;
+  }
+
+  /** A node's last report, unless it has since gone silent. */
+  @Nullable NodeStatus status(String node) {
+    Report report = reports.get(node);
+    return report != null && fresh(report.at) ? report.status : null;
+  }
+
+  Map<String, NodeStatus> statuses() {
+    Map<String, NodeStatus> up = new TreeMap<>();
+    reports.forEach(
+        (name, report) -> {
+          if (fresh(report.at)) {
+            up.put(name, report.status);
+          }
+        });
+    return up;
+  }
+
+  /** Null while the shard has no owner that is reporting. */
+  @Nullable Owned owned(int shard) {
+    Owned owned = shards.get(shard);
+    return owned != null && !owned.owner.isEmpty() && fresh(owned.at) ? owned : null;
+  }
+
+  /** Whether any shard was vouched for, and had not been given the bookings when last heard of. */
+  boolean awaitsBooks() {
+    return shards.values().stream().anyMatch(shard -> shard.status.getAwaitsBooks());
+  }
+
+  Placement.Health health(String node) {
+    Report report = reports.get(node);
+    if (report != null && fresh(report.at)) {
+      if (report.status.getFormat() < agreedFormat()) {
+        return Placement.Health.OUTDATED;
+      }
+      return report.status.getLeaving() ? Placement.Health.SILENT : Placement.Health.UP;
+    }
+    long heard = report == null ? since : report.at;
+    return fresh(heard) || clock.getAsLong() - heard < replaceAfterMillis
+        ? Placement.Health.SILENT
+        : Placement.Health.LOST;
+  }
+
+  boolean isCold(String node) {
+    NodeStatus status = status(node);
+    return status != null && status.getCold();
+  }
+
+  boolean hasSuspectDisk(String node) {
+    NodeStatus status = status(node);
+    return status != null && status.getSuspectDisk();
+  }
+
+  /** A name takes a new address only once its old one has had time to report, and has not. */
+  boolean mayMove(String node, String address) {
+    NodeStatus current = status(node);
+    return current == null ? !fresh(since) : current.getNode().getAddress().equals(address);
+  }
+
+  /** Whether nodes have stopped joining and returning, so that a balance struck now would last. */
+  boolean settled() {
+    return !fresh(lastArrival);
+  }
+
+  private boolean fresh(long at) {
+    return clock.getAsLong() - at < silenceMillis(records);
+  }
+}

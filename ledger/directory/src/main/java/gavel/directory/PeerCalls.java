@@ -1,0 +1,51 @@
+package gavel.directory;
+
+import gavel.ports.Deadlines;
+import gavel.ports.Loop;
+import gavel.protocol.directory.Answer;
+import gavel.protocol.directory.Ask;
+import gavel.protocol.directory.Control;
+import gavel.protocol.wire.Node;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** Questions to other ledger nodes. Each gets exactly one answer, if only that time ran out. */
+final class PeerCalls {
+  private static final int MAX_PENDING = 10_000;
+  private static final long TIMEOUT_NANOS = Deadlines.PEER_CALL * 1_000_000;
+  private static final Answer SILENCE = ControlAnswers.unavailable("no answer");
+
+  private final Loop loop;
+  private final BiConsumer<Node, Control> sender;
+  private final Map<Long, Consumer<Answer>> pending = new HashMap<>();
+  private long nextId;
+
+  /** A random first id keeps answers meant for an earlier process from being taken for ours. */
+  PeerCalls(Loop loop, long firstId, BiConsumer<Node, Control> sender) {
+    this.loop = loop;
+    this.nextId = firstId;
+    this.sender = sender;
+  }
+
+  void ask(Node to, Ask ask, Consumer<Answer> done) {
+    if (pending.size() >= MAX_PENDING) {
+      loop.execute(() -> done.accept(SILENCE));
+      return;
+    }
+    long id = nextId++;
+    long deadline = loop.nanos() + TIMEOUT_NANOS;
+    // An answer that waited out a pause in a socket's buffer is no longer news.
+    pending.put(id, answer -> done.accept(loop.nanos() > deadline ? SILENCE : answer));
+    loop.schedule(TIMEOUT_NANOS, () -> answered(id, SILENCE));
+    sender.accept(to, Control.newBuilder().setId(id).setAsk(ask).build());
+  }
+
+  void answered(long id, Answer answer) {
+    Consumer<Answer> done = pending.remove(id);
+    if (done != null) {
+      done.accept(answer);
+    }
+  }
+}

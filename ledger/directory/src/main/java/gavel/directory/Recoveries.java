@@ -1,0 +1,100 @@
+package gavel.directory;
+
+import gavel.ports.Release;
+import gavel.protocol.Epoch;
+import gavel.protocol.directory.Change;
+import gavel.protocol.directory.Fact;
+import gavel.protocol.directory.ShardRecord;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+
+/**
+ * Begins the {@link Epoch} of a restore or a vouch. Every shard's tokens rise to the directory's.
+ */
+public final class Recoveries {
+  private static final Instant ORIGIN = Instant.parse("2026-01-01T00:00:00Z");
+
+  /** Twenty years of these fit in the bits that JSON's numbers leave. */
+  private static final Duration STEP = Duration.ofMinutes(5);
+
+  /** Over a cluster's life, owners change far less often. Twenty years of these fit in an epoch. */
+  private static final Duration ELECTION = Duration.ofMillis(500);
+
+  private Recoveries() {}
+
+  /** What survives cannot know of every epoch, so the clock is what tells them apart. */
+  static long next(long known, Instant now) {
+    return Math.max(known + 1, Duration.between(ORIGIN, now).dividedBy(STEP));
+  }
+
+  /** One step ahead of the clock, so as to outrank a vouch that has just been tried. */
+  public static long forRestore(long known, Instant now) {
+    return next(known, now.plus(STEP));
+  }
+
+  /** A vouch's token, which no owner has reached by now, whatever the disks remember. */
+  static long vouchedToken(long epoch, Instant now) {
+    long elections = Duration.between(ORIGIN, now).dividedBy(ELECTION);
+    return Epoch.start(epoch) + Epoch.VOUCHED + Math.clamp(elections, 0, Epoch.VOUCHED * 3 / 4);
+  }
+
+  /**
+   * Whether a shard may come from a restore, and so must reach a quorum of the replicas that it
+   * should have. A vouch is the operator's word to go on with the disks that there are.
+   */
+  public static boolean mayBeRestored(long fencingToken) {
+    return Epoch.of(fencingToken) > 0 && !Epoch.isVouched(fencingToken);
+  }
+
+  /** The changes that give an empty directory these sales and shards, all on one node. */
+  public static List<Change> rebuild(
+      long epoch, Instant now, List<Fact> facts, String node, String clusterId) {
+    List<Change> changes = new ArrayList<>();
+    changes.add(Change.newBuilder().setEpoch(epoch).build());
+    facts.stream()
+        .filter(Fact::hasPolicy)
+        .map(fact -> fact.getPolicy().toBuilder().setRestoredIn(epoch))
+        .map(policy -> policy.setRestoredAt(now.toEpochMilli()))
+        .map(policy -> policy.setLeastVoters(policy.getReplicas() / 2 + 1))
+        .map(policy -> policy.setParentId(policy.getClusterId()).setClusterId(clusterId))
+        // No older release can link to a cluster that has always had an id.
+        .map(policy -> policy.setFormat(Release.FORMAT))
+        .forEach(policy -> changes.add(Change.newBuilder().setPolicy(policy).build()));
+    for (ShardRecord shard : shards(facts)) {
+      int id = shard.getShard();
+      changes.add(
+          Change.newBuilder()
+              .setCreate(Change.Assign.newBuilder().setShard(id).addWanted(node))
+              .build());
+      changes.add(
+          shard.getState() == ShardRecord.State.ABANDONED
+              ? Change.newBuilder().setAbandon(id).build()
+              : Change.newBuilder()
+                  .setMembership(
+                      Change.Membership.newBuilder().setShard(id).setIndex(1).addVoters(node))
+                  .build());
+    }
+    facts.stream()
+        .filter(Fact::hasSale)
+        .forEach(fact -> changes.add(Change.newBuilder().setPlace(fact.getSale()).build()));
+    facts.stream()
+        .filter(Fact::hasIds)
+        .forEach(fact -> changes.add(Change.newBuilder().setClaimIds(fact.getIds()).build()));
+    facts.stream()
+        .filter(Fact::hasRevocation)
+        .forEach(fact -> changes.add(Change.newBuilder().setRevoke(fact.getRevocation()).build()));
+    return changes;
+  }
+
+  /** Each shard's newest record, in shard order. One that changed while being read is in twice. */
+  public static List<ShardRecord> shards(List<Fact> facts) {
+    var newest = new TreeMap<Integer, ShardRecord>();
+    facts.stream()
+        .filter(Fact::hasShard)
+        .forEach(fact -> newest.put(fact.getShard().getShard(), fact.getShard()));
+    return List.copyOf(newest.values());
+  }
+}

@@ -1,0 +1,79 @@
+package gavel.ledger.disk;
+
+import com.google.protobuf.ByteString;
+import gavel.ports.Store;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** One keyspace of the database, with the changes that have not reached it yet held in memory. */
+public final class Keyspace implements Store {
+  /** The key under which a shard's keyspace says how far it has applied its log. */
+  public static final ByteString APPLIED = ByteString.copyFrom(new byte[] {0});
+
+  private final long id;
+  private final Database database;
+  private final Keyspaces keyspaces;
+  private Unwritten fresh = new Unwritten(0);
+  private Unwritten writing = new Unwritten(0);
+
+  Keyspace(long id, Database database, Keyspaces keyspaces) {
+    this.id = id;
+    this.database = database;
+    this.keyspaces = keyspaces;
+  }
+
+  public long id() {
+    return id;
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    byte[] value = fresh.get(key);
+    if (value == null) {
+      value = writing.get(key);
+    }
+    if (value == null) {
+      return database.get(id, key);
+    }
+    return Database.isDeleted(value) ? null : value;
+  }
+
+  @Override
+  public void put(byte[] key, byte[] value) {
+    keyspaces.changed(this, fresh.writes().isEmpty(), key.length + value.length);
+    fresh.put(key, value);
+  }
+
+  @Override
+  public void delete(byte[] key) {
+    put(key, Database.DELETED);
+  }
+
+  @Override
+  public void scan(byte[] from, byte[] to, Visitor visitor) {
+    var written = new OverlayCursor(database.cursor(id, from, to), writing.between(from, to));
+    try (var cursor = new OverlayCursor(written, fresh.between(from, to))) {
+      boolean wanted = true;
+      while (wanted && cursor.next()) {
+        wanted = visitor.visit(cursor.key(), cursor.value());
+      }
+    }
+  }
+
+  /** Every pair as it is now, whatever is written later. */
+  public Database.Cursor snapshot() {
+    var changes = new TreeMap<>(writing.all());
+    changes.putAll(fresh.all());
+    return new OverlayCursor(database.cursor(id, new byte[0], null), changes);
+  }
+
+  Database.Changes startWrite() {
+    writing = fresh;
+    fresh = new Unwritten(writing.writes().size());
+    return new Database.Changes(id, writing.writes());
+  }
+
+  void finishWrite() {
+    writing = new Unwritten(0);
+  }
+}

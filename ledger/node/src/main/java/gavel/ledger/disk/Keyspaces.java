@@ -1,0 +1,144 @@
+package gavel.ledger.disk;
+
+import gavel.ports.Loop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Hands the changes of every {@link Keyspace} to the database in the background. Changes are taken
+ * between tasks of the loop, so those of one log entry always travel together.
+ */
+public final class Keyspaces {
+  /** The keyspace for what belongs to the node itself, not to a shard. */
+  public static final long LOCAL = 0;
+
+  private static final long IDS_A_MILLI = 10_000;
+  private static final long REPLAY_BYTES = 4L << 20;
+  private static final long GATHER_NANOS = 20_000_000;
+
+  /** More than the largest catalogue, so that saving one gets nobody's bid refused. */
+  private static final long BUSY_BYTES = 48L << 20;
+
+  private static final long MAX_BYTES = 256L << 20;
+
+  private final Loop loop;
+  private final Database database;
+  private List<Keyspace> changed = new ArrayList<>();
+  private List<Runnable> awaitingDisk = new ArrayList<>();
+  private long lastId;
+  private long waitingBytes;
+  private long undurableBytes;
+  private boolean localChanged;
+  private boolean writeUnderWay;
+  private boolean flushOverdue;
+
+  /** Deletes every keyspace but {@link #LOCAL} and those in use: the rest were left by a crash. */
+  public Keyspaces(Loop loop, Database database, List<Long> inUse) {
+    this.loop = loop;
+    this.database = database;
+    lastId = inUse.stream().reduce(LOCAL, Math::max);
+    for (long id : database.keyspaces()) {
+      lastId = Math.max(lastId, id);
+      if (id != LOCAL && !inUse.contains(id)) {
+        database.clear(id);
+      }
+    }
+  }
+
+  /**
+   * Numbers new keyspaces from the time of this start. No number is then used twice, so an old copy
+   * of the database cannot give a shard another's data.
+   */
+  public void numberFrom(long wallMillis) {
+    lastId = Math.max(lastId, wallMillis * IDS_A_MILLI);
+  }
+
+  /** The number of an empty keyspace. */
+  public long newId() {
+    return ++lastId;
+  }
+
+  /** Opens a keyspace. Each is opened at most once in a run. */
+  public Keyspace open(long id) {
+    return new Keyspace(id, database, this);
+  }
+
+  /** Deletes a keyspace that nothing will use again. */
+  public void discard(Keyspace keyspace) {
+    changed.remove(keyspace);
+    database.clear(keyspace.id());
+  }
+
+  /** Fills a keyspace that nothing uses yet, as {@link Database#load} describes. */
+  public void load(
+      Keyspace keyspace, Iterable<Map.Entry<byte[], byte[]>> sorted, boolean last, Runnable done) {
+    database.load(new Database.Changes(keyspace.id(), sorted), last, done);
+  }
+
+  /** Runs {@code done} once every change made so far is on disk. */
+  public void makeDurable(Runnable done) {
+    undurableBytes = 0;
+    localChanged = false;
+    awaitingDisk.add(done);
+    writeSoon();
+  }
+
+  /** Saves the local keyspace, which no log covers, and keeps a restart's replay short. */
+  public void makeDurableIfWorthwhile() {
+    if (localChanged || undurableBytes > REPLAY_BYTES) {
+      makeDurable(() -> {});
+    }
+  }
+
+  /** Whether the database is so far behind that new work should wait. */
+  public boolean isBehind() {
+    return waitingBytes > BUSY_BYTES || flushOverdue;
+  }
+
+  /** Says whether the log has grown long while it waits for {@link #makeDurable}. */
+  void setFlushOverdue(boolean overdue) {
+    flushOverdue = overdue;
+  }
+
+  void changed(Keyspace keyspace, boolean first, int bytes) {
+    waitingBytes += bytes;
+    undurableBytes += bytes;
+    localChanged |= keyspace.id() == LOCAL;
+    if (waitingBytes > MAX_BYTES) {
+      throw new IllegalStateException("the state database has stopped taking writes");
+    }
+    if (first) {
+      changed.add(keyspace);
+      writeSoon();
+    }
+  }
+
+  private void writeSoon() {
+    if (!writeUnderWay) {
+      writeUnderWay = true;
+      loop.schedule(GATHER_NANOS, this::write);
+    }
+  }
+
+  private void write() {
+    List<Keyspace> written = changed;
+    List<Runnable> waiters = awaitingDisk;
+    changed = new ArrayList<>();
+    awaitingDisk = new ArrayList<>();
+    waitingBytes = 0;
+    database.write(
+        written.stream().map(Keyspace::startWrite).toList(),
+        false,
+        () -> {
+          written.forEach(Keyspace::finishWrite);
+          writeUnderWay = false;
+          if (!changed.isEmpty() || !awaitingDisk.isEmpty()) {
+            writeSoon();
+          }
+        });
+    if (!waiters.isEmpty()) {
+      database.write(List.of(), true, () -> waiters.forEach(Runnable::run));
+    }
+  }
+}

@@ -1,0 +1,61 @@
+package gavel.ledger.health;
+
+import gavel.ports.Deadlines;
+import gavel.protocol.wire.PeerHeartbeat;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The extra silence that a node asks its peers to allow while other programs fill its machine. Its
+ * loop then shares a fraction of a core with the collector and compaction, and one turn can outlast
+ * the usual timeout with no shorter stall as a warning.
+ */
+public final class CpuContention {
+  /** So that a burst changes nothing. */
+  private static final int IGNORED_SECONDS = 4;
+
+  private static final int MILLIS_A_SECOND = 125;
+
+  private static final int MOST_SECONDS =
+      IGNORED_SECONDS + (int) Deadlines.CPU_GRACE / MILLIS_A_SECOND;
+
+  private static final int RECOVERY_MULTIPLE = 4;
+
+  private final String self;
+  private final Function<String, @Nullable PeerHeartbeat> lastPeerHeartbeat;
+  private int seconds;
+
+  public CpuContention(String self, Function<String, @Nullable PeerHeartbeat> lastPeerHeartbeat) {
+    this.self = self;
+    this.lastPeerHeartbeat = lastPeerHeartbeat;
+  }
+
+  public void secondPassed(boolean crowded) {
+    seconds = Math.clamp(seconds + (crowded ? 1 : -RECOVERY_MULTIPLE), 0, MOST_SECONDS);
+  }
+
+  /** What this node asks for. */
+  public int graceMillis() {
+    return Math.max(0, seconds - IGNORED_SECONDS) * MILLIS_A_SECOND;
+  }
+
+  /**
+   * What this node allows in one shard. A follower waits only for its leader, so a crowded node
+   * does not slow the replacement of any other.
+   */
+  public int graceFor(@Nullable String leader, List<String> voters) {
+    if (self.equals(leader)) {
+      return voters.stream().mapToInt(this::askedBy).max().orElse(0);
+    }
+    return leader == null ? 0 : askedBy(leader);
+  }
+
+  private int askedBy(String node) {
+    if (node.equals(self)) {
+      return graceMillis();
+    }
+    PeerHeartbeat heartbeat = lastPeerHeartbeat.apply(node);
+    return heartbeat == null ? 0 : heartbeat.getGraceMillis();
+  }
+}

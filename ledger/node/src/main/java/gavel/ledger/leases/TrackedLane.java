@@ -1,0 +1,154 @@
+package gavel.ledger.leases;
+
+import static gavel.ledger.leases.LaneReport.NEVER;
+
+import gavel.ledger.leases.Health.Symptom;
+import gavel.ledger.leases.LaneReport.Stage;
+import gavel.ports.Deadlines;
+import java.util.Locale;
+
+/** One gateway lane, as one shard's owner sees it. */
+final class TrackedLane {
+  /** The legal moves are to the next in this list, and from the last two to the first. */
+  enum Lease {
+    NONE,
+    /** It is waited for already, but is not told until the grant has committed. */
+    GRANTING,
+    HELD,
+    /** It is told that the lease is lost, and is waited for until that is logged. */
+    REVOKED
+  }
+
+  final Health health;
+  LaneReport report;
+
+  /** On the shard's clock. */
+  long grantedAt;
+
+  /** When it last held up an end while it was sick. */
+  long heldUpAt = NEVER;
+
+  /** Whether the node still knows it. */
+  boolean isKnown;
+
+  private Lease lease = Lease.NONE;
+  private long revokedAt;
+
+  /** When it was first heard to know of the revocation. */
+  private long acknowledgedAt = NEVER;
+
+  TrackedLane(LaneReport report) {
+    this.report = report;
+    health = new Health(report.laggedAt());
+  }
+
+  long id() {
+    return report.lane();
+  }
+
+  String gateway() {
+    return report.gateway();
+  }
+
+  Lease lease() {
+    return lease;
+  }
+
+  /** Whether ends wait for it. */
+  boolean isLeased() {
+    return lease != Lease.NONE;
+  }
+
+  /** Whether it keeps the shard's bidders. */
+  boolean takesBids() {
+    return lease == Lease.GRANTING || lease == Lease.HELD;
+  }
+
+  void grant(long stamp) {
+    move(lease == Lease.NONE, Lease.GRANTING);
+    grantedAt = stamp;
+  }
+
+  void confirm() {
+    move(lease == Lease.GRANTING, Lease.HELD);
+  }
+
+  void revoke(long now) {
+    move(lease == Lease.HELD, Lease.REVOKED);
+    revokedAt = now;
+    acknowledgedAt = NEVER;
+  }
+
+  void end() {
+    move(lease == Lease.HELD || lease == Lease.REVOKED, Lease.NONE);
+  }
+
+  private void move(boolean isLegal, Lease next) {
+    if (!isLegal) {
+      throw new IllegalStateException("a lease cannot go from " + lease + " to " + next);
+    }
+    lease = next;
+  }
+
+  /**
+   * Reads the latest report.
+   *
+   * @param answersForBids whether bids that it keeps or turns away count against it
+   */
+  void examine(long now, boolean answersForBids) {
+    if (answersForBids) {
+      report.turnedAway().values().forEach(at -> health.saw(Symptom.REFUSING, at));
+      // Anyone can make a lane keep a bid for less than this, with a token that it cannot check.
+      if (report.heartbeat() - report.answered() > Deadlines.ANSWER) {
+        health.saw(Symptom.LAGGING, report.heardAt());
+      }
+    }
+    health.saw(Symptom.LAGGING, report.laggedAt());
+    if (!isHeardWithin(Deadlines.QUIET, now)) {
+      health.saw(Symptom.SILENT, now);
+    } else if (report.heartbeat() != NEVER && now - report.heartbeat() > Deadlines.QUIET) {
+      health.saw(Symptom.LAGGING, now);
+    }
+    if (acknowledgedAt == NEVER && report.leaseLost() && report.heartbeat() > revokedAt) {
+      acknowledgedAt = now;
+    }
+  }
+
+  boolean isHeardWithin(long millis, long now) {
+    return now - report.heardAt() < millis;
+  }
+
+  boolean wantsLease(long now) {
+    return (report.stage() == Stage.WAY_IN || report.stage() == Stage.ASIDE)
+        && isHeardWithin(Deadlines.QUIET, now);
+  }
+
+  boolean isWayIn(long now) {
+    return takesBids() && report.stage() == Stage.WAY_IN && isHeardWithin(Deadlines.SILENCE, now);
+  }
+
+  long healthyFor(long now) {
+    return Math.min(health.healthyFor(now), now - report.firstHeardAt());
+  }
+
+  /** Whether it has vouched for the last bid that its lease covers. Silence never shows that. */
+  boolean hasReleased() {
+    if (report.stage() == Stage.STOPPED) {
+      return report.heartbeat() != NEVER && report.answered() == report.heartbeat();
+    }
+    return lease == Lease.REVOKED
+        && acknowledgedAt != NEVER
+        && report.answered() >= acknowledgedAt + Deadlines.NOTICE;
+  }
+
+  boolean hasOutstayed(long now) {
+    return lease == Lease.REVOKED && now - revokedAt >= Deadlines.REVOKE;
+  }
+
+  /** A word for operators. */
+  String symptom(long now) {
+    return !health.isSound(now) || isLeased()
+        ? health.symptom().name().toLowerCase(Locale.ROOT)
+        : "recovering";
+  }
+}
