@@ -110,6 +110,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Many gateways in the simulator, and sick ones](many-gateways-in-the-simulator.md)
 - [The checker and the faults](checker.md)
 - [A check from outside](independent-check.md)
+- [Sick gateways, checked from outside](sick-gateway-drills.md)
 - [Two rare alarms from separate checkers](two-false-alarms.md)
 - [What the loosened checks had hidden](loosened-checks.md)
 - [What became of each known bug and lead](known-bugs-of-0.3.0.md)

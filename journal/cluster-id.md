@@ -116,7 +116,7 @@ Each was run on real processes, once unless a number is given.
   Such a process has exactly the inputs that it would have if that cluster were the right one.
 - A rehearsal with the real secrets takes an unpinned receiver from a cluster that is down, since a real restore makes the same calls. It also does if the books last served an earlier cluster, and the live one has settled nothing.
 - Until an upgrade is complete there is no id, so a restore by 0.4.0 can do what it always could. A gateway of 0.5.0 then also believes old disks from before such a restore, which one of 0.4.0 did not.
-- Copies of one cluster's folders have one id, so [former members on old disks](../testing/known-issues/old_disks_form_a_second_group.py) can still form a group.
+- Copies of one cluster's folders have one id, so former members on old disks (`testing/known-issues/old_disks_form_a_second_group.py`) can still form a group.
 
 The check is in the handshake, and adds a read of one field to each message. Its cost in a storm was not measured.
 
