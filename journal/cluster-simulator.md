@@ -141,3 +141,7 @@ the default seeds did not change.
 Most of the time went on warming up a JVM for each bug. On a busy machine, a cold one took 86 s of CPU for 60 seeds, or 49 s with only
 the quick compiler. A warm one ran 60 in about 4 s on six cores. So one JVM now runs every bug's seeds, and swaps the patched class
 in and out. The price is a limit on what a patch may change, and a deprecated JVM option for patches that add or remove a lambda.
+
+The first whole run took 6 min 20 s on six busy cores, and none of its 5,000 seeds caught `reuse-half-loaded-space`, though one of 200 had
+on an earlier commit. A start now numbers its spaces from the wall clock, so an overlooked space wastes room but is hardly ever given out
+again. That comes from reading the code; the earlier catch was not traced. No check looks for wasted room, so only its script catches it.
