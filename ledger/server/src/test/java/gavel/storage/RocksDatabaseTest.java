@@ -33,16 +33,12 @@ class RocksDatabaseTest {
     var changes = List.of(new Database.Changes(1, List.of(Map.entry(new byte[1], new byte[1]))));
     var durable = new Semaphore(0);
     try (var database = new RocksDatabase(folder, Runnable::run, Throwable::printStackTrace)) {
-      int compactors = Env.getDefault().getBackgroundThreads(Priority.LOW);
-      Env.getDefault().setBackgroundThreads(0, Priority.LOW);
-      try {
+      try (var _ = holdCompactions()) {
         for (int flush = 1; flush <= FLUSHES; flush++) {
           database.write(changes, true, durable::release);
           assertThat(durable.tryAcquire(1, TimeUnit.MINUTES)).as("flush %d", flush).isTrue();
         }
         assertThat(folder.toFile().list((_, name) -> name.endsWith(".sst"))).hasSize(FLUSHES);
-      } finally {
-        Env.getDefault().setBackgroundThreads(compactors, Priority.LOW);
       }
     }
   }
@@ -64,15 +60,24 @@ class RocksDatabaseTest {
     var pairs = List.of(Map.entry(new byte[1], new byte[1]), Map.entry(new byte[2], new byte[1]));
     var changes = List.of(new Database.Changes(1, pairs));
     var durable = new Semaphore(0);
-    for (int flush = 1; flush <= FILES_FOR_A_COMPACTION; flush++) {
-      database.write(changes, true, durable::release);
-      assertThat(durable.tryAcquire(1, TimeUnit.MINUTES)).isTrue();
-      if (flush == 1) {
-        try (var tables = Files.newDirectoryStream(folder, "*.sst");
-            var table = FileChannel.open(tables.iterator().next(), StandardOpenOption.WRITE)) {
-          table.write(ByteBuffer.wrap(new byte[] {1, 2, 3, 4}), 4);
+    // A compaction that failed before the last flush had returned would fail that flush too.
+    try (var _ = holdCompactions()) {
+      for (int flush = 1; flush <= FILES_FOR_A_COMPACTION; flush++) {
+        database.write(changes, true, durable::release);
+        assertThat(durable.tryAcquire(1, TimeUnit.MINUTES)).isTrue();
+        if (flush == 1) {
+          try (var tables = Files.newDirectoryStream(folder, "*.sst");
+              var table = FileChannel.open(tables.iterator().next(), StandardOpenOption.WRITE)) {
+            table.write(ByteBuffer.wrap(new byte[] {1, 2, 3, 4}), 4);
+          }
         }
       }
     }
+  }
+
+  private static AutoCloseable holdCompactions() {
+    int compactors = Env.getDefault().getBackgroundThreads(Priority.LOW);
+    Env.getDefault().setBackgroundThreads(0, Priority.LOW);
+    return () -> Env.getDefault().setBackgroundThreads(compactors, Priority.LOW);
   }
 }
