@@ -74,3 +74,29 @@ Too few runs are left to rank the builds under `pages-0.4`. The newer was worse 
 | Watchers who lost or left their gateway | 0, cut off, 0 | cut off, cut off, 1,319 |
 | First set: receipt p99, ms | 1,226, 2,916, 8,405 | 28,213, 25,231, 6,283 |
 | First set: watchers who lost or left their gateway | 0, 0, 0 | 183, 123, 3 |
+
+## With leases and flow control, against 0.4.0
+
+Release 0.4.0 and `5eb41357` alternated three times, the release first, on one otherwise idle 32-vCPU EPYC virtual machine. Each turn played `pages-0.4`
+and then `silent`, each as a new cluster's first storm, with TLS and a fresh seed. The newer build's tool drove both, and no storm reached the limit of 140 s.
+
+    CLUSTER=BUILD/gavel GAVEL_CORES=4 PIN=apart GATEWAYS=2 bench/storm hot-lot --watchers 25000 --bids 1667 --clients KIND
+
+| | `pages-0.4`, 0.4.0 | `pages-0.4`, newer | `silent`, 0.4.0 | `silent`, newer |
+|---|---|---|---|---|
+| Bid-to-screen p50, ms | 343, 255, 362 | 418, 613, 331 | 119, 97, 112 | 114, 129, 94 |
+| Bid-to-screen p99, ms | 1,121, 846, 1,242 | 1,304, 2,112, 895 | 268, 210, 256 | 269, 317, 200 |
+| Receipt p50, ms | 12, 6, 14 | 46, 134, 15 | 3, 3, 3 | 3, 3, 3 |
+| Receipt p99, ms | 74, 63, 122 | 534, 2,556, 112 | 25, 12, 13 | 38, 19, 28 |
+| Close lateness, ms | 10, 10, 13 | 10, 567, 10 | 13, 11, 13 | 11, 14, 12 |
+| Lots given time back | 0, 0, 0 | 0, 1, 0 | 0, 0, 0 | 0, 0, 0 |
+| Watchers who lost or left their gateway | 0, 0, 0 | 0, 425, 5 | 0, 0, 0 | 0, 0, 0 |
+| Cores of the gateways | 2.05, 2.25, 2.13 | 2.19, 2.29, 2.14 | 1.94, 2.00, 2.01 | 1.89, 1.93, 1.94 |
+| Cores of the tool | 1.77, 1.70, 1.84 | 1.69, 1.91, 1.73 | 1.35, 1.50, 1.49 | 1.30, 1.29, 1.47 |
+| A worker's longest stall, ms | 6, 4, 5 | 7, 38, 7 | 15, 11, 8 | 8, 7, 13 |
+
+No storm had an error or a violation, and no gateway lost a lease. **But the earlier result recurs, so it is a regression.** Under `pages-0.4` the newer build's
+receipt p99 was 7 and 40 times the release's in two rounds, and level in the third. The silent load hides it.
+
+The cause is not known, since nothing was profiled. It showed before leases existed, so they are not needed for it. Each gateway's one lane is about full in
+both builds, and the first suspect is the way in which [flow control](flow-control.md) shares a full lane between input and the sweep.
