@@ -17,7 +17,8 @@ async function desk({ cluster, browser }, place) {
   const page = await browser.device();
   await page.goto(`${cluster.gateways[0]}/staff#token=${cluster.staff.token}`);
   await sees(page, "h2", "Sales");
-  await page.goto(`${cluster.gateways[0]}/staff#/${place}`);
+  // Going to the same view would draw it again, and replace a form that the test has begun.
+  if (place) await page.goto(`${cluster.gateways[0]}/staff#/${place}`);
   return page;
 }
 
