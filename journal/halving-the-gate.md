@@ -12,3 +12,8 @@ steps ran in turn, and mostly waited on clocks. On five busy cores, the unit and
 The tree is built once and copied for each step. Maven took the copies' new paths for changes and compiled everything again, until its incremental
 check was switched off there. The browser tests run in three parts, and the timed fault tests run beside the steps that leave the disk alone. The scripts for
 known issues left the gate, since no result of theirs could fail it.
+
+**Result.** In one run on 32 otherwise idle cores, the build took 20 s, the slowest step of the first phase 211 s, and that of the second 300 s: about nine minutes.
+
+The first two runs each exposed a race in a test. A compaction that was meant to fail could do so before the last flush had returned, and so fail that too. A browser
+test went to the view that it was already on, and the second drawing replaced the form that it had filled in.
