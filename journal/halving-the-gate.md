@@ -17,3 +17,6 @@ known issues left the gate, since no result of theirs could fail it.
 
 The first two runs each exposed a race in a test. A compaction that was meant to fail could do so before the last flush had returned, and so fail that too. A browser
 test went to the view that it was already on, and the second drawing replaced the form that it had filled in.
+
+In the third, the fault tests' clusters shared 11 cores, and a ledger fell silent for long enough that a command logged it, which failed a test. Those tests
+have the whole machine again, in a third phase, which adds some minutes.
