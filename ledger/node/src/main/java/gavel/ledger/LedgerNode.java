@@ -1,7 +1,6 @@
 package gavel.ledger;
 
 import gavel.auction.state.Cache;
-import gavel.consensus.Raft;
 import gavel.directory.Agent;
 import gavel.directory.PeerReleases;
 import gavel.ledger.archive.Archive;
@@ -34,7 +33,6 @@ import gavel.ledger.replication.SnapshotSender;
 import gavel.ledger.requests.GatewayRequests;
 import gavel.ledger.requests.GroupCommit;
 import gavel.ledger.requests.InFlightLimit;
-import gavel.ledger.requests.Owner;
 import gavel.ledger.requests.QueueRoom;
 import gavel.ledger.requests.ReadTurns;
 import gavel.ledger.requests.Reconciler;
@@ -49,16 +47,8 @@ import gavel.ports.OwnCluster;
 import gavel.ports.SettlementSink;
 import gavel.protocol.cluster.Affiliation;
 import gavel.protocol.directory.Policy;
-import gavel.protocol.raft.Membership;
-import gavel.protocol.raft.RaftMessage;
-import gavel.protocol.wire.GatewayHeartbeat;
 import gavel.protocol.wire.Message;
-import gavel.protocol.wire.PeerHeartbeat;
-import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.random.RandomGenerator;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,14 +61,10 @@ public final class LedgerNode implements Link.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(LedgerNode.class);
   private static final long HOUSEKEEPING_MILLIS = 3000;
 
-  private final String name;
-  private final String cell;
   private final int format;
   private final Loop loop;
   private final Peers peers;
-  private final SnapshotSender snapshots;
   private final WallClocks wallClocks;
-  private final ElectionTimeout electionTimeout;
   private final CpuContention contention;
   private final Publisher publisher;
   private final Replicas replicas;
@@ -97,12 +83,9 @@ public final class LedgerNode implements Link.Listener {
   private final OwnCluster cluster;
   private final WalWriter walWriter;
   private final Archiver archiver;
-
-  /**
-   * They hold a log that a blank replica lacks, and send none until a peer heartbeat names its
-   * format.
-   */
-  private final Set<String> donors = new TreeSet<>();
+  private final PeerHeartbeats peerHeartbeats;
+  private final PeerMessages peerMessages;
+  private final GatewayHeartbeats gatewayHeartbeats;
 
   /**
    * Reads the disk, and starts running once it is a member of a cluster.
@@ -120,8 +103,7 @@ public final class LedgerNode implements Link.Listener {
       SettlementSink accounts,
       HouseCalls houseCalls,
       @Nullable Archive archive) {
-    this.name = settings.name();
-    cell = settings.place().cell();
+    String name = settings.name();
     this.loop = loop;
     this.cluster = cluster;
     format = settings.format();
@@ -135,12 +117,16 @@ public final class LedgerNode implements Link.Listener {
     walWriter = new WalWriter(name, disk, recovered, keyspaces, random, settings.segmentBytes());
     Keyspace local = keyspaces.open(Keyspaces.LOCAL);
     peers = new Peers(name, loop, network, this, peer -> agent().addressOf(peer));
-    snapshots =
+    var snapshots =
         new SnapshotSender(loop, random, disk.database(), peers, settings.snapshotChunkBytes());
     wallClocks = new WallClocks(loop, name);
     contention = new CpuContention(name, peers::lastPeerHeartbeat);
-    electionTimeout = new ElectionTimeout(loop, settings.electionMillis());
-    publisher = new Publisher(loop, this::heartbeat, this::leaseOf);
+    var electionTimeout = new ElectionTimeout(loop, settings.electionMillis());
+    publisher =
+        new Publisher(
+            loop,
+            () -> gatewayHeartbeats().heartbeat(),
+            (shard, lane) -> gatewayHeartbeats().leaseOf(shard, lane));
     var rehearsalGuard = new RehearsalGuard(houseCalls, () -> agent().policy());
     var services =
         new Services(
@@ -189,6 +175,9 @@ public final class LedgerNode implements Link.Listener {
     boolean predatesIds = hasData && recovered.affiliation().equals(Affiliations.NONE);
     cluster.set(predatesIds ? Affiliations.WITHOUT_ID : recovered.affiliation());
     origins = new Origins(cluster, agent, replicas.all().stream().map(Replica::raft).toList());
+    peerHeartbeats = new PeerHeartbeats(services, replicas, agent, vetting, origins);
+    peerMessages = new PeerMessages(services, replicas, agent, vetting, namesakes, peerHeartbeats);
+    gatewayHeartbeats = new GatewayHeartbeats(services, replicas, origins);
     var restore =
         new OrderedRestore(archive == null ? null : archive.loader(), services, local, replicas);
     joining = new Joining(services, network, cluster, restore, () -> run(keyspaces));
@@ -203,7 +192,7 @@ public final class LedgerNode implements Link.Listener {
     agent.start();
     archiver.start();
     RevocationSaver.start(loop, agent, keyspaces);
-    replicas.start(this::ticked);
+    replicas.start(peerMessages::stalled);
     houseWork.start();
     loop.every(Deadlines.PEER_HEARTBEAT, this::peerHeartbeat);
     publisher.name(agent.holders());
@@ -214,6 +203,10 @@ public final class LedgerNode implements Link.Listener {
     loop.every(HOUSEKEEPING_MILLIS, peers::closeIdle);
     loop.every(HOUSEKEEPING_MILLIS, publisher.lanes()::tidy);
     loop.every(HOUSEKEEPING_MILLIS, relays::closeSilent);
+  }
+
+  private GatewayHeartbeats gatewayHeartbeats() {
+    return gatewayHeartbeats;
   }
 
   private Archiver archiver() {
@@ -257,7 +250,7 @@ public final class LedgerNode implements Link.Listener {
     loneFounder.opened(link);
     switch (link.peerRole()) {
       case LEDGER -> {
-        link.send(peerHeartbeatMessage(link.peer()));
+        link.send(peerHeartbeats.messageFor(link.peer()));
         peers.opened(link);
       }
       case GATEWAY -> publisher.opened(link);
@@ -300,84 +293,13 @@ public final class LedgerNode implements Link.Listener {
       if (!houseWork.refuses(link, message.getControl())) {
         agent.received(link, message.getControl());
       }
-    } else if (link.peerRole() == Link.Role.LEDGER && isBelieved(link, message)) {
-      fromPeer(link.peer(), message);
+    } else if (link.peerRole() == Link.Role.LEDGER) {
+      peerMessages.received(link, message);
     }
-  }
-
-  /** One that is not may still ask the directory, which is how a second process learns to stop. */
-  private boolean isBelieved(Link link, Message message) {
-    if (message.hasPeerHeartbeat()) {
-      vetting.introduced(link, message.getPeerHeartbeat());
-    }
-    if (link.peer().equals(name)
-        || (message.hasReplication() && vetting.isLater(link) && namesakes.isContested(link))
-        || !peers.admits(link)) {
-      return false;
-    }
-    if (message.hasPeerHeartbeat()) {
-      switch (vetting.heard(link, message.getPeerHeartbeat())) {
-        case LATER_GENERATION -> sendPeerHeartbeats();
-        case SENDER_OUTLIVED -> link.send(peerHeartbeatMessage(link.peer()));
-        case OUTLIVED -> {
-          replicas.all().forEach(replica -> replica.drive(Raft::distrust));
-          peers.sendOnEveryLink(peerHeartbeatMessage(fellows()));
-        }
-        case NONE -> {}
-      }
-    } else if (message.hasReplication() && vetting.takesPart(link)) {
-      sendPeerHeartbeats();
-    }
-    return !vetting.isOutlived(link);
   }
 
   private void expectEntry(int bytes) {
     largeEntries.expect(bytes);
-  }
-
-  private void fromPeer(String peer, Message message) {
-    switch (message.getBodyCase()) {
-      case REPLICATION -> {
-        Replica replica = replicas.getOrCreate(message.getReplication().getShard());
-        RaftMessage raft = message.getReplication().getRaft();
-        if (raft.getSurveyReply().getLast().getIndex() > 0 && isBlank(replica)) {
-          donors.add(peer);
-        }
-        if (!raft.hasSurvey() || vetting.mayAnswerSurvey(peer)) {
-          replica.receive(peer, raft);
-        }
-      }
-      case SNAPSHOT_CHUNK ->
-          replicas
-              .getOrCreate(message.getSnapshotChunk().getShard())
-              .receiver()
-              .received(peer, message.getSnapshotChunk());
-      case SNAPSHOT_ACK -> snapshots.acknowledged(peer, message.getSnapshotAck());
-      case PEER_HEARTBEAT -> {
-        peers.heard(peer, message.getPeerHeartbeat());
-        replicas.diskHealth().heard(peer, message.getPeerHeartbeat());
-        long silence = wallClocks.heard(peer, message.getPeerHeartbeat().getWallTime());
-        if (!isWarmingUpAside(peer, message.getPeerHeartbeat().getCold())) {
-          stalled(silence - Deadlines.PEER_HEARTBEAT);
-        }
-      }
-      default -> {}
-    }
-  }
-
-  private void ticked(long lateMillis) {
-    stalled(lateMillis);
-  }
-
-  private void stalled(long millis) {
-    if (!isWarmingUpAside(name, agent.isCold())) {
-      electionTimeout.late(millis);
-    }
-  }
-
-  /** Such a node stalls, but only for a while, and that says nothing about any owner. */
-  private boolean isWarmingUpAside(String node, boolean cold) {
-    return cold && replicas.all().stream().noneMatch(each -> node.equals(each.raft().leader()));
   }
 
   @Override
@@ -404,10 +326,8 @@ public final class LedgerNode implements Link.Listener {
       replica.setAbandoned(agent.isAbandoned(replica.shard()));
     }
     agent.setSuspectDisk(replicas.diskHealth().isSuspect());
-    if (replicas.all().stream().noneMatch(LedgerNode::isBlank)) {
-      donors.clear();
-    }
-    sendPeerHeartbeats();
+    peerHeartbeats.forgetDonorsIfFilled();
+    peerHeartbeats.send();
   }
 
   /** The directory's policy ends a founding, and brings its id to a cluster that had none. */
@@ -429,87 +349,5 @@ public final class LedgerNode implements Link.Listener {
       cluster.set(next.build());
       walWriter.addAffiliation(cluster.get(), () -> {});
     }
-  }
-
-  private static boolean isBlank(Replica replica) {
-    return replica.raft().membership().getVotersCount() == 0;
-  }
-
-  private void sendPeerHeartbeats() {
-    Set<String> nodes = fellows();
-    nodes.addAll(vetting.untold());
-    nodes.addAll(donors);
-    Message peerHeartbeat = peerHeartbeatMessage(nodes);
-    nodes.forEach(node -> peers.send(node, peerHeartbeat));
-  }
-
-  private Set<String> fellows() {
-    Set<String> fellows = new TreeSet<>();
-    for (Replica replica : replicas.all()) {
-      Membership members = replica.raft().membership();
-      fellows.addAll(members.getVotersList());
-      fellows.addAll(members.getLearnersList());
-    }
-    fellows.remove(name);
-    return fellows;
-  }
-
-  private Message peerHeartbeatMessage(String to) {
-    Set<String> others = fellows();
-    others.add(to);
-    PeerHeartbeat.Builder heartbeat = peerHeartbeatAbout(others);
-    vetting.remind(heartbeat, to);
-    return Message.newBuilder().setPeerHeartbeat(heartbeat).build();
-  }
-
-  private Message peerHeartbeatMessage(Set<String> others) {
-    return Message.newBuilder().setPeerHeartbeat(peerHeartbeatAbout(others)).build();
-  }
-
-  private PeerHeartbeat.Builder peerHeartbeatAbout(Set<String> others) {
-    PeerHeartbeat.Builder heartbeat =
-        PeerHeartbeat.newBuilder()
-            .setWallTime(loop.wallMillis())
-            .setLeaving(agent.isLeaving())
-            .setCold(agent.isCold())
-            .setFormat(format)
-            .setGraceMillis(contention.graceMillis());
-    replicas.diskHealth().describe(heartbeat);
-    vetting.describe(heartbeat, others);
-    origins.describe(heartbeat);
-    return heartbeat;
-  }
-
-  private GatewayHeartbeat.Lease leaseOf(int shard, long lane) {
-    Replica replica = replicas.get(shard);
-    Owner owner = replica == null ? null : replica.owner();
-    return owner == null ? GatewayHeartbeat.Lease.PENDING : owner.leaseOf(lane);
-  }
-
-  private GatewayHeartbeat.Builder heartbeat() {
-    GatewayHeartbeat.Builder heartbeat = GatewayHeartbeat.newBuilder().setNode(name).setCell(cell);
-    origins.own().ifPresent(origin -> heartbeat.setRestoredIn(origin.getRestoredIn()));
-    var times = LongStream.builder();
-    for (Replica replica : replicas.all()) {
-      if (replica.clock().isSet()) {
-        times.add(replica.clock().now());
-      }
-      Owner owner = replica.owner();
-      if (owner != null) {
-        List<String> voters = replica.raft().membership().getVotersList();
-        heartbeat.addOwned(
-            GatewayHeartbeat.Owned.newBuilder()
-                .setShard(replica.shard())
-                .setFencingToken(owner.fencingToken())
-                .setFormat(owner.format())
-                .setTime(replica.clock().now())
-                .addAllReplicas(voters.stream().map(peers::node).toList()));
-      } else if (!cell.isEmpty() && !replica.raft().removed()) {
-        heartbeat.addFollowed(replica.shard());
-      }
-    }
-    // The median, so that one shard whose clocks are wrong does not speak for the node.
-    long[] sorted = times.build().sorted().toArray();
-    return heartbeat.setTime(sorted.length == 0 ? loop.wallMillis() : sorted[sorted.length / 2]);
   }
 }

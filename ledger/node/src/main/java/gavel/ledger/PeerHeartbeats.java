@@ -1,0 +1,114 @@
+package gavel.ledger;
+
+import gavel.directory.Agent;
+import gavel.ledger.health.CpuContention;
+import gavel.ledger.peers.Origins;
+import gavel.ledger.peers.Peers;
+import gavel.ledger.peers.Vetting;
+import gavel.ledger.replication.Replica;
+import gavel.ledger.replication.Replicas;
+import gavel.ports.Loop;
+import gavel.protocol.raft.Membership;
+import gavel.protocol.raft.RaftMessage;
+import gavel.protocol.wire.Message;
+import gavel.protocol.wire.PeerHeartbeat;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** What a node tells other ledger nodes of itself, and which of them it tells. */
+final class PeerHeartbeats {
+  private final String name;
+  private final int format;
+  private final Loop loop;
+  private final Peers peers;
+  private final CpuContention contention;
+  private final Replicas replicas;
+  private final Agent agent;
+  private final Vetting vetting;
+  private final Origins origins;
+
+  /**
+   * They hold a log that a blank replica lacks, and send none until a peer heartbeat names its
+   * format.
+   */
+  private final Set<String> donors = new TreeSet<>();
+
+  PeerHeartbeats(
+      Services services, Replicas replicas, Agent agent, Vetting vetting, Origins origins) {
+    name = services.settings().name();
+    format = services.settings().format();
+    loop = services.loop();
+    peers = services.peers();
+    contention = services.contention();
+    this.replicas = replicas;
+    this.agent = agent;
+    this.vetting = vetting;
+    this.origins = origins;
+  }
+
+  /** Call before a replica takes a message. */
+  void noteDonor(String peer, Replica replica, RaftMessage message) {
+    if (message.getSurveyReply().getLast().getIndex() > 0 && isBlank(replica)) {
+      donors.add(peer);
+    }
+  }
+
+  void forgetDonorsIfFilled() {
+    if (!donors.isEmpty() && replicas.all().stream().noneMatch(PeerHeartbeats::isBlank)) {
+      donors.clear();
+    }
+  }
+
+  void sendOnEveryLink() {
+    peers.sendOnEveryLink(messageAbout(fellows()));
+  }
+
+  private static boolean isBlank(Replica replica) {
+    return replica.raft().membership().getVotersCount() == 0;
+  }
+
+  void send() {
+    Set<String> nodes = fellows();
+    nodes.addAll(vetting.untold());
+    nodes.addAll(donors);
+    Message peerHeartbeat = messageAbout(nodes);
+    nodes.forEach(node -> peers.send(node, peerHeartbeat));
+  }
+
+  private Set<String> fellows() {
+    Set<String> fellows = new TreeSet<>();
+    for (Replica replica : replicas.all()) {
+      Membership members = replica.raft().membership();
+      fellows.addAll(members.getVotersList());
+      fellows.addAll(members.getLearnersList());
+    }
+    fellows.remove(name);
+    return fellows;
+  }
+
+  Message messageFor(String to) {
+    Set<String> others = fellows();
+    others.add(to);
+    PeerHeartbeat.Builder heartbeat = peerHeartbeatAbout(others);
+    vetting.remind(heartbeat, to);
+    return Message.newBuilder().setPeerHeartbeat(heartbeat).build();
+  }
+
+  private Message messageAbout(Set<String> others) {
+    return Message.newBuilder().setPeerHeartbeat(peerHeartbeatAbout(others)).build();
+  }
+
+  private PeerHeartbeat.Builder peerHeartbeatAbout(Set<String> others) {
+    PeerHeartbeat.Builder heartbeat =
+        PeerHeartbeat.newBuilder()
+            .setWallTime(loop.wallMillis())
+            .setLeaving(agent.isLeaving())
+            .setCold(agent.isCold())
+            .setFormat(format)
+            .setGraceMillis(contention.graceMillis());
+    replicas.diskHealth().describe(heartbeat);
+    vetting.describe(heartbeat, others);
+    origins.describe(heartbeat);
+    return heartbeat;
+  }
+}

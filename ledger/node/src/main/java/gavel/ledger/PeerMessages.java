@@ -1,0 +1,123 @@
+package gavel.ledger;
+
+import gavel.consensus.Raft;
+import gavel.directory.Agent;
+import gavel.ledger.closing.WallClocks;
+import gavel.ledger.health.ElectionTimeout;
+import gavel.ledger.peers.Namesakes;
+import gavel.ledger.peers.Peers;
+import gavel.ledger.peers.Vetting;
+import gavel.ledger.replication.Replica;
+import gavel.ledger.replication.Replicas;
+import gavel.ledger.replication.SnapshotSender;
+import gavel.ports.Deadlines;
+import gavel.ports.Link;
+import gavel.protocol.raft.RaftMessage;
+import gavel.protocol.wire.Message;
+
+/**
+ * Vets what other ledger nodes send, and hands it to the replicas and to those who judge health.
+ */
+final class PeerMessages {
+  private final String name;
+  private final Peers peers;
+  private final SnapshotSender snapshots;
+  private final WallClocks wallClocks;
+  private final ElectionTimeout electionTimeout;
+  private final Replicas replicas;
+  private final Agent agent;
+  private final Vetting vetting;
+  private final Namesakes namesakes;
+  private final PeerHeartbeats heartbeats;
+
+  PeerMessages(
+      Services services,
+      Replicas replicas,
+      Agent agent,
+      Vetting vetting,
+      Namesakes namesakes,
+      PeerHeartbeats heartbeats) {
+    name = services.settings().name();
+    peers = services.peers();
+    snapshots = services.snapshots();
+    wallClocks = services.wallClocks();
+    electionTimeout = services.electionTimeout();
+    this.replicas = replicas;
+    this.agent = agent;
+    this.vetting = vetting;
+    this.namesakes = namesakes;
+    this.heartbeats = heartbeats;
+  }
+
+  void received(Link link, Message message) {
+    if (isBelieved(link, message)) {
+      fromPeer(link.peer(), message);
+    }
+  }
+
+  /** One that is not may still ask the directory, which is how a second process learns to stop. */
+  private boolean isBelieved(Link link, Message message) {
+    if (message.hasPeerHeartbeat()) {
+      vetting.introduced(link, message.getPeerHeartbeat());
+    }
+    if (link.peer().equals(name)
+        || (message.hasReplication() && vetting.isLater(link) && namesakes.isContested(link))
+        || !peers.admits(link)) {
+      return false;
+    }
+    if (message.hasPeerHeartbeat()) {
+      switch (vetting.heard(link, message.getPeerHeartbeat())) {
+        case LATER_GENERATION -> heartbeats.send();
+        case SENDER_OUTLIVED -> link.send(heartbeats.messageFor(link.peer()));
+        case OUTLIVED -> {
+          replicas.all().forEach(replica -> replica.drive(Raft::distrust));
+          heartbeats.sendOnEveryLink();
+        }
+        case NONE -> {}
+      }
+    } else if (message.hasReplication() && vetting.takesPart(link)) {
+      heartbeats.send();
+    }
+    return !vetting.isOutlived(link);
+  }
+
+  private void fromPeer(String peer, Message message) {
+    switch (message.getBodyCase()) {
+      case REPLICATION -> {
+        Replica replica = replicas.getOrCreate(message.getReplication().getShard());
+        RaftMessage raft = message.getReplication().getRaft();
+        heartbeats.noteDonor(peer, replica, raft);
+        if (!raft.hasSurvey() || vetting.mayAnswerSurvey(peer)) {
+          replica.receive(peer, raft);
+        }
+      }
+      case SNAPSHOT_CHUNK ->
+          replicas
+              .getOrCreate(message.getSnapshotChunk().getShard())
+              .receiver()
+              .received(peer, message.getSnapshotChunk());
+      case SNAPSHOT_ACK -> snapshots.acknowledged(peer, message.getSnapshotAck());
+      case PEER_HEARTBEAT -> {
+        peers.heard(peer, message.getPeerHeartbeat());
+        replicas.diskHealth().heard(peer, message.getPeerHeartbeat());
+        long silence = wallClocks.heard(peer, message.getPeerHeartbeat().getWallTime());
+        if (!isWarmingUpAside(peer, message.getPeerHeartbeat().getCold())) {
+          stalled(silence - Deadlines.PEER_HEARTBEAT);
+        }
+      }
+      default -> {}
+    }
+  }
+
+  /** Notes how much later than expected a peer heartbeat, or this node's own tick, has come. */
+  void stalled(long millis) {
+    if (!isWarmingUpAside(name, agent.isCold())) {
+      electionTimeout.late(millis);
+    }
+  }
+
+  /** Such a node stalls, but only for a while, and that says nothing about any owner. */
+  private boolean isWarmingUpAside(String node, boolean cold) {
+    return cold && replicas.all().stream().noneMatch(each -> node.equals(each.raft().leader()));
+  }
+}
