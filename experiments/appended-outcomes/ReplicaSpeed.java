@@ -1,5 +1,6 @@
 import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
+import gavel.auction.OwnerCommands;
 import gavel.auction.bidding.BidRequest;
 import gavel.auction.bidding.FlatBids;
 import gavel.ledger.disk.Keyspaces;
@@ -32,7 +33,7 @@ void main(String[] args) throws Exception {
   RocksDatabase.loadLibrary();
   folder = Files.createTempDirectory("replica-speed");
   open();
-  machine.apply(1, now, List.of(AuctionMachine.upgrade()));
+  machine.apply(1, now, List.of(OwnerCommands.upgrade()));
   new Crowd("warm", 4, 2_000, false).bid(null, 100_000, 800_000);
   switch (args[0]) {
     case "bids" -> {

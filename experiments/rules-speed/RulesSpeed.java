@@ -1,5 +1,6 @@
 import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
+import gavel.auction.OwnerCommands;
 import gavel.ledger.disk.Keyspaces;
 import gavel.ports.Loop;
 import gavel.ports.Store;
@@ -97,7 +98,7 @@ void restart() {
   long wall = System.nanoTime();
   machine = new AuctionMachine(store, AuctionMachine.Listener.NONE);
   now += 300_000;
-  apply(List.of(AuctionMachine.takeOver(false)));
+  apply(List.of(OwnerCommands.takeOver(false)));
   apply(List.of(bid(last, "7", "b", 100)));
   System.out.printf("first answer after %.1f ms%n", (System.nanoTime() - wall) / 1e6);
   closeDue();
@@ -107,7 +108,7 @@ void restart() {
 
 void closeDue() {
   while (machine.nextDeadline() <= now) {
-    apply(List.of(AuctionMachine.closeDue(BATCH)));
+    apply(List.of(OwnerCommands.closeDue(BATCH)));
   }
 }
 

@@ -3,7 +3,6 @@ package gavel.auction;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.auction.bidding.BidRequest;
-import gavel.auction.bidding.EndOfSale;
 import gavel.auction.bidding.FlatBids;
 import gavel.auction.bidding.OnlineBids;
 import gavel.auction.bidding.Outcome;
@@ -13,15 +12,9 @@ import gavel.auction.catalogue.Registry;
 import gavel.auction.house.HouseDesk;
 import gavel.auction.query.Queries;
 import gavel.auction.query.Views;
-import gavel.auction.settlement.BooksPositions;
 import gavel.auction.settlement.Clearance;
-import gavel.auction.settlement.Comparison;
-import gavel.auction.settlement.Disputes;
-import gavel.auction.settlement.LostVoids;
-import gavel.auction.settlement.NamedReoffers;
 import gavel.auction.settlement.PendingSettlements;
 import gavel.auction.settlement.Reconciliation;
-import gavel.auction.settlement.Resending;
 import gavel.auction.settlement.Settlements;
 import gavel.auction.state.Cache;
 import gavel.auction.state.Code;
@@ -34,11 +27,9 @@ import gavel.auction.state.Timers;
 import gavel.auction.state.WorkingSet;
 import gavel.ports.StateMachine;
 import gavel.ports.Store;
-import gavel.protocol.Epoch;
 import gavel.protocol.auction.BooksGiven;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.LeaseTable;
-import gavel.protocol.auction.OwnerCommand;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.Settlement;
@@ -105,12 +96,9 @@ public final class AuctionMachine implements StateMachine {
   private final Shard shard;
   private final Timers timers;
   private final PendingSettlements pendingSettlements;
-  private final Settlements settlements;
   private final Reconciliation reconciliation;
-  private final Disputes disputes;
-  private final BooksPositions positions;
   private final Views views;
-  private final Installer installer;
+  private final OwnerDuties ownerDuties;
   private final Commands commands;
   private final Queries queries;
   private final HouseDesk houses;
@@ -127,119 +115,18 @@ public final class AuctionMachine implements StateMachine {
     timers = new Timers(workingSet);
     var registry = new Registry(workingSet);
     pendingSettlements = new PendingSettlements(workingSet);
-    settlements = new Settlements(workingSet, timers, pendingSettlements);
+    var settlements = new Settlements(workingSet, timers, pendingSettlements);
     views = new Views(workingSet, settlements);
     reconciliation =
         new Reconciliation(workingSet, timers, registry, settlements, pendingSettlements);
-    disputes = new Disputes(workingSet);
-    positions = new BooksPositions(shard.state);
     var catalogue = new CatalogueEdits(workingSet, timers, views, reconciliation);
-    installer = new Installer(workingSet, catalogue, registry);
+    var installer = new Installer(workingSet, catalogue, registry);
     commands = new Commands(workingSet, timers, registry, settlements, views, catalogue, installer);
     queries = new Queries(workingSet, settlements, views, commands::answered);
     houses = new HouseDesk(workingSet);
-  }
-
-  /** A new owner's first command. Unless planned, the time since the last entry is a gap. */
-  public static ByteString takeOver(boolean planned) {
-    return takeOver(planned, 0);
-  }
-
-  /** The same. A shard that an earlier build took to this format gets that format's later rules. */
-  public static ByteString takeOver(boolean planned, int format) {
-    return command(withLaterRules(format).setTakeOver(planned));
-  }
-
-  private static OwnerCommand.Builder withLaterRules(int format) {
-    return OwnerCommand.newBuilder()
-        .setListReserves(format >= 3)
-        .setLevel(format >= 4 ? Rules.LEVEL : 0);
-  }
-
-  /** Applies later entries by the rules of {@link #FORMAT}. Every replica must know them. */
-  public static ByteString upgrade() {
-    return upgrade(FORMAT);
-  }
-
-  public static ByteString upgrade(int format) {
-    return command(withLaterRules(format).setUpgrade(format));
-  }
-
-  /**
-   * Closes up to {@code max} lots whose ends were final at the previous entry. Propose it once
-   * {@link #heard} has reached {@link #nextDeadline}.
-   */
-  public static ByteString closeDue(int max) {
-    return command(OwnerCommand.newBuilder().setCloseDue(max));
-  }
-
-  /** Records that the accounts system has taken the settlements with these sequences. */
-  public static ByteString settled(List<Long> sequences) {
-    return command(
-        OwnerCommand.newBuilder()
-            .setSettled(OwnerCommand.Settled.newBuilder().addAllSequences(sequences)));
-  }
-
-  /**
-   * After a restore from backup: pauses every sale, and lifts every version above those of earlier
-   * epochs. It does nothing unless the epoch is above the stored one.
-   *
-   * @param epoch below 2^21, and above any that this shard has had, in the backup or since
-   */
-  public static ByteString restored(long epoch) {
-    if (epoch < 1 || epoch > Epoch.MAX) {
-      throw new IllegalArgumentException("an epoch is from 1 to " + Epoch.MAX);
-    }
-    return command(OwnerCommand.newBuilder().setRestored(epoch));
-  }
-
-  /**
-   * After {@link #restored} or a vouch: the accounts system had booked this settlement or
-   * adjustment. The lot closes, or is adjusted, exactly as booked, and it is not delivered again.
-   * Give a lot's settlement before its adjustments. The Result is empty, a refusal, or the
-   * undelivered settlement or adjustment that the booking has overruled.
-   */
-  public static ByteString booked(Settlement settlement) {
-    // A shard that is still in format 3 then leaves a lost void as it is.
-    var word = OwnerCommand.LostReoffer.getDefaultInstance();
-    return command(OwnerCommand.newBuilder().setBooked(settlement).setLostReoffer(word));
-  }
-
-  /**
-   * Before any booking or resend, and before any bid that may meet a close which one will overrule.
-   */
-  public static ByteString overruleFully() {
-    return command(OwnerCommand.newBuilder().setOverruleFully(true).setFollowLostLots(true));
-  }
-
-  /** After the last of a sale's bookings: ends the restore's pause if no lot is left to sell. */
-  public static ByteString reconciled(String sale) {
-    return command(OwnerCommand.newBuilder().setReconciled(sale));
-  }
-
-  /** After the last of all bookings: lets staff go on after a vouch in this epoch or before it. */
-  public static ByteString booksRead(long epoch) {
-    return command(OwnerCommand.newBuilder().setBooksRead(epoch));
-  }
-
-  /** Instead of {@link #booksRead}, which the owner then logs once the receiver has been fenced. */
-  public static ByteString booksGiven(BooksGiven given) {
-    return command(OwnerCommand.newBuilder().setBooksGiven(given));
-  }
-
-  /** {@link #booksGiven} for a restore, which decides no bid until it is confirmed. */
-  public static ByteString restoreHeld(BooksGiven given) {
-    return booksGiven(
-        given.toBuilder().setRestored(true).setHoldsBids(true).setHoldsBidsInAVouch(true).build());
-  }
-
-  /**
-   * Delivers the settlements of some of a sale's lots again. The Result has a page of no lots.
-   * Unless its {@code next} is empty, go on after that.
-   */
-  public static ByteString resend(String sale, String after) {
-    var resend = OwnerCommand.Resend.newBuilder().setSale(sale).setAfter(after);
-    return command(OwnerCommand.newBuilder().setResend(resend.setLostVoidsFirst(true)));
+    ownerDuties =
+        new OwnerDuties(
+            workingSet, timers, pendingSettlements, settlements, reconciliation, installer, houses);
   }
 
   /** Applies an entry for which nothing was delayed. */
@@ -356,7 +243,7 @@ public final class AuctionMachine implements StateMachine {
 
   /**
    * No lot is due before this; {@code Long.MAX_VALUE} if there are no timers. It may be early, in
-   * which case {@link #closeDue} closes nothing and moves it on.
+   * which case {@link OwnerCommands#closeDue} closes nothing and moves it on.
    */
   public long nextDeadline() {
     return timers.nextDeadline();
@@ -403,7 +290,10 @@ public final class AuctionMachine implements StateMachine {
     return shard.isNewVouch(fencingToken);
   }
 
-  /** Whether staff's commands are refused and no lot is shown, until {@link #booksRead}. */
+  /**
+   * Whether staff's commands are refused and no lot is shown, until {@link
+   * OwnerCommands#booksRead}.
+   */
   public boolean awaitsBooks() {
     return shard.state.getAwaitsBooks();
   }
@@ -510,73 +400,6 @@ public final class AuctionMachine implements StateMachine {
     if (command.hasActor()) {
       return Code.FORBIDDEN.result("only the shard's owner may send this").toByteString();
     }
-    return apply(command.getOwner()).toByteString();
-  }
-
-  private Result apply(OwnerCommand command) {
-    switch (command.getBodyCase()) {
-      case TAKE_OVER -> {
-        if (!command.getTakeOver()) {
-          shard.recordGap();
-        }
-      }
-      case CLOSE_DUE ->
-          timers.closeDue(
-              command.getCloseDue(),
-              settlements::closeOnTime,
-              installer,
-              new EndOfSale(workingSet, settlements));
-      case SETTLED -> {
-        pendingSettlements.delivered(command.getSettled().getSequencesList());
-        positions.note(command.getSettled());
-      }
-      case REFUSED -> pendingSettlements.refused(command.getRefused());
-      case RESENDING -> positions.resending(command.getResending());
-      case FENCE_DOUBTED -> disputes.fenceDoubted(command.getFenceDoubted());
-      case FENCE_SHOWN -> disputes.fenceShown(command.getFenceShown());
-      case RESTORED -> {
-        long epoch = command.getRestored();
-        if (epoch > shard.state.getEpoch() && epoch <= Epoch.MAX) {
-          shard.recordRestore(epoch);
-          positions.forget();
-        }
-      }
-      case BOOKED -> {
-        if (shard.rules().holdsDisputedCharges()) {
-          return new Comparison(workingSet, reconciliation).booked(command.getBooked(), installer);
-        }
-        return command.hasLostReoffer()
-            ? new NamedReoffers(workingSet, pendingSettlements, reconciliation)
-                .booked(command.getBooked(), command.getLostReoffer(), installer)
-            : reconciliation.booked(command.getBooked(), installer);
-      }
-      case GAP -> shard.recordGap(command.getGap());
-      case HOUSE -> houses.apply(command.getHouse());
-      case LEASES -> shard.setLeases(command.getLeases());
-      case RECONCILED -> reconciliation.reconciled(command.getReconciled());
-      case RESEND -> {
-        return new Resending(workingSet, pendingSettlements).step(command.getResend());
-      }
-      case BOOKS_READ -> shard.booksRead(command.getBooksRead());
-      case BOOKS_GIVEN -> shard.booksGiven(command.getBooksGiven());
-      case OVERRULE_FULLY -> shard.overruleFully(command.getFollowLostLots());
-      case UPGRADE -> {
-        boolean guessed = shard.rules().guessesReoffers();
-        shard.upgrade(command.getUpgrade());
-        if (guessed && !shard.rules().guessesReoffers()) {
-          new LostVoids(workingSet, pendingSettlements).notePending();
-        }
-      }
-      case BODY_NOT_SET -> {}
-    }
-    shard.raiseLevel(command.getLevel());
-    if (command.getListReserves()) {
-      shard.listReserves();
-    }
-    return Result.getDefaultInstance();
-  }
-
-  public static ByteString command(OwnerCommand.Builder owner) {
-    return Command.newBuilder().setOwner(owner).build().toByteString();
+    return ownerDuties.apply(command.getOwner()).toByteString();
   }
 }

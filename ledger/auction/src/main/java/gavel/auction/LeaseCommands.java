@@ -10,7 +10,7 @@ public final class LeaseCommands {
 
   /** Replaces the shard's table of leases. */
   public static ByteString table(LeaseTable table) {
-    return AuctionMachine.command(OwnerCommand.newBuilder().setLeases(table));
+    return OwnerCommands.command(OwnerCommand.newBuilder().setLeases(table));
   }
 
   /**
@@ -22,6 +22,6 @@ public final class LeaseCommands {
    */
   public static ByteString gap(String sale, long from, long since) {
     var gap = OwnerCommand.Gap.newBuilder().setSale(sale).setFrom(from).setSince(since);
-    return AuctionMachine.command(OwnerCommand.newBuilder().setGap(gap.setUnlimited(true)));
+    return OwnerCommands.command(OwnerCommand.newBuilder().setGap(gap.setUnlimited(true)));
   }
 }

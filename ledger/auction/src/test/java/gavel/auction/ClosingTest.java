@@ -70,9 +70,9 @@ class ClosingTest {
     room.tickUntil(at("19:59:59.999"));
     room.now = at("20:00:01");
 
-    room.entry(AuctionMachine.closeDue(10));
+    room.entry(OwnerCommands.closeDue(10));
     assertThat(room.view("1").getStatus()).isEqualTo(LotStatus.OPEN);
-    room.entry(AuctionMachine.closeDue(10));
+    room.entry(OwnerCommands.closeDue(10));
     assertThat(room.view("1").getStatus()).isEqualTo(LotStatus.PASSED);
   }
 
@@ -101,8 +101,8 @@ class ClosingTest {
     assertThat(pending).extracting(Settlement::getLot).containsExactly("1", "2", "3");
     assertThat(room.machine.pendingSettlements(1, 1)).containsExactly(pending.get(1));
 
-    room.entry(AuctionMachine.settled(List.of(2L, 2L, 99L)));
-    room.entry(AuctionMachine.settled(List.of(2L)));
+    room.entry(OwnerCommands.settled(List.of(2L, 2L, 99L)));
+    room.entry(OwnerCommands.settled(List.of(2L)));
 
     var nextOwner = new AuctionMachine(room.store, AuctionMachine.Listener.NONE);
     assertThat(nextOwner.pendingSettlements(0, 10)).containsExactly(pending.get(0), pending.get(2));
@@ -119,9 +119,9 @@ class ClosingTest {
     room.send(room.staff().setSale("other").setPutLot(lot("1").setEndsAt(at("20:00:01"))));
     room.tickUntil(at("20:00:02"));
 
-    room.entry(AuctionMachine.closeDue(10));
+    room.entry(OwnerCommands.closeDue(10));
     assertThat(room.machine.unsettledLots()).isEqualTo(10);
-    room.entry(AuctionMachine.closeDue(10));
+    room.entry(OwnerCommands.closeDue(10));
     assertThat(room.machine.pendingSettlements(10, 1).getFirst().getSale()).isEqualTo("other");
   }
 

@@ -31,7 +31,7 @@ class FoldingCostTest {
   @BeforeEach
   void upgrade(TestInfo test) {
     int format = test.getTags().contains("format-3") ? 3 : AuctionMachine.FORMAT;
-    room.machine.apply(1, 0, List.of(AuctionMachine.upgrade(format)));
+    room.machine.apply(1, 0, List.of(OwnerCommands.upgrade(format)));
   }
 
   private void loseTimeOften() {
@@ -77,9 +77,9 @@ class FoldingCostTest {
     room.open(terms(), lot("1").setEndsAt(at("23:00:00")));
     loseTimeOften();
     long restored = room.now;
-    room.entry(AuctionMachine.restored(1));
+    room.entry(OwnerCommands.restored(1));
     loseTimeOften();
-    room.entry(AuctionMachine.restored(2));
+    room.entry(OwnerCommands.restored(2));
 
     assertThat(viewWithin(20, "1").getPausedAt()).isEqualTo(restored);
   }

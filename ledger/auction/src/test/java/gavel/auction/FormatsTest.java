@@ -78,7 +78,7 @@ class FormatsTest {
   @Test
   void newerFieldsThatAnOlderOwnerLoggedAreSkippedAsItSkippedThem() {
     Saleroom room = Saleroom.withFirstRules();
-    room.entry(AuctionMachine.upgrade(2));
+    room.entry(OwnerCommands.upgrade(2));
     room.open(Saleroom.terms());
     var create = room.staff().setPutSale(Saleroom.terms().setTitle("Renamed")).setBasedOn(0);
     assertThat(room.send(create).getSale().getTerms().getTitle()).isEqualTo("Renamed");
@@ -91,7 +91,7 @@ class FormatsTest {
   @Test
   void crossingEditsInALogOfTheSecondFormatReplayAsTheyWereAnswered() {
     Saleroom room = Saleroom.withFirstRules();
-    room.entry(AuctionMachine.upgrade(2));
+    room.entry(OwnerCommands.upgrade(2));
     room.open(Saleroom.terms());
     assertThat(secondOfTwoCrossingEdits(room)).isEmpty();
     assertThat(secondOfTwoCrossingEdits(room.upgrade())).isEqualTo("edited_meanwhile");
@@ -116,8 +116,8 @@ class FormatsTest {
 
   @Test
   void onlyAnUpgradeIsAStep() {
-    assertThat(Formats.stepOf(AuctionMachine.upgrade())).isEqualTo(AuctionMachine.FORMAT);
-    assertThat(Formats.stepOf(AuctionMachine.takeOver(true))).isZero();
+    assertThat(Formats.stepOf(OwnerCommands.upgrade())).isEqualTo(AuctionMachine.FORMAT);
+    assertThat(Formats.stepOf(OwnerCommands.takeOver(true))).isZero();
   }
 
   private static int needed(Command.Builder command) {

@@ -178,7 +178,7 @@ class GapsTest {
   void aPlannedHandOverIsNoGap() {
     room.tickUntil(at("19:59:59"));
     room.now += 500;
-    room.entry(AuctionMachine.takeOver(true));
+    room.entry(OwnerCommands.takeOver(true));
     assertThat(room.end("1")).isEqualTo(at("20:00:00"));
   }
 
@@ -195,7 +195,7 @@ class GapsTest {
     room.max("A", "1", 200);
     room.tickUntil(at("19:59:00"));
     room.now = at("23:00:00");
-    room.entry(AuctionMachine.takeOver(false), AuctionMachine.restored(Epoch.MAX));
+    room.entry(OwnerCommands.takeOver(false), OwnerCommands.restored(Epoch.MAX));
     room.runUntil(at("23:30:00"));
 
     assertThat(room.view("1").getVersion()).isBetween(1L << 52, SizeLimits.MAX_AMOUNT);
@@ -203,7 +203,7 @@ class GapsTest {
     assertThat(code(room.max("B", "1", 300))).isEqualTo("paused");
 
     room.resume();
-    room.entry(AuctionMachine.restored(Epoch.MAX));
+    room.entry(OwnerCommands.restored(Epoch.MAX));
     accepted(room.max("B", "1", 300));
     assertThat(room.end("1")).isEqualTo(at("23:32:00"));
   }
@@ -225,9 +225,9 @@ class GapsTest {
   void aSaleRestoredTwiceIsPausedFromTheFirstTimeEvenIfNobodyLooked() {
     Saleroom live = Saleroom.of(terms().setKind(SaleTerms.Kind.LIVE), lot("1").clearEndsAt());
     long first = live.now;
-    live.entry(AuctionMachine.restored(1));
+    live.entry(OwnerCommands.restored(1));
     live.now += MINUTE;
-    live.entry(AuctionMachine.restored(2));
+    live.entry(OwnerCommands.restored(2));
     assertThat(live.view("1").getPausedAt()).isEqualTo(first);
   }
 }

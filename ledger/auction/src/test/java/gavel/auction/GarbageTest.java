@@ -81,7 +81,7 @@ class GarbageTest {
     }
 
     // The garbage may have begun a recovery, in whose hold nothing can be read.
-    replicas.apply(List.of(AuctionMachine.booksRead(Epoch.MAX)));
+    replicas.apply(List.of(OwnerCommands.booksRead(Epoch.MAX)));
     checkVersions(room, seen);
     replicas.assertSameBytes();
     checkBooks(room);

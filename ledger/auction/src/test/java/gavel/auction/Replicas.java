@@ -30,8 +30,8 @@ public final class Replicas {
 
   public Replicas(Random random) {
     this.random = random;
-    cold.apply(1, 0, List.of(AuctionMachine.upgrade()));
-    late.apply(1, 0, List.of(AuctionMachine.upgrade()));
+    cold.apply(1, 0, List.of(OwnerCommands.upgrade()));
+    late.apply(1, 0, List.of(OwnerCommands.upgrade()));
   }
 
   public List<ByteString> apply(List<ByteString> entry) {

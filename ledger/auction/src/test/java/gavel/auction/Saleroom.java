@@ -48,7 +48,7 @@ public final class Saleroom {
   public Saleroom(Store store, AuctionMachine.Listener listener) {
     this(new AuctionMachine(store, listener), store);
     if (machine.format() < AuctionMachine.FORMAT) {
-      machine.apply(1, machine.lastStamp(), List.of(AuctionMachine.upgrade()));
+      machine.apply(1, machine.lastStamp(), List.of(OwnerCommands.upgrade()));
     }
   }
 
@@ -131,7 +131,7 @@ public final class Saleroom {
   }
 
   public Saleroom upgrade() {
-    machine.apply(1, machine.lastStamp(), List.of(AuctionMachine.upgrade()));
+    machine.apply(1, machine.lastStamp(), List.of(OwnerCommands.upgrade()));
     return this;
   }
 
@@ -205,14 +205,14 @@ public final class Saleroom {
     entry();
     for (int batch = 0; machine.nextDeadline() <= now; batch++) {
       assertThat(batch).as("closing makes progress").isLessThan(10_000);
-      entry(AuctionMachine.closeDue(100));
+      entry(OwnerCommands.closeDue(100));
     }
   }
 
   /** The owner dies, and another takes over after this long. */
   public void failOver(long gap) {
     now += gap;
-    entry(AuctionMachine.takeOver(false));
+    entry(OwnerCommands.takeOver(false));
   }
 
   public LotView view(String lot) {

@@ -274,7 +274,7 @@ class TwinTest {
     private void failOver(long gap) {
       boolean planned = random.nextInt(5) == 0;
       advance(gap, !planned);
-      entry.add(AuctionMachine.takeOver(planned));
+      entry.add(OwnerCommands.takeOver(planned));
       flush();
     }
 
@@ -295,7 +295,7 @@ class TwinTest {
     private void closeSome() {
       long cutoff = stamp;
       advance(pick(0, 0, 500, 3_000), false);
-      entry.add(AuctionMachine.closeDue(1 + random.nextInt(3)));
+      entry.add(OwnerCommands.closeDue(1 + random.nextInt(3)));
       flush();
       for (Settlement settlement : room.machine.pendingSettlements(settlements, 1_000)) {
         if (!settlement.getAdjusts().isEmpty()) {

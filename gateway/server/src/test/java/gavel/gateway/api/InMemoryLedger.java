@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.auction.AuctionMachine;
+import gavel.auction.OwnerCommands;
 import gavel.auction.house.HouseDesk;
 import gavel.auction.state.Code;
 import gavel.directory.DirectoryMachine;
@@ -81,7 +82,7 @@ final class InMemoryLedger implements Loop, Network {
   private long order;
 
   InMemoryLedger() {
-    machine.apply(1, 0, List.of(AuctionMachine.upgrade()));
+    machine.apply(1, 0, List.of(OwnerCommands.upgrade()));
     every(200, this::closeDue);
     every(50, this::copyHouses);
   }
@@ -124,7 +125,7 @@ final class InMemoryLedger implements Loop, Network {
       return;
     }
     do {
-      machine.apply(1, wallMillis(), List.of(AuctionMachine.closeDue(1_000)));
+      machine.apply(1, wallMillis(), List.of(OwnerCommands.closeDue(1_000)));
     } while (machine.nextDeadline() <= wallMillis());
   }
 

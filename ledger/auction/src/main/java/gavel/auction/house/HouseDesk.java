@@ -2,7 +2,7 @@ package gavel.auction.house;
 
 import com.google.protobuf.ByteString;
 import gavel.auction.Access;
-import gavel.auction.AuctionMachine;
+import gavel.auction.OwnerCommands;
 import gavel.auction.query.EventFeed;
 import gavel.auction.state.Code;
 import gavel.auction.state.Houses;
@@ -42,7 +42,7 @@ public final class HouseDesk {
   }
 
   public static ByteString command(HouseCommand.Builder command) {
-    return AuctionMachine.command(OwnerCommand.newBuilder().setHouse(command));
+    return OwnerCommands.command(OwnerCommand.newBuilder().setHouse(command));
   }
 
   public void apply(HouseCommand command) {

@@ -1,9 +1,9 @@
 package gavel.auction.settlement;
 
-import static gavel.auction.AuctionMachine.command;
+import static gavel.auction.OwnerCommands.command;
 
 import com.google.protobuf.ByteString;
-import gavel.auction.AuctionMachine;
+import gavel.auction.OwnerCommands;
 import gavel.protocol.auction.BooksPosition;
 import gavel.protocol.auction.OwnerCommand;
 import java.util.List;
@@ -15,7 +15,7 @@ public final class SettlementCommands {
 
   private SettlementCommands() {}
 
-  /** {@link AuctionMachine#settled}, with where the books stood. */
+  /** {@link OwnerCommands#settled}, with where the books stood. */
   public static ByteString settled(
       List<Long> sequences, List<BooksPosition> reached, List<BooksPosition> passed) {
     var settled = OwnerCommand.Settled.newBuilder().addAllSequences(sequences);

@@ -8,7 +8,7 @@ import static gavel.auction.Saleroom.terms;
 import static gavel.protocol.auction.BidKind.MAX;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.auction.AuctionMachine;
+import gavel.auction.OwnerCommands;
 import gavel.auction.Saleroom;
 import gavel.protocol.auction.Adjust;
 import gavel.protocol.auction.Command;
@@ -245,7 +245,7 @@ class ChargesAtTheBidTest {
     lost.runUntil(at("20:00:00"));
     accepted(room.max("A", "1", 100));
     room.entry(
-        AuctionMachine.restored(1), AuctionMachine.booked(lost.settlement("1").getSettlement()));
+        OwnerCommands.restored(1), OwnerCommands.booked(lost.settlement("1").getSettlement()));
     assertThat(adjusted(room, to("A", 200))).isEqualTo(220);
     assertThat(adjusted(room, to("B", 200))).isEqualTo(260);
     for (var unknown : List.of(to("B", 100), to("B", 100).setPremium(pounds(30)))) {

@@ -13,8 +13,8 @@ import static gavel.protocol.auction.BidKind.MAX;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import gavel.auction.AuctionMachine;
 import gavel.auction.Formats;
+import gavel.auction.OwnerCommands;
 import gavel.auction.Saleroom;
 import gavel.auction.catalogue.ImportSteps;
 import gavel.protocol.auction.Command;
@@ -124,7 +124,7 @@ class ConsentTest {
   void anEditionThatARestoreMayHaveLostIsRefused() {
     long seen = edition();
     assertThat(code(bid("1", seen + 1))).isEqualTo("lot_changed");
-    room.entry(AuctionMachine.restored(1));
+    room.entry(OwnerCommands.restored(1));
     accepted(room.resume());
     assertThat(code(bid("1", seen))).isEqualTo("lot_changed");
     long restored = edition();

@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
 import gavel.auction.LeaseCommands;
+import gavel.auction.OwnerCommands;
 import gavel.auction.Saleroom;
 import gavel.auction.catalogue.ImportSteps;
 import gavel.protocol.auction.BidKind;
@@ -74,24 +75,24 @@ class DelayedBidsTest {
 
   @Test
   void aFinalEndTakesNoMoreBidsHoweverEarlyTheyWereRead() {
-    apply(END, END, AuctionMachine.closeDue(1), END);
+    apply(END, END, OwnerCommands.closeDue(1), END);
     assertThat(code(parse(apply(END + 1, HEARD, bid("A", 200), END - 50)))).isEqualTo("closed");
   }
 
   @Test
   void aLotClosesOnlyAfterAnEntryHasMadeItsEndFinal() {
-    apply(END + 100, HEARD, AuctionMachine.closeDue(9), END);
-    apply(END + 200, END, AuctionMachine.closeDue(9), END);
+    apply(END + 100, HEARD, OwnerCommands.closeDue(9), END);
+    apply(END + 200, END, OwnerCommands.closeDue(9), END);
     assertThat(room.machine.openLots()).isOne();
 
-    apply(END + 300, END, AuctionMachine.closeDue(9), END);
+    apply(END + 300, END, OwnerCommands.closeDue(9), END);
     assertThat(room.machine.openLots()).isZero();
   }
 
   @Test
   void aFailoverGivesTimeBackToALotWhoseEndWasNotFinal() {
-    apply(END + 100, HEARD, AuctionMachine.closeDue(9), END);
-    apply(END + 500, HEARD, AuctionMachine.takeOver(false), END);
+    apply(END + 100, HEARD, OwnerCommands.closeDue(9), END);
+    apply(END + 500, HEARD, OwnerCommands.takeOver(false), END);
     assertThat(room.end("1")).isEqualTo(END + 2500);
   }
 
@@ -120,7 +121,7 @@ class DelayedBidsTest {
     for (int gap = 0; gap < 4; gap++) {
       room.tickUntil(room.end("1") - 500);
       var limited = OwnerCommand.Gap.newBuilder().setFrom(room.now).setSince(room.now);
-      room.entry(AuctionMachine.command(OwnerCommand.newBuilder().setGap(limited)));
+      room.entry(OwnerCommands.command(OwnerCommand.newBuilder().setGap(limited)));
     }
     assertThat(room.end("1")).isEqualTo(room.now + 500);
 
@@ -150,7 +151,7 @@ class DelayedBidsTest {
   @Test
   void timeIsNotGivenBackTwice() {
     long from = room.now;
-    apply(from + 60 * SECOND, from, AuctionMachine.takeOver(false), from);
+    apply(from + 60 * SECOND, from, OwnerCommands.takeOver(false), from);
     long end = room.end("1");
     apply(from + 61 * SECOND, from, LeaseCommands.gap("", from, from), from);
 

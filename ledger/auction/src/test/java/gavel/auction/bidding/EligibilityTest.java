@@ -12,7 +12,7 @@ import static gavel.protocol.auction.RegistrationStatus.APPROVED;
 import static gavel.protocol.auction.RegistrationStatus.DECLINED;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.auction.AuctionMachine;
+import gavel.auction.OwnerCommands;
 import gavel.auction.Saleroom;
 import gavel.auction.catalogue.ImportSteps;
 import gavel.protocol.auction.Actor;
@@ -240,7 +240,7 @@ class EligibilityTest {
     assertThat(lead("2")).isEqualTo("A 220");
     assertThat(cut("A", 0)).isEmpty();
 
-    room.entry(AuctionMachine.upgrade());
+    room.entry(OwnerCommands.upgrade());
     assertThat(cut("S", 0)).isEqualTo("100 own_lot");
     room.max("B", "1", 300);
     room.max("B", "2", 300);

@@ -6,7 +6,7 @@ import static gavel.auction.Saleroom.terms;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import gavel.auction.AuctionMachine;
+import gavel.auction.OwnerCommands;
 import gavel.auction.Saleroom;
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.Reoffer;
@@ -72,7 +72,7 @@ class FirstLotTest {
   @Test
   void earlierRulesKeepTheWithdrawnLot() {
     room = Saleroom.withFirstRules();
-    room.entry(AuctionMachine.upgrade(2));
+    room.entry(OwnerCommands.upgrade(2));
     catalogue("1", "2");
     assertThat(currentAfter(withdraw("1"), add("3"))).isEqualTo("1");
   }

@@ -20,6 +20,7 @@ import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
 import gavel.auction.CountingStore;
 import gavel.auction.Formats;
+import gavel.auction.OwnerCommands;
 import gavel.auction.Saleroom;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.BidderSpec;
@@ -313,7 +314,7 @@ class StrikeTest {
     restored.max("B", "1", 300);
     restored.now = room.now;
     room = restored;
-    bookings.forEach(booking -> room.entry(AuctionMachine.booked(booking)));
+    bookings.forEach(booking -> room.entry(OwnerCommands.booked(booking)));
 
     assertThat(lead(send(without("1")))).isEqualTo("A at 100");
 
@@ -329,7 +330,7 @@ class StrikeTest {
     room.max("A", "1", 300);
     accepted(send(without("1")));
     room.now = lost.now;
-    room.entry(AuctionMachine.booked(lost.settlement("1").getSettlement()));
+    room.entry(OwnerCommands.booked(lost.settlement("1").getSettlement()));
     assertThat(room.view("1-R").getStatus()).isEqualTo(LotStatus.WITHDRAWN);
 
     assertThat(code(send(without("1-R")))).isEqualTo("closed");

@@ -12,7 +12,7 @@ import static gavel.auction.Saleroom.terms;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import gavel.auction.AuctionMachine;
+import gavel.auction.OwnerCommands;
 import gavel.auction.Saleroom;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.BidderSpec;
@@ -221,7 +221,7 @@ class ImportTest {
     commit(
         bidders(bidder("Z", 0), bidder("Y", 0), bidder("W", 0), bidder("V", 0), bidder("X", 77)));
     room.tickUntil(at("20:00:00"));
-    room.entry(AuctionMachine.closeDue(100));
+    room.entry(OwnerCommands.closeDue(100));
     assertThat(code(room.ask(query(Query.Kind.LOTS)))).isEqualTo("importing");
     assertThat(room.view("1").getStatus()).isEqualTo(LotStatus.SOLD);
     room.closeDue();
@@ -239,7 +239,7 @@ class ImportTest {
                 .map(id -> lot(id).setEndsAt(later))
                 .toArray(LotSpec.Builder[]::new)));
     room.tickUntil(at("20:00:00"));
-    room.entry(AuctionMachine.closeDue(100));
+    room.entry(OwnerCommands.closeDue(100));
     assertThat(room.view("2").getStatus()).isEqualTo(LotStatus.PASSED);
     assertThat(room.view("1").getStatus()).isEqualTo(LotStatus.OPEN);
     room.runUntil(later);

@@ -11,7 +11,7 @@ import static gavel.auction.Saleroom.terms;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import gavel.auction.AuctionMachine;
+import gavel.auction.OwnerCommands;
 import gavel.auction.Replicas;
 import gavel.auction.Saleroom;
 import gavel.protocol.auction.BidKind;
@@ -61,7 +61,7 @@ class ImportTwinTest {
         saved += importOne(round).hasRefusal() ? 0 : 1;
         while (stepped.room.machine.nextDeadline() <= whole.now) {
           disturb();
-          both(AuctionMachine.closeDue(100));
+          both(OwnerCommands.closeDue(100));
         }
         Query.Builder lots = query(Query.Kind.LOTS);
         assertThat(stepped.room.ask(lots)).isEqualTo(whole.ask(lots));
@@ -102,7 +102,7 @@ class ImportTwinTest {
         }
         if (result.equals(ImportSteps.WAITING)) {
           whole.entry();
-          both(AuctionMachine.closeDue(100));
+          both(OwnerCommands.closeDue(100));
           continue;
         }
         Result expected = whole.send(command.toBuilder());
@@ -117,7 +117,7 @@ class ImportTwinTest {
         // Never to within seconds of an end: a lot that runs out while still unfiled makes the
         // next gap give back more, by design.
         pass(random.nextBoolean() ? 500 : 5 * MINUTE + 17_000);
-        both(AuctionMachine.takeOver(false));
+        both(OwnerCommands.takeOver(false));
       }
       pass(random.nextInt(20));
       String lot = "" + (1 + random.nextInt(LOTS));

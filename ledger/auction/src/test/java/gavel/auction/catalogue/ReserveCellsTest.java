@@ -6,7 +6,7 @@ import static gavel.auction.Saleroom.parse;
 import static gavel.auction.Saleroom.terms;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.auction.AuctionMachine;
+import gavel.auction.OwnerCommands;
 import gavel.auction.Saleroom;
 import gavel.protocol.auction.CatalogueFile;
 import gavel.protocol.auction.Imported;
@@ -42,7 +42,7 @@ class ReserveCellsTest {
     "1200, true, 0"
   })
   void theSameFileMeetsAnEditOfFormat3(long edited, boolean upgraded, int updated) {
-    room.entry(AuctionMachine.upgrade(3)); // As 0.4.0 logged it, with the listing of reserves.
+    room.entry(OwnerCommands.upgrade(3)); // As 0.4.0 logged it, with the listing of reserves.
     file(900);
     accepted(room.send(room.staff().setPutLot(lot("1").setReserve(edited))));
     if (upgraded) {

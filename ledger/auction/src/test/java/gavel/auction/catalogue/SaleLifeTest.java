@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
+import gavel.auction.OwnerCommands;
 import gavel.auction.Saleroom;
 import gavel.protocol.auction.DeleteLot;
 import gavel.protocol.auction.EndSale;
@@ -82,7 +83,7 @@ class SaleLifeTest {
   void noOutageOrRestoreMovesOrPausesADraft() {
     Saleroom room = Saleroom.of(draft(), lot("1").setEndsAt(at("19:01:00")));
     room.failOver(59_000);
-    room.entry(AuctionMachine.restored(1));
+    room.entry(OwnerCommands.restored(1));
     assertThat(room.machine.view(SALE, "1")).isNull();
     accepted(
         room.send(room.staff().setPutSale(terms().setVisibility(SaleTerms.Visibility.PUBLIC))));

@@ -5,7 +5,7 @@ import static gavel.auction.Saleroom.lot;
 import static gavel.auction.Saleroom.terms;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.auction.AuctionMachine;
+import gavel.auction.OwnerCommands;
 import gavel.auction.Saleroom;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.FeedEvent;
@@ -64,7 +64,7 @@ class EventFeedTest {
   }
 
   private void restoreAndBidThrice() {
-    restored.entry(AuctionMachine.restored(7));
+    restored.entry(OwnerCommands.restored(7));
     accepted(restored.resume());
     for (int i = 0; i < 3; i++) {
       accepted(restored.exact("dan" + i, "1", 200 + 100 * i));

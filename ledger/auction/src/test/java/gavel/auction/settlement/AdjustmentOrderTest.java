@@ -7,7 +7,7 @@ import static gavel.auction.Saleroom.pounds;
 import static gavel.auction.Saleroom.terms;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.auction.AuctionMachine;
+import gavel.auction.OwnerCommands;
 import gavel.auction.Saleroom;
 import gavel.protocol.auction.Adjust;
 import gavel.protocol.auction.Reoffer;
@@ -26,7 +26,7 @@ class AdjustmentOrderTest {
     List<Settlement> pending = room.machine.pendingSettlements(0, 10);
     assertThat(pending).map(room::mustWait).containsExactly(false, false, true);
 
-    room.entry(AuctionMachine.settled(List.of(room.settlement("2").getSettlement().getSequence())));
+    room.entry(OwnerCommands.settled(List.of(room.settlement("2").getSettlement().getSequence())));
     assertThat(room.mustWait(pending.getLast())).isFalse();
   }
 
@@ -39,7 +39,7 @@ class AdjustmentOrderTest {
     List<Settlement> pending = room.machine.pendingSettlements(0, 10);
     assertThat(pending).map(room::mustWait).containsExactly(false, true);
 
-    room.entry(AuctionMachine.settled(List.of(pending.getFirst().getSequence())));
+    room.entry(OwnerCommands.settled(List.of(pending.getFirst().getSequence())));
     assertThat(room.mustWait(pending.getLast())).isFalse();
   }
 }

@@ -14,7 +14,7 @@ import static gavel.auction.settlement.Histories.sell;
 import static gavel.auction.settlement.Histories.sendable;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.auction.AuctionMachine;
+import gavel.auction.OwnerCommands;
 import gavel.auction.Saleroom;
 import gavel.protocol.Outcomes;
 import gavel.protocol.auction.Adjust;
@@ -42,7 +42,7 @@ class AfterSaleTest {
     assertThat(sendable(room)).singleElement().matches(Outcomes::isCancellation);
 
     books(room);
-    room.entry(AuctionMachine.resend(SALE, ""));
+    room.entry(OwnerCommands.resend(SALE, ""));
     assertThat(books(room))
         .extracting(it -> it.getLot() + " " + Outcomes.word(it))
         .containsExactly("1 sold", "1 cancelled", "1-R sold");
@@ -104,13 +104,13 @@ class AfterSaleTest {
     room.runUntil(at("20:00:00"));
     assertThat(room.settlement("1").getSettlement().getConsignor()).isEmpty();
     assertThat(code(sellTo(room, "ann"))).isEqualTo("not_sold");
-    room.entry(AuctionMachine.takeOver(true, 4));
+    room.entry(OwnerCommands.takeOver(true, 4));
     accepted(sellTo(room, "ann"));
   }
 
   private static Saleroom recover(Saleroom room, List<Settlement> books) {
-    room.entry(AuctionMachine.restored(1));
-    books.forEach(booking -> room.entry(AuctionMachine.booked(booking)));
+    room.entry(OwnerCommands.restored(1));
+    books.forEach(booking -> room.entry(OwnerCommands.booked(booking)));
     return room;
   }
 

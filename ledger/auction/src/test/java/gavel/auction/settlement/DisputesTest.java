@@ -18,7 +18,7 @@ import static gavel.auction.settlement.Histories.sell;
 import static gavel.auction.settlement.Histories.sendable;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.auction.AuctionMachine;
+import gavel.auction.OwnerCommands;
 import gavel.auction.Saleroom;
 import gavel.protocol.auction.Actor;
 import gavel.protocol.auction.BooksPosition;
@@ -88,7 +88,7 @@ class DisputesTest {
   @Test
   void aReofferThatWaitedByItsNameStillWaitsAfterTheUpgrade() {
     room = Saleroom.withFirstRules();
-    room.entry(AuctionMachine.upgrade(3), AuctionMachine.overruleFully());
+    room.entry(OwnerCommands.upgrade(3), OwnerCommands.overruleFully());
     restore(laterVoid());
     resend();
 
@@ -280,16 +280,16 @@ class DisputesTest {
   }
 
   private void restore(List<Settlement> books) {
-    room.entry(AuctionMachine.restored(1));
+    room.entry(OwnerCommands.restored(1));
     give(books);
   }
 
   private void give(List<Settlement> books) {
-    books.forEach(booking -> room.entry(AuctionMachine.booked(booking)));
+    books.forEach(booking -> room.entry(OwnerCommands.booked(booking)));
   }
 
   private void resend() {
-    room.entry(AuctionMachine.resend(Saleroom.SALE, ""));
+    room.entry(OwnerCommands.resend(Saleroom.SALE, ""));
   }
 
   private void enter(String lots) {

@@ -7,7 +7,7 @@ import static gavel.auction.Saleroom.pounds;
 import static gavel.auction.Saleroom.terms;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.auction.AuctionMachine;
+import gavel.auction.OwnerCommands;
 import gavel.auction.Saleroom;
 import gavel.protocol.auction.Adjust;
 import gavel.protocol.auction.LotStatus;
@@ -46,7 +46,7 @@ final class Histories {
     while (room.machine.unsettledLots() > 0) {
       List<Settlement> sent = sendable(room);
       assertThat(sent).isNotEmpty();
-      room.entry(AuctionMachine.settled(sent.stream().map(Settlement::getSequence).toList()));
+      room.entry(OwnerCommands.settled(sent.stream().map(Settlement::getSequence).toList()));
       sent.forEach(
           it ->
               books.add(

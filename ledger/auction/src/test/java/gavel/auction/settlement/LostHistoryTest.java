@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
+import gavel.auction.OwnerCommands;
 import gavel.auction.Saleroom;
 import gavel.auction.catalogue.ImportSteps;
 import gavel.auction.state.Editions;
@@ -72,7 +73,7 @@ class LostHistoryTest {
         .isEqualTo("recovering");
     assertThat(code(copy.max("bob", "1", 300))).isEqualTo("paused");
     copy.runUntil(at("21:00:00"));
-    copy.entry(AuctionMachine.booksRead(EPOCH - 1));
+    copy.entry(OwnerCommands.booksRead(EPOCH - 1));
     assertThat(code(copy.send(resume))).isEqualTo("recovering");
 
     readBooks(copy);
@@ -85,17 +86,17 @@ class LostHistoryTest {
 
   @Test
   void aRestoredShardIsHeldUntilTheReceiverHasConfirmedTheBooks() {
-    copy.entry(AuctionMachine.restored(EPOCH));
+    copy.entry(OwnerCommands.restored(EPOCH));
     var given = BooksGiven.newBuilder().setEpoch(EPOCH).setBookings(1);
-    copy.entry(AuctionMachine.booksGiven(given.clone().setRestored(true).build()));
+    copy.entry(OwnerCommands.booksGiven(given.clone().setRestored(true).build()));
     var resume = staff(copy).setResume(Resume.getDefaultInstance());
     assertThat(code(copy.send(resume))).isEqualTo("recovering");
 
-    ByteString fresher = AuctionMachine.booksGiven(given.setBookings(2).build());
+    ByteString fresher = OwnerCommands.booksGiven(given.setBookings(2).build());
     copy.entry(fresher);
     assertThat(copy.machine.unconfirmedBooks()).isEqualTo(given.setRestored(true).build());
 
-    copy.entry(AuctionMachine.booksRead(EPOCH), fresher);
+    copy.entry(OwnerCommands.booksRead(EPOCH), fresher);
     accepted(copy.send(resume));
   }
 
@@ -104,7 +105,7 @@ class LostHistoryTest {
     var early = copy.bid("bob", "9", pounds(100), BidKind.MAX).setKey("early");
     Result receipt = accepted(copy.send(early));
     var given = BooksGiven.newBuilder().setEpoch(EPOCH).setRestored(true).setHoldsBids(true);
-    copy.entry(AuctionMachine.restored(EPOCH), AuctionMachine.booksGiven(given.build()));
+    copy.entry(OwnerCommands.restored(EPOCH), OwnerCommands.booksGiven(given.build()));
     var read = Saleroom.query(Query.Kind.LOT).setLot("1");
     var late = copy.bid("bob", "1", pounds(100), BidKind.MAX).setKey("late");
 
@@ -114,7 +115,7 @@ class LostHistoryTest {
     assertThat(code(copy.send(late))).isEqualTo("recovering");
     assertThat(copy.send(early)).isEqualTo(receipt);
 
-    copy.entry(AuctionMachine.booksRead(EPOCH));
+    copy.entry(OwnerCommands.booksRead(EPOCH));
     accepted(copy.send(staff(copy).setResume(Resume.getDefaultInstance())));
     accepted(copy.ask(read));
     accepted(copy.send(late));
@@ -123,15 +124,15 @@ class LostHistoryTest {
   @Test
   void norDoesItDecideOneAfterAVouch() {
     var given = BooksGiven.newBuilder().setEpoch(EPOCH - 1).setId(1);
-    copy.entry(AuctionMachine.restored(EPOCH - 1), AuctionMachine.restoreHeld(given.build()));
+    copy.entry(OwnerCommands.restored(EPOCH - 1), OwnerCommands.restoreHeld(given.build()));
     var late = copy.bid("bob", "1", pounds(100), BidKind.MAX).setKey("late");
 
     vouch(copy);
     assertThat(code(copy.send(late))).isEqualTo("recovering");
-    copy.entry(AuctionMachine.booksGiven(BooksGiven.newBuilder().setEpoch(EPOCH).setId(2).build()));
+    copy.entry(OwnerCommands.booksGiven(BooksGiven.newBuilder().setEpoch(EPOCH).setId(2).build()));
     assertThat(code(copy.send(late))).isEqualTo("recovering");
 
-    copy.entry(AuctionMachine.booksRead(EPOCH));
+    copy.entry(OwnerCommands.booksRead(EPOCH));
     accepted(copy.send(staff(copy).setResume(Resume.getDefaultInstance())));
     accepted(copy.send(late));
   }
@@ -161,12 +162,12 @@ class LostHistoryTest {
   @Test
   void aRestoreIsStillToBeConfirmedAfterVouches() {
     var restore = BooksGiven.newBuilder().setEpoch(EPOCH).setId(1).setRestored(true).build();
-    copy.entry(AuctionMachine.restored(EPOCH), AuctionMachine.booksGiven(restore));
+    copy.entry(OwnerCommands.restored(EPOCH), OwnerCommands.booksGiven(restore));
 
     for (long epoch = EPOCH + 1; epoch <= EPOCH + 2; epoch++) {
       copy.machine.apply((epoch << 32) + (1L << 31), copy.now, List.of());
       var vouch = BooksGiven.newBuilder().setEpoch(epoch).setId(epoch);
-      copy.entry(AuctionMachine.booksGiven(vouch.build()));
+      copy.entry(OwnerCommands.booksGiven(vouch.build()));
 
       assertThat(copy.machine.unconfirmedBooks()).isEqualTo(vouch.setRestore(restore).build());
     }
@@ -178,16 +179,16 @@ class LostHistoryTest {
     restore(empty);
     String id = booked.getFirst().getId();
     empty.entry(
-        AuctionMachine.booked(
+        OwnerCommands.booked(
             booked.getFirst().toBuilder().setAdjusts(id).setId(id + "_1").build()));
 
-    empty.entry(AuctionMachine.resend(Saleroom.SALE, ""));
+    empty.entry(OwnerCommands.resend(Saleroom.SALE, ""));
 
     List<Settlement> pending = empty.machine.pendingSettlements(0, 10);
     List<Settlement> closes = pending.stream().filter(it -> it.getAdjusts().isEmpty()).toList();
     assertThat(pending).hasSize(3);
     assertThat(closes).hasSize(2).noneMatch(empty::mustWait);
-    empty.entry(AuctionMachine.settled(closes.stream().map(Settlement::getSequence).toList()));
+    empty.entry(OwnerCommands.settled(closes.stream().map(Settlement::getSequence).toList()));
     assertThat(empty.machine.pendingSettlements(0, 10)).hasSize(1).noneMatch(empty::mustWait);
   }
 
@@ -311,9 +312,9 @@ class LostHistoryTest {
     restore(copy);
     accepted(adjust(Adjust.newBuilder().setBidder("ann")));
     Settlement adjustment = copy.machine.pendingSettlements(0, 10).getFirst();
-    copy.entry(AuctionMachine.settled(List.of(adjustment.getSequence())));
+    copy.entry(OwnerCommands.settled(List.of(adjustment.getSequence())));
 
-    copy.entry(AuctionMachine.resend(Saleroom.SALE, ""));
+    copy.entry(OwnerCommands.resend(Saleroom.SALE, ""));
 
     Settlement first = booked.getFirst();
     assertThat(copy.machine.pendingSettlements(0, 10))
@@ -330,7 +331,7 @@ class LostHistoryTest {
     var empty = new Saleroom();
     restore(empty);
 
-    empty.entry(AuctionMachine.resend(Saleroom.SALE, ""));
+    empty.entry(OwnerCommands.resend(Saleroom.SALE, ""));
 
     List<Settlement> pending = empty.machine.pendingSettlements(0, 10);
     assertThat(pending)
@@ -339,7 +340,7 @@ class LostHistoryTest {
     if (enteredMeanwhile) {
       empty.open(terms(), lot("1"));
     }
-    empty.entry(AuctionMachine.settled(pending.stream().map(Settlement::getSequence).toList()));
+    empty.entry(OwnerCommands.settled(pending.stream().map(Settlement::getSequence).toList()));
     assertThat(empty.machine.unsettledLots()).isZero();
     assertThat(empty.machine.settledLots(Saleroom.SALE)).isEqualTo(enteredMeanwhile ? 1 : 0);
   }
@@ -349,13 +350,12 @@ class LostHistoryTest {
     restore(copy);
     for (int lot = 100; lot < 550; lot++) {
       var lost = booked.getFirst().toBuilder().setLot("" + lot);
-      copy.entry(
-          AuctionMachine.booked(lost.setId(Settlements.id(Saleroom.SALE, "" + lot)).build()));
+      copy.entry(OwnerCommands.booked(lost.setId(Settlements.id(Saleroom.SALE, "" + lot)).build()));
     }
 
     String after = "";
     do {
-      var step = copy.entry(AuctionMachine.resend(Saleroom.SALE, after));
+      var step = copy.entry(OwnerCommands.resend(Saleroom.SALE, after));
       after = parse(step.getFirst()).getLots().getNext();
     } while (!after.isEmpty());
 
@@ -401,7 +401,7 @@ class LostHistoryTest {
       room.machine.apply(1, unheard.build());
     }
 
-    room.entry(AuctionMachine.restored(EPOCH));
+    room.entry(OwnerCommands.restored(EPOCH));
     room.now = at("21:00:00");
     accepted(room.resume());
     room.closeDue();
@@ -415,17 +415,17 @@ class LostHistoryTest {
 
   private static void vouch(Saleroom room) {
     room.now = at("20:10:00");
-    room.machine.apply(VOUCHED_TOKEN, room.now, List.of(AuctionMachine.takeOver(false)));
+    room.machine.apply(VOUCHED_TOKEN, room.now, List.of(OwnerCommands.takeOver(false)));
   }
 
   private void restore(Saleroom room) {
-    room.entry(AuctionMachine.restored(EPOCH));
+    room.entry(OwnerCommands.restored(EPOCH));
     readBooks(room);
   }
 
   private void readBooks(Saleroom room) {
-    booked.forEach(booking -> room.entry(AuctionMachine.booked(booking)));
-    room.entry(AuctionMachine.reconciled(Saleroom.SALE), AuctionMachine.booksRead(EPOCH));
+    booked.forEach(booking -> room.entry(OwnerCommands.booked(booking)));
+    room.entry(OwnerCommands.reconciled(Saleroom.SALE), OwnerCommands.booksRead(EPOCH));
   }
 
   /** Under a key that the copy has not met. */

@@ -9,7 +9,7 @@ import static gavel.auction.Saleroom.terms;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import gavel.auction.AuctionMachine;
+import gavel.auction.OwnerCommands;
 import gavel.auction.Saleroom;
 import gavel.auction.catalogue.SizeLimits;
 import gavel.protocol.auction.Adjust;
@@ -85,7 +85,7 @@ class MoneyTest {
     room.exact("A", "1", 100);
     room.exact("A", "2", 100);
     room.runUntil(at("20:00:00"));
-    room.entry(AuctionMachine.settled(List.of(1L, 2L)));
+    room.entry(OwnerCommands.settled(List.of(1L, 2L)));
     Settlement original = room.settlement("1").getSettlement();
     accepted(room.send(room.staff().setPutSale(terms().addPremium(tier(0, 5000)))));
 

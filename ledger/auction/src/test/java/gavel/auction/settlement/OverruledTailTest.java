@@ -10,6 +10,7 @@ import static gavel.auction.Saleroom.terms;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.auction.AuctionMachine;
+import gavel.auction.OwnerCommands;
 import gavel.auction.Saleroom;
 import gavel.ports.MemoryStore;
 import gavel.protocol.auction.Adjust;
@@ -74,7 +75,7 @@ class OverruledTailTest {
     var store = new MemoryStore();
     real = new Saleroom(store, AuctionMachine.Listener.NONE).open(terms(), lot("1"));
     survivor = new Saleroom(store.copy(), AuctionMachine.Listener.NONE);
-    survivor.entry(AuctionMachine.overruleFully());
+    survivor.entry(OwnerCommands.overruleFully());
   }
 
   /** All but those in which the tail only goes further than the books, and so stands. */
@@ -98,7 +99,7 @@ class OverruledTailTest {
     for (int round = 0; round < 2; round++) {
       books.forEach(booking -> accepted(book(booking)));
     }
-    survivor.entry(AuctionMachine.booksRead(EPOCH));
+    survivor.entry(OwnerCommands.booksRead(EPOCH));
 
     assertThat(survivor.view("1").getStatus()).isEqualTo(real.view("1").getStatus());
     assertThat(lines(survivor)).isEqualTo(lines(real));
@@ -109,7 +110,7 @@ class OverruledTailTest {
     assertThat(survivor.machine.openLots()).isEqualTo(booked == tail ? real.machine.openLots() : 0);
     assertThat(settle(survivor))
         .allMatch(it -> it.getLot().equals("1-R") && it.getOutcome() == LotStatus.WITHDRAWN);
-    survivor.entry(AuctionMachine.resend(Saleroom.SALE, ""));
+    survivor.entry(OwnerCommands.resend(Saleroom.SALE, ""));
     assertThat(settle(survivor).stream().filter(it -> it.getLot().equals("1")))
         .map(it -> it.toBuilder().clearSequence().build())
         .isEqualTo(books.stream().map(it -> it.toBuilder().clearSequence().build()).toList());
@@ -124,7 +125,7 @@ class OverruledTailTest {
 
     vouch();
     settle(real).forEach(booking -> accepted(book(booking)));
-    survivor.entry(AuctionMachine.booksRead(EPOCH));
+    survivor.entry(OwnerCommands.booksRead(EPOCH));
 
     assertThat(lines(survivor)).isEqualTo(lines(real));
     assertThat(survivor.history("1"))
@@ -142,7 +143,7 @@ class OverruledTailTest {
 
     vouch();
     settle(real).forEach(this::book);
-    survivor.entry(AuctionMachine.booksRead(EPOCH));
+    survivor.entry(OwnerCommands.booksRead(EPOCH));
 
     assertThat(survivor.view("1-R").getStatus()).isEqualTo(LotStatus.WITHDRAWN);
     assertThat(lines(survivor)).isEqualTo(lines(real));
@@ -156,7 +157,7 @@ class OverruledTailTest {
 
     var read = query(Query.Kind.LOT).setLot("1");
     assertThat(Saleroom.code(survivor.ask(read))).isEqualTo("recovering");
-    survivor.entry(AuctionMachine.booksRead(EPOCH));
+    survivor.entry(OwnerCommands.booksRead(EPOCH));
     assertThat(survivor.ask(read).getLot().getView().getStatus()).isEqualTo(LotStatus.SOLD);
   }
 
@@ -251,7 +252,7 @@ class OverruledTailTest {
     resent.play.accept(survivor);
     settle(survivor);
     for (int i = 0; i < resends; i++) {
-      survivor.entry(AuctionMachine.resend(Saleroom.SALE, ""));
+      survivor.entry(OwnerCommands.resend(Saleroom.SALE, ""));
     }
 
     settle(real).forEach(booking -> accepted(book(booking)));
@@ -267,7 +268,7 @@ class OverruledTailTest {
     Branch.TO_BOB.play.accept(real);
     sellReofferAndSettle(reoffer);
 
-    survivor.entry(AuctionMachine.resend(Saleroom.SALE, ""));
+    survivor.entry(OwnerCommands.resend(Saleroom.SALE, ""));
 
     assertThat(sendable()).extracting(Settlement::getOutcome).containsExactly(LotStatus.VOID);
     settle(real).forEach(booking -> accepted(book(booking)));
@@ -284,7 +285,7 @@ class OverruledTailTest {
     accepted(survivor.send(survivor.staff().setKey("more").setPutLots(lots)));
     sellReofferAndSettle("0");
 
-    survivor.entry(AuctionMachine.resend(Saleroom.SALE, ""));
+    survivor.entry(OwnerCommands.resend(Saleroom.SALE, ""));
 
     assertThat(sendable()).extracting(Settlement::getLot).contains("1").doesNotContain("0");
   }
@@ -297,7 +298,7 @@ class OverruledTailTest {
     accepted(survivor.send(survivor.staff().setKey("more").setPutLots(between)));
     sellReofferAndSettle("9000");
 
-    survivor.entry(AuctionMachine.resend(Saleroom.SALE, ""));
+    survivor.entry(OwnerCommands.resend(Saleroom.SALE, ""));
 
     assertThat(survivor.machine.pendingSettlements(0, 1000))
         .extracting(Settlement::getLot)
@@ -311,12 +312,12 @@ class OverruledTailTest {
   void resentCopiesFollowEachOtherAsTheOriginalsDid() {
     sellReofferAndSettle("1-R");
 
-    survivor.entry(AuctionMachine.resend(Saleroom.SALE, ""));
+    survivor.entry(OwnerCommands.resend(Saleroom.SALE, ""));
 
     for (int left = 3; left > 0; left--) {
       assertThat(survivor.machine.unsettledLots()).isEqualTo(left);
       assertThat(sendable()).containsExactlyElementsOf(survivor.machine.pendingSettlements(0, 1));
-      survivor.entry(AuctionMachine.settled(List.of(sendable().getFirst().getSequence())));
+      survivor.entry(OwnerCommands.settled(List.of(sendable().getFirst().getSequence())));
     }
   }
 
@@ -331,7 +332,7 @@ class OverruledTailTest {
 
     assertThat(Saleroom.code(survivor.send(late))).isEqualTo("paused");
     assertThat(survivor.send(early)).isEqualTo(receipt);
-    survivor.entry(AuctionMachine.booksRead(EPOCH));
+    survivor.entry(OwnerCommands.booksRead(EPOCH));
     assertThat(Saleroom.code(survivor.send(late.setKey("later")))).isEqualTo("closed");
   }
 
@@ -351,7 +352,7 @@ class OverruledTailTest {
 
     vouch();
     settle(real).forEach(this::book);
-    survivor.entry(AuctionMachine.booksRead(EPOCH));
+    survivor.entry(OwnerCommands.booksRead(EPOCH));
 
     assertThat(Saleroom.code(survivor.send(again))).isEqualTo("booking_differs");
   }
@@ -380,7 +381,7 @@ class OverruledTailTest {
   }
 
   private Result book(Settlement booking) {
-    return parse(survivor.entry(AuctionMachine.booked(booking)).getFirst());
+    return parse(survivor.entry(OwnerCommands.booked(booking)).getFirst());
   }
 
   private static Saleroom sell(Saleroom room, String buyer) {
@@ -401,7 +402,7 @@ class OverruledTailTest {
 
   private static List<Settlement> settle(Saleroom room) {
     List<Settlement> pending = room.machine.pendingSettlements(0, 10);
-    room.entry(AuctionMachine.settled(pending.stream().map(Settlement::getSequence).toList()));
+    room.entry(OwnerCommands.settled(pending.stream().map(Settlement::getSequence).toList()));
     return pending;
   }
 

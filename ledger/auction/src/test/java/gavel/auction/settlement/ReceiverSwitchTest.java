@@ -5,7 +5,7 @@ import static gavel.auction.Saleroom.lot;
 import static gavel.auction.Saleroom.terms;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.auction.AuctionMachine;
+import gavel.auction.OwnerCommands;
 import gavel.auction.Saleroom;
 import gavel.auction.house.HouseDesk;
 import gavel.protocol.auction.Settlement;
@@ -20,7 +20,7 @@ class ReceiverSwitchTest {
   void aCloseThatSurvivesFromBeforeTheCopyStaysWithTheClustersReceiver() {
     Saleroom room = until("19:21:00");
     assertThat(receiverOf(room, "2")).isEmpty();
-    room.entry(AuctionMachine.restored(1));
+    room.entry(OwnerCommands.restored(1));
     copy(room);
     assertThat(receiverOf(room, "2")).isEmpty();
   }
@@ -33,8 +33,8 @@ class ReceiverSwitchTest {
     assertThat(receiverOf(lost, "2")).isEqualTo(HOUSE);
 
     Saleroom room = until("19:09:00");
-    room.entry(AuctionMachine.restored(1));
-    room.entry(AuctionMachine.booked(close(lost, "2")));
+    room.entry(OwnerCommands.restored(1));
+    room.entry(OwnerCommands.booked(close(lost, "2")));
     room.now = at("19:30:00");
     copy(room);
     assertThat(receiverOf(room, "1")).isEmpty();

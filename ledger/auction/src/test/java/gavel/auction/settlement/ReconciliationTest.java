@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import gavel.auction.AuctionMachine;
+import gavel.auction.OwnerCommands;
 import gavel.auction.Saleroom;
 import gavel.ports.MemoryStore;
 import gavel.protocol.auction.Adjust;
@@ -52,11 +53,11 @@ class ReconciliationTest {
     lost.runUntil(at("20:00:00"));
     lost.send(adjust(lost, 240));
     booked = lost.machine.pendingSettlements(0, 10);
-    lost.entry(AuctionMachine.settled(booked.stream().map(Settlement::getSequence).toList()));
+    lost.entry(OwnerCommands.settled(booked.stream().map(Settlement::getSequence).toList()));
     invoices = lost.ask(query(Query.Kind.INVOICES));
 
     restored.now = at("22:00:00");
-    restored.entry(AuctionMachine.restored(1));
+    restored.entry(OwnerCommands.restored(1));
   }
 
   @Test
@@ -123,7 +124,7 @@ class ReconciliationTest {
     }
     room.runUntil(at("20:00:01"));
 
-    room.entry(AuctionMachine.restored(1));
+    room.entry(OwnerCommands.restored(1));
 
     assertThat(isPausedOnceReconciled(room)).isEqualTo(paused);
   }
@@ -153,7 +154,7 @@ class ReconciliationTest {
   void whatAnEarlierFormatRecoveredIsSentAgainInItsOrder() {
     Saleroom old = restoredInTheFirstFormat();
 
-    old.entry(AuctionMachine.resend(Saleroom.SALE, ""));
+    old.entry(OwnerCommands.resend(Saleroom.SALE, ""));
 
     List<Settlement> again = old.machine.pendingSettlements(0, 10);
     assertThat(again)
@@ -169,9 +170,9 @@ class ReconciliationTest {
   void theBooksGiveBackSequencesThatAnEarlierFormatDropped() {
     Saleroom old = restoredInTheFirstFormat();
     List<Settlement> ofLot = List.of(booked.get(1), booked.getLast());
-    ofLot.forEach(booking -> old.entry(AuctionMachine.booked(booking)));
+    ofLot.forEach(booking -> old.entry(OwnerCommands.booked(booking)));
 
-    old.entry(AuctionMachine.resend(Saleroom.SALE, ""));
+    old.entry(OwnerCommands.resend(Saleroom.SALE, ""));
 
     assertThat(old.machine.pendingSettlements(0, 10))
         .map(it -> it.toBuilder().clearSequence().build())
@@ -180,9 +181,9 @@ class ReconciliationTest {
 
   private Saleroom restoredInTheFirstFormat() {
     var old = Saleroom.withFirstRules().open(terms(), lot("2"));
-    old.entry(AuctionMachine.restored(1));
+    old.entry(OwnerCommands.restored(1));
     for (Settlement booking : List.of(booked.get(1), booked.getLast())) {
-      old.entry(AuctionMachine.booked(booking.toBuilder().clearPublicSequence().build()));
+      old.entry(OwnerCommands.booked(booking.toBuilder().clearPublicSequence().build()));
     }
     return old.upgrade();
   }
@@ -193,8 +194,8 @@ class ReconciliationTest {
     Settlement passed = booked.get(2);
     var adjustment =
         booked.getLast().toBuilder().setAdjusts(passed.getId()).setId(passed.getId() + "_1");
-    old.entry(AuctionMachine.restored(1), AuctionMachine.booked(passed));
-    var answer = old.entry(AuctionMachine.booked(adjustment.setLot("3").build())).getFirst();
+    old.entry(OwnerCommands.restored(1), OwnerCommands.booked(passed));
+    var answer = old.entry(OwnerCommands.booked(adjustment.setLot("3").build())).getFirst();
     assertThat(code(Saleroom.parse(answer))).isEqualTo("not_sold");
   }
 
@@ -225,12 +226,12 @@ class ReconciliationTest {
   }
 
   private static boolean isPausedOnceReconciled(Saleroom room) {
-    room.entry(AuctionMachine.reconciled(Saleroom.SALE));
+    room.entry(OwnerCommands.reconciled(Saleroom.SALE));
     return room.ask(query(Query.Kind.SALE)).getSale().getPaused();
   }
 
   private Result book(Settlement booking) {
-    return parse(restored.entry(AuctionMachine.booked(booking)).getFirst());
+    return parse(restored.entry(OwnerCommands.booked(booking)).getFirst());
   }
 
   private static Command.Builder adjust(Saleroom room, long hammer) {

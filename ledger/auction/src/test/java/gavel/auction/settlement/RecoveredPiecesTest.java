@@ -7,7 +7,7 @@ import static gavel.auction.Saleroom.query;
 import static gavel.auction.Saleroom.terms;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.auction.AuctionMachine;
+import gavel.auction.OwnerCommands;
 import gavel.auction.Saleroom;
 import gavel.protocol.auction.Query;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,8 +22,8 @@ class RecoveredPiecesTest {
     Saleroom room = Saleroom.of(terms(), lot("1").setQuantity(restored));
     accepted(room.max("bob", "1", 300));
 
-    room.entry(AuctionMachine.restored(1));
-    accepted(Saleroom.parse(room.entry(AuctionMachine.booked(booking)).getFirst()));
+    room.entry(OwnerCommands.restored(1));
+    accepted(Saleroom.parse(room.entry(OwnerCommands.booked(booking)).getFirst()));
 
     assertThat(room.view("1").getPrice()).isEqualTo(pounds(100));
     assertThat(room.view("1").getQuantity()).isEqualTo(12);

@@ -14,7 +14,7 @@ import static gavel.auction.settlement.Histories.reofferedAs9000;
 import static gavel.auction.settlement.Histories.sell;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.auction.AuctionMachine;
+import gavel.auction.OwnerCommands;
 import gavel.auction.Saleroom;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.Result;
@@ -200,7 +200,7 @@ abstract class ResendScenarios {
   }
 
   void restore(List<Settlement> books) {
-    room.entry(AuctionMachine.restored(1));
+    room.entry(OwnerCommands.restored(1));
     give(books);
   }
 
@@ -213,13 +213,13 @@ abstract class ResendScenarios {
   /** Returns the answer to the first. */
   Result give(List<Settlement> books) {
     return books.stream()
-        .map(booking -> parse(room.entry(AuctionMachine.booked(booking)).getFirst()))
+        .map(booking -> parse(room.entry(OwnerCommands.booked(booking)).getFirst()))
         .toList()
         .getFirst();
   }
 
   void resend() {
-    room.entry(AuctionMachine.resend(Saleroom.SALE, ""));
+    room.entry(OwnerCommands.resend(Saleroom.SALE, ""));
   }
 
   List<Settlement> resent() {

@@ -12,7 +12,7 @@ import static gavel.auction.settlement.Histories.reofferedAs9000;
 import static gavel.auction.settlement.Histories.sell;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.auction.AuctionMachine;
+import gavel.auction.OwnerCommands;
 import gavel.auction.Saleroom;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Release;
@@ -94,7 +94,7 @@ class ResentDisputesTest extends ResendScenarios {
       assertThat(first.getRefusal().getDetail()).contains("gavel resend");
       String after = booking.getLot();
       do {
-        var step = AuctionMachine.resend(Saleroom.SALE, after);
+        var step = OwnerCommands.resend(Saleroom.SALE, after);
         after = parse(room.entry(step).getFirst()).getLots().getNext();
         assertThat(charged(sendable())).isEmpty();
       } while (!after.isEmpty());

@@ -11,7 +11,7 @@ import static gavel.auction.settlement.Histories.reofferedAs9000;
 import static gavel.auction.settlement.Histories.sell;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.auction.AuctionMachine;
+import gavel.auction.OwnerCommands;
 import gavel.auction.Saleroom;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.LotStatus;
@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ResentLostLotsTest extends ResendScenarios {
   @Override
   void upgrade() {
-    room.entry(AuctionMachine.upgrade(3), AuctionMachine.overruleFully());
+    room.entry(OwnerCommands.upgrade(3), OwnerCommands.overruleFully());
   }
 
   /** Format 3 holds no charges. */

@@ -10,8 +10,8 @@ import static gavel.auction.Saleroom.terms;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import gavel.auction.AuctionMachine;
 import gavel.auction.CountingStore;
+import gavel.auction.OwnerCommands;
 import gavel.auction.Saleroom;
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.LotStatus;
@@ -146,7 +146,7 @@ class BacklogCostTest {
 
     for (int batch = 0; batch <= 2 * LOTS / 100; batch++) {
       store.reset();
-      room.entry(AuctionMachine.closeDue(100));
+      room.entry(OwnerCommands.closeDue(100));
       assertThat(store.reads).isLessThan(250);
     }
 
@@ -175,7 +175,7 @@ class BacklogCostTest {
     open();
     room.tickUntil(at("20:00:01"));
     room.failOver(3 * SECOND);
-    room.machine.apply(1, room.machine.lastStamp(), List.of(AuctionMachine.upgrade(2)));
+    room.machine.apply(1, room.machine.lastStamp(), List.of(OwnerCommands.upgrade(2)));
     pauseFor(0);
     room.failOver(3 * SECOND);
     room.upgrade();

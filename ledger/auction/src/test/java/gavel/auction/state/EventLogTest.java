@@ -7,8 +7,8 @@ import static gavel.auction.Saleroom.terms;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import gavel.auction.AuctionMachine;
 import gavel.auction.LateStore;
+import gavel.auction.OwnerCommands;
 import gavel.auction.Saleroom;
 import gavel.ports.MemoryStore;
 import gavel.protocol.auction.BidKind;
@@ -46,7 +46,7 @@ class EventLogTest {
     for (int n = 0; n < 300; n++) {
       List<ByteString> entry = n == 0 ? opening(twin) : bids(twin, random, sent, n);
       if (n % 120 == 119) {
-        entry.add(AuctionMachine.restored(n));
+        entry.add(OwnerCommands.restored(n));
         SALES.forEach(
             id ->
                 entry.add(
@@ -57,10 +57,10 @@ class EventLogTest {
                         .toByteString()));
       }
       int middle = n == 0 ? 0 : entry.size() / 2;
-      entry.add(middle, AuctionMachine.closeDue(0));
+      entry.add(middle, OwnerCommands.closeDue(0));
       List<ByteString> expected = twin.machine.apply(1, twin.now + n, entry);
       if (n == upgradeAt) {
-        entry.set(middle, AuctionMachine.upgrade());
+        entry.set(middle, OwnerCommands.upgrade());
       }
       assertThat(room.machine.apply(1, twin.now + n, entry)).isEqualTo(expected);
       if (random.nextInt(40) == 0) {

@@ -1,6 +1,7 @@
 package gavel.ledger.archive;
 
 import gavel.auction.AuctionMachine;
+import gavel.auction.OwnerCommands;
 import gavel.consensus.Raft;
 import gavel.ledger.replication.Replica;
 import gavel.ledger.requests.Owner;
@@ -153,8 +154,8 @@ final class Succession {
   private void finishVouch(long epoch) {
     var auction = (AuctionMachine) replica.state().machine();
     for (String sale : auction.houses("", Integer.MAX_VALUE).keySet()) {
-      owner.enqueue(AuctionMachine.reconciled(sale), (_, _) -> {});
+      owner.enqueue(OwnerCommands.reconciled(sale), (_, _) -> {});
     }
-    owner.enqueue(AuctionMachine.booksRead(epoch), (_, _) -> {});
+    owner.enqueue(OwnerCommands.booksRead(epoch), (_, _) -> {});
   }
 }

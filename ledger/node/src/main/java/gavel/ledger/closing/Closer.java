@@ -1,6 +1,7 @@
 package gavel.ledger.closing;
 
 import gavel.auction.AuctionMachine;
+import gavel.auction.OwnerCommands;
 import gavel.ledger.replication.Replica;
 import gavel.ledger.replication.Replicas;
 import gavel.ledger.requests.Owner;
@@ -45,7 +46,7 @@ public final class Closer {
     if (deadline <= auction.heard()) {
       if (closing < (backlog ? BATCHES_IN_FLIGHT : 1)) {
         closing++;
-        owner.enqueue(AuctionMachine.closeDue(CLOSES_PER_ENTRY), (_, _) -> closed());
+        owner.enqueue(OwnerCommands.closeDue(CLOSES_PER_ENTRY), (_, _) -> closed());
       }
     } else if (deadline <= Math.min(now, finality.through())) {
       return lastHeard < deadline;

@@ -3,6 +3,7 @@ package gavel.ledger.requests;
 import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
 import gavel.auction.Formats;
+import gavel.auction.OwnerCommands;
 import gavel.auction.settlement.SettlementCommands;
 import gavel.consensus.Raft;
 import gavel.consensus.RaftRole;
@@ -105,12 +106,12 @@ public final class Owner {
       settler = new Settler(auction, replica, services);
       replica.watches().serve(auction, fencingToken, settler::created);
       enqueue(
-          AuctionMachine.takeOver(
+          OwnerCommands.takeOver(
               replica.wasHandedOver(),
               Math.max(auction.format(), auction.isNewVouch(fencingToken) ? 3 : 0)),
           (status, _) -> established = status == Status.OK);
       if (auction.isNewVouch(fencingToken) || auction.awaitsBooks()) {
-        enqueue(AuctionMachine.overruleFully(), (_, _) -> {});
+        enqueue(OwnerCommands.overruleFully(), (_, _) -> {});
       }
       format = auction.format();
       // No node that can link is older, so no client's command meets the rules before these.
@@ -315,7 +316,7 @@ public final class Owner {
   private void stepTo(int next) {
     if (next > format) {
       format = next;
-      enqueue(AuctionMachine.upgrade(next), (_, _) -> {});
+      enqueue(OwnerCommands.upgrade(next), (_, _) -> {});
     }
   }
 

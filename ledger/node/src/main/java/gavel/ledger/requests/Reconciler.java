@@ -3,6 +3,7 @@ package gavel.ledger.requests;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.auction.AuctionMachine;
+import gavel.auction.OwnerCommands;
 import gavel.auction.settlement.SettlementCommands;
 import gavel.ledger.replication.Replica;
 import gavel.ledger.replication.Replicas;
@@ -60,9 +61,9 @@ public final class Reconciler {
                       ? Answer.getDefaultInstance()
                       : unavailable(request, "changed its owner")));
     } else if (!request.getResend().isEmpty()) {
-      owner.enqueue(AuctionMachine.overruleFully(), (_, _) -> {});
+      owner.enqueue(OwnerCommands.overruleFully(), (_, _) -> {});
       owner.enqueue(
-          AuctionMachine.resend(request.getResend(), request.getAfter()),
+          OwnerCommands.resend(request.getResend(), request.getAfter()),
           (status, result) ->
               reply.accept(
                   status == Status.OK
@@ -103,18 +104,18 @@ public final class Reconciler {
 
   private void log(Owner owner) {
     List<Settlement> bookings = request.getBookingsList();
-    owner.enqueue(AuctionMachine.overruleFully(), (_, _) -> {});
+    owner.enqueue(OwnerCommands.overruleFully(), (_, _) -> {});
     List<ByteString> commands = new ArrayList<>();
-    bookings.forEach(booking -> commands.add(AuctionMachine.booked(booking)));
-    commands.add(AuctionMachine.reconciled(request.getSale()));
+    bookings.forEach(booking -> commands.add(OwnerCommands.booked(booking)));
+    commands.add(OwnerCommands.reconciled(request.getSale()));
     // With no house that has its own receiver, the command must be one that 0.4.0 can read.
     boolean housesWhole = owner.hasHousesMarks(request.getMarksList());
     boolean housesShown = housesWhole && !owner.hasHousesMarks(List.of());
     BooksGiven.Builder given = request.getToConfirm().toBuilder().setEpoch(request.getEpoch());
     commands.add(
         request.hasToConfirm() && !(hasOwnMark() && housesWhole)
-            ? AuctionMachine.booksGiven(given.setHousesShown(housesShown).build())
-            : AuctionMachine.booksRead(request.getEpoch()));
+            ? OwnerCommands.booksGiven(given.setHousesShown(housesShown).build())
+            : OwnerCommands.booksRead(request.getEpoch()));
     if (request.getReceiverDrained()) {
       commands.add(SettlementCommands.fenceShown(auction.clearance().lastDoubt()));
     }

@@ -2,6 +2,7 @@ package gavel.ledger.restore;
 
 import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
+import gavel.auction.OwnerCommands;
 import gavel.auction.state.Cache;
 import gavel.consensus.SavedState;
 import gavel.directory.Recoveries;
@@ -113,9 +114,9 @@ public final class Restore {
         // In one entry, since the first makes every end before the backup's stamp final.
         apply(
             state,
-            AuctionMachine.upgrade(),
-            AuctionMachine.restored(epoch),
-            AuctionMachine.overruleFully());
+            OwnerCommands.upgrade(),
+            OwnerCommands.restored(epoch),
+            OwnerCommands.overruleFully());
       }
     }
     Set<Integer> known = new HashSet<>(homes);
@@ -143,7 +144,7 @@ public final class Restore {
   public Optional<String> reconcile(Settlement booked) {
     int shard = bySale.computeIfAbsent(booked.getSale(), _ -> place(booked));
     return votesIn(shard)
-        ? Reconciler.remark(booked, apply(state(shard), AuctionMachine.booked(booked)))
+        ? Reconciler.remark(booked, apply(state(shard), OwnerCommands.booked(booked)))
         : Optional.empty();
   }
 
@@ -170,7 +171,7 @@ public final class Restore {
   public void releaseFinishedSales(Runnable breathe) {
     forEachOwnSale(
         (sale, state) -> {
-          apply(state, AuctionMachine.reconciled(sale));
+          apply(state, OwnerCommands.reconciled(sale));
           breathe.run();
         });
   }
@@ -179,8 +180,8 @@ public final class Restore {
   public void booksRead(Optional<BooksGiven> toConfirm) {
     ByteString command =
         toConfirm
-            .map(given -> AuctionMachine.restoreHeld(given.toBuilder().setEpoch(epoch).build()))
-            .orElse(AuctionMachine.booksRead(epoch));
+            .map(given -> OwnerCommands.restoreHeld(given.toBuilder().setEpoch(epoch).build()))
+            .orElse(OwnerCommands.booksRead(epoch));
     homes.stream().filter(this::votesIn).forEach(shard -> apply(state(shard), command));
   }
 

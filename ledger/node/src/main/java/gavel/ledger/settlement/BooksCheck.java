@@ -2,6 +2,7 @@ package gavel.ledger.settlement;
 
 import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
+import gavel.auction.OwnerCommands;
 import gavel.directory.Shards;
 import gavel.ledger.Services;
 import gavel.ledger.requests.Owner;
@@ -122,7 +123,7 @@ final class BooksCheck {
     boolean markAnswered = given.getByMark() && outcome != Outcome.FAILED;
     restsUntil = services.loop().millis() + (markAnswered ? MARK_REST_MILLIS : REST_MILLIS);
     if (outcome == Outcome.BOOKED && !given.getByMark() && !houses.areAwaited(given)) {
-      owner.enqueue(AuctionMachine.booksRead(given.getEpoch()), (_, _) -> asking = false);
+      owner.enqueue(OwnerCommands.booksRead(given.getEpoch()), (_, _) -> asking = false);
     } else {
       asking = false;
     }

@@ -1,0 +1,117 @@
+package gavel.auction;
+
+import gavel.auction.bidding.EndOfSale;
+import gavel.auction.catalogue.Installer;
+import gavel.auction.house.HouseDesk;
+import gavel.auction.settlement.BooksPositions;
+import gavel.auction.settlement.Comparison;
+import gavel.auction.settlement.Disputes;
+import gavel.auction.settlement.LostVoids;
+import gavel.auction.settlement.NamedReoffers;
+import gavel.auction.settlement.PendingSettlements;
+import gavel.auction.settlement.Reconciliation;
+import gavel.auction.settlement.Resending;
+import gavel.auction.settlement.Settlements;
+import gavel.auction.state.Shard;
+import gavel.auction.state.Timers;
+import gavel.auction.state.WorkingSet;
+import gavel.protocol.Epoch;
+import gavel.protocol.auction.OwnerCommand;
+import gavel.protocol.auction.Result;
+
+/** Applies the owner's own commands: closes, gaps, deliveries, recoveries and upgrades. */
+final class OwnerDuties {
+  private final WorkingSet workingSet;
+  private final Shard shard;
+  private final Timers timers;
+  private final PendingSettlements pendingSettlements;
+  private final Settlements settlements;
+  private final Reconciliation reconciliation;
+  private final Installer installer;
+  private final HouseDesk houses;
+  private final Disputes disputes;
+  private final BooksPositions positions;
+
+  OwnerDuties(
+      WorkingSet workingSet,
+      Timers timers,
+      PendingSettlements pendingSettlements,
+      Settlements settlements,
+      Reconciliation reconciliation,
+      Installer installer,
+      HouseDesk houses) {
+    this.workingSet = workingSet;
+    this.timers = timers;
+    this.pendingSettlements = pendingSettlements;
+    this.settlements = settlements;
+    this.reconciliation = reconciliation;
+    this.installer = installer;
+    this.houses = houses;
+    shard = workingSet.shard;
+    disputes = new Disputes(workingSet);
+    positions = new BooksPositions(shard.state);
+  }
+
+  Result apply(OwnerCommand command) {
+    switch (command.getBodyCase()) {
+      case TAKE_OVER -> {
+        if (!command.getTakeOver()) {
+          shard.recordGap();
+        }
+      }
+      case CLOSE_DUE ->
+          timers.closeDue(
+              command.getCloseDue(),
+              settlements::closeOnTime,
+              installer,
+              new EndOfSale(workingSet, settlements));
+      case SETTLED -> {
+        pendingSettlements.delivered(command.getSettled().getSequencesList());
+        positions.note(command.getSettled());
+      }
+      case REFUSED -> pendingSettlements.refused(command.getRefused());
+      case RESENDING -> positions.resending(command.getResending());
+      case FENCE_DOUBTED -> disputes.fenceDoubted(command.getFenceDoubted());
+      case FENCE_SHOWN -> disputes.fenceShown(command.getFenceShown());
+      case RESTORED -> {
+        long epoch = command.getRestored();
+        if (epoch > shard.state.getEpoch() && epoch <= Epoch.MAX) {
+          shard.recordRestore(epoch);
+          positions.forget();
+        }
+      }
+      case BOOKED -> {
+        if (shard.rules().holdsDisputedCharges()) {
+          return new Comparison(workingSet, reconciliation).booked(command.getBooked(), installer);
+        }
+        return command.hasLostReoffer()
+            ? new NamedReoffers(workingSet, pendingSettlements, reconciliation)
+                .booked(command.getBooked(), command.getLostReoffer(), installer)
+            : reconciliation.booked(command.getBooked(), installer);
+      }
+      case GAP -> shard.recordGap(command.getGap());
+      case HOUSE -> houses.apply(command.getHouse());
+      case LEASES -> shard.setLeases(command.getLeases());
+      case RECONCILED -> reconciliation.reconciled(command.getReconciled());
+      case RESEND -> {
+        return new Resending(workingSet, pendingSettlements).step(command.getResend());
+      }
+      case BOOKS_READ -> shard.booksRead(command.getBooksRead());
+      case BOOKS_GIVEN -> shard.booksGiven(command.getBooksGiven());
+      case OVERRULE_FULLY -> shard.overruleFully(command.getFollowLostLots());
+      case UPGRADE -> {
+        boolean guessed = shard.rules().guessesReoffers();
+        shard.upgrade(command.getUpgrade());
+        if (guessed && !shard.rules().guessesReoffers()) {
+          new LostVoids(workingSet, pendingSettlements).notePending();
+        }
+      }
+      case BODY_NOT_SET -> {}
+    }
+    shard.raiseLevel(command.getLevel());
+    if (command.getListReserves()) {
+      shard.listReserves();
+    }
+    return Result.getDefaultInstance();
+  }
+}
