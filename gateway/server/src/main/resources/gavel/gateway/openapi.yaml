@@ -1295,7 +1295,7 @@ components:
     lot_search:
       name: search
       in: query
-      description: A lot's id, or part of its title, in any letter case.
+      description: Words of a lot's title in any order, or a lot's number, which puts that lot first. Case, accents and apostrophes do not matter.
       schema: {type: string, maxLength: 1000}
     closed:
       name: closed
@@ -1305,7 +1305,7 @@ components:
     bidder_search:
       name: search
       in: query
-      description: A paddle, or part of a bidder's id, name or email, in any letter case.
+      description: A paddle, or words of a bidder's id, name and email. Case, accents and apostrophes do not matter.
       schema: {type: string, maxLength: 1000}
     bidder_status:
       name: status

@@ -219,7 +219,6 @@ public final class CatalogueEdits {
       lot.state.setConsignor(spec.getConsignor());
     }
     sale.state.setLots(sale.state.getLots() + 1);
-    sale.closedThrough = "";
     new ReserveCells(workingSet).created(lot);
     if (sale.isTimed()) {
       timers.file(sale, lot);

@@ -53,6 +53,10 @@ public final class Page<T extends MessageLite> {
     next = last;
   }
 
+  void leaveTheRestAfter(String cursor) {
+    next = cursor;
+  }
+
   String next() {
     return next;
   }

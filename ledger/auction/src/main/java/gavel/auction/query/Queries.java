@@ -16,7 +16,6 @@ import gavel.auction.state.Bidder;
 import gavel.auction.state.Code;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
-import gavel.auction.state.LotOrder;
 import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
 import gavel.auction.state.WorkingSet;
@@ -25,7 +24,6 @@ import gavel.protocol.auction.Actor.Role;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.EventPage;
 import gavel.protocol.auction.LotEntry;
-import gavel.protocol.auction.LotPage;
 import gavel.protocol.auction.MaximumCut;
 import gavel.protocol.auction.MyBid;
 import gavel.protocol.auction.MyBidPage;
@@ -35,7 +33,6 @@ import gavel.protocol.auction.RegistrationPage;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.SalePage;
 import gavel.protocol.auction.SettlementView;
-import gavel.protocol.auction.store.LotRecord;
 import gavel.protocol.auction.store.OwnBid;
 import java.util.Arrays;
 import java.util.NavigableMap;
@@ -224,42 +221,7 @@ public final class Queries {
   }
 
   private Result lots(Sale sale, Query query, Function<Lot, LotEntry.Builder> entry) {
-    var page = new Page<LotEntry>(query);
-    var filter = new Filter(query);
-    if (!filter.wantsNoLotOf(sale)) {
-      scanLots(
-          sale,
-          query.getAfter(),
-          filter.onlyOpen(),
-          lot -> {
-            if (!filter.wants(lot)) {
-              return page.skip(lot.id(), filter.isSpent());
-            }
-            workingSet.clocks.fold(sale, lot);
-            return page.add(lot.id(), entry.apply(lot).build());
-          });
-    }
-    return Result.newBuilder()
-        .setLots(LotPage.newBuilder().addAllLots(page.items).setNext(page.next()))
-        .build();
-  }
-
-  /** Reads past the cache, so that an export does not push hot lots out of it. */
-  private void scanLots(Sale sale, String after, boolean mayOmitClosed, Predicate<Lot> goOn) {
-    boolean fromFirstOpen =
-        mayOmitClosed && new LotOrder(after).compareTo(new LotOrder(sale.closedThrough)) <= 0;
-    boolean[] allClosed = {fromFirstOpen};
-    records.scanAfter(
-        Keys.lots(sale.id),
-        Keys.lots(sale.id).lot(fromFirstOpen ? sale.closedThrough : after),
-        (_, value) -> {
-          var lot = new Lot(Records.parse(value, LotRecord.parser()).toBuilder());
-          allClosed[0] &= lot.isClosed();
-          if (allClosed[0]) {
-            sale.closedThrough = lot.id();
-          }
-          return goOn.test(lot);
-        });
+    return new LotList(workingSet, sale, query, entry).read();
   }
 
   private Result history(Sale sale, Query query, long after) {
@@ -314,7 +276,7 @@ public final class Queries {
 
   private Result registrations(Sale sale, Query query, long after) {
     var page = new Page<Registration>(query);
-    var filter = new Filter(query);
+    var filter = new BidderFilter(query);
     records.scanAfter(
         Keys.paddles(sale.id),
         Keys.paddles(sale.id).number(after),

@@ -40,8 +40,8 @@ public final class Sale extends Cached {
   /** Whether the entry being applied has published it, so that every lot is news. */
   boolean published;
 
-  /** A lot that has closed, as have all before it, or "". Lists of open lots learn and use it. */
-  public String closedThrough = "";
+  /** Holds its {@link LotIndex}, under its id, while that is in use. */
+  private final Cache.Shelf<String, LotIndex> index;
 
   private final LateRows shardsLateRows;
   private SaleRecord record;
@@ -65,6 +65,7 @@ public final class Sale extends Cached {
     ownTrail = new Trail(saved.getTrail());
     lots = cache.newShelf();
     bidders = cache.newShelf();
+    index = cache.newShelf();
   }
 
   /** Its bidders go with it. */
@@ -77,6 +78,21 @@ public final class Sale extends Cached {
   void writeLate(Records records) {
     if (feed != null) {
       records.store().put(Keys.openFeed(id).bytes(), feed.bytes().toByteArray());
+    }
+  }
+
+  public LotIndex index(Records records) {
+    LotIndex kept = index.get(id);
+    return kept != null ? kept : index.add(id, new LotIndex(id, records, cache), Weights.INDEX);
+  }
+
+  /** Call as a changed lot is saved. A new title or a new lot begins an edition. */
+  void reindex(Lot lot) {
+    if (lot.isClosed() || lot.deleted || state.getEdition() != saved.getEdition()) {
+      LotIndex kept = index.get(id);
+      if (kept != null) {
+        kept.forget(lot.id());
+      }
     }
   }
 

@@ -10,6 +10,7 @@ import gavel.protocol.auction.store.LotRecord;
  */
 final class Weights {
   static final int CLOCK_CHANGE = 300;
+  static final int INDEX = 300;
 
   private static final int SALE = 8_000;
   private static final int LOT = 700;

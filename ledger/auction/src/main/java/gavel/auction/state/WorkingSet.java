@@ -253,6 +253,7 @@ public final class WorkingSet {
         records.put(Keys.lots(sale.id).lot(lot.id()), record);
       }
       cache.reweigh(lot, Weights.of(record));
+      sale.reindex(lot);
       history.save(sale.id, lot.id(), lot.newEvents);
       if (lot.changedVisibly) {
         news.add(() -> listener.lotChanged(sale.id, lot.id()));

@@ -9,16 +9,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.auction.Saleroom;
 import gavel.protocol.auction.BidderSpec;
+import gavel.protocol.auction.DeleteLot;
 import gavel.protocol.auction.LotPage;
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Registration;
 import gavel.protocol.auction.RegistrationStatus;
+import gavel.protocol.auction.SaleTerms;
 import gavel.protocol.auction.Withdraw;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -73,19 +79,86 @@ class FilterTest {
   }
 
   @Test
-  void oneQueryPassesOverALimitedNumberOfLotsAndRemembersTheClosedOnes() {
+  void oneQueryPassesOverALimitedNumberOfLotsAndRemembersThem() {
     int last = 2 * Page.MAX_SKIPPED + 10;
     var lots = IntStream.rangeClosed(2, last).mapToObj(n -> lot("" + n));
     accepted(room.send(room.staff().setPutLots(list(lots.toArray(LotSpec.Builder[]::new)))));
     IntStream.range(1, last).forEach(this::withdraw);
 
-    List<LotPage> found = pages(query(Query.Kind.LOTS).setSearch("LOT " + last));
+    Supplier<Query.Builder> search = () -> query(Query.Kind.LOTS).setSearch(last + " LOT");
+    List<LotPage> found = pages(search.get());
     assertThat(found).map(LotPage::getLotsCount).containsExactly(0, 0, 1);
     assertThat(ids(found)).containsExactly("" + last);
-    assertThat(ids(pages(query(Query.Kind.LOTS).setClosed(false)))).containsExactly("" + last);
-    assertThat(pages(query(Query.Kind.LOTS).setClosed(false)))
-        .map(LotPage::getLotsCount)
-        .containsExactly(1);
+    for (var again : List.of(search.get(), query(Query.Kind.LOTS).setClosed(false))) {
+      assertThat(pages(again)).containsExactly(found.getLast());
+    }
+  }
+
+  @Test
+  void wordsAreFoundInAnyOrderWithoutAccentsOrApostrophes() {
+    var lots =
+        list(
+            lot("2").setTitle("A mahogany longcase clock"),
+            lot("3").setTitle("A child’s Sèvres cup, Meißen style"),
+            lot("4").setTitle("A mahogany child's chair"));
+    accepted(room.send(room.staff().setPutLots(lots)));
+    assertThat(found("clock, Mahogany")).containsExactly("2");
+    assertThat(found("sevres meissen")).containsExactly("3");
+    assertThat(List.of("child's", "child’s", "childs"))
+        .allSatisfy(words -> assertThat(found(words)).containsExactly("3", "4"));
+    assertThat(found("mahogany cup")).isEmpty();
+  }
+
+  @Test
+  void theLotThatANumberNamesComesFirstAndOnce() {
+    var lots =
+        list(lot("2").setTitle("Jug, circa 1790"), lot("790"), lot("800").setTitle("Comic #790"));
+    accepted(room.send(room.staff().setPutLots(lots)));
+    assertThat(found("790")).containsExactly("790", "2", "800");
+    assertThat(found("#790")).containsExactly("790", "800");
+    assertThat(List.of("lot 2", "Lot2", "LOT #2", "lot no. 2", "002"))
+        .allSatisfy(words -> assertThat(found(words)).containsExactly("2"));
+  }
+
+  @Test
+  void searchesAreExactAsLotsAreAddedRetitledAndClosed() {
+    var random = new Random(2);
+    var words = List.of("oak", "elm", "ash", "jug", "urn", "box", "fan");
+    Supplier<String> word = () -> words.get(random.nextInt(words.size()));
+    var titles = new TreeMap<Integer, String>(Map.of(1, "Lot 1"));
+    Set<Integer> closed = new HashSet<>();
+    for (int step = 0; step < 3000; step++) {
+      int number = random.nextInt(1, 1200);
+      if (titles.containsKey(number) && random.nextInt(4) == 0 && closed.add(number)) {
+        withdraw(number);
+      } else if (!closed.contains(number)) {
+        String title = word.get() + " " + word.get();
+        accepted(room.send(room.staff().setPutLot(lot("" + number).setTitle(title))));
+        titles.put(number, title);
+      }
+      if (step % 10 == 0) {
+        var sought = List.of(word.get(), word.get());
+        boolean wanted = random.nextBoolean();
+        int after = random.nextBoolean() ? 0 : random.nextInt(1200);
+        var query = query(Query.Kind.LOTS).setClosed(wanted).setSearch(String.join(" ", sought));
+        assertThat(ids(pages(query.setLimit(30).setAfter(after == 0 ? "" : "" + after))))
+            .isEqualTo(
+                titles.tailMap(after, false).entrySet().stream()
+                    .filter(lot -> closed.contains(lot.getKey()) == wanted)
+                    .filter(lot -> sought.stream().allMatch(lot.getValue()::contains))
+                    .map(lot -> "" + lot.getKey())
+                    .toList());
+      }
+    }
+  }
+
+  @Test
+  void aLotThatIsDeletedFromADraftIsFoundNoMore() {
+    var draft = Saleroom.of(terms().setVisibility(SaleTerms.Visibility.DRAFT), lot("1"), lot("2"));
+    var search = query(Query.Kind.LOTS).setSearch("ot");
+    assertThat(draft.ask(search).getLots().getLotsCount()).isEqualTo(2);
+    accepted(draft.send(draft.staff().setDeleteLot(DeleteLot.newBuilder().setLot("1"))));
+    assertThat(ids(List.of(draft.ask(search).getLots()))).containsExactly("2");
   }
 
   @Test
@@ -106,6 +179,10 @@ class FilterTest {
     assertThat(bidders(search("birch"))).containsExactly("ann", "bob");
     assertThat(bidders(search("birch").setStatus(RegistrationStatus.PENDING)))
         .containsExactly("bob");
+  }
+
+  private List<String> found(String words) {
+    return ids(pages(query(Query.Kind.LOTS).setSearch(words).setLimit(1)));
   }
 
   private int withdraw(int lot) {

@@ -1,0 +1,83 @@
+package gavel.auction.state;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
+
+/** Some neighbouring lots in a {@link LotIndex}. */
+final class LotBlock {
+  /** One folded text for each lot, end to end, so that a single {@code indexOf} passes them all. */
+  private static final class Column {
+    final String text;
+    final int[] ends;
+
+    Column(List<Lot> lots, Function<Lot, String> cell) {
+      var all = new StringBuilder();
+      ends = new int[lots.size()];
+      for (int i = 0; i < ends.length; i++) {
+        ends[i] = all.append(SearchTerms.fold(cell.apply(lots.get(i)))).append('\n').length();
+      }
+      text = all.toString();
+    }
+
+    BitSet containing(String part) {
+      var found = new BitSet();
+      for (int at = text.indexOf(part); at >= 0; ) {
+        int row = Math.abs(Arrays.binarySearch(ends, at) + 1);
+        found.set(row);
+        at = text.indexOf(part, ends[row]);
+      }
+      return found;
+    }
+  }
+
+  /** The key at which the next block begins. */
+  final byte[] end;
+
+  final List<String> ids;
+  final BitSet closed = new BitSet();
+  private final Column titles;
+  private final Column numbers;
+
+  LotBlock(List<Lot> lots, byte[] end) {
+    this.end = end;
+    ids = lots.stream().map(Lot::id).toList();
+    titles = new Column(lots, lot -> lot.state.getTitle());
+    numbers = new Column(lots, lot -> whole(lot.id()) + whole(lot.state.getNumber()));
+    for (int i = 0; i < lots.size(); i++) {
+      closed.set(i, lots.get(i).isClosed());
+    }
+  }
+
+  /** No id has a control character. */
+  private static String whole(String number) {
+    return number.isEmpty() ? "" : "\t" + number + "\t";
+  }
+
+  BitSet after(String id) {
+    int at = Collections.binarySearch(ids, id, Comparator.comparing(LotOrder::new));
+    var rest = new BitSet();
+    rest.set(Math.abs(at + 1), ids.size());
+    return rest;
+  }
+
+  BitSet withWord(String folded) {
+    return titles.containing(folded);
+  }
+
+  BitSet withNumber(String folded) {
+    return folded.isEmpty() ? new BitSet() : numbers.containing(whole(folded));
+  }
+
+  int chars() {
+    return titles.text.length() + numbers.text.length();
+  }
+
+  /** Errs high. */
+  int heapBytes() {
+    return 600 + 2 * chars() + 2 * numbers.text.length() + 80 * ids.size();
+  }
+}

@@ -1,0 +1,82 @@
+package gavel.auction.state;
+
+import java.text.Normalizer;
+import java.util.Comparator;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What was typed into a search box.
+ *
+ * @param words folded, and longest first, since that is usually the rarest
+ * @param number all of it, which may name a lot or a paddle
+ */
+public record SearchTerms(List<String> words, String number) {
+  private static final Pattern SEPARATORS = Pattern.compile("[\\s,;:\"“”()\\p{Pd}]+");
+  private static final Pattern LOT =
+      Pattern.compile("(?i)^(lot( no\\.?)?(?=[\\s#\\d]))?\\s*#?\\s*");
+  private static final Pattern ACCENTS = Pattern.compile("\\p{InCombiningDiacriticalMarks}");
+
+  /** Each letter's folding, once it has been met. Threads may race to store equal strings. */
+  private static final @Nullable String[] FOLDED = new String[Character.MAX_VALUE + 1];
+
+  public static SearchTerms of(String typed) {
+    List<String> words =
+        SEPARATORS
+            .splitAsStream(fold(typed))
+            .filter(word -> !word.isEmpty())
+            .distinct()
+            .sorted(Comparator.comparingInt(String::length).reversed())
+            .toList();
+    return new SearchTerms(words, typed.strip());
+  }
+
+  /** The number without any "Lot" or "#" before it. */
+  public String bareNumber() {
+    return LOT.matcher(number).replaceFirst("");
+  }
+
+  /**
+   * Takes out case, accents and apostrophes. It goes letter by letter, since lowering or
+   * normalising a whole word depends on its context, and can be very slow.
+   */
+  public static String fold(String text) {
+    var folded = new StringBuilder(text.length());
+    for (int at = 0; at < text.length(); ) {
+      int letter = text.codePointAt(at);
+      at += Character.charCount(letter);
+      String known = letter < FOLDED.length ? FOLDED[letter] : Character.toString(lower(letter));
+      if (known == null) {
+        known = foldLetter(letter);
+        FOLDED[letter] = known;
+      }
+      folded.append(known);
+    }
+    return folded.toString();
+  }
+
+  private static String foldLetter(int letter) {
+    String parts = Normalizer.normalize(Character.toString(letter), Normalizer.Form.NFKD);
+    var plain = new StringBuilder();
+    ACCENTS
+        .matcher(parts)
+        .replaceAll("")
+        .codePoints()
+        .forEach(c -> plain.appendCodePoint(lower(c)));
+    return switch (letter == '´' ? "'" : plain.toString()) {
+      case "'", "‘", "’", "ʼ", "`" -> "";
+      case "ß" -> "ss";
+      case "æ" -> "ae";
+      case "œ" -> "oe";
+      case "ø" -> "o";
+      case "ł" -> "l";
+      case "đ" -> "d";
+      case String other -> other;
+    };
+  }
+
+  private static int lower(int letter) {
+    return Character.toLowerCase(Character.toUpperCase(letter));
+  }
+}
