@@ -20,8 +20,8 @@ One was [another bug](relays-tried-one-by-one.md). The traces are of the simulat
 pin what happens. Seeds 1057 and 2686 showed it too, and were traced to a gateway that had heard no majority for over 2 s.
 Changes to [elections](no-election-on-slow-disks.md) and to [the size of saves](old-state-beside-a-new-log.md) sent those runs another way.
 With leases, seeds 875, 717, 156 and 219 each showed the first kind for a while, until new messages sent them another way.
-Seed 2725 shows the second, and the gate expects it to fail. A gateway that lags by 3 s is cut off with a paused node for 2.4 s, and its leases expire. It reads the bid 0.8 s after the cut, and the owner next hears it
-after the end. The lane still believes its lease held while the owner says that it is pending, so it keeps the bid for 1.9 s. A 503 at once might have saved that bid; this has not been tried.
+Seed 2725 showed the second. A gateway that lags by 3 s is cut off with a paused node for 2.4 s, and its leases expire. It reads the bid 0.8 s after the cut, and the owner next hears it
+after the end. The lane believed its lease held while the owner said that it was pending, so it kept the bid for 1.9 s. It [now gives the lease up](../lapsed-leases.md), and that bid counts.
 
 **Wrong turn.** At first `IN_TIME` was widened to excuse both kinds, so that the gate would pass. That weakened a check after it had failed, and could have hidden
 other losses, so it was undone. The price is that a change which shifts the random draws can move the failure to another seed.

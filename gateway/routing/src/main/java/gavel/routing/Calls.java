@@ -237,7 +237,9 @@ final class Calls implements Locator.Listener {
 
   private long timeout(Call call, long now) {
     ShardRoute shard = call.shard;
-    if (call.isBid && isCutOff(shard) && !watermarks.intake.isCatchingUp()) {
+    // The answer to a read tells its bidder to move, which must be in time for the next bid.
+    boolean cutOff = call.isBid ? isCutOff(shard) : shard != null && shard.isCutOff;
+    if (cutOff && !watermarks.intake.isCatchingUp()) {
       return Deadlines.OUTAGE_CALL;
     }
     if (call.kind != Call.Kind.COMMAND || shard == null || shard.owner != null) {

@@ -45,8 +45,9 @@ public final class HeldLeases {
    * Call before answering the heartbeat.
    *
    * @param echoed when the lane sent the last watermark that the node is known to have read
+   * @param unheard whether the node is slow to read the next
    */
-  void heard(GatewayHeartbeat heartbeat, long echoed) {
+  void heard(GatewayHeartbeat heartbeat, long echoed, boolean unheard) {
     for (GatewayHeartbeat.Owned owned : heartbeat.getOwnedList()) {
       if (owned.getLease() == GatewayHeartbeat.Lease.UNSTATED) {
         continue;
@@ -64,13 +65,31 @@ public final class HeldLeases {
           continue;
         }
       }
-      shard.lease.heard(owned, heartbeat.getClock());
+      shard.lease.heard(owned, heartbeat.getClock(), unheard, loop.millis());
       if (!shard.lease.isLost()) {
         lost.remove(shard);
       } else if (lost.add(shard)) {
         onLost.accept(shard);
       }
     }
+  }
+
+  /**
+   * Call while the lane is cut off from a shard. A guest gives its lease up, since its bidders do
+   * no worse at the shard's own gateways. Those cannot: if the shard itself is down, every gateway
+   * would send its bidders to the next.
+   */
+  void cutOff(ShardRoute shard) {
+    if (shard.isVisited && !shard.lease.isLost() && !isAtHome(shard)) {
+      shard.lease.giveUp();
+      lost.add(shard);
+      onLost.accept(shard);
+    }
+  }
+
+  private boolean isAtHome(ShardRoute shard) {
+    return cell.isHome(shard.cell)
+        && shard.replicas.stream().anyMatch(node -> cell.isHome(node.getCell()));
   }
 
   /** Call when a visit ends. */
@@ -81,7 +100,10 @@ public final class HeldLeases {
     }
   }
 
-  /** A shard that has long had no owner says nothing of this lane's health. */
+  /**
+   * A shard that has long had no owner says nothing of this lane's health. Streams that only watch
+   * it may then stay, or they would go round the gateways for as long as its whole cell is down.
+   */
   void sweep() {
     Predicate<ShardRoute> isOwnerless =
         shard -> loop.millis() - shard.claimedAt > Deadlines.SICKNESS;

@@ -212,6 +212,12 @@ public final class Router {
     return shard != null && shard.lease.isLost();
   }
 
+  /** Whether the sale's bidders should try another gateway, as its ends may not wait for this. */
+  public boolean isUnfitFor(String sale) {
+    ShardRoute shard = shards.holding(sale);
+    return shard != null && (shard.lease.isLost() || shard.isCutOff);
+  }
+
   /** Sets what sends a shard's bidders away. */
   public void onLeaseLost(Runnable sendAway) {
     onLeaseLost = sendAway;
@@ -325,7 +331,8 @@ public final class Router {
       case HEARTBEAT -> {
         clock.heard(link.peer(), message.getHeartbeat().getTime());
         link.pace(message.getHeartbeat().getWriteGapMicros());
-        leases.heard(message.getHeartbeat(), watermarks.lastEchoed(link));
+        leases.heard(
+            message.getHeartbeat(), watermarks.lastEchoed(link), watermarks.isUnheard(link));
         watermarks.answer(link, message.getHeartbeat(), leases.isAnyLost());
         shards.heartbeat(link, message.getHeartbeat());
         questions.tick();
@@ -387,6 +394,11 @@ public final class Router {
     @Override
     public void silent(ShardRoute shard) {
       subscriptions.silent(shard);
+    }
+
+    @Override
+    public void cutOff(ShardRoute shard) {
+      leases.cutOff(shard);
     }
 
     @Override

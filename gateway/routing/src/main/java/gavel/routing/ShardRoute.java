@@ -48,6 +48,9 @@ final class ShardRoute {
   /** Its watchers have been told that the owner is silent. */
   boolean stale;
 
+  /** Neither an owner nor most replicas have been heard for so long that a lease would expire. */
+  boolean isCutOff;
+
   /** A sale in it, by which to ask where its replicas are now. Null while it is not in use. */
   @Nullable String sale;
 

@@ -35,6 +35,9 @@ final class ShardRoutes {
 
     void silent(ShardRoute shard);
 
+    /** Called at each tick while {@link ShardRoute#isCutOff}. */
+    void cutOff(ShardRoute shard);
+
     void located(String sale);
   }
 
@@ -145,6 +148,12 @@ final class ShardRoutes {
         shard.stale = true;
         listener.silent(shard);
       }
+      shard.isCutOff =
+          now - shard.claimedAt >= LedgerLinks.CUT_OFF_MILLIS
+              && ledgers.isCutOffFrom(shard.replicas);
+      if (shard.isCutOff) {
+        listener.cutOff(shard);
+      }
     }
   }
 
@@ -167,6 +176,7 @@ final class ShardRoutes {
       if (shard.subscriptions.isEmpty() && loop.millis() - shard.usedAt > IDLE_MILLIS) {
         shard.sale = null;
         shard.stale = false;
+        shard.isCutOff = false;
         inUse.remove(shard);
         continue;
       }
@@ -195,6 +205,7 @@ final class ShardRoutes {
     shard.owner = link;
     shard.claimedAt = loop.millis();
     shard.stale = false;
+    shard.isCutOff = false;
     if (changed && shard.sale != null) {
       listener.owned(shard);
     }

@@ -1,5 +1,6 @@
 package gavel.routing;
 
+import gavel.ports.Deadlines;
 import gavel.ports.Link;
 import gavel.ports.Loop;
 import gavel.protocol.bids.BidDate;
@@ -27,7 +28,11 @@ final class Watermarks {
 
     long echoed = Long.MIN_VALUE;
 
+    /** About when the oldest watermark that has had no echo was sent. */
+    long unechoedSince;
+
     Listener(long now) {
+      unechoedSince = now;
       clock = new NodeClock(now);
     }
   }
@@ -79,6 +84,7 @@ final class Watermarks {
     if (node != null) {
       node.clock.echo(echo, loop.millis());
       node.echoed = echo.getSentAt();
+      node.unechoedSince = node.echoed + Deadlines.GATEWAY_HEARTBEAT;
     }
   }
 
@@ -86,6 +92,12 @@ final class Watermarks {
   long lastEchoed(Link link) {
     Listener node = nodes.get(link);
     return node == null ? Long.MIN_VALUE : node.echoed;
+  }
+
+  /** Whether the heartbeat in hand shows that its node is slow to hear this lane. */
+  boolean isUnheard(Link link) {
+    Listener node = nodes.get(link);
+    return node != null && loop.millis() - node.unechoedSince > Deadlines.LAG;
   }
 
   /** Asks for a guest's lease now, at each node that could grant it. */

@@ -118,6 +118,9 @@ final class FakeCluster implements Loop, Network {
     long heartbeatDelay;
     boolean silent;
 
+    /** Nothing reaches it, though it is heard. */
+    boolean deaf;
+
     /** How far its monotonic clock is ahead of the router's, if it asks for watermarks. */
     @Nullable Long uptime;
 
@@ -214,7 +217,7 @@ final class FakeCluster implements Loop, Network {
 
     @Override
     public void send(Message message) {
-      if (severed || closed) {
+      if (severed || closed || ledger.deaf) {
         return;
       }
       if (message.hasWatermark() && ledger.uptime != null) {

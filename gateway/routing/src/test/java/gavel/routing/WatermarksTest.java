@@ -257,6 +257,28 @@ class WatermarksTest extends RouterFixture {
   }
 
   @Test
+  void aLeaseThatMayHaveExpiredIsLostIfTheOwnerDoesNotHearTheLane() {
+    a.lease = GatewayHeartbeat.Lease.HELD;
+    a.heartbeat();
+    a.lease = GatewayHeartbeat.Lease.PENDING;
+    a.heartbeat();
+    assertThat(router.leases().areAllHeld()).isTrue();
+
+    cluster.pass(Deadlines.SILENCE);
+    a.heartbeat();
+    bid();
+    cluster.pass(0);
+    assertThat(router.holdsLease("sale")).isFalse();
+    assertThat(heard).isEmpty();
+
+    a.deaf = true;
+    cluster.pass(Deadlines.QUIET_NODE + Deadlines.GATEWAY_HEARTBEAT);
+    router.bid("sale", BID, this::hear);
+    cluster.pass(0);
+    assertThat(heard).containsExactly("NO_LEASE", "NO_LEASE");
+  }
+
+  @Test
   void otherCommandsHoldNothing() {
     router.command("sale", BID, this::hear);
     assertThat(theRequestAt(a).hasReadAt()).isFalse();

@@ -448,7 +448,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
     // A command has been carried out by now, so its answer is sent whatever the room.
     boolean isRead = current != null && current.method().equals(HttpMethod.GET);
     boolean fits = hold(response.content().readableBytes(), true);
-    noteAnswer(response.status().code(), response.headers().contains(Api.RECONNECT));
+    noteAnswer(response.status().code(), !HttpUtil.isKeepAlive(response));
     if (!fits && isRead) {
       response.release();
       respond(Api.response(noRoom()), keepAlive);
@@ -459,11 +459,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
     carryOnAfter(channel.writeAndFlush(response), stay);
   }
 
-  private void noteAnswer(int status, boolean saysReconnect) {
+  private void noteAnswer(int status, boolean saysClose) {
     current = null;
     overtakable = true;
     failing |= status == HttpResponseStatus.SERVICE_UNAVAILABLE.code();
-    if (lane.api().router().leases().isAnyLost() && (failing || saysReconnect)) {
+    if (saysClose || (failing && lane.api().router().leases().isAnyLost())) {
       // The retry then needs a new connection, which a balancer can send elsewhere.
       finish();
     }

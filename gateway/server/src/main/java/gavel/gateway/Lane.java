@@ -181,7 +181,9 @@ final class Lane {
 
   /** The caller, if their bid in this sale is plain. If not, {@link #handle} says what is amiss. */
   @Nullable Caller bidderWith(String token, String sale) {
-    if (api.tokens().revocations().isInDoubt() || api.router().leases().isAnyLost()) {
+    if (api.tokens().revocations().isInDoubt()
+        || api.router().leases().isAnyLost()
+        || api.router().isUnfitFor(sale)) {
       return null;
     }
     try {

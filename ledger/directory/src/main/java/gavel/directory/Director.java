@@ -79,7 +79,7 @@ final class Director {
     this.fencingToken = fencingToken;
     this.format = format;
     nodeReports = new NodeReports(records, loop::millis, settings.replaceAfterMillis());
-    gateways = new Gateways(records, loop::millis);
+    gateways = new Gateways(records, nodeReports, loop::millis);
     planner = new Planner(records, nodeReports, gateways, loop::millis);
   }
 

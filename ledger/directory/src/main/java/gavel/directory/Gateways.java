@@ -33,13 +33,19 @@ final class Gateways {
   private record Heard(GatewayOffer offer, long at) {}
 
   private final DirectoryRecords records;
+  private final NodeReports reports;
   private final LongSupplier clock;
   private final long since;
   private final Map<String, Heard> byName = new TreeMap<>();
+
+  /** The last offers of those that have fallen silent. */
+  private final Map<String, Heard> silent = new TreeMap<>();
+
   private final Map<String, Answer> answers = new HashMap<>();
   private long reviewedAt;
 
-  Gateways(DirectoryRecords records, LongSupplier clock) {
+  Gateways(DirectoryRecords records, NodeReports reports, LongSupplier clock) {
+    this.reports = reports;
     this.records = records;
     this.clock = clock;
     since = clock.getAsLong();
@@ -47,6 +53,7 @@ final class Gateways {
   }
 
   Answer heard(GatewayOffer offer) {
+    silent.remove(offer.getName());
     Heard last = byName.put(offer.getName(), new Heard(offer, clock.getAsLong()));
     if (last == null || last.offer.getCapacity() != offer.getCapacity()) {
       answers.clear();
@@ -66,11 +73,25 @@ final class Gateways {
       return ControlAnswers.unavailable("the directory's owner has yet to hear every gateway");
     }
     review();
-    return answers.computeIfAbsent(cell, _ -> again().setTargets(targets(cell, open())).build());
+    return answers.computeIfAbsent(
+        cell, _ -> again().setTargets(targets(cell, open(cell))).build());
   }
 
-  private List<GatewayOffer> open() {
-    return byName.values().stream()
+  /**
+   * A cell whose ledger nodes are silent too may only be cut off from here. Its own gateways then
+   * still reach it, and those that are heard do not.
+   */
+  private List<GatewayOffer> open(String cell) {
+    boolean isHeard =
+        reports.statuses().values().stream()
+            .anyMatch(node -> CellNames.meet(cell, node.getNode().getCell()));
+    List<GatewayOffer> beyond =
+        open(silent).stream().filter(offer -> offer.getCell().equals(cell)).toList();
+    return isHeard || beyond.isEmpty() ? open(byName) : beyond;
+  }
+
+  private static List<GatewayOffer> open(Map<String, Heard> among) {
+    return among.values().stream()
         .map(Heard::offer)
         .filter(offer -> offer.getCapacity() > 0 && !offer.getUrl().isEmpty())
         .toList();
@@ -132,7 +153,11 @@ final class Gateways {
     long period = periodMillis();
     if (now - reviewedAt >= period / 4) {
       reviewedAt = now;
-      byName.values().removeIf(heard -> now - heard.at > 2 * period + Deadlines.PEER_CALL);
+      byName.values().stream()
+          .filter(heard -> now - heard.at > 2 * period + Deadlines.PEER_CALL)
+          .forEach(heard -> silent.put(heard.offer.getName(), heard));
+      silent.keySet().forEach(byName::remove);
+      silent.values().removeIf(heard -> now - heard.at > Deadlines.FORGOTTEN);
       answers.clear();
     }
   }

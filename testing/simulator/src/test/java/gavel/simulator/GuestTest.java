@@ -3,11 +3,14 @@ package gavel.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.ports.Deadlines;
+import gavel.protocol.auction.Command;
 import gavel.protocol.auction.LotEntry;
 import gavel.protocol.auction.Result;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -98,6 +101,67 @@ class GuestTest extends ClosingLot {
     assertThat(answers.getFirst().getRefusal().getCode()).isEqualTo("closed");
   }
 
+  /** The end falls before the lease expires, in the gap that this costs, and long after. */
+  @ParameterizedTest
+  @ValueSource(longs = {300, 1400, 2400, 3000, 3600, 4500, 9000})
+  void aGuestThatIsCutOffFromTheCellSendsItsBiddersAwayInTime(long before) {
+    List<Long> sentAwayAt = new ArrayList<>();
+    guest().tell(router -> router.onLeaseLost(() -> sentAwayAt.add(world.time())));
+    visitAt(-11_000);
+    visitAt(-5000);
+    cutTheCellsApart(-before, 20_000);
+    List<Result> answers = new ArrayList<>();
+    retryAtGateway = home;
+    at(
+        -110,
+        () -> {
+          boolean hasMoved = sentAwayAt.stream().anyMatch(at -> at + 1000 <= world.time());
+          send(command(LOT.id(), 100).toByteString(), hasMoved ? home : guest, answers);
+        });
+
+    closed();
+    assertThat(answers).singleElement().matches(Result::hasReceipt);
+    assertThat(sentAwayAt.getFirst()).isLessThan(end - before + Deadlines.SILENCE + 100);
+  }
+
+  @Test
+  void biddersWhoComeDuringACutAreSentAwayUntilItEnds() {
+    cutTheCellsApart(-11_000, -3000);
+    visitAt(-6000);
+    List<Boolean> lost = new ArrayList<>();
+    for (long time : List.of(-3500L, 0L)) {
+      at(time, () -> guest().tell(router -> lost.add(router.hasLostLease(LOT.sale()))));
+    }
+
+    assertClosesOnTime();
+    assertThat(lost).containsExactly(true, false);
+  }
+
+  @Test
+  void aFailoverSendsNoGuestsBiddersAway() {
+    List<Long> sentAwayAt = new ArrayList<>();
+    guest().tell(router -> router.onLeaseLost(() -> sentAwayAt.add(world.time())));
+    visitAt(-11_000);
+    Machine first = owner();
+    at(-8000, () -> first.stop(true));
+
+    closed();
+    assertThat(sentAwayAt).isEmpty();
+  }
+
+  @Test
+  void aGatewayThatIsCutOffFromItsOwnCellAdvisesBiddersToMove() {
+    cut(cluster.gateways, ledgersOf(home), -9000, -5000);
+    List<Boolean> unfit = new ArrayList<>();
+    Gateway own = cluster.gateways.get(home);
+    for (long time : List.of(-8000L, -7400L, -3000L)) {
+      at(time, () -> own.tell(router -> unfit.add(router.isUnfitFor(LOT.sale()))));
+    }
+
+    closed();
+    assertThat(unfit).containsExactly(false, true, false);
+  }
+
   @Test
   void aGuestThatDiesCostsAGap() {
     visitAt(-3000);
@@ -151,6 +215,33 @@ class GuestTest extends ClosingLot {
     assertThat(steered).hasSize(2).containsOnly(cluster.gateways.get(home).process.name);
   }
 
+  /** One of the two cells has the directory, whose owner hears no gateway of the other. */
+  @Test
+  void cellsThatAreCutApartKeepTheirOwnGatewaysOnTheirLists() {
+    List<String> sales = IntStream.range(0, 12).mapToObj(i -> "other" + i).toList();
+    sales.forEach(sale -> clients.staff(sale, Command.newBuilder().setPutSale(terms()), _ -> {}));
+    world.run(3000);
+    List<List<String>> before = listsOf(sales);
+    assertThat(Set.copyOf(before)).hasSize(2);
+
+    cutTheCellsApart(-5000, 60_000);
+    cut(List.of(cluster.gateways.get(home)), ledgersOf(guest), -5000, 60_000);
+    world.run(end + 10_000 - world.time());
+    assertThat(listsOf(sales)).isEqualTo(before);
+  }
+
+  private List<List<String>> listsOf(List<String> sales) {
+    List<List<String>> lists = new ArrayList<>();
+    for (Gateway gateway : cluster.gateways) {
+      for (String sale : sales) {
+        lists.add(new ArrayList<>());
+        gateway.steer(sale, lists.getLast()::addAll);
+      }
+    }
+    world.run(Deadlines.ANSWER);
+    return lists;
+  }
+
   private Gateway guest() {
     return cluster.gateways.get(guest);
   }
@@ -158,6 +249,15 @@ class GuestTest extends ClosingLot {
   private List<String> ledgersOf(int gateway) {
     String cell = cluster.gateways.get(gateway).cell.name();
     return cluster.machines.stream().filter(it -> it.cell.equals(cell)).map(it -> it.name).toList();
+  }
+
+  private void cutTheCellsApart(long from, long until) {
+    List<String> far = new ArrayList<>(ledgersOf(guest));
+    far.add(guest().process.name);
+    List<String> near = ledgersOf(home);
+    var cuts = List.of(new SimNetwork.Cut(near, far), new SimNetwork.Cut(far, near));
+    at(from, () -> cuts.forEach(cluster.network::cut));
+    at(until, () -> cuts.forEach(cluster.network::mend));
   }
 
   private void visitAt(long fromEnd) {

@@ -22,6 +22,7 @@ import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BooleanSupplier;
@@ -106,18 +107,24 @@ final class ApiCall {
   }
 
   /**
-   * A bidder's every request asks for the sale's lease, and every answer says if that is lost, so
-   * that the bid which follows is not the first to find out.
+   * A bidder's every request asks for the sale's lease, and every answer says if that may be lost,
+   * so that the bid which follows is not the first to find out.
    */
   private static Client meetBidder(Router router, Request request, Client client) {
-    if (!(router.hasCell() || router.leases().isAnyLost()) || !request.isFromBidderInSale()) {
+    if (!request.isFromBidderInSale()) {
       return client;
     }
     router.visit(request.sale());
-    Consumer<FullHttpResponse> mark = response -> response.headers().set(Api.RECONNECT, "true");
-    return router.hasLostLease(request.sale())
-        ? new Client(client.awaited(), mark.andThen(client.reply()))
-        : client;
+    Consumer<FullHttpResponse> mark =
+        response -> {
+          if (router.isUnfitFor(request.sale())) {
+            response.headers().set(Api.RECONNECT, "true");
+            // While the ledgers may all be down, a balancer may have nowhere to send a new
+            // connection.
+            HttpUtil.setKeepAlive(response, !router.hasLostLease(request.sale()));
+          }
+        };
+    return new Client(client.awaited(), mark.andThen(client.reply()));
   }
 
   private static void startInTurn(Api.Lane lane, Request request, Client client) {
