@@ -4,7 +4,7 @@ import globals from "globals";
 const markup = ["innerHTML", "outerHTML", "insertAdjacentHTML"];
 
 export default [
-  { ignores: ["target/"] },
+  { ignores: ["target/", "package/dist/"] },
   js.configs.recommended,
   {
     languageOptions: { globals: globals.browser },

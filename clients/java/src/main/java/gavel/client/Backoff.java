@@ -9,7 +9,8 @@ public record Backoff(Duration first, Duration longest) {
 
   /** The wait after {@code failures} failures in a row: from half of the ceiling to all of it. */
   public Duration after(int failures, RandomGenerator random) {
-    long ceiling = Math.min(longest.toNanos(), first.toNanos() << Math.clamp(failures - 1, 0, 20));
+    int doublings = Math.min(Math.max(failures - 1, 0), 20);
+    long ceiling = Math.min(longest.toNanos(), first.toNanos() << doublings);
     return Duration.ofNanos(random.nextLong(ceiling / 2, ceiling + 1));
   }
 }

@@ -45,7 +45,7 @@ final class BidDates {
 
     long earliest(Moment moment) {
       long since = moment.millisSince(at);
-      return serverTime + since - Math.ceilDiv(Math.abs(since), DRIFT);
+      return serverTime + since + Math.floorDiv(-Math.abs(since), DRIFT);
     }
   }
 
@@ -97,15 +97,14 @@ final class BidDates {
 
   private void ask(URI uri, int tries) {
     Moment question = Moment.now();
-    var _ =
-        http.sendAsync(
-                HttpRequest.newBuilder(uri).timeout(Waits.REQUEST).build(), BodyHandlers.ofString())
-            .thenAccept(
-                answer -> {
-                  if (!hear(question, Moment.now(), answer.body()) && tries > 1) {
-                    ask(uri, tries - 1);
-                  }
-                });
+    http.sendAsync(
+            HttpRequest.newBuilder(uri).timeout(Waits.REQUEST).build(), BodyHandlers.ofString())
+        .thenAccept(
+            answer -> {
+              if (!hear(question, Moment.now(), answer.body()) && tries > 1) {
+                ask(uri, tries - 1);
+              }
+            });
   }
 
   /** Says whether the time is now known closely. Throws unless the body tells the time. */

@@ -82,7 +82,7 @@ final class Connection implements WebSocket.Listener {
         .connectTimeout(TIMEOUT)
         .buildAsync(uri, this)
         .exceptionally(
-            _ -> {
+            failure -> {
               reportLoss();
               return null;
             });

@@ -72,7 +72,7 @@ final class Dialler implements Connection.Events {
   void start() {
     thread.execute(this::connect);
     long period = Connection.CHECK_EVERY.toMillis();
-    var _ = thread.scheduleWithFixedDelay(this::checkPulse, period, period, MILLISECONDS);
+    thread.scheduleWithFixedDelay(this::checkPulse, period, period, MILLISECONDS);
   }
 
   @Nullable Connection connection() {

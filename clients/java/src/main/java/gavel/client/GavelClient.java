@@ -252,7 +252,7 @@ public final class GavelClient implements AutoCloseable {
       int copies = mostCopies;
       Duration copyAfter = stopwatch.nanos() - busyUntil < 0 ? Waits.BUSY_COPY_AFTER : COPY_AFTER;
       if (round > 1) {
-        copies = Math.clamp(left.getAsLong() / copyAfter.toNanos(), 0, copies);
+        copies = (int) Math.min(Math.max(left.getAsLong(), 0) / copyAfter.toNanos(), copies);
       }
       Ending ending = attempts.race(first, copies, copyAfter);
       if (ending.isFinal()) {
@@ -283,8 +283,15 @@ public final class GavelClient implements AutoCloseable {
     }
   }
 
+  /** Close its streams first. Before Java 21, idle connections wait for the garbage collector. */
   @Override
   public void close() {
-    http.shutdownNow();
+    if (Runtime.version().feature() >= 21) {
+      try {
+        HttpClient.class.getMethod("shutdownNow").invoke(http);
+      } catch (ReflectiveOperationException e) {
+        throw new LinkageError("HttpClient cannot be shut down", e);
+      }
+    }
   }
 }

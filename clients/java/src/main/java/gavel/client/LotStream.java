@@ -11,7 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
@@ -119,7 +119,7 @@ public final class LotStream implements AutoCloseable {
   private final Map<LotId, Watch> watches = new LinkedHashMap<>();
 
   /** The stale lots that another gateway may be in touch with. */
-  private final SequencedSet<LotId> unheard = new LinkedHashSet<>();
+  private final Set<LotId> unheard = new LinkedHashSet<>();
 
   private final List<CompletableFuture<Void>> waitingPings = new ArrayList<>();
   private final Dialler dialler;
@@ -154,14 +154,18 @@ public final class LotStream implements AutoCloseable {
    * a balancer's.
    */
   public static int mostDials(int gateways) {
-    return Math.clamp(gateways, 2, 3);
+    return gateways > 2 ? 3 : 2;
   }
 
   /** A thread for one stream. It drops events that arrive after the stream's close. */
   static ScheduledExecutorService newThread() {
     return new ScheduledThreadPoolExecutor(
         1,
-        Thread.ofPlatform().name("gavel-stream").daemon().factory(),
+        task -> {
+          var thread = new Thread(task, "gavel-stream");
+          thread.setDaemon(true);
+          return thread;
+        },
         new ThreadPoolExecutor.DiscardPolicy());
   }
 
@@ -442,7 +446,7 @@ public final class LotStream implements AutoCloseable {
           }
         };
     Duration wait = WATCH_AGAIN.after(++watch.refusals, ThreadLocalRandom.current());
-    var _ = thread.schedule(again, wait.toMillis(), MILLISECONDS);
+    thread.schedule(again, wait.toMillis(), MILLISECONDS);
   }
 
   @Override
@@ -470,7 +474,7 @@ public final class LotStream implements AutoCloseable {
 
     @Override
     public @Nullable Map<String, Object> outOfTouch() {
-      return unheard.isEmpty() ? null : watchMessage(unheard.getFirst(), -1);
+      return unheard.isEmpty() ? null : watchMessage(unheard.iterator().next(), -1);
     }
 
     @Override
@@ -514,9 +518,7 @@ public final class LotStream implements AutoCloseable {
         default -> {
           if (message.path("code").asString("").equals("keys_unavailable")) {
             endStandings();
-            var _ =
-                thread.schedule(
-                    () -> sendToken(connection), SIGN_IN_AGAIN.toMillis(), MILLISECONDS);
+            thread.schedule(() -> sendToken(connection), SIGN_IN_AGAIN.toMillis(), MILLISECONDS);
           }
           if (message.has("status")) {
             refused(connection, id, message.path("status").asInt());

@@ -23,7 +23,7 @@ final class RetryTurns {
   /** For one bid, from before its first attempt until after its last. */
   synchronized Ticket ticket(String token, String sale) {
     Bidder bidder = new Bidder(token, sale);
-    Queue queue = queues.computeIfAbsent(bidder, _ -> new Queue());
+    Queue queue = queues.computeIfAbsent(bidder, absent -> new Queue());
     queue.bids++;
     return new Ticket(bidder, queue);
   }

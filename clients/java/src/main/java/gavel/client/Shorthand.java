@@ -41,7 +41,7 @@ final class Shorthand {
     }
     joined = true;
     awaitsJoin = true;
-    return List.of(Map.of("type", "join", "sale", lot.getFirst()), message);
+    return List.of(Map.of("type", "join", "sale", lot.get(0)), message);
   }
 
   List<JsonNode> expand(String json) {

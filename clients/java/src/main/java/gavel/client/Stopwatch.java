@@ -13,7 +13,7 @@ class Stopwatch {
   }
 
   void sleep(Duration length) throws InterruptedException {
-    Thread.sleep(length);
+    NANOSECONDS.sleep(length.toNanos());
   }
 
   /** The head of the queue, or null if it stays empty for this long. */

@@ -5,14 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.net.http.HttpClient;
 import java.time.Instant;
 import java.util.List;
-import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 class BidDatesTest {
   private static final long HOUR = 3_600_000;
   private static final long SERVER_TIME = 100 * HOUR;
 
-  @AutoClose private final HttpClient http = HttpClient.newHttpClient();
+  private final HttpClient http = HttpClient.newHttpClient();
   private final BidDates dates = new BidDates(http, List.of());
   private final Moment now = Moment.now();
 

@@ -55,7 +55,7 @@ class GavelClientTest {
   private final Semaphore stalled = new Semaphore(0);
   private final List<HttpServer> gateways = List.of(gateway(), gateway());
   private final ManualStopwatch stopwatch = new ManualStopwatch();
-  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+  private final ExecutorService threads = Executors.newCachedThreadPool();
   private final List<GavelClient> clients = new ArrayList<>();
 
   /** The status once the script has run out. */
@@ -136,7 +136,7 @@ class GavelClientTest {
             .map(server -> URI.create("http://localhost:" + server.getAddress().getPort()))
             .toList();
     clients.add(new GavelClient(uris, patience, HttpClient.newBuilder(), stopwatch));
-    return clients.getLast();
+    return clients.get(clients.size() - 1);
   }
 
   @Test
@@ -183,7 +183,7 @@ class GavelClientTest {
     Bid bid = Json.MAPPER.readValue(saved.replace('\'', '"'), Bid.class);
     script.add(201);
     client(Duration.ofMinutes(1)).bid("token", bid);
-    Headers sent = received.getFirst().headers();
+    Headers sent = received.get(0).headers();
     assertThat(sent.containsKey("Edition")).isFalse();
     assertThat(sent.getFirst("Made-Ago")).asLong().isBetween(HOUR, 2 * HOUR);
   }
@@ -210,7 +210,7 @@ class GavelClientTest {
     GavelClient client = client(Duration.ofMinutes(1), gateways.subList(0, 1));
     HttpExchange question = questions.take();
     // Any slower machine only makes this answer slower.
-    Thread.sleep(BidDates.QUICK.multipliedBy(2));
+    Thread.sleep(BidDates.QUICK.multipliedBy(2).toMillis());
     Moment told = Moment.now();
     question.sendResponseHeaders(200, 0);
     String time = "{\"server_time\":\"" + Instant.ofEpochMilli(SERVER_TIME) + "\"}";
@@ -225,7 +225,7 @@ class GavelClientTest {
     var answer = threads.submit(() -> client.bid("token", bid));
     stopwatch.passSleeps(1);
     assertThat(answer.get().status()).isEqualTo(201);
-    String date = received.getFirst().headers().getFirst("Made-At");
+    String date = received.get(0).headers().getFirst("Made-At");
     assertThat(Long.valueOf(date)).isBetween(SERVER_TIME, made);
     assertThat(received).map(it -> it.headers().getFirst("Made-At")).containsExactly(date, date);
   }
@@ -255,9 +255,9 @@ class GavelClientTest {
     stopwatch.passSleeps(1);
     assertThat(answer.get().status()).isEqualTo(201);
     assertThat(received).extracting(Received::key).containsExactly(BID.key(), BID.key(), BID.key());
-    assertThat(received).extracting(Received::body).containsOnly(received.getFirst().body());
+    assertThat(received).extracting(Received::body).containsOnly(received.get(0).body());
     assertThat(received.get(0).port()).isNotEqualTo(received.get(1).port());
-    assertThat(received.getFirst().path()).isEqualTo("/v1/sales/spring%20sale/lots/27%2FA/bids");
+    assertThat(received.get(0).path()).isEqualTo("/v1/sales/spring%20sale/lots/27%2FA/bids");
   }
 
   @Test
@@ -321,19 +321,17 @@ class GavelClientTest {
   void waitsForALongAnswerWhileItKeepsComingButNotForADribble() throws Exception {
     otherwise = SAY_NOTHING;
     List<Exchange.Ending> endings = new CopyOnWriteArrayList<>();
-    var uri = URI.create("http://localhost:" + gateways.getFirst().getAddress().getPort());
-    try (HttpClient http = HttpClient.newHttpClient()) {
-      var exchange =
-          new Exchange(http, HttpRequest.newBuilder(uri).build(), 0, stopwatch, endings::add);
-      for (int bytes : List.of(Exchange.PROGRESS_BYTES, Exchange.PROGRESS_BYTES, 100, 100)) {
-        assertThat(endings).isEmpty();
-        stopwatch.pass(Duration.ofSeconds(9));
-        exchange.take(new byte[bytes]);
-        exchange.endIfStalled();
-      }
-      assertThat(endings.getFirst().failure()).hasMessageContaining("stalled");
-      http.shutdownNow();
+    var uri = URI.create("http://localhost:" + gateways.get(0).getAddress().getPort());
+    HttpClient http = HttpClient.newHttpClient();
+    var exchange =
+        new Exchange(http, HttpRequest.newBuilder(uri).build(), 0, stopwatch, endings::add);
+    for (int bytes : List.of(Exchange.PROGRESS_BYTES, Exchange.PROGRESS_BYTES, 100, 100)) {
+      assertThat(endings).isEmpty();
+      stopwatch.pass(Duration.ofSeconds(9));
+      exchange.take(new byte[bytes]);
+      exchange.endIfStalled();
     }
+    assertThat(endings.get(0).failure()).hasMessageContaining("stalled");
   }
 
   private void passPollsUntil(Duration time) throws InterruptedException {

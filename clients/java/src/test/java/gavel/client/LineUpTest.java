@@ -23,7 +23,7 @@ class LineUpTest {
     var orders =
         Stream.generate(() -> own.steeredBy(listed, random).gateways()).limit(1000).toList();
     assertThat(orders).containsOnly(List.of(A, B, C), List.of(B, A, C));
-    assertThat(orders).filteredOn(order -> order.getFirst().equals(A)).hasSizeBetween(200, 300);
+    assertThat(orders).filteredOn(order -> order.get(0).equals(A)).hasSizeBetween(200, 300);
     assertThat(own.steeredBy(Json.MAPPER.readTree("{\"gateways\":[]}"), random)).isEqualTo(own);
   }
 

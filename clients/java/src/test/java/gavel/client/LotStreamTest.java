@@ -91,7 +91,6 @@ class LotStreamTest implements LotStream.Listener {
   @AfterEach
   void stop() throws IOException {
     stream.close();
-    http.shutdownNow();
     first.close();
     gateway.close();
   }
@@ -112,7 +111,7 @@ class LotStreamTest implements LotStream.Listener {
 
   @Test
   void movesToWhicheverConnectionOpensFirst() throws Exception {
-    try (Socket _ = acceptAfter(Backoff.DEFAULT.first());
+    try (Socket unused = acceptAfter(Backoff.DEFAULT.first());
         Socket third =
             upgrade(
                 acceptAfter(LotStream.HEAD_START.plus(Backoff.DEFAULT.first().multipliedBy(2))))) {
@@ -124,7 +123,7 @@ class LotStreamTest implements LotStream.Listener {
   @Test
   void dialsNoMoreWhileTwoAttemptsWaitUntilOneFails() throws Exception {
     try (Socket second = acceptAfter(Backoff.DEFAULT.first());
-        Socket _ = acceptAfter(Duration.ofSeconds(3))) {
+        Socket unused = acceptAfter(Duration.ofSeconds(3))) {
       gateway.setSoTimeout(100);
       assertThatThrownBy(gateway::accept).isInstanceOf(SocketTimeoutException.class);
       second
@@ -140,14 +139,14 @@ class LotStreamTest implements LotStream.Listener {
   private Socket acceptInTime() throws Exception {
     try {
       return acceptAfter(Backoff.DEFAULT.first());
-    } catch (SocketTimeoutException _) {
+    } catch (SocketTimeoutException e) {
       return acceptInTime();
     }
   }
 
   @Test
   void keepsASlowConnectionThatSpeaksBeforeAnotherOpens() throws Exception {
-    try (Socket _ = acceptAfter(Backoff.DEFAULT.first())) {
+    try (Socket unused = acceptAfter(Backoff.DEFAULT.first())) {
       send(first, 2);
       assertThat(heard.take()).isEqualTo("version 2");
     }
@@ -380,7 +379,9 @@ class LotStreamTest implements LotStream.Listener {
     stream.watch("s", "2");
     thread.advance(Duration.ZERO);
     var sent = new ArrayList<String>();
-    for (int watches = 0; watches < 2; watches += sent.getLast().equals("watch") ? 1 : 0) {
+    for (int watches = 0;
+        watches < 2;
+        watches += sent.get(sent.size() - 1).equals("watch") ? 1 : 0) {
       sent.add(next(first, "type"));
     }
     // One at the start, one at the first state, and one for the silence.

@@ -75,7 +75,7 @@ final class ManualStopwatch extends Stopwatch {
     while (true) {
       List<Long> ahead = ends.stream().filter(end -> end > now).sorted().toList();
       if (ahead.size() >= threads) {
-        return ahead.getLast();
+        return ahead.get(ahead.size() - 1);
       }
       Thread.sleep(1);
     }
