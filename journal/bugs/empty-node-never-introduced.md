@@ -9,8 +9,12 @@ shards, the directory among them, ran without it. The directory was suspected fi
 that opens a link. The node sends later ones only to fellow members, and to [those who answer its surveys](blank-node-taken-for-old.md), but with no replica
 it surveys nobody. Its reports kept the link from going idle. A real link loses nothing, but by reading, that heartbeat is also ignored while another address holds the name.
 
-**Fix.** A node closes its links to a peer when no heartbeat has followed the newest of them. The next link opens with one. A run in which the
+**Fix.** A node closes a link on which no heartbeat has come. The next link opens with one. A run in which the
 heartbeat arrives sends nothing new.
+
+The first fix kept one mark for each peer. A separate reading showed that it then closed a sound link along with the unheard one, which the peer takes for a death,
+and that a heartbeat on an old link excused a new one whose generation was never named. The mark is now the link's. That reading also found that a snapshot's
+acknowledgements did not keep a link from counting as idle, which they now do.
 
 **Not chosen.** The handshake also names the format, but not the generation, so the leader would have filled a node that it had not vetted.
 

@@ -38,5 +38,26 @@ With one of three nodes dead, a later test saw a failover take 17 s at 1.2 s a s
 
 **A second gap,** found when new messages shifted that test's seeds. The slow node won, and resigned a second later because three other disks were fast, though it knew that one of those nodes was unproven.
 Nobody else could win without it, and it stood again between two syncs, so the shard could go without an owner for minutes. That happened in 2 of 40 seeds, and in 1 of 240 on an earlier build. A leader now leaves out the
-voters that it knows to be unproven, and so stays until it has readmitted them. All of 320 seeds then had their owners in under 7 s, where most had taken 10. The trace also showed a slow candidate giving up a term whose late votes
-were on their way, because pre-votes for the next made a quorum first. That is not fixed.
+voters that it knows to be unproven, and so stays until it has readmitted them. All of 320 seeds then had their owners in under 7 s, where most had taken 10.
+A separate reading asked whether a hung leader would now stay for ever, since it cannot readmit anyone. It does not: its guess about voters still counts the unproven one, at once or after 5 s, and
+that voter then proves itself by a survey. `aHungOwnerIsReplacedThoughTheOthersNeedAnUnprovenVoter` holds it to that.
+If the disk hung before it had synced that voter's new generation, its node may not answer the survey, and the shard waits for the disk. That is two faults among three replicas, and no resignation can help.
+
+**A third gap: terms that were won and thrown away.** With four of five left, a second node stands while the first is silently syncing its vote. The loser and the quicker voter then make a quorum of pre-votes
+before the slower voter's vote is synced, so the winner starts the next term, and it all happens again. A trace that counted such terms found 568 in 100 simulated failovers. A candidate also dropped its term if its own vote's sync made its disk count as stalled.
+
+A voter that is syncing is as silent as a dead one, so no rule at the candidate alone can tell whom to wait for. A voter now answers a repeated request with a *pledge*, which states no term and so need not wait for the disk.
+A candidate whose votes and pledges make a quorum keeps its term and refuses pre-votes. Pledges move only timeouts. They stop when the disk counts as stalled or after 20 timeouts, so a hung voter blocks nobody for good.
+An election on sound disks sends none. A pledge is the existing `busy_ticks` message, which a candidate of 0.4.0 ignores.
+
+Simulated seconds from the owner's death until every shard has one, as the mean, the p90 and the longest of 100 seeds. A run was stopped at 60.
+
+| Replicas left | Syncs | Before | After |
+|---|---|---|---|
+| 4 of 5 | All 1.2 s | 18.4, 46.0, 60 | 4.8, 6.8, 7.4 |
+| 4 of 5 | Each 0, 0.4, 1.2 or 2.5 s | 9.7, 19.3, 60 | 6.9, 12.8, 32.3 |
+| 3 of 5 | The same mixture | 8.7, 13.4, 28.2 | 8.6, 13.4, 28.2 |
+| 2 of 3 | The same mixture | 7.1, 12.7, 13.5 | 7.1, 12.6, 13.5 |
+| 2 of 3 | All 1.2 s | 4.5, 5.0, 5.2 | 4.5, 5.0, 5.1 |
+
+The two runs of about 30 s were not traced.

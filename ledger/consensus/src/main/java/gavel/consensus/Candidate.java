@@ -3,7 +3,9 @@ package gavel.consensus;
 import gavel.protocol.raft.RaftMessage;
 import gavel.protocol.raft.VoteReply;
 import gavel.protocol.raft.VoteRequest;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 
 /** Collects a quorum of pre-votes or of votes. */
@@ -17,6 +19,8 @@ final class Candidate implements RoleState {
   private final Set<String> granted = new HashSet<>();
   // The votes of this term's candidacy, if it has timed out. More may be waiting for slow disks.
   private final Set<String> lateVotes = new HashSet<>();
+  // Those whose votes are waiting for their disks, and until when each is believed.
+  private final Map<String, Long> pledges = new HashMap<>();
   // Others who stand in this same term.
   private final Set<String> rivals = new HashSet<>();
   private long deadline;
@@ -58,16 +62,25 @@ final class Candidate implements RoleState {
   /** A candidate may be about to win, so it lets only a rival in a split vote try again. */
   @Override
   public boolean objectsTo(String preCandidate) {
-    return !preVote && !rivals.contains(preCandidate);
+    return expectsToWin() || (!preVote && !rivals.contains(preCandidate));
+  }
+
+  /** Whether the votes that are being synced will make a quorum. A new term would waste them. */
+  private boolean expectsToWin() {
+    pledges.values().removeIf(until -> until <= state.now());
+    Set<String> votes = new HashSet<>(preVote ? lateVotes : granted);
+    return !votes.isEmpty() && votes.addAll(pledges.keySet()) && isQuorum(votes);
   }
 
   @Override
   public void tick() {
-    if (!state.mayStand()) {
-      state.follow();
-    } else if (!state.output.isHardStateSynced()) {
-      // Nobody has been asked yet. A disk slower than the timeout must still be able to win.
+    if (!state.output.isHardStateSynced()) {
+      // Nobody has been asked yet, but all will be, even if the disk counts as stalled meanwhile.
       deadline++;
+    } else if (!state.mayStand()) {
+      state.follow();
+    } else if (expectsToWin()) {
+      deadline = Math.max(deadline, state.now() + 1);
     } else if (hasQuorum()) {
       ticksWithQuorum++;
       advance();
@@ -79,6 +92,7 @@ final class Candidate implements RoleState {
   private void canvassAgain(boolean afterYielding) {
     Candidate next = canvassing(state);
     next.lateVotes.addAll(preVote ? lateVotes : granted);
+    next.pledges.putAll(pledges);
     next.hasYielded = afterYielding;
     state.become(next);
   }
@@ -125,6 +139,8 @@ final class Candidate implements RoleState {
       } else if (!lateVotes.isEmpty()) {
         countLate(from);
       }
+    } else if (message.hasBusyTicks()) {
+      pledges.put(from, state.now() + message.getBusyTicks());
     } else if (message.hasVoteRequest() && !preVote && message.getTerm() == state.term()) {
       noteRival(from, message.getVoteRequest());
     }
@@ -143,7 +159,7 @@ final class Candidate implements RoleState {
 
   private void count(String voter) {
     granted.add(voter);
-    if (hasQuorum()) {
+    if (hasQuorum() && !(preVote && expectsToWin())) {
       advance();
     }
   }

@@ -40,9 +40,14 @@ final class RaftOutput {
     return hardStateSaveId <= syncedSaveId;
   }
 
-  /** Every message states the sender's term and provenness, so it waits for those. */
+  /** A message states the sender's term and provenness, so it waits for those. */
   void send(String to, RaftMessage message) {
     sendAfter(hardStateSaveId, new Outgoing(to, message));
+  }
+
+  /** Only for a message that states neither. */
+  void sendAtOnce(String to, RaftMessage message) {
+    sendable.add(new Outgoing(to, message));
   }
 
   /** Also waits until the log is synced through an index. */

@@ -24,6 +24,11 @@ import java.util.random.RandomGenerator;
 
 /** The state that outlasts a role, and the rules that hold in every role. */
 final class RaftState {
+  private static final int PLEDGE_HEARTBEATS = 3;
+
+  /** A vote that takes longer may never be synced, and the others may manage without it. */
+  private static final int PLEDGE_TIMEOUTS = 20;
+
   final RaftLog log;
   final RaftOutput output;
   final RandomGenerator random;
@@ -41,6 +46,7 @@ final class RaftState {
   private long now;
   private long surveyRound;
   private long excusedUntil;
+  private long votedAt;
   private boolean founding;
 
   RaftState(RaftSettings settings, SavedState saved, long applied, RandomGenerator random) {
@@ -210,6 +216,8 @@ final class RaftState {
         if (roleState.role() == RaftRole.LEADER || from.equals(roleState.leader())) {
           excusedUntil = Math.max(excusedUntil, now + message.getBusyTicks());
           roleState.receive(from, message);
+        } else if (roleState instanceof Candidate && isForThisStart(message)) {
+          roleState.receive(from, message);
         }
       }
       case TAKE_OVER, RESIGN -> {
@@ -283,6 +291,9 @@ final class RaftState {
       // Saving it again for each repeated request would hold up the answers to its heartbeats.
       if (state.getVote().isEmpty()) {
         update(state.toBuilder().setVote(from));
+        votedAt = now;
+      } else {
+        pledge(from, message);
       }
       follow().votedFor(from);
     } else if (granted && !outranks(from, request)) {
@@ -296,6 +307,21 @@ final class RaftState {
     send(from, replyTo(message).setVoteReply(reply));
     if (!granted) {
       roleState.receive(from, message);
+    }
+  }
+
+  /** Tells a candidate that asks again that its vote is only waiting for the disk. */
+  private void pledge(String candidate, RaftMessage request) {
+    if (!output.isHardStateSynced()
+        && !stalled
+        && now - votedAt < (long) PLEDGE_TIMEOUTS * settings.electionTicks()) {
+      output.sendAtOnce(
+          candidate,
+          RaftMessage.newBuilder()
+              .setIncarnation(settings.incarnation())
+              .setEcho(request.getIncarnation())
+              .setBusyTicks(PLEDGE_HEARTBEATS * settings.heartbeatTicks())
+              .build());
     }
   }
 

@@ -296,6 +296,64 @@ class ElectionTest {
   }
 
   @Test
+  void aCandidateKeepsATermWhoseLastVoteIsBeingSynced() {
+    Group five = splitVoteThatAwaitsADisk();
+    long term = five.raft("B").term();
+    five.run(6 * ELECTION_TICKS);
+
+    five.slowDisks = "";
+    five.settle();
+
+    assertThat(five.leaders()).isEqualTo("B");
+    assertThat(five.raft("B").term()).isEqualTo(term);
+  }
+
+  @Test
+  void aVoteThatIsNeverSyncedIsGivenUp() {
+    Group five = splitVoteThatAwaitsADisk();
+
+    assertThat(five.await(() -> !five.leaders().isEmpty())).isLessThan(22 * ELECTION_TICKS);
+  }
+
+  @Test
+  void aVoteIsNotAwaitedFromADiskThatTheOthersCanDoWithout() {
+    Group five = splitVoteThatAwaitsADisk();
+
+    five.raft("E").setStalled(true);
+
+    assertThat(five.await(() -> !five.leaders().isEmpty())).isLessThan(ELECTION_TICKS);
+  }
+
+  /** B and C stand in one term. D has voted for B, and E's vote for B is not yet synced. */
+  private static Group splitVoteThatAwaitsADisk() {
+    Group five = Group.of("ABCDE");
+    five.machine("A").crash();
+    five.slowDisks = "CE";
+    takeOver(five.raft("B"));
+    takeOver(five.raft("C"));
+    five.run(HEARTBEAT_TICKS);
+    five.slowDisks = "E";
+    return five;
+  }
+
+  @Test
+  void aCandidateWhoseOwnVoteStallsItsDiskStillCountsTheOthers() {
+    long term = group.raft("A").term();
+    group.machine("A").crash();
+    group.slowDisks = "B";
+    takeOver(group.raft("B"));
+    group.raft("B").setStalled(true);
+    group.run(ELECTION_TICKS, "B");
+
+    group.raft("B").setStalled(false);
+    group.slowDisks = "";
+    group.settle();
+
+    assertThat(group.leaders()).isEqualTo("B");
+    assertThat(group.raft("B").term()).isEqualTo(term + 1);
+  }
+
+  @Test
   void aLateVoteAndAPreVoteMakeNoQuorum() {
     Group five = twoOfFiveLost();
     five.raft("E").peerLost("A");

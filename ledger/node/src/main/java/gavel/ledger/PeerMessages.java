@@ -51,7 +51,7 @@ final class PeerMessages {
 
   void received(Link link, Message message) {
     if (isBelieved(link, message)) {
-      fromPeer(link.peer(), message);
+      fromPeer(link, message);
     }
   }
 
@@ -81,7 +81,8 @@ final class PeerMessages {
     return !vetting.isOutlived(link);
   }
 
-  private void fromPeer(String peer, Message message) {
+  private void fromPeer(Link link, Message message) {
+    String peer = link.peer();
     switch (message.getBodyCase()) {
       case REPLICATION -> {
         Replica replica = replicas.getOrCreate(message.getReplication().getShard());
@@ -96,9 +97,13 @@ final class PeerMessages {
               .getOrCreate(message.getSnapshotChunk().getShard())
               .receiver()
               .received(peer, message.getSnapshotChunk());
-      case SNAPSHOT_ACK -> snapshots.acknowledged(peer, message.getSnapshotAck());
+      case SNAPSHOT_ACK -> {
+        // A node that awaits its first snapshot knows no fellows, and so sends no peer heartbeats.
+        peers.heardFrom(peer);
+        snapshots.acknowledged(peer, message.getSnapshotAck());
+      }
       case PEER_HEARTBEAT -> {
-        peers.heard(peer, message.getPeerHeartbeat());
+        peers.heard(link, message.getPeerHeartbeat());
         replicas.diskHealth().heard(peer, message.getPeerHeartbeat());
         long silence = wallClocks.heard(peer, message.getPeerHeartbeat().getWallTime());
         if (!isWarmingUpAside(peer, message.getPeerHeartbeat().getCold())) {

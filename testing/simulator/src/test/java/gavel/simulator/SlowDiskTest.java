@@ -138,6 +138,45 @@ class SlowDiskTest {
     assertThat(sale.tokens()).isEqualTo(tokens);
   }
 
+  /** Two stand, and the pre-votes of three come before the vote of the fourth. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void fourSlowDisksOfFiveElectASuccessorInEightSyncs(int seed) {
+    var sale = new CalmSale(seed, 5, true);
+    sale.bidding = false;
+    long shards = owned(sale.cluster.machines);
+    Machine owner = sale.owner();
+    List<Machine> left = new ArrayList<>(sale.cluster.machines);
+    left.remove(owner);
+    left.forEach(machine -> machine.disk.delay(1200));
+    sale.world.run(sale.world.between(0, 3000));
+    owner.stop(false);
+    assertThat(sale.world.poll(() -> owned(left) == shards, 8 * 1200)).isTrue();
+  }
+
+  /** The owner cannot readmit it, so it must resign and let that voter prove itself. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aHungOwnerIsReplacedThoughTheOthersNeedAnUnprovenVoter(int seed) {
+    var sale = new CalmSale(seed, 3, true);
+    long shards = owned(sale.cluster.machines);
+    Machine owner = sale.owner();
+    List<Machine> others = new ArrayList<>(sale.cluster.machines);
+    others.remove(owner);
+    others.getFirst().stop(false);
+    sale.world.run(3000);
+    // So that the owner syncs the new generation, but commits no readmission.
+    others.getLast().disk.stall();
+    others.getFirst().start();
+    sale.world.run(800);
+    assertThat(Cluster.replicasOn(others.getFirst())).noneMatch(ReplicaStatus::getProven);
+    others.getFirst().stop(true);
+    owner.disk.stall();
+    others.getLast().disk.unstall();
+    others.getFirst().start();
+    assertThat(sale.world.poll(() -> owned(others) == shards, 10_000)).isTrue();
+  }
+
   @ParameterizedTest
   @MethodSource("clusters")
   void anOwnerThatStaysStalledIsReplacedOnceTheOthersRecover(int seed, int replicas) {

@@ -38,9 +38,6 @@ public final class Peers {
     long usedAt;
     long heartbeatAt;
     @Nullable PeerHeartbeat peerHeartbeat;
-
-    /** When its newest link was admitted, until a peer heartbeat follows. */
-    long unheardSince = Long.MAX_VALUE;
   }
 
   /** An attempt to reach an address, and the messages that wait for it. */
@@ -74,6 +71,9 @@ public final class Peers {
 
   /** Open links of a process that claims a name which another is using. */
   private final Set<Link> rivals = new LinkedHashSet<>();
+
+  /** When each link was admitted, until a peer heartbeat on it is believed. */
+  private final Map<Link, Long> unheard = new LinkedHashMap<>();
 
   public Peers(
       String self,
@@ -156,13 +156,14 @@ public final class Peers {
         return false;
       }
       rivals.addAll(peer.links);
+      peer.links.forEach(unheard::remove);
       peer.links.clear();
       peer.heartbeatAt = loop.millis();
     }
     rivals.remove(link);
     peer.links.add(link);
     peer.address = link.peerAddress();
-    peer.unheardSince = loop.millis();
+    unheard.put(link, loop.millis());
     peer.usedAt = loop.millis();
     return true;
   }
@@ -179,12 +180,12 @@ public final class Peers {
     }
   }
 
-  public void heard(String name, PeerHeartbeat heartbeat) {
-    Peer peer = peers.get(name);
+  public void heard(Link link, PeerHeartbeat heartbeat) {
+    unheard.remove(link);
+    Peer peer = peers.get(link.peer());
     if (peer != null) {
       peer.usedAt = loop.millis();
       peer.peerHeartbeat = heartbeat;
-      peer.unheardSince = Long.MAX_VALUE;
       peer.heartbeatAt = loop.millis();
     }
   }
@@ -207,6 +208,7 @@ public final class Peers {
       return false;
     }
     rivals.remove(link);
+    unheard.remove(link);
     answered.values().removeIf(answer -> answer.link().equals(link));
     Peer peer = peers.get(link.peer());
     boolean last = peer != null && peer.links.remove(link) && peer.links.isEmpty();
@@ -222,16 +224,22 @@ public final class Peers {
   }
 
   /**
-   * Also closes the links of a node whose opening peer heartbeat was lost or ignored. It is sent no
-   * log without one, and if it shares no shard with this node, only a new link brings another.
+   * Also closes a link whose opening peer heartbeat was lost or ignored. Its node is sent no log
+   * without one, and if it shares no shard with this node, only a new link brings another.
    */
   public void closeIdle() {
     long now = loop.millis();
     for (Peer peer : peers.values()) {
-      if (now - peer.usedAt > IDLE_MILLIS || peer.unheardSince < now - TENURE_MILLIS) {
+      if (now - peer.usedAt > IDLE_MILLIS) {
         peer.links.forEach(Link::close);
       }
     }
+    unheard.forEach(
+        (link, since) -> {
+          if (now - since > TENURE_MILLIS) {
+            link.close();
+          }
+        });
   }
 
   /** Writes what is queued for a node without waiting for the end of the turn. */

@@ -75,7 +75,7 @@ class PeersTest implements Link.Listener {
     var first = new Wire("a", "host:2");
     var second = new Wire("a", "host:3");
     peers.opened(first);
-    peers.heard("a", PeerHeartbeat.getDefaultInstance());
+    peers.heard(first, PeerHeartbeat.getDefaultInstance());
     peers.opened(second);
 
     peers.send("a", MESSAGE);
@@ -86,6 +86,21 @@ class PeersTest implements Link.Listener {
     assertThat(peers.admits(second)).isTrue();
     peers.send("a", MESSAGE);
     assertThat(second.sent).hasSize(1);
+  }
+
+  @Test
+  void onlyTheLinkThatBroughtNoPeerHeartbeatIsClosed() {
+    var heard = new Wire("a", "host:2");
+    var unheard = new Wire("a", "host:2");
+    peers.opened(heard);
+    peers.heard(heard, PeerHeartbeat.getDefaultInstance());
+    peers.opened(unheard);
+
+    loop.millis += 2000;
+    peers.closeIdle();
+
+    assertThat(heard.closed).isFalse();
+    assertThat(unheard.closed).isTrue();
   }
 
   @Test
