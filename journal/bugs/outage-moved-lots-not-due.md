@@ -9,8 +9,16 @@ It did the same if an import's new lot had run out before its timer was filed.
 change moves just the lots that end in the gap or its grace, which each can tell when it folds. A gap records whether it came in format 3,
 since a read may have folded an earlier one already.
 
-**Cost.** If the only due lot is hidden in the backlog, it gets its time and later lots do not move, so it may end after some of them.
-The amount can still be up to one grace too much.
+**What that left.** If the only due lot was hidden in the backlog, it got its time and later lots did not move, so it could end after some of them.
+A lot hides there because a bid extended it and left its timer alone. The sale kept the latest of such ends, and now keeps the earliest too.
+A gap that meets that bracket shifts the whole sale. The bracket starts afresh once its last end is final, so it adds no write to a bid.
+
+| Also considered | Why not |
+|---|---|
+| File a lot's timer again at each extension | A hot lot's end changes with every entry, so a storm would leave thousands of tombstones a second in the range that closes scan |
+| Shift the sale whenever any lot is extended | A lot with a minute left would move a whole sale, which is the first bug again |
+
+**Cost.** A gap inside the bracket moves the sale even if no lot is due just then, and the amount can be up to one grace too much. Both keep the order.
 
 **Tests.** `BacklogCostTest`, one of whose cases had pinned the wrong move, and `ImportTest`.
 

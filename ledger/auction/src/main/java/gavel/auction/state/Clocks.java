@@ -134,6 +134,7 @@ public final class Clocks {
       }
       if (!gap.getThirdRules()
           || first.isSeen()
+          || Ends.hasExtensionBetween(sale, from, until)
           || ends.seesEndPastBacklog(sale, from, until + 1)) {
         shift(sale, ClockChange.Kind.SHIFT, from, amount);
       } else {

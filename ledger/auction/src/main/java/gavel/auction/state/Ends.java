@@ -22,10 +22,12 @@ public final class Ends {
    */
   record First(long end, boolean isSeen) {}
 
+  private final Shard shard;
   private final Records records;
   private final BiFunction<Sale, String, Lot> peekLot;
 
-  Ends(Records records, BiFunction<Sale, String, Lot> peekLot) {
+  Ends(Shard shard, Records records, BiFunction<Sale, String, Lot> peekLot) {
+    this.shard = shard;
     this.records = records;
     this.peekLot = peekLot;
   }
@@ -47,16 +49,37 @@ public final class Ends {
   }
 
   /** Notes those of the entry's lots whose timers could be taken for overdue while they run. */
-  static void noteChangedLots(Sale sale) {
+  static void noteChangedLots(Shard shard, Sale sale) {
     var state = sale.state;
     for (Lot lot : sale.changedLots) {
       long timer = lot.state.getTimer();
       boolean extended = lot.state.getEndsAt() - state.getShift() > timer;
       boolean amongOverdue = state.hasOverdueThrough() && timer <= state.getOverdueThrough();
       if (sale.isTimed() && !lot.isClosed() && (extended || amongOverdue)) {
+        if (shard.rules().bracketsExtensions()) {
+          lowerBracket(shard, sale, lot.state.getEndsAt() - state.getShift());
+        }
         extend(sale, lot.state.getEndsAt());
       }
     }
+  }
+
+  /** The bracket starts afresh once every end in it is final. */
+  private static void lowerBracket(Shard shard, Sale sale, long saleTime) {
+    var state = sale.state;
+    boolean isOver = state.getExtendedThrough() + state.getShift() <= shard.previousHeard();
+    if (state.hasExtendedThrough()
+        && (isOver || (state.hasExtendedFrom() && saleTime < state.getExtendedFrom()))) {
+      state.setExtendedFrom(saleTime);
+    }
+  }
+
+  /** Whether lots have been extended to end between these times, or on both sides of them. */
+  static boolean hasExtensionBetween(Sale sale, long after, long by) {
+    var state = sale.state;
+    return state.hasExtendedFrom()
+        && state.getExtendedFrom() + state.getShift() <= by
+        && state.getExtendedThrough() + state.getShift() > after;
   }
 
   /**
@@ -66,7 +89,7 @@ public final class Ends {
    * @param firstRules whether to read on for as long as it takes, as format 1 did
    */
   First first(Sale sale, long from, long ceiling, boolean firstRules) {
-    noteChangedLots(sale);
+    noteChangedLots(shard, sale);
     long unfiled = sale.firstUnfiledEnd();
     var first =
         new First(

@@ -25,7 +25,7 @@ public record Rules(
    * How far format 4 has grown. Its owners log this, so that entries from an earlier build of that
    * format replay as they were answered.
    */
-  public static final int LEVEL = 3;
+  public static final int LEVEL = 4;
 
   public static Rules of(ShardRecordOrBuilder shard) {
     boolean always = shard.getFormat() >= 4;
@@ -307,5 +307,10 @@ public record Rules(
   /** A sale's view says who may see it, even if that was never set. */
   public boolean showsVisibility() {
     return level >= 3;
+  }
+
+  /** A sale knows how soon its extended lots may end, so that no backlog hides one from a gap. */
+  boolean bracketsExtensions() {
+    return level >= 4;
   }
 }

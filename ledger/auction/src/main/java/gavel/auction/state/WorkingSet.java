@@ -39,7 +39,7 @@ public final class WorkingSet {
     sales = cache.newShelf();
     shard = new Shard(records);
     houses = new Houses(this);
-    clocks = new Clocks(shard, new Ends(records, this::peekLot));
+    clocks = new Clocks(shard, new Ends(shard, records, this::peekLot));
     lateRows = new LateRows(records);
     history = new History(records, shard, cache, lateRows);
     keyIndex = new KeyIndex(records, shard, cache);
@@ -216,7 +216,7 @@ public final class WorkingSet {
   public List<Runnable> save(AuctionMachine.Listener listener) {
     List<Runnable> news = new ArrayList<>();
     for (Sale sale : salesInEntry) {
-      Ends.noteChangedLots(sale);
+      Ends.noteChangedLots(shard, sale);
       saveLots(sale, listener, news);
       for (Bidder bidder : sale.changedBidders) {
         if (bidder.edited) {

@@ -8,7 +8,6 @@ import static gavel.auction.Saleroom.list;
 import static gavel.auction.Saleroom.lot;
 import static gavel.auction.Saleroom.terms;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.auction.CountingStore;
 import gavel.auction.OwnerCommands;
@@ -17,7 +16,6 @@ import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.LotStatus;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Time is lost while thousands of lots that were due at 20:00 wait to close. */
@@ -97,10 +95,8 @@ class BacklogCostTest {
     assertThat(room.end("last") - room.end("next")).isEqualTo(at("20:10:00") - at("20:00:12"));
   }
 
-  /** Expected to fail: only that lot can tell that it was due. */
   @Test
-  @Tag("known-limit")
-  void aDueLotThatIsHiddenInTheBacklogStillMovesAlone() {
+  void aDueLotThatIsHiddenInTheBacklogMovesTheWholeSale() {
     runOnBehindTheBacklog();
     room.tickUntil(at("20:01:00"));
     room.failOver(3 * SECOND);
@@ -108,8 +104,21 @@ class BacklogCostTest {
     long moved = room.end("4000") - at("20:01:01");
     long last = room.end("last");
     assertThat(moved).isPositive();
-    assertThatThrownBy(() -> assertThat(last).isEqualTo(at("20:10:00") + moved))
-        .isInstanceOf(AssertionError.class);
+    assertThat(last).isEqualTo(at("20:10:00") + moved);
+  }
+
+  @Test
+  void aLaterExtensionDoesNotHideTheOneThatIsDue() {
+    room.upgrade();
+    open();
+    room.tickUntil(at("19:59:01"));
+    accepted(room.max("A", "4000", 200));
+    room.tickUntil(at("19:59:50"));
+    accepted(room.max("A", "4001", 200));
+    room.tickUntil(at("20:01:00"));
+    room.failOver(3 * SECOND);
+    assertThat(room.end("4000")).isGreaterThan(at("20:01:01"));
+    assertThat(room.end("4001") - room.end("4000")).isEqualTo(49 * SECOND);
   }
 
   private void runOnBehindTheBacklog() {
