@@ -94,11 +94,17 @@ After the same four cuts none of her bids was recorded, and the good bidder's wa
 which is the router's tick. The cores were busy, so the times are hints. A poll that runs out of time is now repeated at once, so that a returning link finds one waiting; that was not measured alone.
 The first version kept a call on the waiting list after its 503, and later sent it. `RechecksTest` caught that.
 
-The turnstile stays for freezes, since it also guards new tokens, and the router has then seen no cut. What remains was read in the code, and not reproduced:
+The turnstile stays for freezes, since it also guards new tokens, and the router has then seen no cut. 
 
-- The wait ends 1.5 s after the links return, so that ledgers which give no list cannot stop the bidding.
-- A gateway that is cut off together with a ledger node goes on reading that node's old copy, so its list never looks old.
-- Watches, reads that share a round of confirmation, and reads of the directory carry no permit. A request to revoke is refused while the list is old.
+**A gateway that was cut off together with a ledger node believed that node's copy,** so its list never looked old. This and the next were found by reading. The cause was that any answer counted as news.
+A copy can now only keep a list current, and not while the gateway hears a mere minority. Once the list is old, only the directory's owner can renew it, at the cost of one more round trip after a cut.
+Asking the owner at every poll would be simpler, but its work would grow with the number of gateways. Passing each copy's age down the tree of copies would need new messages, and would change no decision that the gateway can take.
+
+**Reads that share a round of confirmation, and reads of the directory, carried no permit.** We did not give each kind one. Every read's answer is now checked as it is sent, which also ends a long poll that a revocation overtook.
+
+What remains:
+
+- The wait ends 1.5 s after the links return. A gateway cannot tell a directory that is down from one that is recording revocations beyond a cut, and waiting longer would let the first stop all bidding. For the same reason, a cell that is cut off whole goes on with its list.
 - No end waits for a lane whose lease has expired, so its bids race the close, and now start later by that read and tick.
 
 **A receiver with no `--ledger` took revoked tokens for good,** and that is how 0.4.0's guide starts it. Demanding the option would have broken those command lines. It now reads the list from the ledgers that

@@ -68,7 +68,7 @@ public final class RevocationLink implements AutoCloseable {
   }
 
   private void follow() {
-    firstRead = list.follow(this::ask, loop);
+    firstRead = list.follow(this::ask, () -> true, loop);
     seeded.complete(null);
   }
 

@@ -38,7 +38,7 @@ final class Calls implements Locator.Listener {
   private final Watermarks watermarks;
   private final BidBatches batches;
   private final BulkWindow bulk = new BulkWindow();
-  private final Rechecks rechecks = new Rechecks(this::permitted, this::revoked);
+  final Rechecks rechecks = new Rechecks(this::permitted, this::revoked);
 
   /** In the order made, in which a new owner gets them. A tick finds the old ones. */
   private final Map<Long, Call> bySerial = new LinkedHashMap<>();

@@ -41,6 +41,10 @@ final class Rechecks {
     patientUntil = now + TIMEOUT_MILLIS;
   }
 
+  boolean isPatient(long now) {
+    return now < patientUntil;
+  }
+
   /** Lets go of those that need wait no longer, oldest first. */
   void release(long now) {
     while (!held.isEmpty() && (now >= patientUntil || !held.firstEntry().getValue().isStale())) {

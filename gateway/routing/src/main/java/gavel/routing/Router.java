@@ -303,6 +303,11 @@ public final class Router {
     return !ledgers.responsive().isEmpty() && !ledgers.isCutOff();
   }
 
+  /** Whether it is back from a cut, so lately that calls still wait for their permits. */
+  public boolean hasJustReconnected() {
+    return calls.rechecks.isPatient(loop.millis()) && isConnected();
+  }
+
   /** Whether some node has yet to answer or refuse this lane's first attempt to link to it. */
   public boolean isLinking() {
     return ledgers.isLinking();

@@ -211,7 +211,7 @@ public final class Gateway implements AutoCloseable {
   private void readAccess(Tokens tokens) throws IOException {
     Api.Lane any = lanes.values().iterator().next().api();
     any.loop().execute(() -> any.loop().every(KEY_REVIEW_MILLIS, tokens::refreshKeys));
-    var revocationsRead = tokens.revocations().follow(any.router()::ask, any.loop());
+    var revocationsRead = tokens.revocations().follow(any.router(), any.loop());
     String conflict =
         IdsCheck.start(tokens, any.router()::ask, any.loop())
             .thenCombine(revocationsRead, (found, _) -> found)

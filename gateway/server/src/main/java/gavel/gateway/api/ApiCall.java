@@ -154,7 +154,11 @@ final class ApiCall {
       lane.gatherings().giveBack(gathered, isStaff());
       gathered = 0;
     }
-    client.reply().accept(response);
+    Failure withheld = response.status().code() < 400 ? request.whyWithhold(lane.router()) : null;
+    if (withheld != null) {
+      response.release();
+    }
+    client.reply().accept(withheld == null ? response : Api.response(Problem.of(withheld)));
   }
 
   /** Takes room, until the reply, for one more part of a long answer that somebody still awaits. */

@@ -16,9 +16,11 @@ import gavel.gateway.json.Problem;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.SaleView;
+import gavel.routing.Failure;
 import gavel.routing.Router;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -39,6 +41,9 @@ final class Request {
   private final Tokens tokens;
   private final @Nullable Caller caller;
   private final byte[] body;
+
+  /** The caller, if their token has been relied on, as it may be on a route that needs none. */
+  private @Nullable Caller verified;
 
   Request(HttpRequest request, byte[] body, Tokens tokens) {
     this.body = body;
@@ -98,6 +103,13 @@ final class Request {
     tokens.revocations().onBehalfOf(caller, router, calls);
   }
 
+  /** Why the answer to a read must not be sent after all, if so. */
+  @Nullable Failure whyWithhold(Router router) {
+    return verified == null || !route.method().equals(HttpMethod.GET)
+        ? null
+        : tokens.revocations().whyWithhold(verified, router);
+  }
+
   /** Empty on a route that needs no token. */
   String callerName() {
     return caller == null ? "" : caller.name();
@@ -111,7 +123,8 @@ final class Request {
     if (tokens.revocations().isInDoubt()) {
       throw KeyWait.problem("the list of revoked tokens is being read again");
     }
-    return tokens.verify(token);
+    verified = tokens.verify(token);
+    return verified;
   }
 
   String sale() {

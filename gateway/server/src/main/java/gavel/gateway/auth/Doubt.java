@@ -2,12 +2,13 @@ package gavel.gateway.auth;
 
 import gavel.ports.Deadlines;
 import gavel.ports.Loop;
+import java.util.function.BooleanSupplier;
 
 /**
  * Says when a list of revocations may have missed some, because its process has stood still. That
  * lasts until the list has been read again, but never so long that a waiting bid would miss its
- * answer. A list that has long gone unread, for whatever reason, is stale until it is read. Any
- * thread may ask.
+ * answer. A list that has long gone unread, for whatever reason, is stale until the directory's
+ * owner gives it. Any thread may ask.
  */
 final class Doubt {
   /** A shorter stall leaves time for a poll within the 5 s in which a revocation must hold. */
@@ -16,17 +17,19 @@ final class Doubt {
   private static final long TICK_MILLIS = 250;
 
   private final Loop loop;
+  private final BooleanSupplier isConnected;
 
   /** By the wall clock, which also runs while the machine is suspended. */
   private volatile long awakeAt;
 
-  /** When the latest read that succeeded was begun. */
+  /** When the list was last known to be current. */
   private volatile long readAt;
 
   private volatile long until = Long.MIN_VALUE;
   private long stalls;
 
-  Doubt(Loop loop) {
+  Doubt(Loop loop, BooleanSupplier isConnected) {
+    this.isConnected = isConnected;
     this.loop = loop;
     awakeAt = loop.wallMillis();
     readAt = loop.millis();
@@ -44,16 +47,25 @@ final class Doubt {
     return loop.millis() - readAt >= STALL_MILLIS;
   }
 
-  /** Call it before a read, and run the result if that succeeds. */
-  synchronized Runnable endedByNextRead() {
+  /**
+   * Call it before a read, and run the result if that succeeds.
+   *
+   * @param confirmed whether the directory's owner answers it. A copy that was cut off may itself
+   *     be old, so it can keep a list current but cannot make it so again
+   */
+  synchronized Runnable endedByNextRead(boolean confirmed) {
     noticeAnyStall();
     long before = stalls;
     long begunAt = loop.millis();
-    return () -> end(before, begunAt);
+    return () -> end(before, begunAt, confirmed);
   }
 
-  private synchronized void end(long stallsBeforeTheRead, long begunAt) {
-    readAt = Math.max(readAt, begunAt);
+  private synchronized void end(long stallsBeforeTheRead, long begunAt, boolean confirmed) {
+    if (!confirmed && !isConnected.getAsBoolean()) {
+      readAt = Math.min(readAt, loop.millis() - Deadlines.SILENCE);
+    } else if (confirmed || !isStale()) {
+      readAt = Math.max(readAt, begunAt);
+    }
     if (stalls == stallsBeforeTheRead) {
       until = Long.MIN_VALUE;
     }

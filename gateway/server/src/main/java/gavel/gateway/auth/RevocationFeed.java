@@ -13,6 +13,7 @@ import gavel.routing.Outcome;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -44,11 +45,11 @@ final class RevocationFeed {
   /** Shared by all who ask to catch up while an earlier question is with the owner. */
   private @Nullable CompletableFuture<Void> nextConfirmed;
 
-  RevocationFeed(Revocations list, Directory directory, Loop loop) {
+  RevocationFeed(Revocations list, Directory directory, BooleanSupplier isConnected, Loop loop) {
     this.list = list;
     this.directory = directory;
     this.loop = loop;
-    doubt = new Doubt(loop);
+    doubt = new Doubt(loop, isConnected);
   }
 
   /** Asks the directory's owner. Any thread may call it. */
@@ -86,6 +87,9 @@ final class RevocationFeed {
   /** A poll that ran out of time is repeated at once, so a link that returns finds one waiting. */
   void poll() {
     long nextAt = loop.nanos() + POLL_NANOS;
+    if (doubt.isStale()) {
+      read(true, _ -> {});
+    }
     read(
         false,
         whole -> {
@@ -103,7 +107,7 @@ final class RevocationFeed {
 
   /** Reads every new page, and tells whether it reached the last. */
   private void read(boolean confirmed, Consumer<Boolean> done) {
-    Runnable endDoubt = doubt.endedByNextRead();
+    Runnable endDoubt = doubt.endedByNextRead(confirmed);
     var news = ListRevocations.newBuilder().setSince(revision).setConfirmed(confirmed);
     directory.ask(
         Ask.newBuilder().setListRevocations(news).build(),

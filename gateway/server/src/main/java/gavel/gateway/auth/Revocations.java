@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,8 +42,18 @@ public final class Revocations {
   private volatile @Nullable RevocationFeed feed;
 
   /** Starts to follow the directory. No token is taken until the result completes. */
-  public CompletableFuture<Void> follow(Directory directory, Loop loop) {
-    var started = new RevocationFeed(this, directory, loop);
+  public CompletableFuture<Void> follow(Router router, Loop loop) {
+    return follow(router::ask, router::isConnected, loop);
+  }
+
+  /**
+   * Likewise.
+   *
+   * @param isConnected false while the nodes that answer are a minority, whose copies grow old
+   */
+  public CompletableFuture<Void> follow(
+      Directory directory, BooleanSupplier isConnected, Loop loop) {
+    var started = new RevocationFeed(this, directory, isConnected, loop);
     feed = started;
     loop.execute(started::poll);
     return started.firstRead.copy();
@@ -64,7 +75,7 @@ public final class Revocations {
     return followed != null && followed.doubt.lasts();
   }
 
-  /** Whether no ledger node has given the list for so long that it may lack a revocation. */
+  /** Whether the list was last known to be current so long ago that it may lack a revocation. */
   public boolean isStale() {
     RevocationFeed followed = feed;
     return followed != null && followed.doubt.isStale();
@@ -77,6 +88,17 @@ public final class Revocations {
     } else {
       router.provisionally(new StalePermit(this, caller), calls);
     }
+  }
+
+  /**
+   * Why a caller may not be shown what was read for them, if so. The read may have waited out a
+   * cut, in which their token may have been revoked.
+   */
+  public @Nullable Failure whyWithhold(Caller caller, Router router) {
+    if (cover(caller)) {
+      return Failure.REVOKED;
+    }
+    return isStale() && router.hasJustReconnected() ? Failure.NO_QUORUM : null;
   }
 
   /** Refuses with 503 until the list has been read. */

@@ -11,6 +11,7 @@ import com.nimbusds.jwt.SignedJWT;
 import gavel.gateway.auth.Role;
 import gavel.gateway.auth.SignInLink;
 import gavel.gateway.auth.Tokens;
+import gavel.protocol.directory.Revocation;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -149,12 +150,34 @@ class RevocationApiTest extends ApiFixture {
   void aGatewayIsNotReadyUntilItHasReadTheList() {
     ledger.mute = true;
     gateway = gateway(false);
-    var read = tokens.revocations().follow(gateway.router()::ask, ledger);
+    var read = tokens.revocations().follow(gateway.router(), ledger);
     ledger.pass(10_000);
     get("/readyz", NOBODY).is(503, "code=keys_unavailable");
     ledger.mute = false;
     ledger.runUntil(read::isDone);
     get("/readyz", NOBODY).is(200);
+  }
+
+  @Test
+  void aReadIsNotAnsweredIfItsTokenIsRevokedWhileItWaits() {
+    String token = issue(admin, ALICE);
+    ledger.delayMillis = 500;
+    var revocation = Revocation.newBuilder().setHouse("h").setName("alice").setAt(Long.MAX_VALUE);
+    ledger.schedule(100_000_000, () -> ahead.tokens().revocations().add(revocation.build()));
+    get(SALE + "/my/bids", token).is(401, "code=token_revoked");
+  }
+
+  @Test
+  void justAfterACutNothingIsReadWithATokenUntilTheListIs() {
+    ledger.gone = true;
+    ledger.pass(6_000);
+    ledger.gone = false;
+    ledger.mute = true;
+    ledger.runUntil(ahead.router()::isConnected);
+    get("/v1/me", admin).is(503, "code=no_quorum");
+    ledger.mute = false;
+    ledger.pass(800);
+    get("/v1/me", admin).is(200);
   }
 
   @Test
@@ -181,7 +204,7 @@ class RevocationApiTest extends ApiFixture {
     var own =
         new Tokens(SECRETS, List.of(), () -> Instant.ofEpochMilli(ledger.wallMillis()).plus(skew));
     Api.Lane lane = gateway(false, own);
-    ledger.runUntil(own.revocations().follow(lane.router()::ask, ledger)::isDone);
+    ledger.runUntil(own.revocations().follow(lane.router(), ledger)::isDone);
     return lane;
   }
 

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 
 class RevocationFeedTest {
   private final ScriptedDirectory directory = new ScriptedDirectory();
+  private boolean isConnected = true;
 
   @Test
   void noTokenIsTakenUntilACopyHasAnsweredAndThatNeedsNoOwner() {
@@ -110,9 +111,26 @@ class RevocationFeedTest {
     assertThat(list.isInDoubt()).isFalse();
   }
 
+  @Test
+  void aCopyThatWasCutOffTooLeavesTheListStaleUntilTheOwnerGivesIt() {
+    Revocations list = started();
+    isConnected = false;
+    directory.hasOwner = false;
+    directory.pass(2_000);
+    assertThat(list.isStale()).isTrue();
+
+    isConnected = true;
+    directory.pass(1_000);
+    assertThat(list.isStale()).isTrue();
+
+    directory.hasOwner = true;
+    directory.pass(300);
+    assertThat(list.isStale()).isFalse();
+  }
+
   private Revocations started() {
     var list = new Revocations();
-    var _ = list.follow(directory::ask, directory);
+    var _ = list.follow(directory::ask, () -> isConnected, directory);
     directory.pass(2_000);
     return list;
   }
