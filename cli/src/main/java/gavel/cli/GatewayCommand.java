@@ -188,7 +188,7 @@ final class GatewayCommand implements Callable<Integer> {
             ? givenName
             : Files.readString(HOST_NAME).strip() + ":" + listen.getPort();
     if (!noWarmUp) {
-      EagerClasses.initialise();
+      EagerClasses.initialiseAndCompile();
     }
     Secrets secrets = node.secrets();
     var config =
