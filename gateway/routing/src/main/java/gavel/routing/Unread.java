@@ -1,5 +1,6 @@
 package gavel.routing;
 
+import java.util.Collections;
 import gavel.ports.Loop;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -20,6 +21,9 @@ final class Unread {
   /** A marker passes a socket at its first read, and after a stall that may not empty it. */
   private static final int CATCH_UP_TICKS = 3;
 
+  /** Behind a slow marker goes another, or a wait would seem up to twice as long as it is. */
+  private static final long NEXT_MARKER_MILLIS = STALL_MILLIS / 2;
+
   private static final class Stall {
     final long from;
     final long noticedAt;
@@ -34,14 +38,19 @@ final class Unread {
   private final Loop loop;
   private final Deque<Stall> stalls = new ArrayDeque<>();
   private Consumer<Runnable> whenRead = Runnable::run;
-  private boolean markerIsOut;
+  private int markersOut;
+  private long markerSentAt;
 
   /** When the last marker that has come round was sent. */
   private long readThrough;
 
+  /** What that was before each of the last few ticks. All input before the first is handled. */
+  private final Deque<Long> readThroughBefore = new ArrayDeque<>();
+
   Unread(Loop loop) {
     this.loop = loop;
     readThrough = loop.millis();
+    readThroughBefore.addAll(Collections.nCopies(CATCH_UP_TICKS, readThrough));
   }
 
   void readsWith(Consumer<Runnable> whenRead) {
@@ -50,14 +59,17 @@ final class Unread {
 
   void tick() {
     noticeAnyStall();
-    if (!markerIsOut) {
-      markerIsOut = true;
-      long sentAt = loop.millis();
+    readThroughBefore.removeFirst();
+    readThroughBefore.addLast(readThrough);
+    long sentAt = loop.millis();
+    if (markersOut == 0 || sentAt - markerSentAt >= NEXT_MARKER_MILLIS) {
+      markersOut++;
+      markerSentAt = sentAt;
       whenRead.accept(
           () -> {
             noticeAnyStall();
-            markerIsOut = false;
-            readThrough = sentAt;
+            markersOut--;
+            readThrough = Math.max(readThrough, sentAt);
           });
     }
     stalls.forEach(stall -> stall.ticks += readThrough >= stall.noticedAt ? 1 : 0);
@@ -67,7 +79,7 @@ final class Unread {
   /** The earliest that a bid read now may have come, in a stall. Else {@code Long.MAX_VALUE}. */
   long stalledFrom() {
     noticeAnyStall();
-    return stalls.isEmpty() ? Long.MAX_VALUE : stalls.getFirst().from;
+    return stalls.isEmpty() ? Long.MAX_VALUE : Math.max(stalls.getFirst().from, readThroughBefore.getFirst());
   }
 
   /** When the oldest unread input may have come, or {@code Long.MAX_VALUE} if it is all new. */

@@ -2,6 +2,8 @@ package gavel.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayDeque;
+import java.util.concurrent.atomic.AtomicInteger;
 import com.google.protobuf.ByteString;
 import gavel.ports.Deadlines;
 import gavel.protocol.wire.GatewayHeartbeat;
@@ -185,6 +187,25 @@ class WatermarksTest extends RouterFixture {
     cluster.pass(600);
     assertThat(watermark().getLocating()).isEqualTo(6000);
     assertThat(bid().getPerhapsFrom()).isEqualTo(6000);
+  }
+
+  @Test
+  void aQueueAtTheDoorHoldsTheWatermarkBackByLittleMoreThanItsLength() {
+    record Marker(int dueAt, Runnable comeRound) {}
+    var markers = new ArrayDeque<Marker>();
+    var now = new AtomicInteger(6000);
+    router.intake().acceptsWith(marker -> markers.add(new Marker(now.get() + 2000, marker)));
+    long start = router.intake().reading().at() - now.get();
+    while (now.get() < 20_000) {
+      now.addAndGet(10);
+      cluster.pass(10);
+      while (!markers.isEmpty() && markers.element().dueAt() <= now.get()) {
+        markers.remove().comeRound().run();
+      }
+      if (now.get() > 8000) {
+        assertThat(start + now.get() - router.intake().oldest()).isBetween(2000L, 2500L);
+      }
+    }
   }
 
   @Test
