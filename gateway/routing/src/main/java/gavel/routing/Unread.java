@@ -1,8 +1,8 @@
 package gavel.routing;
 
-import java.util.Collections;
 import gavel.ports.Loop;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.function.Consumer;
 
@@ -79,7 +79,9 @@ final class Unread {
   /** The earliest that a bid read now may have come, in a stall. Else {@code Long.MAX_VALUE}. */
   long stalledFrom() {
     noticeAnyStall();
-    return stalls.isEmpty() ? Long.MAX_VALUE : Math.max(stalls.getFirst().from, readThroughBefore.getFirst());
+    return stalls.isEmpty()
+        ? Long.MAX_VALUE
+        : Math.max(stalls.getFirst().from, readThroughBefore.getFirst());
   }
 
   /** When the oldest unread input may have come, or {@code Long.MAX_VALUE} if it is all new. */

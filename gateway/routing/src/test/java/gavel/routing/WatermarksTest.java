@@ -2,8 +2,6 @@ package gavel.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayDeque;
-import java.util.concurrent.atomic.AtomicInteger;
 import com.google.protobuf.ByteString;
 import gavel.ports.Deadlines;
 import gavel.protocol.wire.GatewayHeartbeat;
@@ -11,8 +9,10 @@ import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Reply;
 import gavel.protocol.wire.Request;
 import gavel.protocol.wire.Watermark;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;

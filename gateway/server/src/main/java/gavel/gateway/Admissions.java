@@ -1,26 +1,28 @@
 package gavel.gateway;
 
 import gavel.ports.Loop;
-import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
-import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.util.NetUtil;
 import java.util.function.LongSupplier;
 
 /**
- * Decides how many plain connections a lane accepts in a turn. A few keep a crowd of newcomers from
+ * Decides how many connections a lane accepts in a turn. A few keep a crowd of newcomers from
  * delaying those already served. But a busy lane takes few turns, so it accepts more in each, or a
  * bid on a new connection would wait for seconds before any deadline began.
  */
 final class Admissions extends ChannelInboundHandlerAdapter {
-  /** The most connections that can wait to be accepted. */
-  static final int BACKLOG = 16_384;
+  /** The most connections that can wait to be accepted. Linux has a limit of its own. */
+  static final int BACKLOG = Math.min(16_384, NetUtil.SOMAXCONN);
 
-  /** Linux's number for that state of TCP. */
-  private static final int ESTABLISHED = 1;
+  private static final int FEWEST_PLAIN = 8;
 
-  private static final int FEWEST = 8;
+  /**
+   * These go on to wait in their lanes. Left in the kernel, most of a crowd would be dropped, and
+   * would try again ever more seldom while the gateway stood idle.
+   */
+  private static final int FEWEST_WITH_TLS = 256;
 
   /** A longer interval is more likely to be a lull than a turn. */
   private static final long LONGEST_TURN_NANOS = 500_000_000;
@@ -29,23 +31,17 @@ final class Admissions extends ChannelInboundHandlerAdapter {
   private static final long NANOS_EACH = 500_000;
 
   private final ServerChannelRecvByteBufAllocator batch = new ServerChannelRecvByteBufAllocator();
+  private final int fewest;
   private final LongSupplier nanos;
   private long acceptedAt;
   private long accepted;
 
-  Admissions(LongSupplier nanos) {
+  Admissions(boolean tls, LongSupplier nanos) {
+    fewest = tls ? FEWEST_WITH_TLS : FEWEST_PLAIN;
     this.nanos = nanos;
     acceptedAt = nanos.getAsLong();
     // Otherwise Netty's epoll transport guesses after each connection that no other is waiting.
-    batch.respectMaybeMoreData(false).maxMessagesPerRead(FEWEST);
-  }
-
-  /**
-   * Whether a client hung up while it waited to be accepted, so that a handshake would be wasted.
-   */
-  static boolean hasGivenUp(Channel connection) {
-    return connection instanceof EpollSocketChannel socket
-        && socket.tcpInfo().state() != ESTABLISHED;
+    batch.respectMaybeMoreData(false).maxMessagesPerRead(fewest);
   }
 
   @Override
@@ -73,7 +69,7 @@ final class Admissions extends ChannelInboundHandlerAdapter {
     loop.schedule(
         0,
         () -> {
-          if (accepted - before < FEWEST || accepted >= last) {
+          if (accepted - before < fewest || accepted > last) {
             task.run();
           } else {
             awaitShortBatch(loop, last, task);
@@ -85,7 +81,7 @@ final class Admissions extends ChannelInboundHandlerAdapter {
   public void channelReadComplete(ChannelHandlerContext context) {
     long now = nanos.getAsLong();
     long turn = Math.min(now - acceptedAt, LONGEST_TURN_NANOS);
-    batch.maxMessagesPerRead(Math.max(FEWEST, (int) (turn / NANOS_EACH)));
+    batch.maxMessagesPerRead(Math.max(fewest, (int) (turn / NANOS_EACH)));
     acceptedAt = now;
     context.fireChannelReadComplete();
   }

@@ -22,6 +22,7 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -151,7 +152,7 @@ public final class Gateway implements AutoCloseable {
     // An owner waits only for lanes that hold its lease, so no bid is read before they do.
     tellLanes(router -> router.setStarting(false));
     awaitLanes(router -> !router.leases().areAllHeld(), timing.longestLinking());
-    var admissions = new Admissions(System::nanoTime);
+    var admissions = new Admissions(tls != null, System::nanoTime);
     listener = listen(bootstrap(admissions), config.listen());
     if (balancer.checks() != null) {
       listen(CheckPort.bootstrap(loops, lanes), balancer.checks());
@@ -307,24 +308,15 @@ public final class Gateway implements AutoCloseable {
               @Override
               protected void initChannel(ServerChannel door) {
                 door.pipeline().addLast(new SocketLimit(Capacity.MACHINE.sockets()));
-                door.pipeline()
-                    .addLast(
-                        tls == null
-                            ? admissions
-                            : new WaitingRoom(Admissions::hasGivenUp, System::nanoTime));
+                door.pipeline().addLast(admissions);
               }
             })
+        .childOption(ChannelOption.AUTO_READ, tls == null)
         .childOption(ChannelOption.TCP_NODELAY, true)
         .childOption(
             ChannelOption.RECVBUF_ALLOCATOR,
             new AdaptiveRecvByteBufAllocator(512, 2048, READ_BYTES).maxMessagesPerRead(1))
-        .childHandler(
-            new ChannelInitializer<SocketChannel>() {
-              @Override
-              protected void initChannel(SocketChannel channel) {
-                admit(channel);
-              }
-            });
+        .childHandler(initializer(this::arrive));
   }
 
   private static void oust(Channel channel) {
@@ -336,12 +328,29 @@ public final class Gateway implements AutoCloseable {
     }
   }
 
-  private void admit(SocketChannel channel) {
-    if (tls != null && Admissions.hasGivenUp(channel)) {
-      channel.close();
-      return;
-    }
+  /** A plain connection may hold a bid already, so only one with TLS can be kept waiting. */
+  private void arrive(SocketChannel channel) {
     Lane lane = Objects.requireNonNull(lanes.get(channel.eventLoop()));
+    if (tls == null) {
+      admit(lane, channel);
+    } else {
+      lane.turnstile()
+          .whenThereIsTimeFor(
+              channel, () -> channel.pipeline().addLast(initializer(_ -> admit(lane, channel))));
+    }
+  }
+
+  /** If the step fails, it closes only that connection. */
+  private static ChannelHandler initializer(Consumer<SocketChannel> step) {
+    return new ChannelInitializer<SocketChannel>() {
+      @Override
+      protected void initChannel(SocketChannel channel) {
+        step.accept(channel);
+      }
+    };
+  }
+
+  private void admit(Lane lane, SocketChannel channel) {
     connections.incrementAndGet();
     Places.Place place =
         places.enter(
@@ -359,6 +368,7 @@ public final class Gateway implements AutoCloseable {
     channel.pipeline().addLast("inlet", http.inlet);
     peer.listenOn(channel.pipeline());
     if (tls != null) {
+      channel.pipeline().addLast("hello", http.hello);
       channel.pipeline().addLast("tls", tls.get().newHandler(channel.alloc()));
     }
     channel
@@ -366,5 +376,6 @@ public final class Gateway implements AutoCloseable {
         .addLast("shortcut", http.shortcut)
         .addLast("codec", new HttpServerCodec(HttpHeads.limits(), HttpConnection.MAX_EARLY_PARTS))
         .addLast("http", http);
+    http.inlet.want(true);
   }
 }

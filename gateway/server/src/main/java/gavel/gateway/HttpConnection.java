@@ -73,6 +73,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
 
   final Inlet inlet;
   final BidShortcut shortcut;
+  final ServerHello hello = new ServerHello();
 
   private final Lane lane;
   private final SocketChannel channel;
@@ -132,6 +133,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
   public Rank rank() {
     if (closing || body.readableBytes() > SMALL_BYTES) {
       return Rank.BACKGROUND;
+    }
+    if (hello.isOwed()) {
+      return Rank.HELLOS;
     }
     // A balancer opens connections for a surge of bids, so each is trusted for one.
     return place.isPersonal() || firstPost ? Rank.BIDDERS : Rank.ARRIVALS;

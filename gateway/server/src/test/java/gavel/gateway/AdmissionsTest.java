@@ -41,7 +41,7 @@ class AdmissionsTest {
 
   @Test
   void aTaskWaitsForAllWhoWereWaiting() throws Exception {
-    var admissions = new Admissions(() -> 0);
+    var admissions = new Admissions(false, () -> 0);
     BlockingQueue<Integer> turns = new LinkedBlockingQueue<>();
     var acceptedByThen = new CompletableFuture<Integer>();
     withACrowd(
@@ -67,7 +67,7 @@ class AdmissionsTest {
     BlockingQueue<Integer> turns = new LinkedBlockingQueue<>();
     List<Integer> batches = new ArrayList<>();
     withACrowd(
-        new Admissions(() -> clock.getAndAdd(turnMillis * 1_000_000)),
+        new Admissions(false, () -> clock.getAndAdd(turnMillis * 1_000_000)),
         turns,
         listener -> {
           listener.config().setAutoRead(true);

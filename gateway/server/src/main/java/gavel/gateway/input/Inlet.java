@@ -194,7 +194,7 @@ public final class Inlet extends ChannelDuplexHandler {
       context.fireChannelRead(bytes);
       return;
     }
-    if (!isBehind() && rank() != Rank.BACKGROUND && reader.isChatter(bytes)) {
+    if (!isBehind() && rank().holdsCloses() && reader.isChatter(bytes)) {
       takeChatter(bytes);
       return;
     }
@@ -206,7 +206,7 @@ public final class Inlet extends ChannelDuplexHandler {
       return;
     }
     if (heldBytes < MAX_BYTES) {
-      hold(bytes, rank != Rank.BACKGROUND);
+      hold(bytes, rank.holdsCloses());
     } else {
       context.close();
     }
@@ -298,7 +298,7 @@ public final class Inlet extends ChannelDuplexHandler {
     } else {
       pass(reader.bytesAVisit());
     }
-    if (rank() == Rank.BACKGROUND) {
+    if (!rank().holdsCloses()) {
       chunks.forEach(Chunk::release);
       releaseUnread();
     }
@@ -321,7 +321,7 @@ public final class Inlet extends ChannelDuplexHandler {
   private boolean isLate(long now) {
     long nextVisit = now + (now - inLineSince);
     return !chunks.isEmpty()
-        && rank() != Rank.BACKGROUND
+        && rank().holdsCloses()
         && chunks.element().deferral != null
         && nextVisit - chunks.element().since >= Deadlines.TURN;
   }
@@ -384,7 +384,7 @@ public final class Inlet extends ChannelDuplexHandler {
   /** The input has ended, and Netty is about to close the connection unless a bid keeps it open. */
   private void passLast() {
     passChatter();
-    if (rank() != Rank.BACKGROUND) {
+    if (rank().holdsCloses()) {
       pass(LAST_BYTES);
     }
     dropAll();

@@ -2,11 +2,14 @@ package gavel.gateway.input;
 
 import gavel.ports.Loop;
 import gavel.routing.Intake;
+import io.netty.channel.Channel;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.SequencedMap;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -19,11 +22,10 @@ public final class Turnstile {
   public enum Rank {
     /** Signed-in streams within their rates, and HTTP connections that have shown a token. */
     BIDDERS(8),
-    /**
-     * Handshakes, quiet anonymous streams and other HTTP requests, any of which may yet bring a
-     * bid.
-     */
+    /** Quiet anonymous streams and other HTTP connections, any of which may yet bring a bid. */
     ARRIVALS(4),
+    /** The first step of TLS, which is most of a newcomer's cost. No close waits for these. */
+    HELLOS(4),
     /** Uploads, and streams that are ahead of their rate. No close waits for these. */
     BACKGROUND(2);
 
@@ -31,6 +33,10 @@ public final class Turnstile {
 
     Rank(long millisATurn) {
       nanosATurn = millisATurn * 1_000_000;
+    }
+
+    boolean holdsCloses() {
+      return this == BIDDERS || this == ARRIVALS;
     }
   }
 
@@ -41,6 +47,11 @@ public final class Turnstile {
   private static final long CHATTER_NANOS_A_TURN = 1_000_000;
 
   private static final long SHUT_TURN_NANOS = 5_000_000;
+
+  private static final int NEWCOMERS_A_TURN = 8;
+
+  /** While earlier arrivals wait, and so hold closes back. */
+  private static final int ASSURED_NEWCOMERS_A_TURN = 2;
 
   private record Waiter(Inlet inlet, long since, long serial) implements Comparable<Waiter> {
     @Override
@@ -64,6 +75,7 @@ public final class Turnstile {
   private final Map<Rank, Line> lines = new EnumMap<>(Rank.class);
   private final Queue<Reminder> reminders = new ArrayDeque<>();
   private final Queue<Inlet> chatter = new ArrayDeque<>();
+  private final SequencedMap<Channel, Runnable> newcomers = new LinkedHashMap<>();
   private final Runnable endOfTurn = this::endTurn;
   private BooleanSupplier shut = () -> false;
   private long turns;
@@ -85,6 +97,16 @@ public final class Turnstile {
   /** All the time so far taken by the ranks below bidders, which the sweep outranks. */
   public long lowerRanksNanos() {
     return lowerRanksNanos;
+  }
+
+  /**
+   * Lets a connection in once the lane has time for its handshake. Until then it costs only its
+   * socket, so a client that gives up has wasted little.
+   */
+  public void whenThereIsTimeFor(Channel newcomer, Runnable admit) {
+    newcomers.put(newcomer, admit);
+    newcomer.closeFuture().addListener(_ -> newcomers.remove(newcomer));
+    plan();
   }
 
   /** Whether input of this rank may be handled as it is read. */
@@ -146,8 +168,9 @@ public final class Turnstile {
     if (!isShut) {
       lines.forEach(this::serve);
       serveChatter();
+      admitNewcomers();
     }
-    planned = !reminders.isEmpty() || !chatter.isEmpty();
+    planned = !reminders.isEmpty() || !chatter.isEmpty() || !newcomers.isEmpty();
     for (Line line : lines.values()) {
       planned |= !line.waiting.isEmpty();
     }
@@ -173,6 +196,16 @@ public final class Turnstile {
       chatter.remove().visitChatter();
     }
     chatterNanos = 0;
+  }
+
+  private void admitNewcomers() {
+    if (line(Rank.HELLOS).waiting.isEmpty()) {
+      int left =
+          line(Rank.ARRIVALS).waiting.isEmpty() ? NEWCOMERS_A_TURN : ASSURED_NEWCOMERS_A_TURN;
+      for (; left > 0 && !newcomers.isEmpty(); left--) {
+        newcomers.pollFirstEntry().getValue().run();
+      }
+    }
   }
 
   private void count(Rank rank, long nanos) {

@@ -118,7 +118,7 @@ class TurnstileTest implements Loop {
   @Test
   void eachRankKeepsItsShareWhenAllAreFlooded() {
     List<List<Client>> crowds = Stream.of(Rank.values()).map(it -> crowd(it, 500, 2048)).toList();
-    while (millis() < 700) {
+    while (millis() < 900) {
       turn();
     }
     assertThat(crowds)
@@ -126,7 +126,7 @@ class TurnstileTest implements Loop {
             crowd ->
                 Math.round(
                     crowd.stream().mapToInt(it -> it.got.size() - it.refused).sum() / 100_000f))
-        .containsExactly(4, 2, 1);
+        .containsExactly(4, 2, 2, 1);
   }
 
   @Test
@@ -137,6 +137,53 @@ class TurnstileTest implements Loop {
     bidder.poll();
     assertThat(bidder.got.size()).isEqualTo(2048);
     assertThat(intake.oldest()).as("and nor does a close").isEqualTo(NOTHING_HELD);
+  }
+
+  @Test
+  void noCloseWaitsForACrowdsHellosAndThoseOfClientsThatHaveGoneAreDropped() {
+    Client gone = crowd(Rank.HELLOS, 1000, 250).getLast();
+    turn();
+    gone.channel.pipeline().fireExceptionCaught(new IOException("reset"));
+    while (!tasks.isEmpty()) {
+      assertThat(intake.oldest()).isEqualTo(NOTHING_HELD);
+      turn();
+    }
+    assertThat(clients).filteredOn(it -> it.got.size() != 250).containsExactly(gone);
+    assertThat(gone.got.size()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 1500})
+  void newcomersAreLetInOnlyAsFastAsTheirRequestsAreHandled(int requestBytes) {
+    for (int i = 0; i < 2000; i++) {
+      turnstile.whenThereIsTimeFor(
+          new EmbeddedChannel(),
+          () -> {
+            Client client = new Client(Rank.HELLOS).sending(250);
+            client.onRead =
+                () -> {
+                  client.onRead = () -> {};
+                  client.sending(requestBytes).rank = Rank.ARRIVALS;
+                };
+          });
+    }
+    while (!tasks.isEmpty() || clients.getLast().socket.isReadable()) {
+      turn();
+      assertThat(intake.oldest()).isGreaterThan(millis() - Deadlines.SLACK);
+    }
+    assertThat(clients).hasSize(2000).allMatch(it -> it.got.size() == 250 + requestBytes);
+  }
+
+  @Test
+  void strangersRequestsCannotKeepNewcomersOutAndOneThatHasGivenUpIsSkipped() {
+    crowd(Rank.ARRIVALS, 500, 2048);
+    turn();
+    List<EmbeddedChannel> newcomers = Stream.generate(EmbeddedChannel::new).limit(3).toList();
+    List<EmbeddedChannel> admitted = new ArrayList<>();
+    newcomers.forEach(each -> turnstile.whenThereIsTimeFor(each, () -> admitted.add(each)));
+    newcomers.getFirst().close();
+    turn();
+    assertThat(admitted).isEqualTo(newcomers.subList(1, 3));
   }
 
   @Test
