@@ -4,6 +4,7 @@ import { fits, press, sees } from "./browser.js";
 /** @import { World } from "./pages.test.js" */
 
 const API = "/v1/sales/large";
+const CUP = "A child’s Sèvres cup, circa 1790";
 const NUMBERS = Array.from({ length: 4500 }, (_, n) => n + 1);
 
 /** @param {World} world */
@@ -30,7 +31,7 @@ export async function searchLargeSale({ cluster, browser }) {
   await staff.write("PUT", API, { title: "Large", currency: "GBP", kind: "live" });
   const lots = NUMBERS.map((n) => ({
     lot: `${n}`,
-    title: n === 4400 ? "Narwhal tusk" : `Vase ${n}`,
+    title: { 12: CUP, 4400: "Narwhal tusk" }[n] ?? `Vase ${n}`,
     opening: 100,
   }));
   const bidders = NUMBERS.map((n) => ({
@@ -47,17 +48,26 @@ export async function searchLargeSale({ cluster, browser }) {
   const page = await browser.device();
   /** @type {(selector: string, expected: string[]) => Promise<void>} */
   const lists = async (selector, expected) => {
+    for (const text of expected) await sees(page, selector, text);
     await page.locator(selector).nth(expected.length).waitFor({ state: "detached" });
-    await sees(page, selector, expected[expected.length - 1]);
     assert.deepEqual(await page.locator(selector).allTextContents(), expected);
   };
   await page.goto(`${gateways[0]}/sales/large#token=${bidder.token}`);
   await sees(page, ".account", "Paddle 1");
   await page.getByLabel("Search lots").pressSequentially("NARW");
   await lists(".lots .name", ["Lot 4400: Narwhal tusk"]);
-  await page.getByLabel("Search lots").fill("");
-  await press(page, "Closed");
+  for (const words of ["cup sevres", "child's", "lot 12", "#12"]) {
+    await page.getByLabel("Search lots").fill("unicorn");
+    await sees(page, ".lots", "No lots here match");
+    await page.getByLabel("Search lots").fill(words);
+    await lists(".lots .name", [`Lot 12: ${CUP}`]);
+  }
+  await page.getByLabel("Search lots").fill("1790");
+  await lists(".lots .name", ["Lot 1790: Vase 1790", `Lot 12: ${CUP}`]);
+  await page.getByLabel("Search lots").fill("4300");
+  await press(page, "Lot 4300 matches under Closed");
   await lists(".lots .name", ["Lot 4300: Vase 4300"]);
+  await page.getByLabel("Search lots").fill("vase 43");
   await staff.write("POST", `${API}/lots/4301/withdraw`);
   await press(page, "Closed");
   await lists(".lots .name", ["Lot 4300: Vase 4300", "Lot 4301: Vase 4301"]);

@@ -1,20 +1,20 @@
 import { isClosed } from "../client/board.js";
 import { isPassing, path, Problem } from "../client/http.js";
-import { LOT_ORDER, picture } from "../common/catalogue.js";
-import { badge, explain, fill, h, setText } from "../common/dom.js";
+import { LOT_ORDER } from "../common/catalogue.js";
+import { explain, fill, h, setText } from "../common/dom.js";
 import { invoiceSheet, readCaveat } from "../common/invoice.js";
 import { coalesced } from "../common/page.js";
-import { estimate, headline, lotNumber, progress } from "../common/words.js";
+import { lotCard } from "./card.js";
+import { Search } from "./search.js";
 
-/** @import { LotEntry } from "../client/types.js" */
 /** @import { Room } from "./main.js" */
 
 const SCREENFUL = 48;
-/** A catalogue of up to this many lots is read once, and searched without the network. */
-const SEARCHED_HERE = 2000;
 /** How long Open must have held a closed lot, untouched, before it drops its closed lots. */
 const LINGER_MS = 5000;
 const TABS = { open: "Open", closed: "Closed", mine: "My bids" };
+/** Those that hold the catalogue between them, and that a search applies to. */
+const SEARCHED = ["open", "closed"];
 const NO_INVOICE = "Your sign-in has expired, so your invoice cannot be shown.";
 
 /** The sale's lots. One that closes leaves Open only when no finger is there for it to move under. */
@@ -35,12 +35,7 @@ export class LotList {
   /** Since when Open has held a closed lot and been left alone. @type {number | undefined} */
   #lingeringSince;
   #retry = coalesced(() => this.#read(this.#tab, this.#most));
-  #search = h("input", {
-    type: "search",
-    placeholder: "Search lots",
-    "aria-label": "Search lots",
-    oninput: () => this.#show(this.#tab),
-  });
+  #search;
   #tabs = Object.entries(TABS).map(([tab, label]) =>
     h("button", { value: tab, onclick: () => this.#ask(tab) }, label),
   );
@@ -55,8 +50,11 @@ export class LotList {
   /** @param {Room} room */
   constructor(room) {
     this.#room = room;
-    const bar = h("div", { class: "bar" }, h("div", { class: "tabs" }, this.#tabs), this.#search);
-    fill(this.element, bar, this.#items, this.#empty, this.#more, this.#invoice);
+    this.#search = new Search(room, () => this.#ask(this.#tab === "closed" ? "closed" : "open"));
+    const { box, hint } = this.#search;
+    hint.onclick = () => this.#ask(this.#tab === "open" ? "closed" : "open");
+    const bar = h("div", { class: "bar" }, h("div", { class: "tabs" }, this.#tabs), box);
+    fill(this.element, bar, hint, this.#items, this.#empty, this.#more, this.#invoice);
     const touch = () => (this.#lingeringSince = undefined);
     for (const type of ["pointerdown", "pointermove", "keydown"])
       this.element.addEventListener(type, touch);
@@ -109,6 +107,9 @@ export class LotList {
   #ask(tab, most = SCREENFUL) {
     if (tab === "mine") this.#room.mine.refresh();
     else this.#room.catalogue.forgetOrder();
+    if (!SEARCHED.includes(tab)) this.#search.clear();
+    // The list itself says if the sale is out of reach.
+    if (most === SCREENFUL) this.#search.pointTo(tab === "open").catch(console.warn);
     return this.#show(tab, most);
   }
 
@@ -169,7 +170,7 @@ export class LotList {
    */
   #placeCards(lots) {
     const before = this.#cards;
-    this.#cards = new Map(lots.map((lot) => [lot, before.get(lot) ?? this.#card(lot)]));
+    this.#cards = new Map(lots.map((lot) => [lot, before.get(lot) ?? lotCard(this.#room, lot)]));
     for (const [lot, { element }] of before) if (!this.#cards.has(lot)) element.remove();
     let next = this.#items.firstElementChild;
     for (const { element } of this.#cards.values()) {
@@ -180,7 +181,7 @@ export class LotList {
 
   #whyEmpty() {
     if (this.#tab === "mine" && !this.#room.mine.known) return "Sign in to see your bids.";
-    return this.#search.value.trim() ? "No lots here match the search." : "No lots here.";
+    return this.#search.words ? "No lots here match the search." : "No lots here.";
   }
 
   /**
@@ -188,27 +189,21 @@ export class LotList {
    * @param {number} most
    */
   async #find(tab, most) {
-    const { catalogue, sale, stream } = this.#room;
+    const { catalogue, stream, mine } = this.#room;
     const { board } = stream;
-    const search = this.#search.value.trim().toLowerCase();
     /** @param {string} lot */
-    const matches = (lot) =>
-      board.latest(lot) === lot &&
-      ([lot, board.number(lot)].some((name) => name.toLowerCase() === search) ||
-        Boolean(board.state(lot)?.title.toLowerCase().includes(search)));
+    const isLatest = (lot) => board.latest(lot) === lot;
     if (tab === "mine") {
-      if (!this.#room.mine.known) await this.#room.mine.read();
-      const mine = board.bidOn.filter(matches).sort(LOT_ORDER.compare).slice(0, most);
-      await catalogue.load(mine);
-      return mine;
+      if (!mine.known) await mine.read();
+      const lots = board.bidOn.filter(isLatest).sort(LOT_ORDER.compare).slice(0, most);
+      await catalogue.load(lots);
+      return lots;
     }
     const closed = tab === "closed";
-    /** @type {Record<string, string>} */
-    const unsearched = closed ? { closed: "true" } : {};
     return catalogue.find(
-      ({ lot, status }) => isClosed(board.state(lot)?.status ?? status) === closed && matches(lot),
+      ({ lot, status }) => isClosed(board.state(lot)?.status ?? status) === closed && isLatest(lot),
       most,
-      sale.lots > SEARCHED_HERE ? { closed: `${closed}`, search } : unsearched,
+      { closed: `${closed}`, search: this.#search.words },
     );
   }
 
@@ -223,45 +218,5 @@ export class LotList {
       if (error instanceof Problem && error.status === 404) return null;
       throw error;
     }
-  }
-
-  /** @param {string} lot */
-  #card(lot) {
-    const { catalogue, stream, money } = this.#room;
-    const price = h("span", { class: "figure" });
-    const clock = badge("");
-    const standing = badge("");
-    const link = h("a", { href: `#${new URLSearchParams({ lot })}` });
-    /** @type {LotEntry | undefined} */
-    let drawn;
-    /** @param {string} [shown] */
-    const update = (shown) => {
-      const entry = /** @type {LotEntry} */ (catalogue.entry(lot));
-      if (entry !== drawn)
-        fill(
-          link,
-          picture(entry),
-          h(
-            "span",
-            { class: "name" },
-            h("span", { class: "unseen" }, `Lot ${lotNumber(entry)}: `),
-            entry.title,
-          ),
-          h("span", { class: "quiet" }, estimate(entry, money)),
-          h("span", { class: "state" }, price, standing, clock),
-        );
-      drawn = entry;
-      const state = stream.board.state(lot) ?? entry;
-      const { text, tone } = progress(state, stream.clock, entry);
-      const mine = stream.board.standing(lot) ?? "";
-      setText(price, headline(state, money, entry).figure);
-      setText(clock, text);
-      setText(standing, mine === "lost" || mine === "unknown" ? "" : mine);
-      clock.dataset.tone = tone;
-      standing.dataset.tone = mine;
-      link.ariaCurrent = `${lot === shown}`;
-    };
-    update();
-    return { element: h("li", {}, link), update };
   }
 }

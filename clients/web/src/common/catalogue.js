@@ -7,7 +7,8 @@ import { lotNumber } from "./words.js";
 /** @import { Http } from "../client/http.js" */
 /** @import { LotEntry } from "../client/types.js" */
 
-const FIRST_PAGE = 200;
+/** Lots read beyond those that are wanted, to take the place of some that close. */
+const SPARE = 50;
 const PAGE = 1000;
 
 /** Close to the ledger's order of lots. */
@@ -157,8 +158,11 @@ export class Catalogue {
         const lot = listing.order[at++];
         if (test(/** @type {LotEntry} */ (this.#entries.get(lot)))) found.push(lot);
       } else if (listing.next === null) break;
-      else
-        await (listing.paging ??= this.#readPage(listing).finally(() => (listing.paging = null)));
+      else {
+        const limit = Math.min(PAGE, most - found.length + SPARE);
+        listing.paging ??= this.#readPage(listing, limit).finally(() => (listing.paging = null));
+        await listing.paging;
+      }
     }
     return found;
   }
@@ -191,10 +195,12 @@ export class Catalogue {
     }
   }
 
-  /** @param {Listing} listing */
-  async #readPage(listing) {
+  /**
+   * @param {Listing} listing
+   * @param {number} limit
+   */
+  async #readPage(listing, limit) {
     const target = path`/v1/sales/${this.#sale}/lots`;
-    const limit = listing.order.length ? PAGE : FIRST_PAGE;
     const [asked, basis] = [this.#revision, this.saleRevision];
     const page = await this.#http.page(target, listing.next, limit, listing.filter);
     for (const entry of page.lots) {

@@ -1,0 +1,46 @@
+import { picture } from "../common/catalogue.js";
+import { badge, fill, h, setText } from "../common/dom.js";
+import { estimate, headline, lotNumber, progress } from "../common/words.js";
+
+/** @import { LotEntry } from "../client/types.js" */
+/** @import { Room } from "./main.js" */
+
+/**
+ * A lot in a list. Its entry must have been read.
+ * @param {Room} room
+ * @param {string} lot
+ */
+export function lotCard({ catalogue, stream, money }, lot) {
+  const price = h("span", { class: "figure" });
+  const clock = badge("");
+  const standing = badge("");
+  const link = h("a", { href: `#${new URLSearchParams({ lot })}` });
+  /** @type {LotEntry | undefined} */
+  let drawn;
+  /** @param {string} [shown] the lot in the panel */
+  const update = (shown) => {
+    const entry = /** @type {LotEntry} */ (catalogue.entry(lot));
+    if (entry !== drawn) {
+      const number = h("span", { class: "eyebrow" }, `Lot ${lotNumber(entry)}: `);
+      fill(
+        link,
+        picture(entry),
+        h("span", { class: "name" }, number, entry.title),
+        h("span", { class: "quiet" }, estimate(entry, money)),
+        h("span", { class: "state" }, price, standing, clock),
+      );
+    }
+    drawn = entry;
+    const state = stream.board.state(lot) ?? entry;
+    const { text, tone } = progress(state, stream.clock, entry);
+    const mine = stream.board.standing(lot) ?? "";
+    setText(price, headline(state, money, entry).figure);
+    setText(clock, text);
+    setText(standing, mine === "lost" || mine === "unknown" ? "" : mine);
+    clock.dataset.tone = tone;
+    standing.dataset.tone = mine;
+    link.ariaCurrent = `${lot === shown}`;
+  };
+  update();
+  return { element: h("li", {}, link), update };
+}
