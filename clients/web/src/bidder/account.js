@@ -96,7 +96,7 @@ export class Account {
     fill(
       this.summary,
       h("span", { class: "who" }, me ? (name ?? me.name) : "Watching"),
-      limit !== undefined && h("span", { class: "who" }, `Limit ${money.short(limit)}`),
+      limit !== undefined && h("span", { class: "limit" }, `Limit ${money.short(limit)}`),
       status === "approved" && badge(`Paddle ${paddle}`, "open"),
       me && this.#signOut,
     );

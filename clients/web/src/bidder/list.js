@@ -20,8 +20,11 @@ const NO_INVOICE = "Your sign-in has expired, so your invoice cannot be shown.";
 /** The sale's lots. One that closes leaves Open only when no finger is there for it to move under. */
 export class LotList {
   element = h("section", { class: "lots", "aria-label": "Lots" });
+  bar = h("nav", { class: "bar", "aria-label": "Find lots" });
   /** @type {string[]} */
   lots = [];
+  /** Called when the bidder turns to another list. */
+  onask = () => {};
 
   #tab = "open";
   #most = SCREENFUL;
@@ -53,8 +56,8 @@ export class LotList {
     this.#search = new Search(room, () => this.#ask(this.#tab === "closed" ? "closed" : "open"));
     const { box, hint } = this.#search;
     hint.onclick = () => this.#ask(this.#tab === "open" ? "closed" : "open");
-    const bar = h("div", { class: "bar" }, h("div", { class: "tabs" }, this.#tabs), box);
-    fill(this.element, bar, hint, this.#items, this.#empty, this.#more, this.#invoice);
+    fill(this.bar, box, h("div", { class: "tabs" }, this.#tabs));
+    fill(this.element, hint, this.#items, this.#empty, this.#more, this.#invoice);
     const touch = () => (this.#lingeringSince = undefined);
     for (const type of ["pointerdown", "pointermove", "keydown"])
       this.element.addEventListener(type, touch);
@@ -108,8 +111,11 @@ export class LotList {
     if (tab === "mine") this.#room.mine.refresh();
     else this.#room.catalogue.forgetOrder();
     if (!SEARCHED.includes(tab)) this.#search.clear();
-    // The list itself says if the sale is out of reach.
-    if (most === SCREENFUL) this.#search.pointTo(tab === "open").catch(console.warn);
+    if (most === SCREENFUL) {
+      // The list itself says if the sale is out of reach.
+      this.#search.pointTo(tab === "open").catch(console.warn);
+      this.onask();
+    }
     return this.#show(tab, most);
   }
 

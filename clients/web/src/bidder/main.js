@@ -7,6 +7,7 @@ import { Editions } from "../common/editions.js";
 import { Money } from "../common/money.js";
 import { boot, keepDrawn, masthead, saleId, saleOfPage } from "../common/page.js";
 import { Account } from "./account.js";
+import { chosenLot, Layout } from "./layout.js";
 import { LotList } from "./list.js";
 import { Memory } from "./memory.js";
 import { MyBids } from "./my-bids.js";
@@ -106,7 +107,7 @@ boot(async (http, demo) => {
 
   /** A timed sale stays on the lot first shown; a live one follows the block. */
   const shown = () =>
-    new URLSearchParams(location.hash.slice(1)).get("lot") ??
+    chosenLot() ??
     (sale.kind === "live" ? board.current : null) ??
     sale.current_lot ??
     catalogue.first;
@@ -140,13 +141,9 @@ boot(async (http, demo) => {
     document.body,
     keepDrawn(stream, draw),
     top,
-    h("main", { class: "page saleroom" }, panel.element, list.element),
+    new Layout(panel, list, draw).element,
     h("div", { class: "tray" }, news.toasts.element, waiting),
   );
   document.addEventListener("visibilitychange", draw);
-  addEventListener("hashchange", () => {
-    draw();
-    panel.reveal();
-  });
   draw();
 });

@@ -20,6 +20,7 @@ export class Panel {
   #head = h("div", { class: "head" });
   #title = h("h2", { tabindex: -1 });
   #prose = h("div", { class: "prose" });
+  #details = h("a", { class: "details" }, "Read the whole entry");
   #link = h("a", { class: "elsewhere" });
   #label = h("p", { class: "eyebrow" });
   #price = h("p", { class: "figure price" });
@@ -83,6 +84,7 @@ export class Panel {
       this.#answer,
       this.#link,
       this.#prose,
+      this.#details,
       this.#spoken,
     );
     // A dialog that leaves the page uncovers the button, and gives it back the focus.
@@ -91,7 +93,7 @@ export class Panel {
 
   reveal() {
     this.#offerAnew();
-    this.element.scrollIntoView({ block: "nearest" });
+    this.element.scrollTop = 0;
     this.#title.focus({ preventScroll: true });
   }
 
@@ -194,6 +196,8 @@ export class Panel {
       h("p", { class: "quiet" }, estimate(entry, this.#room.money)),
     ];
     fill(this.#head, picture(entry), h("div", {}, caption));
+    this.#details.href = `#${new URLSearchParams({ lot: entry.lot })}`;
+    this.#details.hidden = !entry.description && !entry.condition;
     fill(
       this.#prose,
       entry.closing_group &&
