@@ -114,7 +114,7 @@ export async function tellTheWinner(world) {
   await sees(page, ".panel h2", "Jug 2");
   await sees(page, ".toasts", "Lot 1: You won this lot for £100");
   await advance(page, 60_000);
-  await sees(page, ".toasts", /^Lot 1: You won this lot for £100.Dismiss$/);
+  await sees(page, ".toasts", /^Lot 1: You won this lot for £100.Jug 1Dismiss$/);
   await fits(page, "bidder-won");
   await press(page, "Dismiss");
   await page.locator(".toasts:empty").waitFor({ state: "attached" });

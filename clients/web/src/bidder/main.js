@@ -2,12 +2,12 @@ import { isClosed } from "../client/board.js";
 import { Outbox } from "../client/outbox.js";
 import { CURRENT, Stream } from "../client/stream.js";
 import { Catalogue } from "../common/catalogue.js";
-import { fill, h, setText } from "../common/dom.js";
+import { fill, setText } from "../common/dom.js";
 import { Editions } from "../common/editions.js";
 import { Money } from "../common/money.js";
 import { boot, keepDrawn, masthead, saleId, saleOfPage } from "../common/page.js";
 import { Account } from "./account.js";
-import { chosenLot, Layout } from "./layout.js";
+import { chosenLot, Layout, tray } from "./layout.js";
 import { LotList } from "./list.js";
 import { Memory } from "./memory.js";
 import { MyBids } from "./my-bids.js";
@@ -128,10 +128,7 @@ boot(async (http, demo) => {
     setText(top.children[1], sale.title);
     panel.draw(lot);
     list.draw(lot);
-    news.toasts.draw(
-      (topic, about) => panel.shows(topic, about),
-      (about) => board.number(about),
-    );
+    news.toasts.draw((topic, about) => panel.shows(topic, about));
   };
 
   if (me) outbox.resume();
@@ -142,7 +139,7 @@ boot(async (http, demo) => {
     keepDrawn(stream, draw),
     top,
     new Layout(panel, list, draw).element,
-    h("div", { class: "tray" }, news.toasts.element, waiting),
+    tray(news.toasts.more, news.toasts.element, waiting),
   );
   document.addEventListener("visibilitychange", draw);
   draw();

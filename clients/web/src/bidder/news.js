@@ -22,9 +22,6 @@ const DROPPED = {
 
 /** Puts what happens to the bidder's bids into words. What they have not read outlasts the visit. */
 export class News {
-  toasts = new Toasts((topic, lot) =>
-    topic === "standing" ? this.#standings.markRead(lot) : this.#memory.forget(topic, lot),
-  );
   /** The last answer to a bid on each lot. @type {Map<string, {text: string, tone: string}>} */
   answers = new Map();
 
@@ -39,6 +36,9 @@ export class News {
   constructor(room, memory) {
     this.#room = room;
     this.#memory = memory;
+    this.toasts = new Toasts(room.stream.board, (topic, lot) =>
+      topic === "standing" ? this.#standings.markRead(lot) : memory.forget(topic, lot),
+    );
     this.#standings = new Standings(room.stream.board, memory);
     for (const [lot, text] of memory.recall("answer")) this.answer(lot, text, "bad");
     if (memory.recall("terms").size) this.chargesChanged();

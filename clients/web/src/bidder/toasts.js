@@ -1,4 +1,10 @@
+import { isClosed } from "../client/board.js";
+import { byClosing } from "../common/catalogue.js";
 import { h, setText } from "../common/dom.js";
+import { count } from "../common/words.js";
+import { isNarrow } from "./layout.js";
+
+/** @import { Board } from "../client/board.js" */
 
 /** News that has been in sight on the panel for this long has been read. */
 const READ_MS = 4000;
@@ -19,13 +25,20 @@ const MOST_SHOWN = 3;
 /** Holds news at the foot of the screen, while the panel is not showing it, until it is seen to. */
 export class Toasts {
   element = h("div", { class: "toasts", role: "status" });
+  more = h("button", { class: "small more", onclick: () => this.#toggle() });
 
   /** Oldest first. @type {Map<string, Toast>} */
   #toasts = new Map();
+  #showsAll = false;
+  #board;
   #onseen;
 
-  /** @param {(topic: Topic, lot: string) => void} onseen called when news has been seen to */
-  constructor(onseen) {
+  /**
+   * @param {Board} board
+   * @param {(topic: Topic, lot: string) => void} onseen called when news has been seen to
+   */
+  constructor(board, onseen) {
+    this.#board = board;
     this.#onseen = onseen;
   }
 
@@ -40,10 +53,13 @@ export class Toasts {
     const onclick = () => this.remove(topic, lot);
     this.#toasts.get(topic + lot)?.element.remove();
     this.#toasts.delete(topic + lot);
+    const lines = [h("span"), h("small")];
     const element = h(
       "p",
       { class: "note", "data-tone": tone },
-      lot ? h("a", { href: `#${new URLSearchParams({ lot })}`, onclick }) : h("span"),
+      lot
+        ? h("a", { href: `#${new URLSearchParams({ lot })}`, onclick }, lines)
+        : h("span", {}, lines),
       h("button", { class: "small", onclick }, "Dismiss"),
     );
     const until = tone === "plain" ? performance.now() + BRIEF_MS : Infinity;
@@ -68,24 +84,47 @@ export class Toasts {
     return this.#toasts.has(topic + lot);
   }
 
-  /**
-   * @param {(topic: Topic, lot: string) => boolean} inSight
-   * @param {(lot: string) => string} numberOf
-   */
-  draw(inSight, numberOf) {
+  /** @param {(topic: Topic, lot: string) => boolean} inSight */
+  draw(inSight) {
     const now = performance.now();
-    let shown = 0;
-    for (const toast of [...this.#toasts.values()].reverse()) {
-      const { topic, lot, element } = toast;
+    for (const toast of this.#toasts.values()) {
+      const { topic, lot } = toast;
       toast.inSightSince = inSight(topic, lot) ? (toast.inSightSince ?? now) : undefined;
-      if (now >= Math.min(toast.until, (toast.inSightSince ?? Infinity) + READ_MS)) {
+      if (now >= Math.min(toast.until, (toast.inSightSince ?? Infinity) + READ_MS))
         this.remove(topic, lot);
-      } else if (toast.inSightSince !== undefined || shown++ >= MOST_SHOWN) {
-        element.remove();
-      } else {
-        setText(element.children[0], (lot && `Lot ${numberOf(lot)}: `) + toast.words());
-        if (!element.isConnected) this.element.prepend(element);
-      }
     }
+    const all = [...this.#toasts.values()].reverse();
+    const due = all.filter((toast) => toast.inSightSince === undefined).sort(this.#byUrgency);
+    // On a phone a second one would cover the controls.
+    const most = isNarrow() ? 1 : MOST_SHOWN;
+    this.#showsAll &&= due.length > most;
+    const shown = this.#showsAll ? due : due.slice(0, most);
+    for (const toast of all) if (!shown.includes(toast)) toast.element.remove();
+    for (const [place, { lot, words, element }] of shown.entries()) {
+      const [news, title] = element.children[0].children;
+      setText(news, (lot && `Lot ${this.#board.number(lot)}: `) + words());
+      setText(title, this.#board.state(lot)?.title ?? "");
+      const there = this.element.children[place] ?? null;
+      if (there !== element) this.element.insertBefore(element, there);
+    }
+    this.more.hidden = due.length <= most;
+    setText(this.more, this.#showsAll ? "Show fewer" : count(due.length - most, "more notice"));
+  }
+
+  /**
+   * First what concerns the sale, then answers, then lots in the order in which they will close.
+   * @type {(a: Toast, b: Toast) => number}
+   */
+  #byUrgency = (a, b) => {
+    const [first, second] = [a, b].map(({ topic, lot }) => {
+      if (!lot || topic === "answer") return lot ? 1 : 0;
+      return isClosed(this.#board.state(lot)?.status ?? "open") ? 3 : 2;
+    });
+    return first - second || (first === 2 ? byClosing(this.#board)(a.lot, b.lot) : 0);
+  };
+
+  #toggle() {
+    this.#showsAll = !this.#showsAll;
+    this.#board.onchange();
   }
 }

@@ -15,6 +15,16 @@ const PAGE = 1000;
 export const LOT_ORDER = new Intl.Collator("en", { numeric: true });
 
 /**
+ * Orders lots by when they will close, as far as the board knows.
+ * @param {Board} board
+ * @returns {(a: string, b: string) => number}
+ */
+export function byClosing(board) {
+  const end = (/** @type {string} */ lot) => Date.parse(board.state(lot)?.ends_at ?? "");
+  return (a, b) => end(a) - end(b) || LOT_ORDER.compare(a, b);
+}
+
+/**
  * As much of a list of lots as has been read.
  * @typedef {object} Listing
  * @property {string} filter as a query string
