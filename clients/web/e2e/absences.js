@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { bidUpTo, fits, press, sees } from "./browser.js";
+import { bidUpTo, confirm, fits, press, sees } from "./browser.js";
 import { liveSale } from "./live-sale.js";
 import { advance, drawn, stopStopwatch, until } from "./timing.js";
 
@@ -71,11 +71,14 @@ export const ABSENCES = {
   async "an unread refusal outlasts a reload"(world) {
     const sale = await liveSale(world, "unread-refusal");
     const page = await sale.open("a", await phone(world));
-    await bidUpTo(page, "50");
+    await page.getByLabel("Your maximum").fill("150");
+    await press(page, "Set maximum");
+    for (const rival of ["b", "c"]) await sale.bidUpTo(rival, 1, 300);
+    await confirm(page);
     await sees(page, ".answer", "was refused");
     await page.getByRole("link", { name: "Lot 2:" }).click();
     await page.reload();
-    await sees(page, ".toasts", "Lot 1: Your maximum of £50 was refused");
+    await sees(page, ".toasts", "Lot 1: Your maximum of £150 was refused");
   },
 
   async "a timed sale's page that was left open leads to the lot that closes next"(world) {

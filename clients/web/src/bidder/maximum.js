@@ -1,6 +1,25 @@
 import { field, form, h, setText } from "../common/dom.js";
+import { rungsAround } from "./ladder.js";
 
 /** @import { Room } from "./main.js" */
+
+/**
+ * Throws if the ledger would refuse this amount, so that nobody is asked to confirm it.
+ * @param {Pick<Room, "sale" | "money">} room
+ * @param {{ask: number, opening: number}} lot
+ * @param {number} amount
+ * @param {boolean} mayLead a leader can raise their maximum to less than an ask that a clerk set
+ */
+export function checkMaximum({ sale, money }, { ask, opening }, amount, mayLead) {
+  if (amount < (mayLead ? 1 : ask))
+    throw new Error(`The least that can be bid is ${money.short(ask)}`);
+  if (sale.increments !== "saleroom") return;
+  const { below, above } = rungsAround(amount, sale.minor_digits);
+  if ([below, ask, opening].includes(amount)) return;
+  const nearest = amount < ask ? [ask] : [Math.max(below, ask), above];
+  const choices = nearest.map((rung) => money.short(rung)).join(" or ");
+  throw new Error(`Bids go in set steps: try ${choices}`);
+}
 
 /** The form for a maximum. An amount belongs to the lot that was on show when it was begun. */
 export class MaximumForm {

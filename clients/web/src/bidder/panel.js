@@ -3,7 +3,7 @@ import { picture } from "../common/catalogue.js";
 import { explain, fill, h, REACTION_MS, setText } from "../common/dom.js";
 import { count, estimate, headline, lotNumber, progress, when, whole } from "../common/words.js";
 import { confirmBid } from "./confirm.js";
-import { MaximumForm } from "./maximum.js";
+import { checkMaximum, MaximumForm } from "./maximum.js";
 import { waitingWords } from "./waiting.js";
 
 /** @import { Bid, LotEntry, LotState } from "../client/types.js" */
@@ -291,6 +291,10 @@ export class Panel {
   #confirm(amount, kind) {
     if (!this.#shown) return;
     const { entry, state } = this.#shown;
+    const mayLead = ["leading", "unknown"].includes(
+      `${this.#room.stream.board.standing(state.lot)}`,
+    );
+    if (kind === "max") checkMaximum(this.#room, { ...entry, ...state }, amount, mayLead);
     const bid = { sale: state.sale, lot: state.lot, amount, kind };
     confirmBid(this.#room, entry, state, bid, (shown) => this.#place({ ...bid, ...shown }));
   }
