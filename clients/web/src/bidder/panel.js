@@ -1,9 +1,9 @@
 import { isClosed } from "../client/board.js";
-import { picture } from "../common/catalogue.js";
 import { explain, fill, h, REACTION_MS, setText } from "../common/dom.js";
 import { count, estimate, headline, lotNumber, progress, when, whole } from "../common/words.js";
 import { confirmBid } from "./confirm.js";
 import { checkMaximum, MaximumForm } from "./maximum.js";
+import { cover, thumbnails } from "./photographs.js";
 import { waitingWords } from "./waiting.js";
 
 /** @import { Bid, LotEntry, LotState } from "../client/types.js" */
@@ -19,6 +19,7 @@ export class Panel {
   #wait = h("p", { class: "quiet wait", role: "status" });
   #head = h("div", { class: "head" });
   #title = h("h2", { tabindex: -1 });
+  #thumbnails = h("div", { class: "thumbnails" });
   #prose = h("div", { class: "prose" });
   #details = h("a", { class: "details" }, "Read the whole entry");
   #link = h("a", { class: "elsewhere" });
@@ -83,6 +84,7 @@ export class Panel {
       this.#standing,
       this.#answer,
       this.#link,
+      this.#thumbnails,
       this.#prose,
       this.#details,
       this.#spoken,
@@ -195,7 +197,8 @@ export class Panel {
       this.#title,
       h("p", { class: "quiet" }, estimate(entry, this.#room.money)),
     ];
-    fill(this.#head, picture(entry), h("div", {}, caption));
+    fill(this.#head, cover(entry), h("div", {}, caption));
+    fill(this.#thumbnails, thumbnails(entry));
     this.#details.href = `#${new URLSearchParams({ lot: entry.lot })}`;
     this.#details.hidden = !entry.description && !entry.condition;
     fill(

@@ -238,6 +238,14 @@ export class Catalogue {
 }
 
 /**
+ * The addresses of a lot's photographs. A catalogue may also give bare names of files.
+ * @param {LotEntry} entry
+ */
+export function photographsOf({ images = [] }) {
+  return images.filter((image) => image.startsWith("https://"));
+}
+
+/**
  * A lot's first photograph, or its number on a tinted ground.
  * @param {LotEntry} entry
  */
@@ -246,7 +254,7 @@ export function picture(entry) {
   const frame = h("div", { class: "picture", "aria-hidden": "true" }, h("span", {}, number));
   const hue = [...number].reduce((sum, letter) => sum * 31 + letter.charCodeAt(0) * 67, 0) % 360;
   frame.style.setProperty("--hue", `${hue}`);
-  const src = entry.images?.find((image) => image.startsWith("https://"));
+  const [src] = photographsOf(entry);
   if (src) {
     frame.append(h("img", { loading: "lazy", alt: "", src, onerror: (e) => e.target.remove() }));
   }
