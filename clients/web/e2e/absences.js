@@ -1,24 +1,14 @@
 import assert from "node:assert/strict";
 import { bidUpTo, confirm, fits, press, sees } from "./browser.js";
 import { liveSale } from "./live-sale.js";
-import { advance, drawn, stopStopwatch, until } from "./timing.js";
+import { phone } from "./phones.js";
+import { advance, drawn, until } from "./timing.js";
 
 /** @import { Page } from "playwright-core" */
 /** @import { World } from "./pages.test.js" */
 
 const PHONE = { width: 390, height: 720 };
 const NUMBERS = Array.from({ length: 60 }, (_, n) => n + 1);
-
-/**
- * A phone for which time passes only by `advance`, so that no notice is taken as read.
- * @param {World} world
- */
-async function phone({ browser }) {
-  const page = await browser.device();
-  await page.setViewportSize(PHONE);
-  await stopStopwatch(page);
-  return page;
-}
 
 /** @param {Page} page */
 async function notices(page) {

@@ -15,6 +15,7 @@ import {
 import { startCluster } from "./cluster.js";
 import { keepEveryFigure, offerNewLotsInTurn, withdrawDespiteBids } from "./console.js";
 import { COMMISSIONS } from "./commissions.js";
+import { PHONES } from "./phones.js";
 import { PIECES } from "./pieces.js";
 import { CORRECTIONS } from "./corrections.js";
 import { CROSSINGS } from "./crossings.js";
@@ -218,6 +219,7 @@ for (const group of [
   CORRECTIONS,
   COMMISSIONS,
   PIECES,
+  PHONES,
 ])
   for (const [name, check] of Object.entries(group)) test(name, () => check({ cluster, browser }));
 

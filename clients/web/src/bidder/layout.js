@@ -58,7 +58,7 @@ export class Layout {
     if (!this.element.classList.contains("chosen")) this.#notePlace();
     this.#redraw();
     if (chosenLot() !== null || location.hash === "#block") {
-      if (isNarrow()) scrollTo(0, 0);
+      if (isNarrow()) scrollTo(0, this.element.offsetTop);
       this.#panel.reveal();
       // Otherwise Back would come here, and not to the place in the list.
       if (chosenLot() === null) history.replaceState(null, "", "#lots");

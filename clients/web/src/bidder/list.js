@@ -33,6 +33,7 @@ export class LotList {
   #loaded = 0;
   /** The tab whose lots are on the page, which lags while another is read. */
   #listed = "";
+  #searched = "";
   /** The bidder's lots, and which they have won, as of the last drawing. */
   #holdings = "";
   /** Since when Open has held a closed lot and been left alone. @type {number | undefined} */
@@ -161,7 +162,10 @@ export class LotList {
    * @param {import("../common/dom.js").Child} invoice
    */
   #list(tab, lots, invoice) {
+    // The browser would scroll to keep a card of the last search still.
+    if (tab !== this.#listed || this.#search.words !== this.#searched) this.#placeCards([]);
     this.#listed = tab;
+    this.#searched = this.#search.words;
     this.lots = lots;
     this.#lingeringSince = undefined;
     this.#placeCards(lots);

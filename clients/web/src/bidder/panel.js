@@ -164,7 +164,7 @@ export class Panel {
 
   #noteOffer() {
     const { top, bottom } = this.#tap.getBoundingClientRect();
-    const covers = [...document.querySelectorAll(".tray .note")]
+    const covers = [...document.querySelectorAll(".tray :is(.note, .more)")]
       .map((note) => note.getBoundingClientRect())
       .filter((note) => note.top < bottom && top < note.bottom)
       .map((note) => note.top);
