@@ -33,7 +33,9 @@ import {
 } from "./imports.js";
 import { warnOfUnclosedLots } from "./invoices.js";
 import { KEYS } from "./keys.js";
+import { PRINTING } from "./printing.js";
 import { intercept } from "./relay.js";
+import { SAVES } from "./saves.js";
 import { listLotsClosedOutOfSight, searchLargeSale } from "./searches.js";
 import { SLIPS } from "./slips.js";
 import { STREAMS } from "./streams.js";
@@ -214,6 +216,8 @@ for (const group of [
   TRUTHS,
   DELAYS,
   CROSSINGS,
+  SAVES,
+  PRINTING,
   ABSENCES,
   IDENTITIES,
   CORRECTIONS,
