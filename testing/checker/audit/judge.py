@@ -29,6 +29,8 @@ from .owners import (
 from .record import Delivery, Json, SaleRecord, Window
 from .slips import FILE as SLIPS
 from .slips import corrections_follow_the_rules
+from .watch_lists import FILE as WATCHES
+from .watch_lists import watch_lists_are_kept
 
 EXAMPLES = 3
 # These replay a history or time its silences, and a pause by staff has no event there.
@@ -183,6 +185,9 @@ def judge(
     if (out / SLIPS).exists():
         lots = json.loads((out / SLIPS).read_text())
         verdict["6 corrections follow the rules"] = list(corrections_follow_the_rules(lots))
+    if (out / WATCHES).exists():
+        steps = json.loads((out / WATCHES).read_text())
+        verdict["6 watch lists are kept"] = list(watch_lists_are_kept(steps))
     for name, sentences in sorted(verdict.items()):
         print(f"{len(sentences):6} violations of: {name}")
         for sentence in sentences[:EXAMPLES]:

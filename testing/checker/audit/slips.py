@@ -14,11 +14,13 @@ from dataclasses import dataclass, field, replace
 from .net import Http
 from .record import NO_ANSWER, Json
 from .staff import COMMON_TERMS, Plan, Staff
+from .watch_lists import FILE as WATCHES
 
 FILE = "slips.json"
 OPENING, STEP = 100, 10
 BIDDERS = ["b0", "b1", "b2"]
 STEPS_A_LOT = 25
+MOST_WATCHED = 500
 FIRST_BID: Json = {"amount": OPENING, "kind": "max"}
 
 
@@ -29,6 +31,7 @@ class _Clerk:
         self.staff = Staff(plan.options.gateways, plan.options)
         self.chance = random.Random(f"{plan.options.seed}/slips")
         self.gateways = itertools.cycle([Http(url) for url in plan.options.gateways])
+        self.watches: list[Json] = []
 
     async def offer(self, lot: str) -> list[Json]:
         spec = {"title": f"Lot {lot}", "opening": OPENING}
@@ -36,6 +39,8 @@ class _Clerk:
         steps = [await self.send(lot, "rostrum", {"action": "open", "version": state["version"]})]
         for _ in range(STEPS_A_LOT):
             steps.append(await self.act(steps[-1]["after"]))
+            if self.chance.random() < 0.2:
+                await self.watch(steps[-1]["after"])
             await asyncio.sleep(0.05)
         last = steps[-1]["after"]
         if last["status"] != "withdrawn":
@@ -86,19 +91,35 @@ class _Clerk:
     async def send(self, lot: str, route: str, body: Json, bidder: str = "") -> Json:
         options, path = self.plan.options, f"{self.sale}/lots/{lot}"
         token = self.plan.tokens[bidder] if bidder else options.token
-        key = f"slip-{self.chance.getrandbits(64)}"
-        answers: list[tuple[int, str]] = []
-        while len(answers) < 2:
-            answer = await next(self.gateways).call("POST", f"{path}/{route}", token, body, key)
-            if answer[0] not in (NO_ANSWER, 429, 503):
-                answers.append(answer)
-            elif options.clock.now() > self.plan.deadline:
-                raise RuntimeError(f"POST {path}/{route}: {answer}")
-            else:
-                await asyncio.sleep(0.1)
+        answers = await self.twice("POST", f"{path}/{route}", token, body)
         moved = "-R" if route == "reoffer" and answers[0][0] == 200 else ""
         after = await self.staff.call("GET", f"{path}{moved}/entry")
         return {"route": route, "body": body, "bidder": bidder, "answers": answers, "after": after}
+
+    async def watch(self, state: Json) -> None:
+        method, token = self.chance.choice(["PUT", "DELETE"]), self.plan.tokens["b0"]
+        if self.watches and len(self.watches[-1]["after"]) == MOST_WATCHED:
+            method = "DELETE"
+        path = f"{self.sale}/my/watchlist/{state['lot']}"
+        answers = await self.twice(method, path, token, {})
+        after = (await self.staff.call("GET", f"{self.sale}/bidders/b0/bids")).get("watching", [])
+        number = state.get("number", state["lot"])
+        self.watches.append(
+            {"method": method, "number": number, "answers": answers, "after": after}
+        )
+
+    async def twice(self, method: str, path: str, token: str, body: Json) -> list[tuple[int, str]]:
+        key = f"slip-{self.chance.getrandbits(64)}"
+        answers: list[tuple[int, str]] = []
+        while len(answers) < 2:
+            answer = await next(self.gateways).call(method, path, token, body, key)
+            if answer[0] not in (NO_ANSWER, 429, 503):
+                answers.append(answer)
+            elif self.plan.options.clock.now() > self.plan.deadline:
+                raise RuntimeError(f"{method} {path}: {answer}")
+            else:
+                await asyncio.sleep(0.1)
+        return answers
 
 
 async def correct_slips(plan: Plan) -> None:
@@ -110,6 +131,7 @@ async def correct_slips(plan: Plan) -> None:
         lots.append(await clerk.offer(str(len(lots) + 1)))
     lots[0].append(await clerk.end())
     (options.out / FILE).write_text(json.dumps(lots))
+    (options.out / WATCHES).write_text(json.dumps(clerk.watches))
 
 
 @dataclass

@@ -737,6 +737,52 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/MyBidPage"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}/my/watchlist:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+    get:
+      operationId: listWatchedLots
+      tags: [Bidding]
+      summary: The lots on the caller's watch list
+      security: [bearer: [bidder]]
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/LotPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sales/{sale}/my/watchlist/{lot}:
+    parameters:
+      - $ref: "#/components/parameters/sale"
+      - $ref: "#/components/parameters/lot"
+    put:
+      operationId: watchLot
+      tags: [Bidding]
+      summary: Put a lot on the caller's watch list, which holds 500
+      security: [bearer: [bidder]]
+      parameters:
+        - $ref: "#/components/parameters/key"
+        - {name: based_on, in: query, description: It never refuses this., schema: {type: integer, format: int64}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Watch"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: unwatchLot
+      tags: [Bidding]
+      summary: Take a lot off the caller's watch list
+      security: [bearer: [bidder]]
+      parameters:
+        - $ref: "#/components/parameters/key"
+        - {name: based_on, in: query, description: It never refuses this., schema: {type: integer, format: int64}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Watch"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/sales/{sale}/bidders:
     parameters:
       - $ref: "#/components/parameters/sale"
@@ -1586,7 +1632,7 @@ components:
           enum: [title, quantity, opening, reserve, low_estimate, high_estimate, tax_code, consignor, closing_group, ends_at, status, limit, paddle]
         from: {type: [integer, string, "null"], description: An integer is an amount in minor units.}
         to: {type: [integer, string, "null"]}
-    EventType: {enum: [bid_accepted, bid_refused, closed, lot_created, lot_changed, lot_deleted, opened, ask_set, fair_warning, hammered, reopened, reserve_lowered, maximum_cut, maximum_lowered, bid_dropped, reoffered, extended, adjusted, sale_created, sale_changed, sale_ended, paused, resumed, bidder_changed, charges_released]}
+    EventType: {enum: [bid_accepted, bid_refused, closed, lot_created, lot_changed, lot_deleted, opened, ask_set, fair_warning, hammered, reopened, reserve_lowered, maximum_cut, maximum_lowered, bid_dropped, reoffered, extended, watched, unwatched, adjusted, sale_created, sale_changed, sale_ended, paused, resumed, bidder_changed, charges_released]}
     Event:
       type: object
       required: [type, sequence, at]
@@ -2090,6 +2136,17 @@ components:
       properties:
         bids: {type: array, items: {$ref: "#/components/schemas/MyBid"}}
         next: {type: [string, "null"]}
+        watching:
+          type: array
+          description: On the first page, the numbers on the bidder's watch list, if there are any.
+          items: {$ref: "#/components/schemas/Id"}
+    Watch:
+      type: object
+      required: [lot, watching]
+      additionalProperties: false
+      properties:
+        lot: {$ref: "#/components/schemas/Id"}
+        watching: {type: boolean}
     TokenRequest:
       type: object
       description: Either bidder, or staff and role. With sale, the token is for that sale alone.

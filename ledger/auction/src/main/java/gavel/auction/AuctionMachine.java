@@ -224,6 +224,7 @@ public final class AuctionMachine implements StateMachine {
           INVOICES,
           REGISTRATIONS,
           MY_BIDS,
+          WATCHLIST,
           HOLD,
           BIDS,
           BOOK,

@@ -9,6 +9,7 @@ import gavel.auction.bidding.EndOfSale;
 import gavel.auction.bidding.OnCommission;
 import gavel.auction.bidding.OnlineBids;
 import gavel.auction.bidding.Outcome;
+import gavel.auction.bidding.WatchLists;
 import gavel.auction.catalogue.CatalogueEdits;
 import gavel.auction.catalogue.Drafts;
 import gavel.auction.catalogue.ImportSteps;
@@ -66,6 +67,7 @@ public final class Commands {
   private final Installer installer;
   private final Clerk clerk;
   private final Drafts drafts;
+  private final WatchLists watchLists;
   private final EndOfSale endOfSale;
   private final OnCommission onCommission;
   private final Corrections corrections;
@@ -99,6 +101,7 @@ public final class Commands {
     staging = new Staging(workingSet, catalogue, registry);
     onCommission = new OnCommission(workingSet, bidding, registry);
     drafts = new Drafts(workingSet, timers, catalogue, views);
+    watchLists = new WatchLists(workingSet);
     endOfSale = new EndOfSale(workingSet, settlements);
     clerk = new Clerk(workingSet, bidding, registry, settlements, views);
     corrections = new Corrections(workingSet, bidding, catalogue, registry, settlements, views);
@@ -199,7 +202,7 @@ public final class Commands {
 
   private static Role role(Command command) {
     return switch (command.getBodyCase()) {
-      case BID, REGISTER, USE_LINK -> Role.BIDDER;
+      case BID, REGISTER, WATCH, USE_LINK -> Role.BIDDER;
       case PUT_BIDDER, PUT_BIDDERS, ROSTRUM, PAUSE, RESUME, END_SALE -> Role.CLERK;
       case WITHDRAW, REOFFER, LOWER_RESERVE, LOWER_MAXIMUM, CLIENT_BID, CLIENT_BIDS -> Role.CLERK;
       case DELETE_LOT, RENUMBER_LOT -> Role.ADMIN;
@@ -260,6 +263,10 @@ public final class Commands {
       }
       workingSet.keyIndex.add(bidder, command.getKey(), KeyIndex.MAY_HAVE_A_ROW);
     }
+    Result overspent = command.hasWatch() ? watchLists.spendKey(sale, command) : null;
+    if (overspent != null) {
+      return overspent.toByteString();
+    }
     if (role(command) != Role.BIDDER && !dryRun && answers.isOverAllowance(command)) {
       return Answers.OVER_ALLOWANCE;
     }
@@ -287,6 +294,7 @@ public final class Commands {
     return switch (command.getBodyCase()) {
       case REGISTER ->
           registry.register(sale, command.getActor().getSubject(), command.getRegister());
+      case WATCH -> onLot(sale, command.getWatch().getLot(), lot -> watchLists.change(sale, lot, command));
       case USE_LINK -> useLink(sale, command);
       case MAKE_LINK -> Result.newBuilder().setLink(command.getMakeLink()).build();
       case PUT_SALE -> sales.update(sale, command);

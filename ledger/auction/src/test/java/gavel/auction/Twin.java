@@ -4,6 +4,8 @@ import gavel.protocol.auction.LotStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
@@ -47,11 +49,12 @@ final class Twin {
   /** An accepted bid, or what cuts and lowerings have left of it. */
   record Placed(String bidder, long amount, boolean exact) {}
 
-  /** What staff have decided about a bidder. */
+  /** What staff have decided about a bidder, and what the bidder watches. */
   static final class Person {
     boolean approved = true;
     @Nullable Long limit;
     String consignor = "";
+    final Set<String> watching = new TreeSet<>();
   }
 
   final Map<String, Item> lots = new TreeMap<>();

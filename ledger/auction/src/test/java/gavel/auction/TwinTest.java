@@ -31,6 +31,7 @@ import gavel.protocol.auction.Result;
 import gavel.protocol.auction.Resume;
 import gavel.protocol.auction.SaleTerms;
 import gavel.protocol.auction.Settlement;
+import gavel.protocol.auction.WatchLot;
 import gavel.protocol.auction.Withdraw;
 import java.util.ArrayList;
 import java.util.List;
@@ -120,7 +121,7 @@ class TwinTest {
     }
 
     private void command(Twin twin, Command.Builder command) {
-      int choice = random.nextInt(39);
+      int choice = random.nextInt(42);
       String id = recentLot(twin);
       Twin.Item lot = twin.lots.get(id);
       if (lot == null || choice < 4) {
@@ -159,6 +160,15 @@ class TwinTest {
             spec.setConsignor(pick("", "A", "B", "V1")).setClosingGroup(pick("", "pair")));
         lot.group = twin.isOver(lot, room.now) ? lot.group : spec.getClosingGroup();
         lot.consignor = twin.isOver(lot, room.now) ? lot.consignor : spec.getConsignor();
+      } else if (choice > 38) {
+        String bidder = pick("A", "B");
+        String number = lot.number.isEmpty() ? id : lot.number;
+        boolean watching = random.nextBoolean();
+        twin.person(bidder).watching.remove(number);
+        twin.person(bidder).watching.addAll(watching ? List.of(number) : List.of());
+        command
+            .setActor(room.bidder(bidder).getActor())
+            .setWatch(WatchLot.newBuilder().setLot(id).setWatching(watching));
       } else if (choice == 38) {
         String key = command.getSale() + "/" + id;
         var spec = Objects.requireNonNull(specs.get(key)).toBuilder();
@@ -390,10 +400,13 @@ class TwinTest {
         var query = query(Query.Kind.REGISTRATION).setSale(sale).setBidder(bidder);
         assertThat(room.ask(query).getRegistration().getCommitted())
             .isEqualTo(twin.committed(bidder, null));
-        room.ask(query.setKind(Query.Kind.MY_BIDS))
-            .getMyBids()
-            .getBidsList()
-            .forEach(mine -> compare(twin, mine));
+        var own = room.ask(query.setKind(Query.Kind.MY_BIDS)).getMyBids();
+        own.getBidsList().forEach(mine -> compare(twin, mine));
+        assertThat(own.getWatchingList())
+            .containsExactlyInAnyOrderElementsOf(twin.person(bidder).watching);
+        assertThat(room.ask(query.setKind(Query.Kind.WATCHLIST)).getLots().getLotsList())
+            .hasSameSizeAs(own.getWatchingList())
+            .noneMatch(lot -> lot.getView().getBidsCarried());
       }
     }
 

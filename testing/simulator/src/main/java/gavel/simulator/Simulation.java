@@ -143,6 +143,7 @@ final class Simulation {
       duringStorm(SLIP_GAP_MILLIS, slips::correctOne);
       saleLives.draftOne();
       duringStorm(SLIP_GAP_MILLIS, commissions::enterSome);
+      duringStorm(SLIP_GAP_MILLIS, new WatchLists(world, clients, staff)::changeOne);
       duringStorm(SLIP_GAP_MILLIS, afterSales::adjustOne);
     }
     SimStore archive = store;

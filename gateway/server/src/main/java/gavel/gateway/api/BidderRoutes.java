@@ -84,10 +84,7 @@ final class BidderRoutes {
   static void bids(ApiCall call) {
     call.query(
         about(call.request(), Query.Kind.MY_BIDS),
-        result -> {
-          var page = result.getMyBids();
-          return Responses.page("bids", page.getBidsList(), BidderJson::bid, page.getNext());
-        });
+        result -> Responses.ok(out -> BidderJson.bids(out, result.getMyBids())));
   }
 
   /** A query about one bidder: the caller, or the one whom staff name in the path. */

@@ -21,6 +21,7 @@ final class Routes {
   private static final String SALE = "/v1/sales/{sale}";
   private static final String LOT = SALE + "/lots/{lot}";
   private static final String BIDDERS = SALE + "/bidders";
+  private static final String WATCHLIST = SALE + "/my/watchlist";
   private static final String WEBHOOK = "/v1/webhooks/{webhook}";
 
   private static final Route BID = Route.of(POST, LOT + "/bids", BIDDER, LotRoutes::bid);
@@ -79,6 +80,9 @@ final class Routes {
           Route.of(PUT, SALE + "/my/registration", BIDDER, BidderRoutes::register),
           Route.of(GET, SALE + "/my/registration", BIDDER, BidderRoutes::registration),
           Route.of(GET, SALE + "/my/bids", BIDDER, BidderRoutes::bids).paged(),
+          Route.of(GET, WATCHLIST, BIDDER, WatchListRoutes::list).paged(),
+          Route.of(PUT, WATCHLIST + "/{lot}", BIDDER, WatchListRoutes::add).conditional(),
+          Route.of(DELETE, WATCHLIST + "/{lot}", BIDDER, WatchListRoutes::remove).conditional(),
           Route.of(GET, BIDDERS, VIEWER, BidderRoutes::list).paged("search", "status"),
           Route.of(POST, BIDDERS, CLERK, BidderRoutes::putMany)
               .conditional()

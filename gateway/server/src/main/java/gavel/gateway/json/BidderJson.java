@@ -2,6 +2,7 @@ package gavel.gateway.json;
 
 import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.MyBid;
+import gavel.protocol.auction.MyBidPage;
 import gavel.protocol.auction.Registration;
 import gavel.protocol.auction.RegistrationStatus;
 import gavel.protocol.house.HouseBidder;
@@ -75,7 +76,14 @@ public final class BidderJson {
     return (int) fields.number("paddle", 1, 999_999_999);
   }
 
-  public static void bid(JsonWriter out, MyBid bid) {
+  public static void bids(JsonWriter out, MyBidPage page) {
+    out.objects("bids", page.getBidsList(), BidderJson::bid).textOrNull("next", page.getNext());
+    if (page.getWatchingCount() > 0) {
+      out.texts("watching", page.getWatchingList());
+    }
+  }
+
+  private static void bid(JsonWriter out, MyBid bid) {
     out.word("standing", bid.getStanding())
         .numberIfAny("amount", bid.getAmount())
         .word("kind", bid.getKind())

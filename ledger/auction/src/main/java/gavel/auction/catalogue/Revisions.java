@@ -74,7 +74,7 @@ public final class Revisions {
   public void note(Sale sale, Command command, SaleTerms before, Result result) {
     boolean wrote =
         switch (command.getBodyCase()) {
-          case BID, REGISTER, USE_LINK, MAKE_LINK, ROSTRUM, CLIENT_BID, CLIENT_BIDS -> false;
+          case BID, REGISTER, WATCH, USE_LINK, MAKE_LINK, ROSTRUM, CLIENT_BID, CLIENT_BIDS -> false;
           default -> !result.hasRefusal() && !result.hasProgress();
         };
     if (!wrote || result.getImported().getDryRun() || !workingSet.shard.rules().keepsRevisions()) {

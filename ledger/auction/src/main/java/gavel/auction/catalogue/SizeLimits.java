@@ -19,6 +19,9 @@ public final class SizeLimits {
   /** The most lots in a closing group, all of which one bid may change. */
   public static final int MAX_GROUP = 100;
 
+  /** Lots on one bidder's watch list in a sale. */
+  public static final int MAX_WATCHED = 500;
+
   public static final int MAX_ID = 128;
   public static final int MAX_KEY = 255;
 

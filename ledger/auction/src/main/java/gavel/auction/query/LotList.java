@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import gavel.auction.catalogue.SizeLimits;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
+import gavel.auction.state.LotOrder;
 import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
 import gavel.auction.state.SearchTerms;
@@ -47,6 +48,33 @@ final class LotList {
     } else if (!query.hasClosed() || wanted > 0) {
       search();
     }
+    return result();
+  }
+
+  /** The offerings at which the bidding on these numbers, which are in order, goes on. */
+  Result numbered(List<String> numbers) {
+    var after = new LotOrder(query.getAfter());
+    for (String number : numbers) {
+      if (new LotOrder(number).compareTo(after) > 0 && !add(number, latest(number))) {
+        break;
+      }
+    }
+    return result();
+  }
+
+  private Lot latest(String number) {
+    Lot lot = stored(number);
+    while (!lot.state.getReofferedAs().isEmpty()) {
+      Lot next = stored(lot.state.getReofferedAs());
+      if (!next.state.getNumber().equals(number)) {
+        break;
+      }
+      lot = next;
+    }
+    return lot;
+  }
+
+  private Result result() {
     return Result.newBuilder()
         .setLots(LotPage.newBuilder().addAllLots(page.items).setNext(page.next()))
         .build();

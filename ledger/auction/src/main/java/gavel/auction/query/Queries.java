@@ -5,6 +5,7 @@ import gavel.auction.bidding.BidRequest;
 import gavel.auction.bidding.Eligibility;
 import gavel.auction.bidding.Moves;
 import gavel.auction.bidding.Outcome;
+import gavel.auction.bidding.WatchLists;
 import gavel.auction.catalogue.ImportSteps;
 import gavel.auction.catalogue.Revisions;
 import gavel.auction.catalogue.SizeLimits;
@@ -129,6 +130,7 @@ public final class Queries {
               sale, query, bidder -> atMoment(query, dated -> invoices.one(sale, bidder, dated)));
       case REGISTRATION -> asBidder(sale, query, bidder -> registration(sale, bidder));
       case MY_BIDS -> asBidder(sale, query, bidder -> myBids(sale, bidder, query));
+      case WATCHLIST -> asBidder(sale, query, bidder -> watchList(sale, bidder, query));
       case BID_ANSWER -> {
         Result refusal = Access.check(actor, Role.BIDDER, sale);
         yield refusal == null ? bidAnswer(query) : refusal;
@@ -224,6 +226,11 @@ public final class Queries {
     return new LotList(workingSet, sale, query, entry).read();
   }
 
+  private Result watchList(Sale sale, Bidder bidder, Query query) {
+    return new LotList(workingSet, sale, query, lot -> Views.adjusted(views.entry(sale, lot, false), lot))
+        .numbered(new WatchLists(workingSet).of(sale, bidder));
+  }
+
   private Result history(Sale sale, Query query, long after) {
     Lot lot = workingSet.findLot(sale, query.getLot());
     if (lot == null && !query.getLot().isEmpty()) {
@@ -314,9 +321,11 @@ public final class Queries {
         break;
       }
     }
-    return Result.newBuilder()
-        .setMyBids(MyBidPage.newBuilder().addAllBids(page.items).setNext(page.next()))
-        .build();
+    var mine = MyBidPage.newBuilder().addAllBids(page.items).setNext(page.next());
+    if (query.getAfter().isEmpty()) {
+      mine.addAllWatching(new WatchLists(workingSet).of(sale, bidder));
+    }
+    return Result.newBuilder().setMyBids(mine).build();
   }
 
   /** An adjustment can give a lot to someone who never bid on it. */

@@ -184,6 +184,11 @@ public final class Keys {
     return new Keys('N').text(sale);
   }
 
+  /** A WatchList. */
+  public static Keys watchList(String sale, String bidder) {
+    return new Keys('w').text(sale).text(bidder);
+  }
+
   /** By lot: an OwnBid. */
   public static Keys ownBids(String sale, String bidder) {
     return new Keys('M').text(sale).text(bidder);

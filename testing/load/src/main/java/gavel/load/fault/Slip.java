@@ -5,6 +5,7 @@ import static gavel.load.plan.Lot.Sale.STEP;
 
 import gavel.client.Answer;
 import gavel.client.Bid;
+import gavel.client.GavelClient;
 import gavel.load.check.StrikeCheck;
 import gavel.load.check.StrikeCheck.Lead;
 import gavel.load.plan.Lot;
@@ -58,10 +59,19 @@ final class Slip {
         Map.of("bidder", "slip-1", "source", "commission", "amount", (10L * BIDS + 9) * STEP);
     staff.call("POST", path + "/bids", written);
     Lead due = StrikeCheck.due(lot, new Audit(staff, stage.workload).history(path), KEY);
-    return _ -> strike(slip.path("sequence").asLong(), due);
+    String watchList = "/v1/sales/" + GavelClient.escape(lot.sale().id()) + "/my/watchlist";
+    String watcher = tokens.getFirst();
+    var _ = staff.client().call(watcher, "PUT", watchList + "/" + lot.id(), Map.of());
+    return _ -> {
+      String next = strike(slip.path("sequence").asLong(), due);
+      JsonNode watched = staff.client().call(watcher, "GET", watchList, null).json();
+      boolean followed = watched.path("lots").path(0).path("lot").asString("").equals(next);
+      stage.musts().require(followed, "a watch list did not follow its lot: " + watched);
+    };
   }
 
-  private void strike(long sequence, Lead due) throws IOException, InterruptedException {
+  /** Returns the id of the lot's new offering. */
+  private String strike(long sequence, Lead due) throws IOException, InterruptedException {
     stage.waitUntil(stage.peak());
     var body = Map.of("carry_bids", true, "strike", List.of(sequence));
     JsonNode next = stage.staff.call("POST", path + "/reoffer", body);
@@ -70,6 +80,7 @@ final class Slip {
     Lead lead = new Lead(next.path("leader").asString(""), next.path("price").asLong(0));
     stage.musts().require(lead.equals(due), "the strike left " + lead + " instead of " + due);
     stage.musts().errorsOnly();
+    return next.path("lot").asString();
   }
 
   private Answer bid(String token, String key, int steps) throws IOException, InterruptedException {
