@@ -56,6 +56,7 @@ import {
   revokeASignIn,
   signOutForGood,
 } from "./visits.js";
+import { WATCH_LISTS } from "./watch-lists.js";
 
 /** @import { Page } from "playwright-core" */
 /** @typedef {{cluster: typeof cluster, browser: typeof browser}} World */
@@ -224,6 +225,7 @@ for (const group of [
   COMMISSIONS,
   PIECES,
   PHONES,
+  WATCH_LISTS,
 ])
   for (const [name, check] of Object.entries(group)) test(name, () => check({ cluster, browser }));
 

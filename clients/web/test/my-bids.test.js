@@ -10,7 +10,10 @@ test("a leader who looks at a lot learns of a maximum that was raised elsewhere"
   const bid = { standing: "leading", amount: 500, lot: { lot: "1", version: 2, status: "open" } };
   const all = t.mock.fn(async () => [bid]);
   const board = new Board();
-  const mine = new MyBids(/** @type {any} */ ({ token: "token", all }), "s", board);
+  const mine = new MyBids(/** @type {any} */ ({ token: "token", all }), "s", board, {
+    answered: [],
+    take() {},
+  });
   /**
    * @param {string} lot
    * @param {number} at

@@ -1,6 +1,7 @@
 import { picture } from "../common/catalogue.js";
 import { badge, fill, h, setText } from "../common/dom.js";
 import { estimate, headline, lotNumber, progress } from "../common/words.js";
+import { star } from "./star.js";
 
 /** @import { LotEntry } from "../client/types.js" */
 /** @import { Room } from "./main.js" */
@@ -10,7 +11,9 @@ import { estimate, headline, lotNumber, progress } from "../common/words.js";
  * @param {Room} room
  * @param {string} lot
  */
-export function lotCard({ catalogue, stream, money }, lot) {
+export function lotCard(room, lot) {
+  const { catalogue, stream, money } = room;
+  const watch = star(room);
   const price = h("span", { class: "figure" });
   const clock = badge("");
   const standing = badge("");
@@ -39,8 +42,9 @@ export function lotCard({ catalogue, stream, money }, lot) {
     setText(standing, mine === "lost" || mine === "unknown" ? "" : mine);
     clock.dataset.tone = tone;
     standing.dataset.tone = mine;
+    watch.draw(lot);
     link.ariaCurrent = `${lot === shown}`;
   };
   update();
-  return { element: h("li", {}, link), update };
+  return { element: h("li", {}, link, watch.element), update };
 }

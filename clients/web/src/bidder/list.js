@@ -12,7 +12,7 @@ import { Search } from "./search.js";
 const SCREENFUL = 48;
 /** How long Open must have held a closed lot, untouched, before it drops its closed lots. */
 const LINGER_MS = 5000;
-const TABS = { open: "Open", closed: "Closed", mine: "My bids" };
+const TABS = { open: "Open", closed: "Closed", watched: "Watch list", mine: "My bids" };
 /** Those that hold the catalogue between them, and that a search applies to. */
 const SEARCHED = ["open", "closed"];
 const NO_INVOICE = "Your sign-in has expired, so your invoice cannot be shown.";
@@ -36,6 +36,8 @@ export class LotList {
   #searched = "";
   /** The bidder's lots, and which they have won, as of the last drawing. */
   #holdings = "";
+  /** Every number that has been on the watch list since that tab was chosen. */
+  #watched = new Set();
   /** Since when Open has held a closed lot and been left alone. @type {number | undefined} */
   #lingeringSince;
   #retry = coalesced(() => this.#read(this.#tab, this.#most));
@@ -77,9 +79,17 @@ export class LotList {
     const holdings = JSON.stringify(board.bidOn.map((lot) => [lot, board.standing(lot) === "won"]));
     if (holdings !== this.#holdings && this.#tab === "mine") this.#show("mine", this.#most);
     this.#holdings = holdings;
-    if (this.#tab === "mine" && !document.hidden) this.#room.mine.followList();
+    if (this.#tab === "watched") this.#addWatched();
+    if (!SEARCHED.includes(this.#tab) && !document.hidden) this.#room.mine.followList();
     for (const { update } of this.#cards.values()) update(shown);
     if (this.#tab === "open" && this.#loaded === this.#loads) this.#dropClosed();
+  }
+
+  /** A lot that is taken off stays on the page, so that a slip can be undone. */
+  #addWatched() {
+    const { size } = this.#watched;
+    for (const number of this.#room.watchList.numbers) this.#watched.add(number);
+    if (this.#watched.size > size) this.#show("watched", this.#most);
   }
 
   /** Lots that closed unwatched look open until they are listed, so a screenful of them goes at once. */
@@ -109,9 +119,12 @@ export class LotList {
    * @param {number} most
    */
   #ask(tab, most = SCREENFUL) {
-    if (tab === "mine") this.#room.mine.refresh();
-    else this.#room.catalogue.forgetOrder();
-    if (!SEARCHED.includes(tab)) this.#search.clear();
+    if (SEARCHED.includes(tab)) this.#room.catalogue.forgetOrder();
+    else {
+      this.#room.mine.refresh();
+      this.#search.clear();
+      this.#watched = new Set(this.#room.watchList.numbers);
+    }
     if (most === SCREENFUL) {
       // The list itself says if the sale is out of reach.
       this.#search.pointTo(tab === "open").catch(console.warn);
@@ -191,6 +204,7 @@ export class LotList {
 
   #whyEmpty() {
     if (this.#tab === "mine" && !this.#room.mine.known) return "Sign in to see your bids.";
+    if (this.#tab === "watched") return "Press the star on a lot to keep it here. That is no bid.";
     return this.#search.words ? "No lots here match the search." : "No lots here.";
   }
 
@@ -199,12 +213,13 @@ export class LotList {
    * @param {number} most
    */
   async #find(tab, most) {
-    const { catalogue, stream, mine } = this.#room;
+    const { catalogue, stream, mine, watchList } = this.#room;
     const { board } = stream;
     /** @param {string} lot */
     const isLatest = (lot) => board.latest(lot) === lot;
+    if (!SEARCHED.includes(tab) && !mine.known) await mine.read();
+    if (tab === "watched") return (await watchList.read(catalogue)).slice(0, most);
     if (tab === "mine") {
-      if (!mine.known) await mine.read();
       const lots = board.bidOn.filter(isLatest).sort(LOT_ORDER.compare).slice(0, most);
       await catalogue.load(lots);
       return lots;

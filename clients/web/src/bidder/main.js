@@ -13,8 +13,10 @@ import { Memory } from "./memory.js";
 import { MyBids } from "./my-bids.js";
 import { News } from "./news.js";
 import { Panel } from "./panel.js";
+import { reminders } from "./reminders.js";
 import { signInBidder } from "./sign-in.js";
 import { waitingBids } from "./waiting.js";
+import { WatchList } from "./watch-list.js";
 
 /**
  * What the parts of the page share.
@@ -27,6 +29,7 @@ import { waitingBids } from "./waiting.js";
  * @property {Catalogue} catalogue
  * @property {Outbox} outbox
  * @property {MyBids} mine
+ * @property {WatchList} watchList
  */
 
 /**
@@ -94,12 +97,17 @@ boot(async (http, demo) => {
   const stream = new Stream(http.gateways, sale.sale, http.token);
   const { board } = stream;
   const catalogue = new Catalogue(http, sale.sale, board);
-  const mine = new MyBids(http, sale.sale, board);
+  const memory = new Memory(visitor.storage, sale.sale, me?.name ?? "");
+  const watchList = new WatchList(http, sale.sale, board, memory);
+  const mine = new MyBids(http, sale.sale, board, watchList);
+  const money = new Money(sale);
   /** @type {Room} */
-  const room = { http, sale, me, money: new Money(sale), stream, catalogue, outbox, mine };
+  const room = { http, sale, me, money, stream, catalogue, outbox, mine, watchList };
 
   const account = new Account(room, visitor);
-  const news = new News(room, new Memory(visitor.storage, sale.sale, me?.name ?? ""));
+  const news = new News(room, memory);
+  const remind = reminders(room, news.toasts);
+  watchList.onrefused = (lot, error) => news.notWatched(lot, error);
   const panel = new Panel(room, account, news);
   const list = new LotList(room);
   const top = masthead(sale.title, account.summary);
@@ -119,11 +127,15 @@ boot(async (http, demo) => {
     const isOpen = (/** @type {string} */ id) => !isClosed(board.state(id)?.status ?? "void");
     const open = wanted.filter(isOpen);
     // From a lot that has closed, the panel points to the one that closes next.
-    const follows = sale.kind === "live" || isClosed(board.state(lot ?? "")?.status ?? "open");
+    const closed = isClosed(board.state(lot ?? "")?.status ?? "open");
+    const follows = sale.kind === "live" || closed || watchList.numbers.length > 0;
+    const next = closed && lot && watchList.nextAfter(lot);
+    if (next) open.unshift(next);
     if (document.hidden) stream.follow(board.bidOn.filter(isOpen));
     else stream.watch(follows ? [CURRENT, ...open] : open);
     if (news.watchStandings()) mine.refresh();
     mine.fillGaps();
+    remind();
     if (lot && !document.hidden) mine.followLead(lot);
     setText(top.children[1], sale.title);
     panel.draw(lot);
@@ -134,6 +146,8 @@ boot(async (http, demo) => {
   if (me) outbox.resume();
   await list.load();
   if (visitor.hasLeft()) return;
+  if (me) watchList.adopt(new Memory(visitor.storage, sale.sale, ""));
+  watchList.send();
   fill(
     document.body,
     keepDrawn(stream, draw),

@@ -2,7 +2,7 @@
 const NEWS = "gavel.news.";
 
 /**
- * What a device keeps of one bidder's news in one sale, from visit to visit. Each fact is an item
+ * What a device keeps of one bidder's news and watches in one sale, from visit to visit. Each fact is an item
  * of its own, so that two tabs never overwrite each other's.
  */
 export class Memory {

@@ -3,11 +3,12 @@ import { coalesced } from "../common/page.js";
 
 /** @import { Http } from "../client/http.js" */
 /** @import { Board } from "../client/board.js" */
+/** @import { WatchList } from "./watch-list.js" */
 
 const LEAD_POLL_MS = 3000;
 const LIST_POLL_MS = 30_000;
 
-/** Brings the board the bidder's own bids, from whichever device they were made. */
+/** Reads the bidder's own bids and watch list, from whichever device they were made. */
 export class MyBids {
   /** Whether they have been read. Until then, the board's having none means nothing. */
   known = false;
@@ -21,13 +22,16 @@ export class MyBids {
   #http;
   #target;
   #board;
+  #watchList;
 
   /**
    * @param {Http} http
    * @param {string} sale
    * @param {Board} board
+   * @param {Pick<WatchList, "answered" | "take">} watchList
    */
-  constructor(http, sale, board) {
+  constructor(http, sale, board, watchList) {
+    this.#watchList = watchList;
     this.#http = http;
     this.#target = path`/v1/sales/${sale}/my/bids`;
     this.#board = board;
@@ -69,7 +73,11 @@ export class MyBids {
     this.#readAt = performance.now();
     try {
       const { sold } = this.#board;
-      this.#board.takeMyBids(await this.#http.all(this.#target, "bids"), sold);
+      const since = this.#watchList.answered.length;
+      const bids = await this.#http.all(this.#target, "bids", ({ watching = [] }) =>
+        this.#watchList.take(watching, since),
+      );
+      this.#board.takeMyBids(bids, sold);
     } catch (error) {
       if (error instanceof Problem && error.status === 401) this.onexpired();
       throw error;

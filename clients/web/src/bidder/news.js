@@ -77,6 +77,19 @@ export class News {
     this.#memory.keep("terms", "", "changed");
   }
 
+  /**
+   * @param {string} lot
+   * @param {unknown} error
+   */
+  notWatched(lot, error) {
+    this.toasts.add(
+      "watch",
+      "",
+      () => `Your watch of lot ${lot} was not changed. ${explain(error)}`,
+      "bad",
+    );
+  }
+
   signInExpired() {
     const words = "Your sign-in has expired, so you will not be told if you are outbid.";
     this.toasts.add("sign-in", "", () => words, "bad");

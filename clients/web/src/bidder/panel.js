@@ -4,6 +4,7 @@ import { count, estimate, headline, lotNumber, progress, when, whole } from "../
 import { confirmBid } from "./confirm.js";
 import { checkMaximum, MaximumForm } from "./maximum.js";
 import { cover, thumbnails } from "./photographs.js";
+import { star } from "./star.js";
 import { waitingWords } from "./waiting.js";
 
 /** @import { Bid, LotEntry, LotState } from "../client/types.js" */
@@ -22,6 +23,7 @@ export class Panel {
   #thumbnails = h("div", { class: "thumbnails" });
   #prose = h("div", { class: "prose" });
   #details = h("a", { class: "details" }, "Read the whole entry");
+  #next = h("a", { class: "elsewhere" });
   #link = h("a", { class: "elsewhere" });
   #label = h("p", { class: "eyebrow" });
   #price = h("p", { class: "figure price" });
@@ -40,6 +42,7 @@ export class Panel {
   #total = h("p", { class: "quiet total" });
   #opening = h("p", { class: "note opening", role: "status" });
   #maximum;
+  #star;
   #controls = h("div", { class: "controls" });
 
   /**
@@ -64,6 +67,7 @@ export class Panel {
     this.#room = room;
     this.#account = account;
     this.#news = news;
+    this.#star = star(room);
     this.#maximum = new MaximumForm(room, (amount) => this.#confirm(amount, "max"));
     fill(this.#controls, this.#tap, this.#total, this.#maximum.element);
     const figures = h(
@@ -83,6 +87,7 @@ export class Panel {
       account.obstacle,
       this.#standing,
       this.#answer,
+      this.#next,
       this.#link,
       this.#thumbnails,
       this.#prose,
@@ -109,7 +114,8 @@ export class Panel {
     // A waiting bid has the line to itself.
     if (topic === "answer" && this.#room.outbox.pending.some((bid) => bid.lot === lot))
       return false;
-    const line = topic === "standing" ? this.#standing : this.#answer;
+    const line =
+      topic === "watch" ? this.#title : topic === "standing" ? this.#standing : this.#answer;
     const { top, bottom, left, width } = line.getBoundingClientRect();
     const isAt = (/** @type {number} */ y) =>
       document.elementFromPoint(left + width / 2, y) === line;
@@ -154,6 +160,8 @@ export class Panel {
     this.#standing.dataset.tone = (!doubtful && stream.board.standing(state.lot)) || "plain";
     this.#drawControls(state, total);
     this.#drawLink(state);
+    this.#drawNext(state);
+    this.#star.draw(state.lot);
     if (!before) this.#offerAnew();
     this.#noteOffer();
   }
@@ -197,7 +205,7 @@ export class Panel {
       this.#title,
       h("p", { class: "quiet" }, estimate(entry, this.#room.money)),
     ];
-    fill(this.#head, cover(entry), h("div", {}, caption));
+    fill(this.#head, cover(entry), h("div", {}, caption), this.#star.element);
     fill(this.#thumbnails, thumbnails(entry));
     this.#details.href = `#${new URLSearchParams({ lot: entry.lot })}`;
     this.#details.hidden = !entry.description && !entry.condition;
@@ -261,6 +269,15 @@ export class Panel {
         ? `Offered again as lot ${reoffered_as}`
         : `Follow the sale, now at lot ${stream.board.number(current ?? "")}`,
     );
+  }
+
+  /** @param {LotState} state */
+  #drawNext({ lot, status }) {
+    const next = isClosed(status) && this.#room.watchList.nextAfter(lot);
+    this.#next.hidden = !next;
+    if (!next) return;
+    this.#next.href = `#${new URLSearchParams({ lot: next })}`;
+    setText(this.#next, `Next of your lots: lot ${this.#room.stream.board.number(next)}`);
   }
 
   #press() {

@@ -243,13 +243,15 @@ export class Http {
    * Every item of a list.
    * @param {string} target
    * @param {string} name the member that holds a page's items
+   * @param {(page: any) => void} [onfirst] is given the whole of the first page
    * @returns {Promise<any[]>}
    */
-  async all(target, name) {
+  async all(target, name, onfirst) {
     const items = [];
     let after = null;
     do {
       const page = await this.page(target, after);
+      if (!after) onfirst?.(page);
       items.push(...page[name]);
       after = page.next;
     } while (after);

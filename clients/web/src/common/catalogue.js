@@ -206,6 +206,15 @@ export class Catalogue {
   }
 
   /**
+   * Takes in every entry of another list of the sale's lots.
+   * @param {string} target
+   */
+  async readAll(target) {
+    const [asked, basis] = [this.#revision, this.saleRevision];
+    for (const entry of await this.#http.all(target, "lots")) this.#take(entry, asked, basis);
+  }
+
+  /**
    * @param {Listing} listing
    * @param {number} limit
    */
