@@ -103,7 +103,7 @@ export const PHONES = {
 
   async "a lot's photographs can be turned through and enlarged"(world) {
     const page = await (await furnitureSale(world, "photographed")).open(null);
-    await press(page, "Enlarge 3 photographs");
+    await press(page, "Enlarge 3 photos");
     await press(page, "Next");
     await sees(page, "dialog", "2 of 3");
     const second = page.getByAltText("Photograph 2");

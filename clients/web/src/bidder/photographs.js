@@ -14,7 +14,7 @@ const ZOOM = 3;
 export function cover(entry) {
   const { length } = photographsOf(entry);
   if (!length) return picture(entry);
-  const label = `Enlarge ${count(length, "photograph")}`;
+  const label = `Enlarge ${count(length, "photo")}`;
   const onclick = () => examine(entry, 0);
   const tally = h("span", { class: "tally", "aria-hidden": "true" }, count(length, "photo"));
   return h("button", { class: "cover", "aria-label": label, onclick }, picture(entry), tally);

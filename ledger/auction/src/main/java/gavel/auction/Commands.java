@@ -294,7 +294,8 @@ public final class Commands {
     return switch (command.getBodyCase()) {
       case REGISTER ->
           registry.register(sale, command.getActor().getSubject(), command.getRegister());
-      case WATCH -> onLot(sale, command.getWatch().getLot(), lot -> watchLists.change(sale, lot, command));
+      case WATCH ->
+          onLot(sale, command.getWatch().getLot(), lot -> watchLists.change(sale, lot, command));
       case USE_LINK -> useLink(sale, command);
       case MAKE_LINK -> Result.newBuilder().setLink(command.getMakeLink()).build();
       case PUT_SALE -> sales.update(sale, command);

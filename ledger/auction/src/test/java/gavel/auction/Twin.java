@@ -4,8 +4,6 @@ import gavel.protocol.auction.LotStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;

@@ -227,7 +227,8 @@ public final class Queries {
   }
 
   private Result watchList(Sale sale, Bidder bidder, Query query) {
-    return new LotList(workingSet, sale, query, lot -> Views.adjusted(views.entry(sale, lot, false), lot))
+    return new LotList(
+            workingSet, sale, query, lot -> Views.adjusted(views.entry(sale, lot, false), lot))
         .numbered(new WatchLists(workingSet).of(sale, bidder));
   }
 
