@@ -1,0 +1,68 @@
+package gavel.directory;
+
+import gavel.protocol.directory.Answer;
+import gavel.protocol.directory.Change;
+import java.util.function.Consumer;
+import gavel.protocol.house.HouseChange;
+import gavel.protocol.directory.HouseIds;
+import gavel.protocol.directory.HousePrefix;
+import gavel.protocol.house.ReadHouse;
+import gavel.ports.Release;
+import gavel.protocol.directory.Revocation;
+import java.util.function.Supplier;
+/** Records and reads houses' ids, revocations and changes, for the directory's owner. */
+final class HouseRequests {
+  private final DirectoryLog log;
+  private final DirectoryRecords records;
+
+  HouseRequests(DirectoryLog log, DirectoryRecords records) {
+    this.log = log;
+    this.records = records;
+  }
+
+  void claim(HouseIds ids, Consumer<Answer> reply) {
+    HouseIds guarded = ids.toBuilder().setGuarded(true).build();
+    Supplier<Answer> verdict = () -> new IdClaim(records, guarded).answer();
+    if (verdict.get().hasIdsConflict()) {
+      reply.accept(verdict.get());
+      return;
+    }
+    // A gateway may have to start in mid-upgrade, when the log cannot hold the mark.
+    HouseIds logged = records.agreedFormat() < Release.FORMAT ? ids : guarded;
+    log.change(Change.newBuilder().setClaimIds(logged).build(), reply, verdict);
+  }
+
+  void release(HousePrefix prefix, Consumer<Answer> reply) {
+    if (IdClaim.without(records, prefix).equals(records.ids(prefix.getHouse()))) {
+      reply.accept(
+          ControlAnswers.refused(
+              "the house %s has no prefix '%s'".formatted(prefix.getHouse(), prefix.getPrefix())));
+    } else {
+      log.change(Change.newBuilder().setReleasePrefix(prefix).build(), reply, () -> ControlAnswers.OK);
+    }
+  }
+
+  void revoke(Revocation asked, Consumer<Answer> reply) {
+    log.change(
+        Change.newBuilder().setRevoke(asked).build(),
+        reply,
+        () -> {
+          Revocation first = records.underKeyOf(asked);
+          return first == null
+              ? ControlAnswers.unavailable("the revocation is not in this copy yet")
+              : Answer.newBuilder().setRevocation(first).build();
+        });
+  }
+
+  void listRevocations(long since, Consumer<Answer> reply) {
+    log.confirm(DirectoryLog.answer(reply, () -> ControlAnswers.of(records.revocationsSince(since))));
+  }
+
+  void edit(HouseChange asked, Consumer<Answer> reply) {
+    log.change(Change.newBuilder().setChangeHouse(asked).build(), reply, new HouseEdit(records.houses(), asked)::answer);
+  }
+
+  void read(ReadHouse read, Consumer<Answer> reply) {
+    log.confirm(DirectoryLog.answer(reply, () -> Answer.newBuilder().setHouse(records.houses().read(read)).build()));
+  }
+}

@@ -1,0 +1,62 @@
+package gavel.directory;
+
+import gavel.protocol.directory.Relist;
+import gavel.protocol.directory.Answer;
+import gavel.protocol.directory.Change;
+import java.util.function.Consumer;
+import gavel.protocol.directory.FindSale;
+import java.util.List;
+import gavel.protocol.directory.ListSales;
+import java.util.Optional;
+import gavel.protocol.directory.SalePlacement;
+/** Finds, places and lists sales, for the directory's owner. */
+final class SaleRequests {
+  private final DirectoryLog log;
+  private final DirectoryRecords records;
+  private final NodeReports nodeReports;
+  private final Planner planner;
+
+  SaleRequests(DirectoryLog log, DirectoryRecords records, NodeReports nodeReports, Planner planner) {
+    this.log = log;
+    this.records = records;
+    this.nodeReports = nodeReports;
+    this.planner = planner;
+  }
+
+  void find(FindSale find, Consumer<Answer> reply) {
+    if (!find.getPlace()) {
+      log.confirm(DirectoryLog.answer(reply, () -> ControlAnswers.of(records.route(find.getSale()))));
+      return;
+    }
+    if (!find.getBooked() && records.sale(find.getSale()) == null && nodeReports.awaitsBooks()) {
+      // It may be a lost sale, whose bookings must reach its shard first.
+      reply.accept(ControlAnswers.unavailable("an operator has yet to finish a recovery"));
+      return;
+    }
+    Optional<Integer> shard = planner.placeSale(find.getHouse());
+    if (shard.isEmpty()) {
+      reply.accept(ControlAnswers.unavailable("no shard is ready for a new sale"));
+      return;
+    }
+    SalePlacement.Builder sale =
+        SalePlacement.newBuilder().setSale(find.getSale()).setHouse(find.getHouse());
+    log.propose(
+        List.of(
+            Change.newBuilder().setPlace(sale.setShard(shard.get())).build(),
+            Change.newBuilder().setClaim(sale).build()),
+        DirectoryLog.answer(
+            reply,
+            () ->
+                records.sale(find.getSale()) == null
+                    ? ControlAnswers.unavailable("the sale could not be placed")
+                    : ControlAnswers.of(records.route(find.getSale()))));
+  }
+
+  void relist(Relist relist, Consumer<Answer> reply) {
+    log.change(Change.newBuilder().setRelist(relist).build(), reply, () -> ControlAnswers.OK);
+  }
+
+  void list(ListSales list, Consumer<Answer> reply) {
+    log.confirm(DirectoryLog.answer(reply, () -> Answer.newBuilder().setSales(records.list(list)).build()));
+  }
+}
