@@ -95,7 +95,7 @@ public final class Agent {
     copier = new Copier(copy, host, calls, book, random);
     houseAudit = new HouseAudit(copy, host, client);
     targets = new TargetCache(loop, copy, client);
-    mover = new Mover(settings.name(), host);
+    mover = new Mover(settings.name(), host, loop::millis);
     reporter = new Reporter(loop, copy, client, this::obey);
     inquiry = new Inquiry(loop, settings, copy, calls, client, book);
     orientation = new Orientation(host, inquiry);

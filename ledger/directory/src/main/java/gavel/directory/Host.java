@@ -72,8 +72,8 @@ public interface Host {
   /** Removes a voter or a learner, never this node, from a shard that this node owns. */
   void remove(int shard, String node);
 
-  /** Hands a shard that this node owns to another voter. */
-  void transfer(int shard, String node);
+  /** Hands a shard that this node owns to another voter, and returns whether that began. */
+  boolean transfer(int shard, String node);
 
   /** Says which voter should stand first if this node, which owns the shard, is lost. */
   void nominate(int shard, String node);

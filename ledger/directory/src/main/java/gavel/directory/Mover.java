@@ -1,5 +1,7 @@
 package gavel.directory;
 
+import java.util.HashMap;
+import java.util.function.LongSupplier;
 import gavel.protocol.Epoch;
 import gavel.protocol.directory.Change;
 import gavel.protocol.directory.Orders;
@@ -11,14 +13,22 @@ import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Carries out orders on this node's replicas. It remembers nothing, so any owner can go on. */
+/** Carries out orders on this node's replicas. It keeps no plan, so any owner can go on. */
 final class Mover {
   private static final Logger LOG = LoggerFactory.getLogger(Mover.class);
 
+  /** A shard logs nothing while it is handed over, so one that failed is not soon repeated. */
+  static final long RETRY_MILLIS = 10_000;
+
+  private record Attempt(long fencingToken, long at) {}
+
+  private final Map<Integer, Attempt> attempts = new HashMap<>();
+  private final LongSupplier clock;
   private final String self;
   private final Host host;
 
-  Mover(String self, Host host) {
+  Mover(String self, Host host, LongSupplier clock) {
+    this.clock = clock;
     this.self = self;
     this.host = host;
   }
@@ -30,17 +40,20 @@ final class Mover {
       orders.getFoundList().forEach(found -> host.raiseToken(found.getShard(), fencingToken));
       orders.getLiftList().forEach(shard -> host.raiseToken(shard, fencingToken));
     }
-    orders.getTransferList().stream()
-        .filter(order -> !hasSuspectDisk(order.getTo()))
-        .forEach(order -> transfer(order.getShard(), order.getTo()));
-    if (orders.getMoveCount() > 0) {
-      List<ReplicaStatus> replicas = host.replicas();
-      for (Change.Assign move : orders.getMoveList()) {
-        replicas.stream()
-            .filter(r -> r.getShard() == move.getShard() && r.getOwner() && !r.getChanging())
-            .forEach(replica -> step(replica, move.getWantedList()));
+    for (Orders.Transfer order : orders.getTransferList()) {
+      if (!hasSuspectDisk(order.getTo())) {
+        owned(order.getShard()).ifPresent(replica -> offer(replica, order.getTo()));
       }
     }
+    for (Change.Assign move : orders.getMoveList()) {
+      owned(move.getShard())
+          .filter(replica -> !replica.getChanging())
+          .ifPresent(replica -> step(replica, move.getWantedList()));
+    }
+  }
+
+  private Optional<ReplicaStatus> owned(int shard) {
+    return host.replicas().stream().filter(it -> it.getShard() == shard && it.getOwner()).findAny();
   }
 
   /** Fellow members hear of it sooner than the directory, whose order may be older. */
@@ -85,14 +98,27 @@ final class Mover {
       return;
     }
     if (extra.get().equals(self)) {
-      Successors.best(replica, wanted, Map.of()).ifPresent(successor -> transfer(shard, successor));
+      Successors.best(replica, wanted, Map.of()).ifPresent(successor -> offer(replica, successor));
     } else {
       host.remove(shard, extra.get());
     }
   }
 
-  private void transfer(int shard, String to) {
-    LOG.atInfo().addKeyValue("shard", shard).addKeyValue("to", to).log("handing over");
-    host.transfer(shard, to);
+  private void offer(ReplicaStatus replica, String to) {
+    var attempt = new Attempt(replica.getFencingToken(), clock.getAsLong());
+    Attempt last = attempts.get(replica.getShard());
+    boolean due =
+        last == null || last.fencingToken != attempt.fencingToken || attempt.at - last.at >= RETRY_MILLIS;
+    if (due && transfer(replica.getShard(), to)) {
+      attempts.put(replica.getShard(), attempt);
+    }
+  }
+
+  private boolean transfer(int shard, String to) {
+    boolean began = host.transfer(shard, to);
+    if (began) {
+      LOG.atInfo().addKeyValue("shard", shard).addKeyValue("to", to).log("handing over");
+    }
+    return began;
   }
 }

@@ -102,4 +102,22 @@ class OwnerZoneTest {
     assertThat(cluster.ask(0, Link.Role.GATEWAY, Ask.newBuilder().setPreferZone("z1")).getStatus())
         .isEqualTo(Answer.Status.REFUSED);
   }
+
+  @Test
+  void aSuccessorThatDoesNotTakeOverIsSeldomOfferedTheShard() {
+    var starved = new ToyCluster(3, 3, 3);
+    starved.setFormat(Release.FORMAT);
+    starved.run(20_000);
+    long elsewhere = starved.saleGroups().stream().filter(it -> !it.leader.equals(ToyCluster.name(1))).count();
+    starved.node(1).takesOver = false;
+    starved.transfers = 0;
+    starved.ask(0, Link.Role.TOOL, Ask.newBuilder().setPreferZone("z1"));
+
+    starved.run(Mover.RETRY_MILLIS - 1000);
+    assertThat(starved.transfers).isPositive().isEqualTo(elsewhere);
+
+    starved.node(1).takesOver = true;
+    starved.run(Mover.RETRY_MILLIS);
+    assertThat(starved.saleGroups()).allMatch(it -> it.leader.equals(ToyCluster.name(1)));
+  }
 }

@@ -32,6 +32,7 @@ final class ToyNode implements Host {
   final NavigableSet<Integer> held = new TreeSet<>();
   Agent agent;
   boolean up;
+  boolean takesOver = true;
   long catchUpMillis = CATCH_UP_MILLIS;
   long asksReceived;
 
@@ -275,13 +276,17 @@ final class ToyNode implements Host {
   }
 
   @Override
-  public void transfer(int shard, String node) {
+  public boolean transfer(int shard, String node) {
     Group group = cluster.group(shard);
-    if (owns(shard) && group.voters.contains(node) && cluster.node(node).up) {
+    if (!owns(shard) || !group.voters.contains(node) || !cluster.node(node).up) {
+      return false;
+    }
+    cluster.transfers++;
+    if (cluster.node(node).takesOver) {
       group.leader = node;
       group.fencingToken++;
-      cluster.transfers++;
     }
+    return true;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package gavel.ledger;
 
+import gavel.consensus.Change;
 import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
 import gavel.auction.state.Listings;
@@ -208,8 +209,10 @@ final class DirectoryHost implements Host {
   }
 
   @Override
-  public void transfer(int shard, String node) {
-    drive(shard, raft -> raft.transfer(node));
+  public boolean transfer(int shard, String node) {
+    boolean[] began = {false};
+    drive(shard, raft -> began[0] = raft.transfer(node) == Change.STARTED);
+    return began[0];
   }
 
   @Override
