@@ -137,6 +137,7 @@ public final class Agent {
             .orElse(ReplicaStatus.getDefaultInstance());
     client.observe(directory.getLeader());
     copier.readLocal();
+    copier.sweep();
     orientation.tick(status);
     boolean following = directory.getProven() && !directory.getLeader().isEmpty();
     if (!following && ticks++ % TICKS_PER_PULL == 0) {

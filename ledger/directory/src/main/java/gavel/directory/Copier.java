@@ -25,6 +25,8 @@ final class Copier {
   /** After this many pulls elsewhere, a parent that was silent is tried again. */
   private static final int DETOUR_PULLS = 40;
 
+  private static final int ROWS_A_SWEEP = 2000;
+
   private final DirectoryRecords copy;
   private final Host host;
   private final PeerCalls calls;
@@ -57,6 +59,11 @@ final class Copier {
     if (page != null) {
       merge(page);
     }
+  }
+
+  /** Deletes a little of what the copy held before its present epoch. */
+  void sweep() {
+    copy.sweep(ROWS_A_SWEEP);
   }
 
   /** One page of what the copy has and this node's own replica lacks. */

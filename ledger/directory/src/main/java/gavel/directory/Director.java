@@ -129,9 +129,14 @@ final class Director {
     }
     Facts lost = copier.surplus();
     Change.Builder change = Change.newBuilder();
-    log.propose(
-        (lost.getFactsCount() > 0 ? change.setRecall(lost) : change.setRenew(epoch)).build(),
-        logged -> planning = false);
+    if (lost.getFactsCount() > 0) {
+      change.setRecall(lost);
+    } else if (records.agreedFormat() < Release.FORMAT) {
+      change.setRenew(epoch);
+    } else {
+      change.setLift(epoch);
+    }
+    log.propose(change.build(), logged -> planning = false);
   }
 
   private List<Change> beginning(ReplicaStatus directory) {

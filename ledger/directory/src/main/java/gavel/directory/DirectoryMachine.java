@@ -29,9 +29,11 @@ import java.util.List;
  */
 public final class DirectoryMachine implements StateMachine {
   private final DirectoryRecords records;
+  private final Renewal renewal;
 
   public DirectoryMachine(Store store) {
     records = new DirectoryRecords(store);
+    renewal = new Renewal(store, records);
   }
 
   @Override
@@ -50,8 +52,9 @@ public final class DirectoryMachine implements StateMachine {
         case RELIST -> change.getRelist().getSalesList().forEach(this::relist);
         case CLAIM -> claim(change.getClaim());
         case EPOCH -> records.enterEpoch(change.getEpoch());
-        case RECALL -> records.merge(change.getRecall());
+        case RECALL -> renewal.recall(change.getRecall());
         case RENEW -> records.renew(change.getRenew());
+        case LIFT -> renewal.enter(change.getLift());
         case CLAIM_IDS -> claim(new IdClaim(records, change.getClaimIds()));
         case RELEASE_PREFIX -> release(change.getReleasePrefix());
         case REVOKE -> revoke(change.getRevoke(), stamp);
@@ -64,12 +67,14 @@ public final class DirectoryMachine implements StateMachine {
         case BODY_NOT_SET -> {}
       }
     }
+    // Replicas must store the same rows, so none can put this off.
+    records.sweep(Integer.MAX_VALUE);
     return Collections.nCopies(commands.size(), ByteString.EMPTY);
   }
 
   @Override
   public ByteString query(ByteString query) {
-    return records.since(DirectoryRecords.parse(Pull.parser(), query).getSince()).toByteString();
+    return renewal.since(DirectoryRecords.parse(Pull.parser(), query).getSince()).toByteString();
   }
 
   public HouseRecords houses() {
@@ -222,7 +227,7 @@ public final class DirectoryMachine implements StateMachine {
   /** It takes a new revision even if nothing else changes, so no earlier word can follow it. */
   private void relist(Relist.Sale word) {
     Fact fact = records.saleFact(word.getSale());
-    if (fact != null && fact.getRevision() == word.getRevision()) {
+    if (fact != null && fact.getRevision() == renewal.stored(word.getRevision())) {
       var sale = fact.getSale().toBuilder().setPosition(SaleLists.position(fact));
       records.write(
           Fact.newBuilder()

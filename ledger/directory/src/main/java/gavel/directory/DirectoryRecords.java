@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 final class DirectoryRecords {
   private static final int PAGE = 1000;
 
-  // The first byte of each key.
+  // The first byte of each key. EpochStore and Renewal have a longer key that begins with 1.
   private static final byte REVISION = 1;
   private static final byte POLICY = 2;
   private static final byte NODE = 3;
@@ -49,9 +49,8 @@ final class DirectoryRecords {
   private static final byte REVOCATION = 9;
   private static final byte REVOCATIONS_BY_REVISION = 10;
   private static final byte REVOCATIONS_BY_PERSON = 11;
-  private static final byte END = Byte.MAX_VALUE;
 
-  private final Store store;
+  private final EpochStore store;
   private final HouseRecords houses;
   private final SaleLists lists;
   private final NavigableMap<String, NodeRecord> nodes = new TreeMap<>();
@@ -60,11 +59,11 @@ final class DirectoryRecords {
   private @Nullable Policy policy;
   private long revision;
 
-  DirectoryRecords(Store store) {
-    this.store = store;
+  DirectoryRecords(Store rows) {
+    store = new EpochStore(rows, this::revision);
     lists = new SaleLists(store);
     houses = new HouseRecords(store, lists::forEach);
-    byte[] saved = store.get(new byte[] {REVISION});
+    byte[] saved = rows.get(new byte[] {REVISION});
     revision = saved == null ? 0 : ByteBuffer.wrap(saved).getLong();
     store.scan(
         new byte[] {POLICY},
@@ -192,9 +191,7 @@ final class DirectoryRecords {
     if (epoch <= Epoch.of(revision)) {
       return;
     }
-    List<byte[]> keys = new ArrayList<>();
-    store.scan(new byte[] {POLICY}, new byte[] {END}, (key, _) -> keys.add(key));
-    keys.forEach(store::delete);
+    store.hideEarlierEpochs();
     nodes.clear();
     shards.clear();
     shardsByHolder.clear();
@@ -203,7 +200,12 @@ final class DirectoryRecords {
     advance(Epoch.start(epoch));
   }
 
-  /** Carries every fact of the original into a later epoch, in the same order. */
+  /** Frees the space of some of what was forgotten. */
+  void sweep(int rows) {
+    store.sweep(rows);
+  }
+
+  /** Rewrites every fact in a later epoch, in the same order. Format 4 has {@link Renewal} instead. */
   void renew(long epoch) {
     if (epoch <= Epoch.of(revision)) {
       return;
@@ -241,7 +243,7 @@ final class DirectoryRecords {
       return page.setThrough(revision).build();
     }
     store.scan(
-        key(index, since + 1),
+        key(index, Math.max(since, Epoch.start(Epoch.of(revision))) + 1),
         key(index, revision + 1),
         (key, value) -> page.addFacts(fact(value)).getFactsCount() < PAGE);
     boolean more = page.getFactsCount() == PAGE;

@@ -47,18 +47,15 @@ final class SaleLists {
   static List<Fact> afresh(List<Fact> facts) {
     return facts.stream()
         .sorted(Comparator.comparingLong(SaleLists::position))
-        .map(
-            fact ->
-                fact.hasSale()
-                    ? fact.toBuilder()
-                        .setSale(
-                            fact.getSale().toBuilder()
-                                .clearFinished()
-                                .clearPublic()
-                                .clearPosition())
-                        .build()
-                    : fact)
+        .map(SaleLists::unfinished)
+        .map(fact -> fact.hasSale() ? fact.toBuilder().setSale(fact.getSale().toBuilder().clearPosition()).build() : fact)
         .toList();
+  }
+
+  static Fact unfinished(Fact fact) {
+    return fact.hasSale()
+        ? fact.toBuilder().setSale(fact.getSale().toBuilder().clearFinished().clearPublic()).build()
+        : fact;
   }
 
   void forEach(String house, Consumer<SalePlacement> each) {

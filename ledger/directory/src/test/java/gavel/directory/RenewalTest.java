@@ -1,0 +1,177 @@
+package gavel.directory;
+
+import java.util.ArrayList;
+import com.google.protobuf.ByteString;
+import gavel.protocol.directory.Change;
+import gavel.protocol.Epoch;
+import gavel.protocol.directory.Fact;
+import gavel.protocol.directory.Facts;
+import java.time.Instant;
+import java.util.stream.IntStream;
+import java.util.List;
+import gavel.protocol.directory.ListSales;
+import gavel.ports.MemoryStore;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import org.junit.jupiter.params.ParameterizedTest;
+import gavel.protocol.directory.Relist;
+import gavel.protocol.directory.SalePlacement;
+import gavel.protocol.directory.ShardRecord;
+import gavel.ports.Store;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+/** A directory of several pages is taken into later epochs. */
+class RenewalTest {
+  private static final int SALES = 2500;
+
+  /** Counts its writes. */
+  private static final class Rows implements Store {
+    final MemoryStore rows = new MemoryStore();
+    int writes;
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+      return rows.get(key);
+    }
+
+    @Override
+    public void put(byte[] key, byte[] value) {
+      writes++;
+      rows.put(key, value);
+    }
+
+    @Override
+    public void delete(byte[] key) {
+      writes++;
+      rows.delete(key);
+    }
+
+    @Override
+    public void scan(byte[] from, byte[] to, Store.Visitor visitor) {
+      rows.scan(from, to, visitor);
+    }
+
+    List<ByteString> keys() {
+      List<ByteString> keys = new ArrayList<>();
+      scan(new byte[] {0}, new byte[] {-1}, (key, _) -> keys.add(ByteString.copyFrom(key)));
+      return keys;
+    }
+  }
+
+  private final Rows original = founded();
+  private final Rows copy = new Rows();
+
+  private static Rows founded() {
+    var rows = new Rows();
+    List<Fact> shards =
+        IntStream.of(0, 1)
+            .mapToObj(id -> Fact.newBuilder().setShard(ShardRecord.newBuilder().setShard(id)).build())
+            .toList();
+    Recoveries.rebuild(1, Instant.EPOCH, shards, Recoveries.NewCluster.on("n", "id"))
+        .forEach(change -> apply(rows, change.toBuilder()));
+    IntStream.range(0, SALES).forEach(n -> place(rows, "s" + n));
+    return rows;
+  }
+
+  /** Each call opens the store afresh, as a restart would. */
+  private static void apply(Rows rows, Change.Builder change) {
+    new DirectoryMachine(rows).apply(1, 0, List.of(change.build().toByteString()));
+  }
+
+  private static void place(Rows rows, String sale) {
+    apply(rows, Change.newBuilder().setPlace(SalePlacement.newBuilder().setSale(sale).setShard(1)));
+  }
+
+  private static void lift(Rows rows, long epoch) {
+    apply(rows, Change.newBuilder().setLift(epoch));
+  }
+
+  private static boolean pullPage(Rows from, Rows to) {
+    var records = new DirectoryRecords(to);
+    ByteString answer = new DirectoryMachine(from).query(records.request().toByteString());
+    Facts page = DirectoryRecords.parse(Facts.parser(), answer);
+    records.merge(page);
+    return page.getMore();
+  }
+
+  private static DirectoryRecords pull(Rows from, Rows to) {
+    return pullPage(from, to) ? pull(from, to) : new DirectoryRecords(to);
+  }
+
+  private Change.Builder finishing(String sale) {
+    long revision = Objects.requireNonNull(pull(original, copy).saleFact(sale)).getRevision();
+    var word = Relist.Sale.newBuilder().setSale(sale).setRevision(revision).setFinished(true);
+    return Change.newBuilder().setRelist(Relist.newBuilder().addSales(word));
+  }
+
+  private static List<String> listed(DirectoryRecords records, ListSales.Builder list) {
+    return records.list(list.setLimit(3).build()).getSalesList().stream().map(SalePlacement::getSale).toList();
+  }
+
+  private static List<String> unfinished(DirectoryRecords records) {
+    return listed(records, ListSales.newBuilder().setOnlyUnfinished(true));
+  }
+
+  @Test
+  void noStepWritesMoreThanAPageAndNoOldRowIsLeft() {
+    pull(original, copy).write(Fact.newBuilder().setSale(SalePlacement.newBuilder().setSale("lost")));
+    original.writes = 0;
+    copy.writes = 0;
+
+    lift(original, 7);
+    pullPage(original, copy);
+
+    assertThat(original.writes).isEqualTo(1);
+    assertThat(copy.writes).as("three rows for each of 1,000 facts").isLessThan(3010);
+    assertThat(new DirectoryRecords(copy).sale("lost")).isNull();
+    new DirectoryRecords(copy).sweep(2000);
+    assertThat(listed(pull(original, copy), ListSales.newBuilder())).containsExactly("s0", "s1", "s2");
+    IntStream.range(0, 10).forEach(_ -> new DirectoryRecords(copy).sweep(2000));
+    var fresh = new Rows();
+    pull(original, fresh).sweep(Integer.MAX_VALUE);
+    assertThat(copy.keys()).isEqualTo(fresh.keys());
+  }
+
+  @Test
+  void salesKeepTheirOrderAndMustBeSaidAnewToHaveFinished() {
+    apply(original, finishing("s0"));
+    Change.Builder late = finishing("s1");
+    lift(original, 7);
+    apply(original, late);
+    place(original, "new");
+    assertThat(unfinished(pull(original, copy))).containsExactly("s0", "s1", "s2");
+
+    apply(original, finishing("s1"));
+    assertThat(unfinished(pull(original, copy))).containsExactly("s0", "s2", "s3");
+
+    lift(original, 9);
+    assertThat(unfinished(pull(original, copy))).containsExactly("s0", "s1", "s2");
+    assertThat(listed(pull(original, copy), ListSales.newBuilder().setNewestFirst(true)))
+        .containsExactly("new", "s2499", "s2498");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aReplicaRecallsWhatItLostFromARenewedCopy(boolean sawTheRenewal) {
+    Rows survivor = founded();
+    lift(original, 7);
+    place(original, "new");
+    DirectoryRecords ahead = pull(original, copy);
+    if (sawTheRenewal) {
+      lift(survivor, 7);
+    }
+
+    for (int page = 0; page < 3; page++) {
+      long through = pull(survivor, new Rows()).revision();
+      apply(survivor, Change.newBuilder().setRecall(ahead.since(through)));
+    }
+    assertThat(pull(survivor, new Rows()).revision()).isEqualTo(ahead.revision());
+    lift(survivor, 9);
+
+    DirectoryRecords renewed = pull(survivor, copy);
+    assertThat(Epoch.of(renewed.revision())).isEqualTo(9);
+    assertThat(renewed.sale("new")).isNotNull();
+    assertThat(IntStream.range(0, SALES)).allMatch(n -> renewed.sale("s" + n) != null);
+  }
+}
