@@ -107,6 +107,8 @@ final class Director {
     } else if (policy.getClusterId().isEmpty() && policy.getFormat() >= Affiliations.FORMAT) {
       String id = charter.id(nodeReports.statuses().values());
       changes = List.of(Change.newBuilder().setIdentify(id).build());
+    } else if (records.mayLackSales() && policy.getFormat() >= Release.FORMAT && nodeReports.areAllReconciled()) {
+      changes = List.of(Change.newBuilder().setReconciled(Epoch.of(records.revision())).build());
     } else {
       changes = planner.placeReplicas(policy);
       planner.placeOwners();

@@ -55,6 +55,7 @@ public final class DirectoryMachine implements StateMachine {
         case RECALL -> renewal.recall(change.getRecall());
         case RENEW -> records.renew(change.getRenew());
         case LIFT -> renewal.enter(change.getLift());
+        case RECONCILED -> reconciled(change.getReconciled());
         case CLAIM_IDS -> claim(new IdClaim(records, change.getClaimIds()));
         case RELEASE_PREFIX -> release(change.getReleasePrefix());
         case REVOKE -> revoke(change.getRevoke(), stamp);
@@ -118,6 +119,13 @@ public final class DirectoryMachine implements StateMachine {
     Policy policy = records.policy();
     if (policy != null && format > policy.getFormat()) {
       records.write(Fact.newBuilder().setPolicy(policy.toBuilder().setFormat(format)));
+    }
+  }
+
+  private void reconciled(long epoch) {
+    Policy policy = records.policy();
+    if (policy != null && epoch > policy.getReconciledIn()) {
+      records.write(Fact.newBuilder().setPolicy(policy.toBuilder().setReconciledIn(epoch)));
     }
   }
 

@@ -88,6 +88,11 @@ final class DirectoryRecords {
     return policy == null ? 0 : policy.getFormat();
   }
 
+  /** Whether the directory's own last recovery may have lost sales that bookings will bring back. */
+  boolean mayLackSales() {
+    return Epoch.of(revision) > (policy == null ? 0 : policy.getReconciledIn());
+  }
+
   Collection<NodeRecord> nodes() {
     return nodes.values();
   }

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class Homes {
   /**
    * @param served whether any gateway is at home in its cell
+   * @param held whether a recovery holds its sales
    * @param cold whether its owner is still warming up
    * @param rate commands a second
    * @param live its sales that are running or about to
@@ -30,6 +31,7 @@ final class Homes {
       int id,
       String cell,
       boolean served,
+      boolean held,
       String owner,
       boolean cold,
       List<String> voters,
@@ -49,6 +51,7 @@ final class Homes {
     final int id;
     final String cell;
     boolean served;
+    boolean held;
     final Node owner;
     final List<Node> members;
     long live;
@@ -79,7 +82,8 @@ final class Homes {
   }
 
   private static final Comparator<Home> IDLEST =
-      Comparator.<Home, Boolean>comparing(home -> !home.served)
+      Comparator.<Home, Boolean>comparing(home -> home.held)
+.thenComparing(home -> !home.served)
           .thenComparingDouble(h -> Math.floor(h.owner.rate / Load.BUSY_NODE))
           .thenComparingLong(home -> home.live)
           .thenComparing(home -> home.owner.cold)
@@ -106,6 +110,7 @@ final class Homes {
       Home home = new Home(shard.id, shard.cell, named.apply(shard.owner), members);
       members.forEach(node -> node.held.add(home));
       home.add(shard.live, shard.sales);
+      home.held = shard.held;
       home.served = shard.served;
       home.owner.rate += shard.rate;
       home.owner.cold = shard.cold;

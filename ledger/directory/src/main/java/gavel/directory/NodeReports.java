@@ -1,5 +1,7 @@
 package gavel.directory;
 
+import gavel.protocol.Epoch;
+import gavel.protocol.directory.ShardRecord;
 import gavel.protocol.directory.NodeRecord;
 import gavel.protocol.directory.NodeStatus;
 import gavel.protocol.directory.ReplicaStatus;
@@ -32,6 +34,11 @@ final class NodeReports {
 
     final LoadMeter meter = new LoadMeter();
     private long at;
+
+    /** Whether a recovery holds its sales, or is about to. */
+    boolean isHeld() {
+      return status.getAwaitsBooks() || status.getStarting();
+    }
   }
 
   private final DirectoryRecords records;
@@ -157,6 +164,18 @@ final class NodeReports {
   /** Whether any shard was vouched for, and had not been given the bookings when last heard of. */
   boolean awaitsBooks() {
     return shards.values().stream().anyMatch(shard -> shard.status.getAwaitsBooks());
+  }
+
+  /** Whether every shard of sales has an owner in the directory's epoch, and none of them is held. */
+  boolean areAllReconciled() {
+    return records.shards().stream()
+        .filter(it -> it.getShard() != Shards.DIRECTORY && it.getState() == ShardRecord.State.FORMED)
+        .map(shard -> owned(shard.getShard()))
+        .allMatch(
+            owned ->
+                owned != null
+                    && !owned.isHeld()
+                    && Epoch.of(owned.status.getFencingToken()) >= Epoch.of(records.revision()));
   }
 
   Placement.Health health(String node) {

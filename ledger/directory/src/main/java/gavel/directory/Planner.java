@@ -223,6 +223,7 @@ final class Planner {
                 id,
                 shard.getCell(),
                 served.computeIfAbsent(shard.getCell(), gateways::serve),
+ owned.isHeld(),
                 owner,
                 nodeReports.isCold(owner),
                 shard.getVotersList(),

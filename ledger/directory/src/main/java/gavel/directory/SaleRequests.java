@@ -28,7 +28,7 @@ final class SaleRequests {
       log.confirm(DirectoryLog.answer(reply, () -> ControlAnswers.of(records.route(find.getSale()))));
       return;
     }
-    if (!find.getBooked() && records.sale(find.getSale()) == null && nodeReports.awaitsBooks()) {
+    if (!find.getBooked() && records.sale(find.getSale()) == null && records.mayLackSales() && nodeReports.awaitsBooks()) {
       // It may be a lost sale, whose bookings must reach its shard first.
       reply.accept(ControlAnswers.unavailable("an operator has yet to finish a recovery"));
       return;

@@ -1,5 +1,7 @@
 package gavel.directory;
 
+import gavel.protocol.Epoch;
+import gavel.protocol.wire.Located;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -153,5 +155,30 @@ class CellsTest {
     return cluster.ask(4, Link.Role.GATEWAY, ask).getTargets().getTargetsList().stream()
         .map(Targets.Target::getUrl)
         .toList();
+  }
+
+  @Test
+  void aHeldCellStopsNewSalesElsewhereOnlyIfTheDirectoryWasRecoveredWithIt() {
+    ToyCluster cluster = cluster(6, index -> "c" + index / 3);
+    List<ToyCluster.Group> far =
+        cluster.saleGroups().stream().filter(it -> it.voters.contains(ToyCluster.name(3))).toList();
+    far.forEach(group -> group.awaitsBooks = true);
+    cluster.run(1000);
+    assertThat(IntStream.range(0, 6).mapToObj(n -> place(cluster, "a" + n, "h" + n))).containsOnly("c0");
+
+    cluster.group(0).fencingToken = Epoch.start(5) + 1;
+    cluster.run(5000);
+    assertThat(cluster.locate(0, "b", true).getStatus()).isEqualTo(Located.Status.UNAVAILABLE);
+    far.forEach(group -> group.fencingToken = Epoch.start(6) + 1);
+    cluster.run(1000);
+    assertThat(cluster.locate(0, "b", true).getStatus())
+        .as("after a second vouch, for the shards alone")
+        .isEqualTo(Located.Status.UNAVAILABLE);
+
+    far.forEach(group -> group.awaitsBooks = false);
+    cluster.run(1000);
+    far.forEach(group -> group.awaitsBooks = true);
+    cluster.run(1000);
+    assertThat(place(cluster, "b", "house")).as("during a later recovery").isEqualTo("c0");
   }
 }

@@ -46,6 +46,7 @@ final class ToyCluster {
     long commandsPerSecond;
     long openLots;
     boolean closing;
+    boolean awaitsBooks;
   }
 
   private record Event(long at, long order, Runnable task) {}

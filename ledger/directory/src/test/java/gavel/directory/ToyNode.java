@@ -169,7 +169,7 @@ final class ToyNode implements Host {
             .setCommit(group.commit)
             .setCommands(group.commands);
     if (owns(shard)) {
-      status.setOpenLots(group.openLots).setClosing(group.closing);
+      status.setOpenLots(group.openLots).setClosing(group.closing).setAwaitsBooks(group.awaitsBooks);
       status.addAllVoters(group.voters).addAllLearners(group.learnersCurrentAt.keySet());
       Stream.concat(group.voters.stream(), group.learnersCurrentAt.keySet().stream())
           .filter(peer -> !peer.equals(name))
@@ -296,7 +296,8 @@ final class ToyNode implements Host {
 
   @Override
   public void raiseToken(int shard, long fencingToken) {
-    throw new AssertionError("only a restore or a vouch starts an epoch");
+    assertThat(cluster.group(0).fencingToken).as("only a recovery starts an epoch").isGreaterThan(fencingToken);
+    cluster.group(shard).fencingToken = fencingToken + 1;
   }
 
   @Override
