@@ -1,5 +1,6 @@
 package gavel.directory;
 
+import gavel.ports.CellNames;
 import gavel.protocol.Epoch;
 import gavel.protocol.directory.ShardRecord;
 import gavel.protocol.directory.NodeRecord;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class NodeReports {
   private static final double RATE_MEMORY_MILLIS = 10_000;
+
+  /** A node that returns twice within this time is flapping, until it has stayed for as long. */
+  private static final long FLAP_MILLIS = 60_000;
 
   private record Report(NodeStatus status, long at) {}
 
@@ -47,7 +51,12 @@ final class NodeReports {
   private final long since;
   private final Map<String, Report> reports = new TreeMap<>();
   private final Map<Integer, Owned> shards = new HashMap<>();
-  private long lastArrival;
+
+  /** When each node last returned from a silence. */
+  private final Map<String, Long> returns = new HashMap<>();
+
+  private final Map<String, Long> arrivalsByCell = new HashMap<>();
+  private final Map<String, Long> flappingUntil = new HashMap<>();
   private int agreedFormat;
 
   NodeReports(DirectoryRecords records, LongSupplier clock, long replaceAfterMillis) {
@@ -55,7 +64,6 @@ final class NodeReports {
     this.clock = clock;
     this.replaceAfterMillis = replaceAfterMillis;
     since = clock.getAsLong();
-    lastArrival = since;
   }
 
   /** Nodes report less often as they multiply, so the owner hears about 200 a second at most. */
@@ -72,7 +80,7 @@ final class NodeReports {
     long now = clock.getAsLong();
     String name = status.getNode().getName();
     if (status(name) == null) {
-      lastArrival = now;
+      arrived(status.getNode(), now);
     }
     reports.put(name, new Report(status, now));
     agreedFormat = Math.max(agreedFormat(), status.getAgreedFormat());
@@ -86,6 +94,15 @@ final class NodeReports {
       } else if (shard.owner.equals(name)) {
         shard.owner = "";
       }
+    }
+  }
+
+  private void arrived(NodeRecord node, long now) {
+    Long last = reports.containsKey(node.getName()) ? returns.put(node.getName(), now) : null;
+    if (last != null && now - last < FLAP_MILLIS) {
+      flappingUntil.put(node.getName(), now + FLAP_MILLIS);
+    } else {
+      arrivalsByCell.put(node.getCell(), now);
     }
   }
 
@@ -192,9 +209,14 @@ final class NodeReports {
         : Placement.Health.LOST;
   }
 
+  /** Whether it is warming up or flapping, and so should get no work that another could take. */
   boolean isCold(String node) {
     NodeStatus status = status(node);
-    return status != null && status.getCold();
+    return (status != null && status.getCold()) || isFlapping(node);
+  }
+
+  boolean isFlapping(String node) {
+    return clock.getAsLong() < flappingUntil.getOrDefault(node, Long.MIN_VALUE);
   }
 
   boolean hasSuspectDisk(String node) {
@@ -208,9 +230,10 @@ final class NodeReports {
     return current == null ? !fresh(since) : current.getNode().getAddress().equals(address);
   }
 
-  /** Whether nodes have stopped joining and returning, so that a balance struck now would last. */
-  boolean settled() {
-    return !fresh(lastArrival);
+  /** Whether a cell's nodes have stopped joining and returning, so that a balance struck now would last. */
+  boolean settled(String cell) {
+    return !fresh(since)
+        && arrivalsByCell.entrySet().stream().noneMatch(it -> CellNames.meet(cell, it.getKey()) && fresh(it.getValue()));
   }
 
   private boolean fresh(long at) {

@@ -1,5 +1,6 @@
 package gavel.directory;
 
+import java.util.function.Predicate;
 import gavel.protocol.directory.Change;
 import gavel.protocol.directory.Policy;
 import gavel.protocol.directory.ShardRecord;
@@ -68,40 +69,13 @@ final class Placement {
       boolean closing,
       List<String> laggards) {}
 
-  /** A node, with the changes planned so far counted in. */
-  private static final class Slot {
-    final Member member;
-    final List<Shard> held = new ArrayList<>();
-    boolean holdsAny;
-    int replicas;
-    int withSales;
-    Load load = Load.NONE;
-    boolean receiving;
-
-    Slot(Member member) {
-      this.member = member;
-    }
-
-    boolean available() {
-      return member.available();
-    }
-
-    boolean isIn(@Nullable String cell) {
-      return cell == null || member.cell.equals(cell);
-    }
-
-    /** Whether to give it a replica now for the sake of balance, which can wait. */
-    boolean hasLeisure() {
-      return !receiving && !member.cold;
-    }
-  }
-
   private final Policy policy;
   private final List<Shard> shards;
   private final Map<String, Slot> slots = new LinkedHashMap<>();
   private final List<Slot> available;
   private final long zones;
   private final Cells cells;
+  private final Predicate<String> settled;
   private final Map<Integer, Change> changes = new LinkedHashMap<>();
   private int nextShard;
   private int movesLeft;
@@ -111,27 +85,26 @@ final class Placement {
 
   /**
    * @param shards all of them, in order, starting with the directory
-   * @param settled whether to even things out too, and not only to repair and grow
+   * @param settled whether to even things out in a cell, and not only to repair and grow
    */
   static List<Change> plan(
-      Policy policy, Collection<Member> members, List<Shard> shards, boolean settled) {
-    Placement placement = new Placement(policy, members, shards);
+      Policy policy, Collection<Member> members, List<Shard> shards, Predicate<String> settled) {
+    Placement placement = new Placement(policy, members, shards, settled);
     boolean outage = placement.outage();
     shards.forEach(shard -> placement.repair(shard, outage));
     if (!outage) {
       placement.addShards();
-      if (settled) {
         shards.forEach(placement::gather);
         shards.forEach(placement::spreadOverZones);
         placement.relieve();
         placement.balance(slot -> slot.withSales, true);
         placement.balance(slot -> slot.replicas, false);
-      }
     }
     return List.copyOf(placement.changes.values());
   }
 
-  private Placement(Policy policy, Collection<Member> members, List<Shard> shards) {
+  private Placement(Policy policy, Collection<Member> members, List<Shard> shards, Predicate<String> settled) {
+    this.settled = settled;
     this.policy = policy;
     this.shards = shards;
     nextShard = shards.size();
@@ -154,17 +127,26 @@ final class Placement {
         if (Shards.moving(record) && !record.getVotersList().contains(name)) {
           progressing &= slot.member.health == Health.UP && !slot.member.stalled;
           slot.receiving |= progressing;
+          slot.repairing |= progressing && isRepair(record);
         }
       }
       movesLeft -= progressing ? 1 : 0;
-      repairsLeft -= progressing && hasLostVoter(record) ? 1 : 0;
+      repairsLeft -= progressing && isRepair(record) ? 1 : 0;
     }
   }
 
   private boolean hasLostVoter(ShardRecord shard) {
-    return shard.getVotersList().stream()
-        .map(slots::get)
-        .anyMatch(slot -> slot != null && slot.member.health == Health.LOST);
+    return shard.getVotersList().stream().anyMatch(this::isLost);
+  }
+
+  /** Whether the shard's move replaces a lost voter. */
+  private boolean isRepair(ShardRecord shard) {
+    return shard.getVotersList().stream().anyMatch(name -> isLost(name) && !shard.getWantedList().contains(name));
+  }
+
+  private boolean isLost(String name) {
+    Slot slot = slots.get(name);
+    return slot != null && slot.member.health == Health.LOST;
   }
 
   /**
@@ -185,6 +167,9 @@ final class Placement {
   /** Replaces a lost, draining or lagging member, or adds one to a shard that has too few. */
   private void repair(Shard shard, boolean outage) {
     ShardRecord record = shard.record;
+    if (!outage && overtakeMove(shard)) {
+      return;
+    }
     String leaver = null;
     for (String name : record.getWantedList()) {
       Member member = slot(name).member;
@@ -208,11 +193,39 @@ final class Placement {
         && (hasLostVoter(record) ? repairsLeft : movesLeft) > 0) {
       boolean tooFew = record.getWantedCount() < policy.getReplicas() && !Shards.moving(record);
       Slot target = leaver != null || tooFew ? newcomer(record, leaver) : null;
-      if (target != null && !target.receiving) {
-        repairsLeft -= hasLostVoter(record) ? 1 : 0;
+      boolean urgent = hasLostVoter(record);
+      if (target != null && !(urgent ? target.repairing : target.receiving)) {
+        repairsLeft -= urgent ? 1 : 0;
+        target.repairing |= urgent;
         move(shard, leaver, target);
       }
     }
+  }
+
+  /**
+   * Calls off a planned move if a voter that was to stay is lost, and replaces that one instead. The
+   * move's newcomer is kept only if it has caught up, or no other node is free.
+   */
+  private boolean overtakeMove(Shard shard) {
+    ShardRecord record = shard.record;
+    if (!Shards.moving(record) || shard.owner.isEmpty() || repairsLeft <= 0 || !hasLostVoter(record) || isRepair(record)) {
+      return false;
+    }
+    String lost = record.getVotersList().stream().filter(this::isLost).findFirst().orElseThrow();
+    List<String> wanted = new ArrayList<>(record.getVotersList());
+    wanted.remove(lost);
+    if (wanted.size() < record.getWantedCount()) {
+      Slot target = best(record.getVotersList(), lost, cells.of(record));
+      if (target == null || target.repairing) {
+        return false;
+      }
+      target.receiving = true;
+      target.repairing = true;
+      wanted.add(target.member.name);
+    }
+    repairsLeft--;
+    changes.put(record.getShard(), Change.newBuilder().setMove(assign(record.getShard(), wanted)).build());
+    return true;
   }
 
   /** A shard that has no cell yet takes a node of any, if its own has none to spare. */
@@ -345,6 +358,7 @@ final class Placement {
   /** Whether a replica may be moved for the sake of balance alone. */
   private boolean movable(Shard shard, String from) {
     return movesLeft > 0
+        && settled.test(shard.record.getCell())
         && shard.record.getState() == State.FORMED
         && !shard.owner.isEmpty()
         && (!shard.owner.equals(from) || (shard.load.isQuiet() && !shard.closing))
@@ -355,10 +369,11 @@ final class Placement {
 
   /**
    * The node of a cell, or of any, to join these members: in the zone that has fewest of them,
-   * calm, emptiest, and idle.
+   * calm, emptiest, and idle. A repair avoids a node that is in the midst of a planned move.
    */
   private @Nullable Slot best(
       List<String> members, @Nullable String leaver, @Nullable String cell) {
+    boolean urgent = leaver != null && isLost(leaver);
     Map<String, Integer> crowds = new HashMap<>();
     for (String name : members) {
       if (!name.equals(leaver)) {
@@ -369,6 +384,7 @@ final class Placement {
         .filter(slot -> slot.isIn(cell) && !members.contains(slot.member.name))
         .min(
             Comparator.<Slot>comparingInt(slot -> crowds.getOrDefault(slot.member.zone, 0))
+                .thenComparing(slot -> urgent && slot.receiving && !slot.repairing)
                 .thenComparing(slot -> !slot.load.isCalm())
                 .thenComparingInt(slot -> slot.replicas)
                 .thenComparing(slot -> slot.receiving))

@@ -92,7 +92,7 @@ final class Planner {
       }
     }
     ownerZone = new OwnerZone(policy, members, shards);
-    List<Change> changes = Placement.plan(policy, members.values(), shards, nodeReports.settled());
+    List<Change> changes = Placement.plan(policy, members.values(), shards, nodeReports::settled);
     Set<Integer> starting = changes.stream().map(it -> it.getMove().getShard()).collect(toSet());
     inFlux =
         shards.stream()
@@ -179,6 +179,7 @@ final class Planner {
         .filter(name -> !name.equals(owned.owner) && Shards.current(owned.status, name))
         .filter(name -> nodeReports.health(name) == Placement.Health.UP && !draining(name))
         .filter(name -> shard.getSales() == 0 || !nodeReports.isCold(name))
+.filter(name -> !nodeReports.isFlapping(name))
         .filter(name -> !nodeReports.hasSuspectDisk(name))
         .toList();
   }

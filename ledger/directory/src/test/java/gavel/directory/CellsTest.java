@@ -1,5 +1,9 @@
 package gavel.directory;
 
+import gavel.ports.MemoryStore;
+import gavel.protocol.directory.NodeRecord;
+import gavel.protocol.directory.NodeStatus;
+import java.util.stream.Stream;
 import gavel.protocol.Epoch;
 import gavel.protocol.wire.Located;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -180,5 +184,29 @@ class CellsTest {
     far.forEach(group -> group.awaitsBooks = true);
     cluster.run(1000);
     assertThat(place(cluster, "b", "house")).as("during a later recovery").isEqualTo("c0");
+  }
+
+
+  @Test
+  void aFlappingNodeGetsNoShardUntilItHasStayed() {
+    ToyCluster cluster = cluster(6, index -> "c" + index / 3);
+    for (int spell = 0; spell < 3; spell++) {
+      cluster.node(4).kill();
+      cluster.run(3000);
+      cluster.node(4).start();
+      cluster.run(5000);
+    }
+    assertThat(cluster.saleGroups()).noneMatch(group -> group.leader.equals(ToyCluster.name(4)));
+    cluster.run(60_000);
+    assertThat(cluster.saleGroups()).anyMatch(group -> group.leader.equals(ToyCluster.name(4)));
+  }
+
+  @Test
+  void aNodeThatJoinsHoldsUpTheBalanceOfItsOwnCellAlone() {
+    long[] now = {0};
+    var reports = new NodeReports(new DirectoryRecords(new MemoryStore()), () -> now[0], 60_000);
+    now[0] = 10_000;
+    reports.heard(NodeStatus.newBuilder().setNode(NodeRecord.newBuilder().setCell("c0")).build());
+    assertThat(Stream.of("", "c0", "c1").filter(reports::settled)).containsExactly("c1");
   }
 }

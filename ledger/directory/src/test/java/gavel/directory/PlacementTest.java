@@ -66,7 +66,7 @@ class PlacementTest {
   private int settle() {
     int moved = 0;
     for (int round = 0; round < 1000; round++) {
-      List<Change> changes = Placement.plan(POLICY, members.values(), shards, true);
+      List<Change> changes = Placement.plan(POLICY, members.values(), shards, _ -> true);
       if (changes.isEmpty()) {
         return moved;
       }
@@ -155,10 +155,44 @@ class PlacementTest {
     shards.set(0, new Shard(moving, "someone", Load.NONE, false, false, List.of()));
     set(3, 1, Health.LOST);
 
-    assertThat(Placement.plan(POLICY, members.values(), shards, true))
+    assertThat(Placement.plan(POLICY, members.values(), shards, _ -> true))
         .filteredOn(Change::hasMove)
         .singleElement()
         .matches(change -> !change.getMove().getWantedList().contains(ToyCluster.name(3)));
+  }
+
+  @Test
+  void aRepairCallsOffItsOwnShardsMove() {
+    growTo(6, 1);
+    startMove(0, names(0, 1, 3));
+    set(1, 1, Health.LOST);
+
+    assertThat(moves()).containsExactly(names(0, 2, 4));
+    startMove(0, names(0, 2, 4));
+    assertThat(moves()).isEmpty();
+  }
+
+  @Test
+  void aRepairDoesNotWaitForItsOnlyTargetToFinishAMove() {
+    growTo(4, 1);
+    shards.add(shard(1, names(1, 2, 3), 1));
+    shards.add(shard(2, names(1, 2), 1));
+    startMove(2, names(0, 1, 2));
+    set(3, 1, Health.LOST);
+
+    assertThat(moves()).containsExactly(names(0, 1, 2));
+  }
+
+  private void startMove(int id, List<String> wanted) {
+    var moving = shards.get(id).record().toBuilder().clearWanted().addAllWanted(wanted);
+    shards.set(id, new Shard(moving.build(), "someone", Load.NONE, false, false, List.of()));
+  }
+
+  private List<List<String>> moves() {
+    return Placement.plan(POLICY, members.values(), shards, _ -> true).stream()
+        .filter(Change::hasMove)
+        .map(change -> Shards.sorted(change.getMove().getWantedList()))
+        .toList();
   }
 
   private static List<String> names(int... indexes) {
