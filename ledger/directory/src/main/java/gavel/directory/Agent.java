@@ -70,6 +70,8 @@ public final class Agent {
   private int format;
   private int agreedFormat;
   private long ticks;
+  private List<Node> holders = List.of();
+  private long holdersAt;
 
   /**
    * Calls nothing on the host until {@link #start}.
@@ -351,7 +353,11 @@ public final class Agent {
    * replaced.
    */
   public List<Node> holders() {
-    return nodes(this::holdsShards);
+    if (holdersAt != copy.layoutChanges()) {
+      holdersAt = copy.layoutChanges();
+      holders = nodes(this::holdsShards);
+    }
+    return holders;
   }
 
   private boolean holdsShards(NodeRecord node) {

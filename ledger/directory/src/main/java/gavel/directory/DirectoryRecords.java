@@ -58,6 +58,7 @@ final class DirectoryRecords {
   private final Map<String, SortedSet<Integer>> shardsByHolder = new HashMap<>();
   private @Nullable Policy policy;
   private long revision;
+  private long layoutChanges;
 
   DirectoryRecords(Store rows) {
     store = new EpochStore(rows, this::revision);
@@ -91,6 +92,11 @@ final class DirectoryRecords {
   /** Whether the directory's own last recovery may have lost sales that bookings will bring back. */
   boolean mayLackSales() {
     return Epoch.of(revision) > (policy == null ? 0 : policy.getReconciledIn());
+  }
+
+  /** Rises whenever the nodes or the shards change. */
+  long layoutChanges() {
+    return layoutChanges;
   }
 
   Collection<NodeRecord> nodes() {
@@ -197,6 +203,7 @@ final class DirectoryRecords {
       return;
     }
     store.hideEarlierEpochs();
+    layoutChanges++;
     nodes.clear();
     shards.clear();
     shardsByHolder.clear();
@@ -335,6 +342,7 @@ final class DirectoryRecords {
   }
 
   private void remember(Fact fact) {
+    layoutChanges += fact.hasNode() || fact.hasShard() ? 1 : 0;
     switch (fact.getBodyCase()) {
       case POLICY -> policy = fact.getPolicy();
       case NODE -> nodes.put(fact.getNode().getName(), fact.getNode());

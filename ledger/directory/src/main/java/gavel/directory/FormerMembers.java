@@ -11,7 +11,10 @@ import java.util.List;
  * that name none of today's nodes, and only a call can then tell them that the cluster has moved.
  */
 final class FormerMembers {
-  private static final int CALLS_AT_ONCE = 8;
+  private static final int LEAST_CALLS = 8;
+
+  /** However many there are, each is called while it listens. */
+  private static final long TICKS_A_ROUND = Deadlines.LISTEN / Deadlines.RECALL;
 
   private final Loop loop;
   private final DirectoryRecords copy;
@@ -34,7 +37,8 @@ final class FormerMembers {
     List<NodeRecord> idle =
         copy.nodes().stream().filter(node -> copy.shardsOn(node.getName()).isEmpty()).toList();
     Ask pull = Ask.newBuilder().setPull(copy.request().toBuilder().setToFormerMember(true)).build();
-    for (int call = 0; call < Math.min(idle.size(), CALLS_AT_ONCE); call++) {
+    long share = Math.max(LEAST_CALLS, Math.ceilDiv(idle.size(), TICKS_A_ROUND));
+    for (int call = 0; call < Math.min(idle.size(), share); call++) {
       turn = (turn + 1) % idle.size();
       calls.ask(AddressBook.node(idle.get(turn)), pull, _ -> {});
     }

@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 
 /** The cluster's ledger nodes, as lanes have been told of them. */
 final class Roster {
+  private List<Node> named = List.of();
   private Message whole = Message.getDefaultInstance();
 
   /** For a new link, whose lane has yet to name its cell. */
@@ -21,7 +22,8 @@ final class Roster {
 
   /** A lane hears of a change only if it is at home there. */
   void change(List<Node> nodes, Supplier<List<LaneLink>> lanes) {
-    List<Node> before = whole.getLedgerList().getNodesList();
+    List<Node> before = named;
+    named = nodes;
     if (nodes.equals(before)) {
       return;
     }
