@@ -7,7 +7,7 @@ import java.util.function.IntSupplier;
 
 /** What a gateway tells the directory that it can carry, so that clients can be steered by it. */
 final class Offers {
-  /** A measured capacity is rounded to this, since each change has the lists made afresh. */
+  /** A measured capacity is rounded to this, so that noise does not change the lists. */
   private static final int STEP = 500;
 
   private Offers() {}

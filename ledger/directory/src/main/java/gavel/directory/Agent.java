@@ -96,7 +96,7 @@ public final class Agent {
     client = new DirectoryClient(loop, calls, book);
     copier = new Copier(copy, host, calls, book, random);
     houseAudit = new HouseAudit(copy, host, client);
-    targets = new TargetCache(loop, copy, client);
+    targets = new TargetCache(loop, copy, client, copier, calls);
     mover = new Mover(settings.name(), host, loop::millis);
     reporter = new Reporter(loop, copy, client, this::obey);
     inquiry = new Inquiry(loop, settings, copy, calls, client, book);

@@ -112,6 +112,12 @@ final class Copier {
     }
   }
 
+  /** The node above this one in the tree, unless that has lately been silent. */
+  @Nullable Node answeringParent() {
+    Node parent = parent();
+    return Objects.equals(parent, source) ? parent : null;
+  }
+
   private @Nullable Node parent() {
     List<String> above = above();
     ShardRecord directory = copy.shard(Shards.DIRECTORY);

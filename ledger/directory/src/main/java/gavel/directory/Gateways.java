@@ -15,22 +15,13 @@ import java.util.function.LongSupplier;
 
 /**
  * What gateways have offered the directory's owner, and so where each cell's clients should go.
- * None of it is logged, and no list depends on an earlier one: a cell borrows gateways while its
- * own are short of room, and stops when they no longer are.
+ * None of it is logged.
  */
 final class Gateways {
-  /** A cell keeps one part in this many of its capacity free, for those who are about to come. */
-  private static final int RESERVE = 3;
+  /** A list is in use until about this many periods after the offers that it was made from. */
+  private static final int PERIODS_AHEAD = 2;
 
-  /** A cell with no gateway of its own borrows enough for its clients to outlive one. */
-  private static final int LEAST_BORROWED = 2;
-
-  /**
-   * A full gateway keeps this part of its weight, so that a full cluster still shares its crowd.
-   */
-  private static final int FULL = 100;
-
-  private record Heard(GatewayOffer offer, long at) {}
+  private record Heard(GatewayOffer offer, long at, long coming) {}
 
   private final DirectoryRecords records;
   private final NodeReports reports;
@@ -54,8 +45,15 @@ final class Gateways {
 
   Answer heard(GatewayOffer offer) {
     silent.remove(offer.getName());
-    Heard last = byName.put(offer.getName(), new Heard(offer, clock.getAsLong()));
-    if (last == null || last.offer.getCapacity() != offer.getCapacity()) {
+    long now = clock.getAsLong();
+    long period = periodMillis();
+    Heard last = byName.get(offer.getName());
+    long coming =
+        last == null
+            ? 0
+            : Math.max(0, offer.getClients() - last.offer.getClients()) * period * PERIODS_AHEAD / Math.max(period, now - last.at);
+    byName.put(offer.getName(), new Heard(offer, now, coming));
+    if (last == null || (last.offer.getCapacity() == 0) != (offer.getCapacity() == 0)) {
       answers.clear();
     }
     review();
@@ -74,77 +72,27 @@ final class Gateways {
     }
     review();
     return answers.computeIfAbsent(
-        cell, _ -> again().setTargets(targets(cell, open(cell))).build());
+        cell, _ -> again().setTargets(Lending.targets(cell, open(cell))).build());
   }
 
   /**
    * A cell whose ledger nodes are silent too may only be cut off from here. Its own gateways then
    * still reach it, and those that are heard do not.
    */
-  private List<GatewayOffer> open(String cell) {
+  private List<Lending.Gateway> open(String cell) {
     boolean isHeard =
         reports.statuses().values().stream()
             .anyMatch(node -> CellNames.meet(cell, node.getNode().getCell()));
-    List<GatewayOffer> beyond =
-        open(silent).stream().filter(offer -> offer.getCell().equals(cell)).toList();
+    List<Lending.Gateway> beyond =
+        open(silent).stream().filter(it -> it.offer().getCell().equals(cell)).toList();
     return isHeard || beyond.isEmpty() ? open(byName) : beyond;
   }
 
-  private static List<GatewayOffer> open(Map<String, Heard> among) {
+  private static List<Lending.Gateway> open(Map<String, Heard> among) {
     return among.values().stream()
-        .map(Heard::offer)
-        .filter(offer -> offer.getCapacity() > 0 && !offer.getUrl().isEmpty())
+        .filter(it -> it.offer.getCapacity() > 0 && !it.offer.getUrl().isEmpty())
+        .map(it -> new Lending.Gateway(it.offer, it.coming))
         .toList();
-  }
-
-  /** The cell's own gateways, and as few others as make up its reserve. */
-  static Targets targets(String cell, List<GatewayOffer> open) {
-    Map<String, Long> weights = new TreeMap<>();
-    List<GatewayOffer> lenders = new ArrayList<>();
-    long lacking = 0;
-    for (GatewayOffer offer : open) {
-      if (CellNames.meet(cell, offer.getCell())) {
-        weights.merge(offer.getUrl(), weight(offer, room(offer)), Long::sum);
-        lacking -= spare(offer);
-      } else {
-        lenders.add(offer);
-      }
-    }
-    int wanted = weights.isEmpty() ? LEAST_BORROWED : 0;
-    // Each cell has its own order of lenders, so that two crowds seldom meet.
-    lenders.sort(
-        Comparator.<GatewayOffer, Boolean>comparing(offer -> spare(offer) <= 0)
-            .thenComparing(offer -> offer.getCell().compareTo(cell) < 0)
-            .thenComparing(GatewayOffer::getCell));
-    // When the whole cluster is short of room, nobody's reserve is spared.
-    boolean isShort =
-        lenders.stream().mapToLong(offer -> Math.max(0, spare(offer))).sum() < lacking;
-    for (GatewayOffer offer : lenders) {
-      if (isShort) {
-        weights.merge(offer.getUrl(), weight(offer, room(offer)), Long::sum);
-      } else if (wanted-- > 0 || (lacking > 0 && spare(offer) > 0)) {
-        weights.merge(offer.getUrl(), weight(offer, spare(offer)), Long::sum);
-        lacking -= spare(offer);
-      }
-    }
-    Targets.Builder targets = Targets.newBuilder();
-    weights.forEach(
-        (url, weight) ->
-            targets.addTargetsBuilder().setUrl(url).setWeight(Math.clamp(weight, 1, 1 << 30)));
-    return targets.build();
-  }
-
-  private static long room(GatewayOffer offer) {
-    return Math.max(0, offer.getCapacity() - offer.getClients());
-  }
-
-  /** Its room beyond its own reserve, which is negative if it has less. */
-  private static long spare(GatewayOffer offer) {
-    return room(offer) - offer.getCapacity() / RESERVE;
-  }
-
-  private static long weight(GatewayOffer offer, long room) {
-    return Math.max(room, offer.getCapacity() / FULL);
   }
 
   /** A few times in each period, forgets the silent and lets the lists be made afresh. */

@@ -1,5 +1,6 @@
 package gavel.directory;
 
+import gavel.protocol.wire.Node;
 import gavel.ports.Deadlines;
 import gavel.ports.Loop;
 import gavel.protocol.directory.Answer;
@@ -14,22 +15,33 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * Tells gateways where to steer a sale's clients. It asks the directory's owner once for each cell,
- * however many sales and lanes there are, and while there is no owner it repeats the last answer.
+ * Tells gateways where to steer a sale's clients. Each cell's list comes from the directory's owner
+ * down the tree of copies, and runs out on every node at the same time. While there is no owner, the
+ * last one is repeated.
  */
 final class TargetCache {
   private static final class Entry {
     final List<Consumer<Answer>> waiting = new ArrayList<>();
     Answer answer = ControlAnswers.OK;
     long staleAt = Long.MIN_VALUE;
+    boolean isRepeated;
+
+    /** A list that is only repeated has no time left. */
+    Answer at(long now) {
+      return answer.toBuilder().setAgainMs(isRepeated ? 0 : Math.clamp(staleAt - now, 1, Integer.MAX_VALUE)).build();
+    }
   }
 
   private final Loop loop;
   private final DirectoryRecords copy;
   private final DirectoryClient client;
+  private final Copier copier;
+  private final PeerCalls calls;
   private final Map<String, Entry> byCell = new HashMap<>();
 
-  TargetCache(Loop loop, DirectoryRecords copy, DirectoryClient client) {
+  TargetCache(Loop loop, DirectoryRecords copy, DirectoryClient client, Copier copier, PeerCalls calls) {
+    this.copier = copier;
+    this.calls = calls;
     this.loop = loop;
     this.copy = copy;
     this.client = client;
@@ -41,21 +53,40 @@ final class TargetCache {
     String cell = shard == null ? steer.getCell() : shard.getCell();
     Entry entry = byCell.computeIfAbsent(cell, _ -> new Entry());
     if (loop.millis() < entry.staleAt) {
-      reply.accept(entry.answer);
+      reply.accept(entry.at(loop.millis()));
       return;
     }
     entry.waiting.add(reply);
     if (entry.waiting.size() == 1) {
-      Ask ask = Ask.newBuilder().setSteer(Steer.newBuilder().setCell(cell)).build();
-      client.ask(ask, answer -> answered(entry, answer));
+      renew(entry, Ask.newBuilder().setSteer(Steer.newBuilder().setCell(cell)).build());
     }
+  }
+
+  private void renew(Entry entry, Ask ask) {
+    Runnable askOwner = () -> client.ask(ask, answer -> answered(entry, answer));
+    Node parent = copier.answeringParent();
+    if (parent == null) {
+      askOwner.run();
+      return;
+    }
+    calls.ask(
+        parent,
+        ask,
+        answer -> {
+          if (answer.getAgainMs() > 0) {
+            answered(entry, answer);
+          } else {
+            askOwner.run();
+          }
+        });
   }
 
   private void answered(Entry entry, Answer answer) {
     entry.answer = answer.hasTargets() ? answer : entry.answer;
-    entry.staleAt = loop.millis() + Math.max(Deadlines.OFFER, answer.getAgainMs());
+    entry.isRepeated = !answer.hasTargets();
+    entry.staleAt = loop.millis() + (entry.isRepeated ? Deadlines.OFFER : answer.getAgainMs());
     List<Consumer<Answer>> waiting = List.copyOf(entry.waiting);
     entry.waiting.clear();
-    waiting.forEach(reply -> reply.accept(entry.answer));
+    waiting.forEach(reply -> reply.accept(entry.at(loop.millis())));
   }
 }

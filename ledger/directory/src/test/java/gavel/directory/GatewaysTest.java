@@ -24,9 +24,9 @@ class GatewaysTest {
   }
 
   private Map<String, Integer> weights(String cell) {
-    var open = offers.values().stream().map(GatewayOffer.Builder::build).toList();
+    var open = offers.values().stream().map(it -> new Lending.Gateway(it.build(), 0)).toList();
     Map<String, Integer> weights = new TreeMap<>();
-    for (Targets.Target target : Gateways.targets(cell, open).getTargetsList()) {
+    for (Targets.Target target : Lending.targets(cell, open).getTargetsList()) {
       weights.put(target.getUrl(), target.getWeight());
     }
     return weights;

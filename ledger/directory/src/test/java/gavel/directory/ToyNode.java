@@ -1,5 +1,6 @@
 package gavel.directory;
 
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -35,6 +36,7 @@ final class ToyNode implements Host {
   boolean takesOver = true;
   long catchUpMillis = CATCH_UP_MILLIS;
   long asksReceived;
+  final Set<String> askedToSteerBy = new TreeSet<>();
 
   private final ToyCluster cluster;
   private final String name;
@@ -144,6 +146,9 @@ final class ToyNode implements Host {
         () -> {
           if (up) {
             asksReceived += control.hasAsk() ? 1 : 0;
+            if (control.getAsk().hasSteer()) {
+              askedToSteerBy.add(from.name);
+            }
             agent.received(
                 new ToyCluster.Wire(
                     Link.Role.LEDGER, from.name, m -> from.deliver(this, m.getControl())),
