@@ -245,10 +245,10 @@ final class LedgerLinks {
       this.address = address;
     }
 
-    /** A seed of another cell is let go, or it would have a link from every lane of the cluster. */
+    /** A lane with a cell lets go of a seed that is dead or elsewhere, or all lanes would dial it. */
     boolean isUnwanted() {
       return loop.millis() > wantedUntil
-          && !(seeds.contains(address) && cell.isHome(heartbeat.getCell()));
+          && !(seeds.contains(address) && (cell.name().isEmpty() || (everHeard ? cell.isHome(heartbeat.getCell()) : !tried)));
     }
 
     boolean worked() {
