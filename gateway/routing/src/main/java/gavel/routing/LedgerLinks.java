@@ -245,10 +245,14 @@ final class LedgerLinks {
       this.address = address;
     }
 
-    /** A lane with a cell lets go of a seed that is dead or elsewhere, or all lanes would dial it. */
+    /**
+     * A lane with a cell lets go of a seed that is dead or elsewhere, or all lanes would dial it.
+     */
     boolean isUnwanted() {
       return loop.millis() > wantedUntil
-          && !(seeds.contains(address) && (cell.name().isEmpty() || (everHeard ? cell.isHome(heartbeat.getCell()) : !tried)));
+          && !(seeds.contains(address)
+              && (cell.name().isEmpty()
+                  || (everHeard ? cell.isHome(heartbeat.getCell()) : !tried)));
     }
 
     boolean worked() {

@@ -1,37 +1,17 @@
 package gavel.directory;
 
-import com.google.protobuf.TextFormat;
 import gavel.ports.Affiliations;
 import gavel.ports.Loop;
 import gavel.ports.Release;
 import gavel.protocol.Epoch;
 import gavel.protocol.directory.Answer;
-import gavel.protocol.directory.ArchivePolicy;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Change;
-import gavel.protocol.directory.Drain;
 import gavel.protocol.directory.Facts;
-import gavel.protocol.directory.FindSale;
-import gavel.protocol.directory.HouseIds;
-import gavel.protocol.directory.HousePrefix;
-import gavel.protocol.directory.NodeRecord;
-import gavel.protocol.directory.NodeStatus;
-import gavel.protocol.directory.Orders;
 import gavel.protocol.directory.Policy;
 import gavel.protocol.directory.ReplicaStatus;
-import gavel.protocol.directory.Revocation;
-import gavel.protocol.directory.SalePlacement;
-import gavel.protocol.directory.ShardRecord;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The work of the directory's owner, for as long as it holds one token. It reads the node's copy of
@@ -107,7 +87,9 @@ final class Director {
     } else if (policy.getClusterId().isEmpty() && policy.getFormat() >= Affiliations.FORMAT) {
       String id = charter.id(nodeReports.statuses().values());
       changes = List.of(Change.newBuilder().setIdentify(id).build());
-    } else if (records.mayLackSales() && policy.getFormat() >= Release.FORMAT && nodeReports.areAllReconciled()) {
+    } else if (records.mayLackSales()
+        && policy.getFormat() >= Release.FORMAT
+        && nodeReports.areAllReconciled()) {
       changes = List.of(Change.newBuilder().setReconciled(Epoch.of(records.revision())).build());
     } else {
       changes = planner.placeReplicas(policy);

@@ -1,15 +1,16 @@
 package gavel.directory;
 
+import com.google.protobuf.TextFormat;
+import gavel.ports.Release;
 import gavel.protocol.directory.Answer;
-import java.util.ArrayList;
 import gavel.protocol.directory.Change;
-import java.util.function.Consumer;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import gavel.ports.Release;
-import java.util.function.Supplier;
-import com.google.protobuf.TextFormat;
+
 /**
  * The directory's log, as its owner uses it. Whatever is logged or confirmed is in the node's copy
  * by the time the caller hears of it.

@@ -89,7 +89,9 @@ final class DirectoryRecords {
     return policy == null ? 0 : policy.getFormat();
   }
 
-  /** Whether the directory's own last recovery may have lost sales that bookings will bring back. */
+  /**
+   * Whether the directory's own last recovery may have lost sales that bookings will bring back.
+   */
   boolean mayLackSales() {
     return Epoch.of(revision) > (policy == null ? 0 : policy.getReconciledIn());
   }
@@ -217,7 +219,9 @@ final class DirectoryRecords {
     store.sweep(rows);
   }
 
-  /** Rewrites every fact in a later epoch, in the same order. Format 4 has {@link Renewal} instead. */
+  /**
+   * Rewrites every fact in a later epoch, in the same order. Format 4 has {@link Renewal} instead.
+   */
   void renew(long epoch) {
     if (epoch <= Epoch.of(revision)) {
       return;

@@ -1,13 +1,14 @@
 package gavel.directory;
 
-import java.util.ArrayList;
+import com.google.protobuf.ByteString;
+import gavel.ports.Store;
 import gavel.protocol.Epoch;
 import gavel.protocol.directory.Fact;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-import gavel.ports.Store;
-import com.google.protobuf.ByteString;
+
 /**
  * A store whose rows are facts, and which forgets all those of earlier epochs in one step. They are
  * hidden at once, and deleted by sweeps.

@@ -4,9 +4,6 @@ import gavel.ports.CellNames;
 import gavel.ports.Deadlines;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.GatewayOffer;
-import gavel.protocol.directory.Targets;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,7 +48,10 @@ final class Gateways {
     long coming =
         last == null
             ? 0
-            : Math.max(0, offer.getClients() - last.offer.getClients()) * period * PERIODS_AHEAD / Math.max(period, now - last.at);
+            : Math.max(0, offer.getClients() - last.offer.getClients())
+                * period
+                * PERIODS_AHEAD
+                / Math.max(period, now - last.at);
     byName.put(offer.getName(), new Heard(offer, now, coming));
     if (last == null || (last.offer.getCapacity() == 0) != (offer.getCapacity() == 0)) {
       answers.clear();

@@ -83,7 +83,7 @@ final class Homes {
 
   private static final Comparator<Home> IDLEST =
       Comparator.<Home, Boolean>comparing(home -> home.held)
-.thenComparing(home -> !home.served)
+          .thenComparing(home -> !home.served)
           .thenComparingDouble(h -> Math.floor(h.owner.rate / Load.BUSY_NODE))
           .thenComparingLong(home -> home.live)
           .thenComparing(home -> home.owner.cold)

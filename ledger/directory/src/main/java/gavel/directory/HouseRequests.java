@@ -1,15 +1,16 @@
 package gavel.directory;
 
+import gavel.ports.Release;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Change;
-import java.util.function.Consumer;
-import gavel.protocol.house.HouseChange;
 import gavel.protocol.directory.HouseIds;
 import gavel.protocol.directory.HousePrefix;
-import gavel.protocol.house.ReadHouse;
-import gavel.ports.Release;
 import gavel.protocol.directory.Revocation;
+import gavel.protocol.house.HouseChange;
+import gavel.protocol.house.ReadHouse;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+
 /** Records and reads houses' ids, revocations and changes, for the directory's owner. */
 final class HouseRequests {
   private final DirectoryLog log;
@@ -38,7 +39,8 @@ final class HouseRequests {
           ControlAnswers.refused(
               "the house %s has no prefix '%s'".formatted(prefix.getHouse(), prefix.getPrefix())));
     } else {
-      log.change(Change.newBuilder().setReleasePrefix(prefix).build(), reply, () -> ControlAnswers.OK);
+      log.change(
+          Change.newBuilder().setReleasePrefix(prefix).build(), reply, () -> ControlAnswers.OK);
     }
   }
 
@@ -55,14 +57,20 @@ final class HouseRequests {
   }
 
   void listRevocations(long since, Consumer<Answer> reply) {
-    log.confirm(DirectoryLog.answer(reply, () -> ControlAnswers.of(records.revocationsSince(since))));
+    log.confirm(
+        DirectoryLog.answer(reply, () -> ControlAnswers.of(records.revocationsSince(since))));
   }
 
   void edit(HouseChange asked, Consumer<Answer> reply) {
-    log.change(Change.newBuilder().setChangeHouse(asked).build(), reply, new HouseEdit(records.houses(), asked)::answer);
+    log.change(
+        Change.newBuilder().setChangeHouse(asked).build(),
+        reply,
+        new HouseEdit(records.houses(), asked)::answer);
   }
 
   void read(ReadHouse read, Consumer<Answer> reply) {
-    log.confirm(DirectoryLog.answer(reply, () -> Answer.newBuilder().setHouse(records.houses().read(read)).build()));
+    log.confirm(
+        DirectoryLog.answer(
+            reply, () -> Answer.newBuilder().setHouse(records.houses().read(read)).build()));
   }
 }

@@ -1,16 +1,17 @@
 package gavel.directory;
 
-import java.util.ArrayList;
 import gavel.ports.CellNames;
-import java.util.Comparator;
 import gavel.protocol.directory.GatewayOffer;
+import gavel.protocol.directory.Targets;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import gavel.protocol.directory.Targets;
 import java.util.TreeMap;
+
 /**
- * Says where a cell's clients should go: to its own gateways, and to as few others as will do. It is
- * a function of the present offers, so a cell stops borrowing when its room returns. See
+ * Says where a cell's clients should go: to its own gateways, and to as few others as will do. It
+ * is a function of the present offers, so a cell stops borrowing when its room returns. See
  * journal/large-clusters.md.
  */
 final class Lending {
@@ -23,7 +24,9 @@ final class Lending {
   /** A cell with no gateway of its own borrows enough for its clients to outlive one. */
   private static final int LEAST_BORROWED = 2;
 
-  /** A full gateway keeps this part of its weight, so that a full cluster still shares its crowd. */
+  /**
+   * A full gateway keeps this part of its weight, so that a full cluster still shares its crowd.
+   */
   private static final int FULL = 100;
 
   /**
@@ -53,7 +56,10 @@ final class Lending {
     for (Gateway gateway : open) {
       GatewayOffer offer = gateway.offer;
       if (CellNames.meet(cell, offer.getCell())) {
-        add(weights, offer, Math.round(Math.max(1, mean + MARGIN) * offer.getCapacity()) - offer.getClients());
+        add(
+            weights,
+            offer,
+            Math.round(Math.max(1, mean + MARGIN) * offer.getCapacity()) - offer.getClients());
         lacking -= gateway.roomUpTo(mean + MARGIN);
       } else {
         lenders.add(gateway);

@@ -1,15 +1,15 @@
 package gavel.directory;
 
-import java.util.HashMap;
-import java.util.function.LongSupplier;
 import gavel.protocol.Epoch;
 import gavel.protocol.directory.Change;
 import gavel.protocol.directory.Orders;
 import gavel.protocol.directory.ReplicaStatus;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -108,7 +108,9 @@ final class Mover {
     var attempt = new Attempt(replica.getFencingToken(), clock.getAsLong());
     Attempt last = attempts.get(replica.getShard());
     boolean due =
-        last == null || last.fencingToken != attempt.fencingToken || attempt.at - last.at >= RETRY_MILLIS;
+        last == null
+            || last.fencingToken != attempt.fencingToken
+            || attempt.at - last.at >= RETRY_MILLIS;
     if (due && transfer(replica.getShard(), to)) {
       attempts.put(replica.getShard(), attempt);
     }

@@ -2,10 +2,10 @@ package gavel.directory;
 
 import gavel.ports.CellNames;
 import gavel.protocol.Epoch;
-import gavel.protocol.directory.ShardRecord;
 import gavel.protocol.directory.NodeRecord;
 import gavel.protocol.directory.NodeStatus;
 import gavel.protocol.directory.ReplicaStatus;
+import gavel.protocol.directory.ShardRecord;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -183,10 +183,13 @@ final class NodeReports {
     return shards.values().stream().anyMatch(shard -> shard.status.getAwaitsBooks());
   }
 
-  /** Whether every shard of sales has an owner in the directory's epoch, and none of them is held. */
+  /**
+   * Whether every shard of sales has an owner in the directory's epoch, and none of them is held.
+   */
   boolean areAllReconciled() {
     return records.shards().stream()
-        .filter(it -> it.getShard() != Shards.DIRECTORY && it.getState() == ShardRecord.State.FORMED)
+        .filter(
+            it -> it.getShard() != Shards.DIRECTORY && it.getState() == ShardRecord.State.FORMED)
         .map(shard -> owned(shard.getShard()))
         .allMatch(
             owned ->
@@ -230,10 +233,14 @@ final class NodeReports {
     return current == null ? !fresh(since) : current.getNode().getAddress().equals(address);
   }
 
-  /** Whether a cell's nodes have stopped joining and returning, so that a balance struck now would last. */
+  /**
+   * Whether a cell's nodes have stopped joining and returning, so that a balance struck now would
+   * last.
+   */
   boolean settled(String cell) {
     return !fresh(since)
-        && arrivalsByCell.entrySet().stream().noneMatch(it -> CellNames.meet(cell, it.getKey()) && fresh(it.getValue()));
+        && arrivalsByCell.entrySet().stream()
+            .noneMatch(it -> CellNames.meet(cell, it.getKey()) && fresh(it.getValue()));
   }
 
   private boolean fresh(long at) {

@@ -3,12 +3,13 @@ package gavel.directory;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.ArchivePolicy;
 import gavel.protocol.directory.Change;
-import java.util.Comparator;
-import java.util.function.Consumer;
 import gavel.protocol.directory.Drain;
-import java.util.Objects;
 import gavel.protocol.directory.Policy;
 import gavel.protocol.directory.ShardRecord;
+import java.util.Comparator;
+import java.util.Objects;
+import java.util.function.Consumer;
+
 /** Checks and logs what an operator asks of the directory's owner. */
 final class OperatorRequests {
   private final DirectoryLog log;
@@ -77,6 +78,8 @@ final class OperatorRequests {
   }
 
   Answer overview() {
-    return Answer.newBuilder().setCluster(Overview.of(records.nodes(), records.shards(), nodeReports.statuses())).build();
+    return Answer.newBuilder()
+        .setCluster(Overview.of(records.nodes(), records.shards(), nodeReports.statuses()))
+        .build();
   }
 }

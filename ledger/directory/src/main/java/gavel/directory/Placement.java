@@ -1,6 +1,5 @@
 package gavel.directory;
 
-import java.util.function.Predicate;
 import gavel.protocol.directory.Change;
 import gavel.protocol.directory.Policy;
 import gavel.protocol.directory.ShardRecord;
@@ -13,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -94,16 +94,17 @@ final class Placement {
     shards.forEach(shard -> placement.repair(shard, outage));
     if (!outage) {
       placement.addShards();
-        shards.forEach(placement::gather);
-        shards.forEach(placement::spreadOverZones);
-        placement.relieve();
-        placement.balance(slot -> slot.withSales, true);
-        placement.balance(slot -> slot.replicas, false);
+      shards.forEach(placement::gather);
+      shards.forEach(placement::spreadOverZones);
+      placement.relieve();
+      placement.balance(slot -> slot.withSales, true);
+      placement.balance(slot -> slot.replicas, false);
     }
     return List.copyOf(placement.changes.values());
   }
 
-  private Placement(Policy policy, Collection<Member> members, List<Shard> shards, Predicate<String> settled) {
+  private Placement(
+      Policy policy, Collection<Member> members, List<Shard> shards, Predicate<String> settled) {
     this.settled = settled;
     this.policy = policy;
     this.shards = shards;
@@ -141,7 +142,8 @@ final class Placement {
 
   /** Whether the shard's move replaces a lost voter. */
   private boolean isRepair(ShardRecord shard) {
-    return shard.getVotersList().stream().anyMatch(name -> isLost(name) && !shard.getWantedList().contains(name));
+    return shard.getVotersList().stream()
+        .anyMatch(name -> isLost(name) && !shard.getWantedList().contains(name));
   }
 
   private boolean isLost(String name) {
@@ -203,12 +205,16 @@ final class Placement {
   }
 
   /**
-   * Calls off a planned move if a voter that was to stay is lost, and replaces that one instead. The
-   * move's newcomer is kept only if it has caught up, or no other node is free.
+   * Calls off a planned move if a voter that was to stay is lost, and replaces that one instead.
+   * The move's newcomer is kept only if it has caught up, or no other node is free.
    */
   private boolean overtakeMove(Shard shard) {
     ShardRecord record = shard.record;
-    if (!Shards.moving(record) || shard.owner.isEmpty() || repairsLeft <= 0 || !hasLostVoter(record) || isRepair(record)) {
+    if (!Shards.moving(record)
+        || shard.owner.isEmpty()
+        || repairsLeft <= 0
+        || !hasLostVoter(record)
+        || isRepair(record)) {
       return false;
     }
     String lost = record.getVotersList().stream().filter(this::isLost).findFirst().orElseThrow();
@@ -224,7 +230,8 @@ final class Placement {
       wanted.add(target.member.name);
     }
     repairsLeft--;
-    changes.put(record.getShard(), Change.newBuilder().setMove(assign(record.getShard(), wanted)).build());
+    changes.put(
+        record.getShard(), Change.newBuilder().setMove(assign(record.getShard(), wanted)).build());
     return true;
   }
 

@@ -179,7 +179,7 @@ final class Planner {
         .filter(name -> !name.equals(owned.owner) && Shards.current(owned.status, name))
         .filter(name -> nodeReports.health(name) == Placement.Health.UP && !draining(name))
         .filter(name -> shard.getSales() == 0 || !nodeReports.isCold(name))
-.filter(name -> !nodeReports.isFlapping(name))
+        .filter(name -> !nodeReports.isFlapping(name))
         .filter(name -> !nodeReports.hasSuspectDisk(name))
         .toList();
   }
@@ -224,7 +224,7 @@ final class Planner {
                 id,
                 shard.getCell(),
                 served.computeIfAbsent(shard.getCell(), gateways::serve),
- owned.isHeld(),
+                owned.isHeld(),
                 owner,
                 nodeReports.isCold(owner),
                 shard.getVotersList(),

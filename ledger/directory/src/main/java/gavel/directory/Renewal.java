@@ -1,11 +1,12 @@
 package gavel.directory;
 
-import java.nio.ByteBuffer;
+import gavel.ports.Store;
 import gavel.protocol.Epoch;
 import gavel.protocol.directory.Fact;
 import gavel.protocol.directory.Facts;
-import gavel.ports.Store;
+import java.nio.ByteBuffer;
 import java.util.function.LongUnaryOperator;
+
 /**
  * Takes the original records into a later epoch with one write. Their revisions stay as they are
  * stored, and get the new epoch as they leave the state machine. See journal/large-clusters.md.

@@ -48,7 +48,11 @@ final class SaleLists {
     return facts.stream()
         .sorted(Comparator.comparingLong(SaleLists::position))
         .map(SaleLists::unfinished)
-        .map(fact -> fact.hasSale() ? fact.toBuilder().setSale(fact.getSale().toBuilder().clearPosition()).build() : fact)
+        .map(
+            fact ->
+                fact.hasSale()
+                    ? fact.toBuilder().setSale(fact.getSale().toBuilder().clearPosition()).build()
+                    : fact)
         .toList();
   }
 

@@ -1,14 +1,15 @@
 package gavel.directory;
 
-import gavel.protocol.directory.Relist;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Change;
-import java.util.function.Consumer;
 import gavel.protocol.directory.FindSale;
-import java.util.List;
 import gavel.protocol.directory.ListSales;
-import java.util.Optional;
+import gavel.protocol.directory.Relist;
 import gavel.protocol.directory.SalePlacement;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
 /** Finds, places and lists sales, for the directory's owner. */
 final class SaleRequests {
   private final DirectoryLog log;
@@ -16,7 +17,8 @@ final class SaleRequests {
   private final NodeReports nodeReports;
   private final Planner planner;
 
-  SaleRequests(DirectoryLog log, DirectoryRecords records, NodeReports nodeReports, Planner planner) {
+  SaleRequests(
+      DirectoryLog log, DirectoryRecords records, NodeReports nodeReports, Planner planner) {
     this.log = log;
     this.records = records;
     this.nodeReports = nodeReports;
@@ -25,10 +27,14 @@ final class SaleRequests {
 
   void find(FindSale find, Consumer<Answer> reply) {
     if (!find.getPlace()) {
-      log.confirm(DirectoryLog.answer(reply, () -> ControlAnswers.of(records.route(find.getSale()))));
+      log.confirm(
+          DirectoryLog.answer(reply, () -> ControlAnswers.of(records.route(find.getSale()))));
       return;
     }
-    if (!find.getBooked() && records.sale(find.getSale()) == null && records.mayLackSales() && nodeReports.awaitsBooks()) {
+    if (!find.getBooked()
+        && records.sale(find.getSale()) == null
+        && records.mayLackSales()
+        && nodeReports.awaitsBooks()) {
       // It may be a lost sale, whose bookings must reach its shard first.
       reply.accept(ControlAnswers.unavailable("an operator has yet to finish a recovery"));
       return;
@@ -57,6 +63,7 @@ final class SaleRequests {
   }
 
   void list(ListSales list, Consumer<Answer> reply) {
-    log.confirm(DirectoryLog.answer(reply, () -> Answer.newBuilder().setSales(records.list(list)).build()));
+    log.confirm(
+        DirectoryLog.answer(reply, () -> Answer.newBuilder().setSales(records.list(list)).build()));
   }
 }

@@ -1,18 +1,19 @@
 package gavel.directory;
 
-import gavel.protocol.directory.Answer;
-import java.util.ArrayList;
-import gavel.protocol.directory.Change;
-import java.util.function.Consumer;
+import gavel.ports.Release;
 import gavel.protocol.Epoch;
-import java.util.List;
-import java.util.Map;
+import gavel.protocol.directory.Answer;
+import gavel.protocol.directory.Change;
 import gavel.protocol.directory.NodeRecord;
 import gavel.protocol.directory.NodeStatus;
 import gavel.protocol.directory.Orders;
-import gavel.ports.Release;
 import gavel.protocol.directory.ReplicaStatus;
 import gavel.protocol.directory.ShardRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
 /** Takes each node's report, logs what is new in it, and answers with the node's orders. */
 final class Supervisor {
   private final DirectoryLog log;
@@ -50,7 +51,8 @@ final class Supervisor {
     if (orders(status).equals(Orders.getDefaultInstance())) {
       reply.accept(ControlAnswers.OK);
     } else {
-      log.confirm(DirectoryLog.answer(reply, () -> Answer.newBuilder().setOrders(orders(status)).build()));
+      log.confirm(
+          DirectoryLog.answer(reply, () -> Answer.newBuilder().setOrders(orders(status)).build()));
     }
   }
 

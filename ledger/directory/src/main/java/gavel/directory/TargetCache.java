@@ -1,6 +1,5 @@
 package gavel.directory;
 
-import gavel.protocol.wire.Node;
 import gavel.ports.Deadlines;
 import gavel.ports.Loop;
 import gavel.protocol.directory.Answer;
@@ -8,6 +7,7 @@ import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.SalePlacement;
 import gavel.protocol.directory.ShardRecord;
 import gavel.protocol.directory.Steer;
+import gavel.protocol.wire.Node;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -16,8 +16,8 @@ import java.util.function.Consumer;
 
 /**
  * Tells gateways where to steer a sale's clients. Each cell's list comes from the directory's owner
- * down the tree of copies, and runs out on every node at the same time. While there is no owner, the
- * last one is repeated.
+ * down the tree of copies, and runs out on every node at the same time. While there is no owner,
+ * the last one is repeated.
  */
 final class TargetCache {
   private static final class Entry {
@@ -28,7 +28,9 @@ final class TargetCache {
 
     /** A list that is only repeated has no time left. */
     Answer at(long now) {
-      return answer.toBuilder().setAgainMs(isRepeated ? 0 : Math.clamp(staleAt - now, 1, Integer.MAX_VALUE)).build();
+      return answer.toBuilder()
+          .setAgainMs(isRepeated ? 0 : Math.clamp(staleAt - now, 1, Integer.MAX_VALUE))
+          .build();
     }
   }
 
@@ -39,7 +41,8 @@ final class TargetCache {
   private final PeerCalls calls;
   private final Map<String, Entry> byCell = new HashMap<>();
 
-  TargetCache(Loop loop, DirectoryRecords copy, DirectoryClient client, Copier copier, PeerCalls calls) {
+  TargetCache(
+      Loop loop, DirectoryRecords copy, DirectoryClient client, Copier copier, PeerCalls calls) {
     this.copier = copier;
     this.calls = calls;
     this.loop = loop;

@@ -1,29 +1,29 @@
 package gavel.directory;
 
-import gavel.ports.MemoryStore;
-import gavel.protocol.directory.NodeRecord;
-import gavel.protocol.directory.NodeStatus;
-import java.util.stream.Stream;
-import gavel.protocol.Epoch;
-import gavel.protocol.wire.Located;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.ports.Link;
+import gavel.ports.MemoryStore;
 import gavel.ports.Release;
+import gavel.protocol.Epoch;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Drain;
 import gavel.protocol.directory.GatewayOffer;
 import gavel.protocol.directory.Inspect;
+import gavel.protocol.directory.NodeRecord;
+import gavel.protocol.directory.NodeStatus;
 import gavel.protocol.directory.ShardRecord;
 import gavel.protocol.directory.Steer;
 import gavel.protocol.directory.Targets;
+import gavel.protocol.wire.Located;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class CellsTest {
@@ -168,7 +168,8 @@ class CellsTest {
         cluster.saleGroups().stream().filter(it -> it.voters.contains(ToyCluster.name(3))).toList();
     far.forEach(group -> group.awaitsBooks = true);
     cluster.run(1000);
-    assertThat(IntStream.range(0, 6).mapToObj(n -> place(cluster, "a" + n, "h" + n))).containsOnly("c0");
+    assertThat(IntStream.range(0, 6).mapToObj(n -> place(cluster, "a" + n, "h" + n)))
+        .containsOnly("c0");
 
     cluster.group(0).fencingToken = Epoch.start(5) + 1;
     cluster.run(5000);
@@ -185,7 +186,6 @@ class CellsTest {
     cluster.run(1000);
     assertThat(place(cluster, "b", "house")).as("during a later recovery").isEqualTo("c0");
   }
-
 
   @Test
   void aFlappingNodeGetsNoShardUntilItHasStayed() {

@@ -1,27 +1,29 @@
 package gavel.directory;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.ports.Link;
+import gavel.ports.Release;
 import gavel.protocol.directory.Answer;
-import java.util.Arrays;
 import gavel.protocol.directory.Ask;
-import java.util.function.Consumer;
 import gavel.protocol.directory.Control;
 import gavel.protocol.directory.GatewayOffer;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.stream.IntStream;
-import gavel.ports.Link;
-import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import gavel.ports.Release;
-import java.util.Set;
 import gavel.protocol.directory.Steer;
 import gavel.protocol.directory.Targets;
-import org.junit.jupiter.api.Test;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
-import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.function.Consumer;
 import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** Ten cells of 40 gateways fill up for 30 s, by lists that are as old as real ones. */
 class CrowdsTest {
   private static final int CELLS = 10;
@@ -31,7 +33,8 @@ class CrowdsTest {
   private static final int STEP_MILLIS = 250;
   private static final int STEPS = 120;
 
-  private final ToyCluster cluster = new ToyCluster(3, 3, 3, index -> "c" + index * CELLS / LEDGERS);
+  private final ToyCluster cluster =
+      new ToyCluster(3, 3, 3, index -> "c" + index * CELLS / LEDGERS);
   private final double[] clients = new double[GATEWAYS];
   private final Map<Integer, Targets> lists = new HashMap<>();
   private final Map<Integer, Set<String>> used = new TreeMap<>();
@@ -48,7 +51,10 @@ class CrowdsTest {
     for (int end = step + steps; step < end; step++) {
       for (int gateway = step % 8; gateway < GATEWAYS; gateway += 8) {
         var offer = GatewayOffer.newBuilder().setName("g" + gateway).setUrl("" + gateway);
-        offer.setCell("c" + gateway * CELLS / GATEWAYS).setCapacity(CAPACITY).setClients((int) clients[gateway]);
+        offer
+            .setCell("c" + gateway * CELLS / GATEWAYS)
+            .setCapacity(CAPACITY)
+            .setClients((int) clients[gateway]);
         ask(gateway * LEDGERS / GATEWAYS, Ask.newBuilder().setOffer(offer), _ -> {});
       }
       IntStream.range(0, CELLS).forEach(cell -> arrive(cell, arrivals.applyAsDouble(cell)));
@@ -58,7 +64,10 @@ class CrowdsTest {
 
   private void arrive(int cell, double crowd) {
     for (int node = step % 4; node < LEDGERS; node += 4) {
-      ask(node, Ask.newBuilder().setSteer(Steer.newBuilder().setCell("c" + cell)), answer -> lists.put(cell, answer.getTargets()));
+      ask(
+          node,
+          Ask.newBuilder().setSteer(Steer.newBuilder().setCell("c" + cell)),
+          answer -> lists.put(cell, answer.getTargets()));
     }
     var targets = lists.getOrDefault(cell, Targets.getDefaultInstance()).getTargetsList();
     long total = targets.stream().mapToLong(Targets.Target::getWeight).sum();
@@ -69,7 +78,9 @@ class CrowdsTest {
   }
 
   private void ask(int node, Ask.Builder ask, Consumer<Answer> done) {
-    var link = new ToyCluster.Wire(Link.Role.GATEWAY, reply -> done.accept(reply.getControl().getAnswer()));
+    var link =
+        new ToyCluster.Wire(
+            Link.Role.GATEWAY, reply -> done.accept(reply.getControl().getAnswer()));
     cluster.node(node).agent.received(link, Control.newBuilder().setAsk(ask).build());
   }
 
@@ -96,7 +107,8 @@ class CrowdsTest {
   void aLotWithAThirdOfAllClientsOverfillsNoGatewayAndDrawsBack(double share) {
     fill(share, 1.0 / 3);
     assertThat(fullest()).isLessThan(CAPACITY);
-    assertThat(used.values().stream().skip(1)).allMatch(gateways -> gateways.size() == GATEWAYS / CELLS);
+    assertThat(used.values().stream().skip(1))
+        .allMatch(gateways -> gateways.size() == GATEWAYS / CELLS);
 
     Arrays.fill(clients, share * CAPACITY * 2 / 3);
     run(24, _ -> 0);

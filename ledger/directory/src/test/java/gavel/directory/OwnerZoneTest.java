@@ -108,7 +108,8 @@ class OwnerZoneTest {
     var starved = new ToyCluster(3, 3, 3);
     starved.setFormat(Release.FORMAT);
     starved.run(20_000);
-    long elsewhere = starved.saleGroups().stream().filter(it -> !it.leader.equals(ToyCluster.name(1))).count();
+    long elsewhere =
+        starved.saleGroups().stream().filter(it -> !it.leader.equals(ToyCluster.name(1))).count();
     starved.node(1).takesOver = false;
     starved.transfers = 0;
     starved.ask(0, Link.Role.TOOL, Ask.newBuilder().setPreferZone("z1"));

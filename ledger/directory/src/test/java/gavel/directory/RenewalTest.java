@@ -1,26 +1,28 @@
 package gavel.directory;
 
-import java.util.ArrayList;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
-import gavel.protocol.directory.Change;
+import gavel.ports.MemoryStore;
+import gavel.ports.Store;
 import gavel.protocol.Epoch;
+import gavel.protocol.directory.Change;
 import gavel.protocol.directory.Fact;
 import gavel.protocol.directory.Facts;
-import java.time.Instant;
-import java.util.stream.IntStream;
-import java.util.List;
 import gavel.protocol.directory.ListSales;
-import gavel.ports.MemoryStore;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import org.junit.jupiter.params.ParameterizedTest;
 import gavel.protocol.directory.Relist;
 import gavel.protocol.directory.SalePlacement;
 import gavel.protocol.directory.ShardRecord;
-import gavel.ports.Store;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** A directory of several pages is taken into later epochs. */
 class RenewalTest {
   private static final int SALES = 2500;
@@ -66,7 +68,8 @@ class RenewalTest {
     var rows = new Rows();
     List<Fact> shards =
         IntStream.of(0, 1)
-            .mapToObj(id -> Fact.newBuilder().setShard(ShardRecord.newBuilder().setShard(id)).build())
+            .mapToObj(
+                id -> Fact.newBuilder().setShard(ShardRecord.newBuilder().setShard(id)).build())
             .toList();
     Recoveries.rebuild(1, Instant.EPOCH, shards, Recoveries.NewCluster.on("n", "id"))
         .forEach(change -> apply(rows, change.toBuilder()));
@@ -106,7 +109,9 @@ class RenewalTest {
   }
 
   private static List<String> listed(DirectoryRecords records, ListSales.Builder list) {
-    return records.list(list.setLimit(3).build()).getSalesList().stream().map(SalePlacement::getSale).toList();
+    return records.list(list.setLimit(3).build()).getSalesList().stream()
+        .map(SalePlacement::getSale)
+        .toList();
   }
 
   private static List<String> unfinished(DirectoryRecords records) {
@@ -115,7 +120,8 @@ class RenewalTest {
 
   @Test
   void noStepWritesMoreThanAPageAndNoOldRowIsLeft() {
-    pull(original, copy).write(Fact.newBuilder().setSale(SalePlacement.newBuilder().setSale("lost")));
+    pull(original, copy)
+        .write(Fact.newBuilder().setSale(SalePlacement.newBuilder().setSale("lost")));
     original.writes = 0;
     copy.writes = 0;
 
@@ -126,7 +132,8 @@ class RenewalTest {
     assertThat(copy.writes).as("three rows for each of 1,000 facts").isLessThan(3010);
     assertThat(new DirectoryRecords(copy).sale("lost")).isNull();
     new DirectoryRecords(copy).sweep(2000);
-    assertThat(listed(pull(original, copy), ListSales.newBuilder())).containsExactly("s0", "s1", "s2");
+    assertThat(listed(pull(original, copy), ListSales.newBuilder()))
+        .containsExactly("s0", "s1", "s2");
     IntStream.range(0, 10).forEach(_ -> new DirectoryRecords(copy).sweep(2000));
     var fresh = new Rows();
     pull(original, fresh).sweep(Integer.MAX_VALUE);

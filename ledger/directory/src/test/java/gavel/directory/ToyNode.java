@@ -1,6 +1,5 @@
 package gavel.directory;
 
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -19,6 +18,7 @@ import gavel.protocol.raft.Waiver;
 import gavel.protocol.wire.Node;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -174,7 +174,10 @@ final class ToyNode implements Host {
             .setCommit(group.commit)
             .setCommands(group.commands);
     if (owns(shard)) {
-      status.setOpenLots(group.openLots).setClosing(group.closing).setAwaitsBooks(group.awaitsBooks);
+      status
+          .setOpenLots(group.openLots)
+          .setClosing(group.closing)
+          .setAwaitsBooks(group.awaitsBooks);
       status.addAllVoters(group.voters).addAllLearners(group.learnersCurrentAt.keySet());
       Stream.concat(group.voters.stream(), group.learnersCurrentAt.keySet().stream())
           .filter(peer -> !peer.equals(name))
@@ -301,7 +304,9 @@ final class ToyNode implements Host {
 
   @Override
   public void raiseToken(int shard, long fencingToken) {
-    assertThat(cluster.group(0).fencingToken).as("only a recovery starts an epoch").isGreaterThan(fencingToken);
+    assertThat(cluster.group(0).fencingToken)
+        .as("only a recovery starts an epoch")
+        .isGreaterThan(fencingToken);
     cluster.group(shard).fencingToken = fencingToken + 1;
   }
 

@@ -1,9 +1,9 @@
 package gavel.ledger;
 
-import gavel.consensus.Change;
 import com.google.protobuf.ByteString;
 import gavel.auction.AuctionMachine;
 import gavel.auction.state.Listings;
+import gavel.consensus.Change;
 import gavel.consensus.PeerStatus;
 import gavel.consensus.Raft;
 import gavel.directory.Host;

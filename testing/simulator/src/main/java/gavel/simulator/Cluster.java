@@ -108,6 +108,11 @@ final class Cluster {
     return running == null ? List.of() : running.node().agent().status().getReplicasList();
   }
 
+  static boolean ownsDirectory(Machine machine) {
+    return replicasOn(machine).stream()
+        .anyMatch(r -> r.getOwner() && r.getShard() == Shards.DIRECTORY);
+  }
+
   /** Each replica that the archive holds up, for a failed check's message. */
   String archiveTroubles() {
     var troubles = new StringBuilder();

@@ -9,6 +9,7 @@ public final class Measurements {
   private static final String USAGE =
       """
       usage: simulate traffic LEDGERS GATEWAYS [LANES [CELLS]]   count each node's links and messages
+             simulate large LEDGERS GATEWAYS [LANES [CELLS]]     time closes while 2% of the machines are sick
              simulate sick [SICKNESS..]                          time closes and hammers beside a sick gateway
       sicknesses:\s""";
 
@@ -44,7 +45,9 @@ public final class Measurements {
     if (cells < 1 || sizes.getFirst() < 3 * cells) {
       throw new IllegalArgumentException("each cell needs 3 ledgers");
     }
-    return () -> traffic(sizes.getFirst(), tier, cells);
+    return args.getFirst().equals("large")
+        ? () -> large(sizes.getFirst(), tier, cells)
+        : () -> traffic(sizes.getFirst(), tier, cells);
   }
 
   private static void traffic(int ledgers, GatewayTier tier, int cells) {
@@ -55,6 +58,16 @@ public final class Measurements {
     if (cells > 1) {
       printTraffic("Unsteered", new SteadyCluster(ledgers, tier, cells).loaded(false));
     }
+  }
+
+  private static void large(int ledgers, GatewayTier tier, int cells) {
+    var evening = new LargeEvening(ledgers, tier, cells);
+    System.out.printf("The cluster formed in %d ms.%n%n", evening.formingMillis);
+    printHeadings("Cluster | Role | " + Traffic.HEADINGS);
+    printTraffic("Sick", evening.traffic());
+    System.out.println();
+    printHeadings("Sales | " + Punctuality.CLOSE_HEADINGS);
+    evening.closes().forEach((company, seen) -> printRow(company + " | " + seen.describeCloses()));
   }
 
   private static void printTraffic(String state, Traffic traffic) {

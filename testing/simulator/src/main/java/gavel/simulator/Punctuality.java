@@ -28,8 +28,8 @@ final class Punctuality {
   /** Three gaps, each of 1.5 s of silence and the 2 s that are then given back. */
   static final long MAX_MOVE_MILLIS = 3 * 3500;
 
-  static final String HEADINGS =
-      "Closed | Late p50 / p99 | Ends moved | Furthest | Squeezed | Hammers | Hammer p50 / p99 | Misses";
+  static final String CLOSE_HEADINGS = "Closed | Late p50 / p99 | Ends moved | Furthest | Squeezed";
+  static final String HEADINGS = CLOSE_HEADINGS + " | Hammers | Hammer p50 / p99 | Misses";
 
   private final long from;
   private final long until;
@@ -89,16 +89,19 @@ final class Punctuality {
   /** The cells of a table's row, under {@link #HEADINGS}. */
   @Override
   public String toString() {
-    return "%d of %d | %s | %d | %d | %d | %d | %s | %s"
+    return "%s | %d | %s | %s"
+        .formatted(describeCloses(), hammered, Percentiles.medianAnd(hammerWaits, 99), misses());
+  }
+
+  /** Those under {@link #CLOSE_HEADINGS}. */
+  String describeCloses() {
+    return "%d of %d | %s | %d | %d | %d"
         .formatted(
             moves.size() - unclosed,
             moves.size(),
             Percentiles.medianAnd(closeWaits, 99),
             moves.stream().filter(move -> move > 0).count(),
             Percentiles.of(moves, 100),
-            squeezed,
-            hammered,
-            Percentiles.medianAnd(hammerWaits, 99),
-            misses());
+            squeezed);
   }
 }

@@ -1,6 +1,5 @@
 package gavel.simulator;
 
-import gavel.directory.Shards;
 import gavel.protocol.wire.Message;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -63,11 +62,8 @@ final class Traffic {
     network.world.run(SECONDS * 1000L);
     network.tap = before;
     for (Machine machine : cluster.machines) {
-      boolean directs =
-          Cluster.replicasOn(machine).stream()
-              .anyMatch(r -> r.getOwner() && r.getShard() == Shards.DIRECTORY);
       traffic.add(
-          directs ? Role.DIRECTORY_OWNER : Role.LEDGER,
+          Cluster.ownsDirectory(machine) ? Role.DIRECTORY_OWNER : Role.LEDGER,
           Objects.requireNonNull(machine.running()).process());
     }
     cluster.gateways.forEach(gateway -> traffic.add(Role.GATEWAY, gateway.process));
