@@ -10,6 +10,7 @@ import gavel.protocol.auction.Adjust;
 import gavel.protocol.auction.Bid;
 import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.Command;
+import gavel.protocol.auction.SaleTerms;
 import gavel.protocol.auction.PutBidders;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.store.ShardRecord;
@@ -103,6 +104,15 @@ class FormatsTest {
     room.send(room.staff().setPutSale(Saleroom.terms().setTitle("First")).setBasedOn(seen));
     var second = room.staff().setPutSale(Saleroom.terms().setTitle("Second")).setBasedOn(seen);
     return room.send(second).getRefusal().getCode();
+  }
+
+  /** A refusal is stored under its key, so one more problem would make replicas differ. */
+  @Test
+  void anOldShardsRefusalSaysNothingOfWhenBiddingOpens() {
+    Saleroom room = Saleroom.inFormat(3).open(Saleroom.terms().setKind(SaleTerms.Kind.LIVE));
+    var refusal = room.send(room.staff().setPutLot(Saleroom.lot("1").setEndsAt(-1))).getRefusal();
+    assertThat(refusal.getProblemsList()).hasSize(1);
+    assertThat(refusal.toString()).doesNotContain("bidding opens");
   }
 
   @Test

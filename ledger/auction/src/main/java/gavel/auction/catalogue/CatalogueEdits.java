@@ -169,7 +169,7 @@ public final class CatalogueEdits {
     // A mistyped date would close the lot for good.
     if (sale.isTimed() && spec.getEndsAt() != 0 && spec.getEndsAt() <= now) {
       problems.require(false, "ends_at", "must be after " + Bidding.time(now));
-    } else if (spec.getEndsAt() != 0 && spec.getEndsAt() <= opensAt && !sale.isDraft()) {
+    } else if (spec.getEndsAt() > 0 && spec.getEndsAt() <= opensAt && !sale.isDraft()) {
       problems.require(
           false, "ends_at", "must be after bidding opens, at " + Bidding.time(opensAt));
     }
