@@ -18,3 +18,19 @@ declined leader's maximum was made to stop defending its lot, with no regard to 
 failed, on a receipt that was `outbid` at 220 and became `leading` at 110.
 
 It has one ledger, so replicas of two versions never meet in it. `bench/upgrade` covers that, outside the test suite.
+
+## Two builds in lockstep
+
+**Problem.** Format 4 changed about 16,000 lines of the rules, the directory and their tests. Two archives of about 200 entries cannot show that every change asks for the shard's format, and neither can reading.
+
+**Chosen.** [An experiment](../experiments/lockstep/README.md) patches both state machines of 0.4.0, so that each entry also goes to the present build in another class loader. It compares every answer and every row that either wrote, byte for byte.
+The entries come from 0.4.0's own tests, fuzzer and simulator. The tests run once for each of formats 1, 2 and 3. That is about 6 million commands, and 500 seeds added 1.1 million, of which 61,000 were the directory's.
+
+| Difference | Found by | Verdict |
+|---|---|---|
+| A live sale's lot with a negative end was refused with one more problem, about the opening of bidding. Refusals are stored, and count toward their sender's allowance | The fuzzer | Fixed. The new check had relied on an unset time being 0 |
+| A sold re-offer that a booking withdrew took one more version, in logs from before `follow_lost_lots`. A method had been split, and its second half found the lot again, which folded a pause into it | Format 3's tests, run in formats 1 and 2 | Fixed |
+| Two refusals of a booking no longer mention `--reoffer` | Tests | Expected. The option is gone, and the owner's answers are not stored |
+| One row of a sender's allowance | A test that writes it behind the machine's back | Expected |
+
+The directory never differed. Neither fault was a changed rule, so a search for missing branches would have found neither. Reads are not compared, since their answers have gained fields.

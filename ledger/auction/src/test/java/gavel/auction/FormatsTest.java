@@ -10,9 +10,11 @@ import gavel.protocol.auction.Adjust;
 import gavel.protocol.auction.Bid;
 import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.Command;
-import gavel.protocol.auction.SaleTerms;
+import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.PutBidders;
 import gavel.protocol.auction.Query;
+import gavel.protocol.auction.Reoffer;
+import gavel.protocol.auction.SaleTerms;
 import gavel.protocol.auction.store.ShardRecord;
 import java.util.HashSet;
 import java.util.List;
@@ -113,6 +115,27 @@ class FormatsTest {
     var refusal = room.send(room.staff().setPutLot(Saleroom.lot("1").setEndsAt(-1))).getRefusal();
     assertThat(refusal.getProblemsList()).hasSize(1);
     assertThat(refusal.toString()).doesNotContain("bidding opens");
+  }
+
+  @Test
+  void aSoldReofferThatABookingWithdrawsInAnOldLogTakesOneVersion() {
+    Saleroom lost = Saleroom.of(Saleroom.terms(), Saleroom.lot("1"));
+    lost.max("bob", "1", 200);
+    lost.runUntil(Saleroom.at("20:00:00"));
+
+    Saleroom room = Saleroom.inFormat(2).open(Saleroom.terms(), Saleroom.lot("1"));
+    var reoffer = Reoffer.newBuilder().setLot("1").setEndsAt(Saleroom.at("20:00:00"));
+    Saleroom.accepted(room.send(room.staff().setReoffer(reoffer)));
+    room.max("ann", "1-R", 200);
+    room.runUntil(Saleroom.at("20:00:00"));
+    long vouched = (7L << 32) + (1L << 31);
+    room.now = Saleroom.at("20:10:00");
+    room.machine.apply(vouched, room.now, List.of(OwnerCommands.takeOver(false)));
+    long version = room.view("1-R").getVersion();
+
+    room.entry(OwnerCommands.booked(lost.machine.pendingSettlements(0, 1).getFirst()));
+    assertThat(room.view("1-R").getStatus()).isEqualTo(LotStatus.WITHDRAWN);
+    assertThat(room.view("1-R").getVersion()).isEqualTo(version + 1);
   }
 
   @Test

@@ -300,7 +300,7 @@ public final class Reconciliation {
       takeBackIfUnsent(workingSet.saleToChange(sale), lot);
     }
     String why = "the accounts system has booked the lot that this re-offers";
-    withdrawals.withdraw(sale, id, Event.newBuilder().setReason(why));
+    withdrawals.withdraw(sale, id, lot, Event.newBuilder().setReason(why));
   }
 
   /** For entries that format 3 logged at first. */

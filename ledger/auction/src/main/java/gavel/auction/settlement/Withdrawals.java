@@ -56,7 +56,11 @@ final class Withdrawals {
   }
 
   void withdraw(String saleId, String id, Event.Builder why) {
-    Lot lot = reoffers.find(saleId, id);
+    withdraw(saleId, id, reoffers.find(saleId, id), why);
+  }
+
+  /** For a lot that is in hand. Finding one again after a take-back would give it a version. */
+  void withdraw(String saleId, String id, @Nullable Lot lot, Event.Builder why) {
     if (lot == null) {
       kept.of(saleId, id).stream()
           .filter(it -> it.getAdjusts().isEmpty() && it.getOutcome() == LotStatus.SOLD)
