@@ -249,6 +249,7 @@ paths:
       summary: A lot's audit trail
       security: [bearer: [viewer]]
       parameters:
+        - $ref: "#/components/parameters/names"
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/limit"
       responses:
@@ -542,6 +543,7 @@ paths:
       summary: Changes to the terms, pauses and bidders
       security: [bearer: [viewer]]
       parameters:
+        - $ref: "#/components/parameters/names"
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/limit"
       responses:
@@ -1338,6 +1340,11 @@ components:
       in: query
       description: A page may hold fewer. A filtered one may be empty, and still have a next.
       schema: {type: integer, minimum: 1, maximum: 1000, default: 100}
+    names:
+      name: names
+      in: query
+      description: Gives each event its bidder's name and paddle, as they are now.
+      schema: {type: boolean}
     lot_search:
       name: search
       in: query
@@ -1683,6 +1690,19 @@ components:
         carried_from: {type: integer, format: int64, description: This event's sequence on the lot that was re-offered.}
         shift_ms: {type: integer, format: int64}
         with_lot: {type: string, description: The lot of its closing group whose extension this follows.}
+        name: {type: string, description: "The bidder's, with ?names=true."}
+        paddle: {type: integer, format: int64, description: Likewise.}
+        changes:
+          type: array
+          description: With lot_changed and sale_changed. A description, a condition and images have no from and to.
+          items:
+            type: object
+            required: [field]
+            additionalProperties: false
+            properties:
+              field: {type: string}
+              from: {description: "The field's value before, or null for none."}
+              to: {description: Its value after.}
     Rostrum:
       type: object
       description: The version is the one that the clerk saw. Any other is refused as stale_version.

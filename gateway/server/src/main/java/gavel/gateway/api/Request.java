@@ -264,6 +264,7 @@ final class Request {
             .setSale(sale())
             .setKind(kind)
             .setAfter(parameter("after"))
+            .setNames(flag("names"))
             .setLimit(limit());
     if (!parameter("search").isEmpty()) {
       query.setSearch(Fields.checkText("search", parameter("search"), Fields.MAX_LINE_CHARS));

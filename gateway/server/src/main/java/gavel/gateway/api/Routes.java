@@ -48,7 +48,7 @@ final class Routes {
               .withLargeBody()
               .withQuery(ImportRoutes.QUERY)
               .withQuery("same_goods"),
-          Route.of(GET, LOT + "/history", VIEWER, LotRoutes::history).paged(),
+          Route.of(GET, LOT + "/history", VIEWER, LotRoutes::history).paged("names"),
           Route.of(GET, LOT + "/bids", VIEWER, LotRoutes::bids).paged(),
           Route.of(POST, SALE + "/bids/import", CLERK, ClientBidRoutes::file)
               .conditional()
@@ -66,7 +66,7 @@ final class Routes {
           Route.of(GET, SALE, ANYONE, SaleRoutes::get),
           Route.of(PUT, SALE, ADMIN, SaleRoutes::put).conditional(),
           Route.of(GET, SALE + "/summary", VIEWER, SaleRoutes::summary),
-          Route.of(GET, SALE + "/history", VIEWER, SaleRoutes::history).paged(),
+          Route.of(GET, SALE + "/history", VIEWER, SaleRoutes::history).paged("names"),
           Route.of(GET, SALE + "/owner", VIEWER, SaleRoutes::owner),
           Route.of(GET, LOT + "/settlement", VIEWER, MoneyRoutes::settlement),
           Route.of(POST, LOT + "/adjustments", ADMIN, MoneyRoutes::adjust).conditional(),

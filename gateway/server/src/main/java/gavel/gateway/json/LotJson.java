@@ -148,6 +148,8 @@ public final class LotJson {
         .number("sequence", event.getSequence())
         .time("at", event.getAt())
         .textIfAny("bidder", event.getBidder())
+        .textIfAny("name", event.getName())
+        .numberIfAny("paddle", event.getPaddle())
         .textIfAny("key", event.getKey())
         .numberIfAny("amount", event.getAmount());
     if (event.getType() == Event.Type.BID_ACCEPTED
@@ -173,5 +175,8 @@ public final class LotJson {
         .textIfAny("by", event.getBy())
         .textIfAny("reason", event.getReason())
         .numberIfAny("shift_ms", event.getShiftMs());
+    if (event.hasDifference()) {
+      DifferenceJson.changes(out, event.getDifference());
+    }
   }
 }

@@ -259,7 +259,11 @@ public final class CatalogueEdits {
       noteEndGiven(sale, lot);
     }
     workingSet.records.put(Keys.spec(sale.id, lot.id()), spec);
-    workingSet.history.add(sale, lot, History.byStaff(Event.Type.LOT_CHANGED, command));
+    var changed = History.byStaff(Event.Type.LOT_CHANGED, command);
+    if (workingSet.shard.rules().recordsDifferences()) {
+      changed.setDifference(Differences.of(before, spec));
+    }
+    workingSet.history.add(sale, lot, changed);
   }
 
   private boolean retitles(LotSpec before, LotSpec spec) {

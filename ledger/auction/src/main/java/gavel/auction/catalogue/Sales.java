@@ -78,10 +78,14 @@ public final class Sales {
       return problems.refusal();
     }
     if (!terms.equals(sale.terms())) {
+      var changed = History.byStaff(Event.Type.SALE_CHANGED, command);
+      if (workingSet.shard.rules().recordsDifferences()) {
+        changed.setDifference(Differences.of(sale.terms(), terms));
+      }
       charges.replace(sale, terms);
       sale.setTerms(terms);
       workingSet.records.put(Keys.sale(sale.id), sale.record());
-      workingSet.history.add(sale, History.byStaff(Event.Type.SALE_CHANGED, command));
+      workingSet.history.add(sale, changed);
     }
     return result(sale);
   }

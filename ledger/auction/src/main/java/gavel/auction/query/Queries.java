@@ -239,10 +239,18 @@ public final class Queries {
     }
     var page = new Page<Event>(query);
     var timeline = lot == null ? workingSet.history.of(sale) : workingSet.history.of(sale, lot);
-    timeline.read(after, event -> page.add(Long.toString(event.getSequence()), event));
+    timeline.read(after, event -> page.add(Long.toString(event.getSequence()), query.getNames() ? named(sale, event) : event));
     return Result.newBuilder()
         .setHistory(EventPage.newBuilder().addAllEvents(page.items).setNext(page.next()))
         .build();
+  }
+
+  private Event named(Sale sale, Event event) {
+    if (!SizeLimits.isId(event.getBidder())) {
+      return event;
+    }
+    var bidder = workingSet.bidder(sale, event.getBidder()).state;
+    return event.toBuilder().setName(bidder.getName()).setPaddle(bidder.getPaddle()).build();
   }
 
   private Result bids(Sale sale, Query query, long before) {

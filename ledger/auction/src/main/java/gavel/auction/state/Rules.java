@@ -25,7 +25,7 @@ public record Rules(
    * How far format 4 has grown. Its owners log this, so that entries from an earlier build of that
    * format replay as they were answered.
    */
-  public static final int LEVEL = 4;
+  public static final int LEVEL = 5;
 
   public static Rules of(ShardRecordOrBuilder shard) {
     boolean always = shard.getFormat() >= 4;
@@ -302,6 +302,11 @@ public record Rules(
   /** A settlement names its lot's consignor. */
   public boolean namesConsignors() {
     return level >= 1;
+  }
+
+  /** The history says what a save changed in a lot or in the terms. */
+  public boolean recordsDifferences() {
+    return level >= 5;
   }
 
   /** A sale's view says who may see it, even if that was never set. */
