@@ -49,6 +49,7 @@ import {
   until,
 } from "./timing.js";
 import { sendWhatTheLoadToolSends } from "./traffic.js";
+import { TRAILS } from "./trails.js";
 import { TRUTHS } from "./truths.js";
 import {
   placeNothingAfterAReload,
@@ -226,6 +227,7 @@ for (const group of [
   PIECES,
   PHONES,
   WATCH_LISTS,
+  TRAILS,
 ])
   for (const [name, check] of Object.entries(group)) test(name, () => check({ cluster, browser }));
 

@@ -1,4 +1,5 @@
 import { isPassing, path, Problem } from "../client/http.js";
+import { sayHowItClosed } from "../common/closed-lots.js";
 import { ask, explain, field, h } from "../common/dom.js";
 import { LARGE_JUMP } from "../common/money.js";
 import { lotNumber } from "../common/words.js";
@@ -262,9 +263,11 @@ export class Commands {
    * @param {Command} command
    * @returns {Promise<LotEntry>}
    */
-  async #write({ lot, version }, command) {
+  async #write({ sale, lot, version }, command) {
     const target = this.#api + path`/lots/${lot}/rostrum`;
-    const after = await this.#http.write("POST", target, { ...command, version });
+    const after = await this.#http
+      .write("POST", target, { ...command, version })
+      .catch((error) => sayHowItClosed(this.#http, { sale, lot }, error));
     this.#board.takeState(after);
     return after;
   }

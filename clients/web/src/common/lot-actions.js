@@ -1,7 +1,9 @@
 import { isPassing, newKey, path, Problem } from "../client/http.js";
 import { bidChooser } from "./bid-chooser.js";
+import { sayHowItClosed } from "./closed-lots.js";
 import { ask, explain, field, h } from "./dom.js";
 import { debt } from "./invoice.js";
+import { limitWarning } from "./limits.js";
 import { basedOn, isOvertaken } from "./revisions.js";
 import { count, headline, lotNumber, whole } from "./words.js";
 
@@ -221,13 +223,15 @@ export class LotActions {
   /**
    * A lot that has changed since it was shown is shown again. The next try then names no version,
    * or on a busy lot each would be refused in its turn.
-   * @param {LotState} lot
+   * @param {LotState} entry
    * @param {string} route
    * @param {string} verb
    * @param {HTMLElement[]} fields
    * @param {(version: number | undefined) => Record<string, any>} read
    */
-  #ask({ sale, lot, number, version }, route, verb, fields, read, turn = atOnce, why = "") {
+  #ask(entry, route, verb, fields, read, turn = atOnce, why = "") {
+    const { sale, lot, number, version } = entry;
+    const warnOfLimit = limitWarning(this.#http, this.#money, /** @type {LotEntry} */ (entry));
     const reason = h("input", { required: true, pattern: ".*\\S.*", value: why });
     const target = path`/v1/sales/${sale}/lots/${lot}`;
     /** @type {number | undefined} */
@@ -237,6 +241,7 @@ export class LotActions {
     const inDoubt = new Map();
     /** @param {object} body */
     const send = async (body) => {
+      if (route === "adjustments") await warnOfLimit(body);
       const key = inDoubt.get(JSON.stringify(body)) ?? newKey();
       try {
         await this.#done(await this.#http.write("POST", based, body, { key }));
@@ -246,7 +251,8 @@ export class LotActions {
           await this.#done(await this.#http.get(`${target}/entry`));
           throw new Error(`${explain(error)} Cancel, and look at the lot again`, { cause: error });
         }
-        if (!(error instanceof Problem && error.code === "stale_version")) throw error;
+        if (!(error instanceof Problem && error.code === "stale_version"))
+          return sayHowItClosed(this.#http, entry, error);
         const { label, figure } = headline(await this.#http.get(target), this.#money);
         seen = undefined;
         const again = `To go ahead whatever else is bid, press ${verb} again`;

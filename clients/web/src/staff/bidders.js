@@ -13,7 +13,7 @@ const STATUSES = { approved: "Approved", pending: "Waiting", declined: "Declined
 
 /** @param {Desk} desk */
 export async function biddersView(desk) {
-  const { http, summary, money, api } = desk;
+  const { http, summary, money, api, may } = desk;
   /** @param {unknown} error */
   const tell = (error) => alert(explain(error));
   /** @param {Registration} bidder */
@@ -24,16 +24,17 @@ export async function biddersView(desk) {
     bidder.limit === undefined ? "–" : money.short(bidder.limit),
     bidder.committed === undefined ? "–" : money.short(bidder.committed),
     [
-      bidder.status === "pending" &&
+      may("clerk") &&
+        bidder.status === "pending" &&
         smallButton("Approve", () => save(desk, bidder, { status: "approved" }).catch(tell)),
       Boolean(bidder.committed) &&
         smallButton(
           "Invoice",
           () => (location.hash = desk.home + path`/invoices/${bidder.bidder}`),
         ),
-      smallButton("Edit", () => edit(desk, bidder)),
-      smallButton("Sign-in link", () => showLink(desk, bidder).catch(tell)),
-      smallButton("Revoke", () => revoke(http, bidder.bidder)),
+      may("clerk") && smallButton("Edit", () => edit(desk, bidder)),
+      may("admin") && smallButton("Sign-in link", () => showLink(desk, bidder).catch(tell)),
+      may("admin") && smallButton("Revoke", () => revoke(http, bidder.bidder)),
     ],
   ];
   const headings = ["Paddle", "Bidder", "Status", ">Limit", ">Committed", ">Actions"];
@@ -47,7 +48,12 @@ export async function biddersView(desk) {
       "Can bid": summary.approved_bidders,
       Waiting: summary.pending_bidders,
     }),
-    ...(await searchable(list, "status", { "": "Everyone", ...STATUSES }, adding)),
+    ...(await searchable(
+      list,
+      "status",
+      { "": "Everyone", ...STATUSES },
+      may("clerk") ? adding : undefined,
+    )),
   ];
 }
 

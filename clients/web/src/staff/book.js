@@ -1,4 +1,5 @@
 import { isPassing, newKey, path } from "../client/http.js";
+import { sayHowItClosed } from "../common/closed-lots.js";
 import { field, fill, finalForm, h, select, setText, table } from "../common/dom.js";
 import { lotNumber } from "../common/words.js";
 import { bidImporter } from "./import.js";
@@ -31,7 +32,7 @@ export async function bookView(desk) {
     fill(book, await listing({ http, target: `${api}/book`, name: "book", none, draw }));
   await read();
   const reread = () => read().catch(console.warn);
-  return [bidForm(desk, reread), book, bidImporter({ ...desk, recount: reread })];
+  return [bidForm(desk, reread), book, bidImporter({ ...desk, redrawHeading: reread })];
 }
 
 /**
@@ -71,7 +72,7 @@ function bidForm({ http, money, api }, done) {
       .write("POST", api + path`/lots/${state.lot}/bids`, bid, { key })
       .catch((error) => {
         if (isPassing(error)) inDoubt.set(what, key);
-        throw error;
+        return sayHowItClosed(http, state, error);
       });
     const entered = `Lot ${lotNumber(state)}, ${state.title}: paddle ${bid.paddle}'s ${money.short(bid.amount)}`;
     setText(

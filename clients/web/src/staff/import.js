@@ -46,7 +46,7 @@ export function bidImporter(desk) {
  * @param {() => object} options
  */
 function importer(desk, title, noun, route, fields, options) {
-  const { http, api, recount } = desk;
+  const { http, api, redrawHeading } = desk;
   const file = h("input", { type: "file", required: true, accept: ".csv,.tsv,.txt,.xlsx" });
   const decimal = select({ "": "Work it out", point: "1,200.50", comma: "1.200,50" });
   const dates = select({ "": "Work it out", dmy: "Day first", mdy: "Month first" });
@@ -125,7 +125,7 @@ function importer(desk, title, noun, route, fields, options) {
     const { ok, answer } = await send(target, content);
     if (ok) {
       onImported();
-      await recount();
+      await redrawHeading();
     }
     fill(report, ...(ok ? summary(answer) : faults(answer)));
     if (ok && edits !== editsAtStart) {

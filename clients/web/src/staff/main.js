@@ -28,8 +28,9 @@ import { endSale, publish, salesView, termsView } from "./sales.js";
  * @property {Money} money
  * @property {string} api the sale's path in the interface
  * @property {string} home the sale's address among these pages
+ * @property {(role: "clerk" | "admin") => boolean} may whether the token can do what this role can
  * @property {() => Promise<void>} redraw
- * @property {() => Promise<void>} recount brings only the heading's number of lots up to date
+ * @property {() => Promise<void>} redrawHeading brings only the heading's title and number of lots up to date
  */
 
 /** @type {Record<string, [string, (desk: Desk) => Child[] | Promise<Child[]>]>} */
@@ -47,10 +48,10 @@ const TABS = {
 /**
  * @param {Desk} desk
  * @param {string} tab
- * @param {HTMLElement} eyebrow
+ * @param {{eyebrow: HTMLElement, title: HTMLElement}} names
  */
-function saleHeading(desk, tab, eyebrow) {
-  const { http, sale, summary, api, home, redraw } = desk;
+function saleHeading(desk, tab, { eyebrow, title }) {
+  const { http, sale, summary, api, home, redraw, may } = desk;
   const page = path`/sales/${sale.sale}`;
   const togglePause = () =>
     http
@@ -60,24 +61,26 @@ function saleHeading(desk, tab, eyebrow) {
   const draft = sale.visibility === "draft";
   const live = sale.kind === "live";
   const tools = draft
-    ? [smallButton("Publish", () => publish(desk))]
+    ? [may("admin") && smallButton("Publish", () => publish(desk))]
     : [
         h("a", { href: page }, "Bidders' page"),
         // The console shares this tab's sign-in.
         live && h("a", { href: `${page}/clerk` }, "Clerk's console"),
         h("a", { href: `${page}/room` }, "Room display"),
-        smallButton(sale.paused ? "Resume sale" : "Pause sale", togglePause),
-        live && sale.open_lots > 0 && smallButton("End sale", () => endSale(desk)),
+        may("clerk") && smallButton(sale.paused ? "Resume sale" : "Pause sale", togglePause),
+        may("clerk") && live && sale.open_lots > 0 && smallButton("End sale", () => endSale(desk)),
       ];
   const state = draft ? badge("draft", "pending") : sale.paused && badge("paused");
-  const tabs = Object.entries(TABS).map(([name, [label]]) =>
-    h("a", { href: `${home}/${name}`, "aria-current": name === tab && "page" }, label),
-  );
+  const tabs = Object.entries(TABS)
+    .filter(([name]) => may("clerk") || !["import", "book"].includes(name))
+    .map(([name, [label]]) =>
+      h("a", { href: `${home}/${name}`, "aria-current": name === tab && "page" }, label),
+    );
   return [
     h(
       "header",
       { class: "heading screen-only" },
-      h("div", {}, eyebrow, h("h2", {}, sale.title, " ", state)),
+      h("div", {}, eyebrow, h("h2", {}, title, " ", state)),
       h("div", { class: "tools" }, tools),
     ),
     h("nav", { class: "tabs", "aria-label": "This sale" }, tabs),
@@ -87,18 +90,23 @@ function saleHeading(desk, tab, eyebrow) {
 /**
  * The view that the address names.
  * @param {Http} http
+ * @param {Desk["may"]} may
  * @param {() => Promise<void>} redraw
  */
-async function view(http, redraw) {
+async function view(http, may, redraw) {
   const [, section, id, tab = "lots", item] = location.hash.split("/").map(decodeURIComponent);
   if (section === "cluster") return clusterView(http);
-  if (section !== "sales" || !id || !Object.hasOwn(TABS, tab)) return salesView(http);
+  if (section !== "sales" || !id || !Object.hasOwn(TABS, tab)) return salesView(http, may);
   const api = path`/v1/sales/${id}`;
   const summary = await http.get(`${api}/summary`);
   const { sale } = summary;
   const eyebrow = h("p", { class: "eyebrow" });
-  /** @param {{lots: number}} counted */
-  const describe = ({ lots }) => fill(eyebrow, `${sale.kind} sale · ${count(lots, "lot")}`);
+  const title = h("span");
+  /** @param {{title: string, lots: number}} latest */
+  const describe = (latest) => {
+    fill(eyebrow, `${sale.kind} sale · ${count(latest.lots, "lot")}`);
+    fill(title, latest.title);
+  };
   describe(sale);
   const desk = {
     http,
@@ -107,12 +115,13 @@ async function view(http, redraw) {
     money: new Money(sale),
     api,
     home: path`#/sales/${id}`,
+    may,
     redraw,
-    recount: () => http.get(api).then(describe, () => {}),
+    redrawHeading: () => http.get(api).then(describe, () => {}),
   };
   const itemView = tab === "invoices" ? invoiceView : auditView;
   return [
-    ...saleHeading(desk, tab, eyebrow),
+    ...saleHeading(desk, tab, { eyebrow, title }),
     summary.charges_held && (await holdView(desk)),
     ...(await (item ? itemView(desk, item) : TABS[tab][1](desk))),
   ];
@@ -122,11 +131,12 @@ boot(async (http) => {
   ignoreDoubleClicks();
   const me = await signInStaff(http);
   const main = h("main", { class: "page desk", tabindex: -1 });
+  const may = (/** @type {string} */ role) => me.role === role || me.role === "admin";
   let draws = 0;
   /** @returns {Promise<void>} */
   const redraw = async () => {
     const draw = ++draws;
-    const content = await view(http, redraw).catch((error) =>
+    const content = await view(http, may, redraw).catch((error) =>
       h("p", { class: "note", role: "alert", "data-tone": "bad" }, explain(error)),
     );
     if (draw === draws) fill(main, content);

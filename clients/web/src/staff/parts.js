@@ -44,7 +44,7 @@ export async function listing(list, rows = ROWS, filter = "", wanted = () => tru
     const nothing = h(
       "p",
       { class: "quiet" },
-      filter && filter !== "order=newest" ? "Nothing matches." : none,
+      /(search|closed|status|finished)=/.test(filter) ? "Nothing matches." : none,
     );
     fill(card, items.length ? draw(items, next === null) : nothing, next !== null && more, fault);
   };

@@ -36,8 +36,11 @@ const VISIBILITIES = {
 };
 const AMOUNTS = ["default_limit", "premium", "increments"];
 
-/** @param {Http} http */
-export async function salesView(http) {
+/**
+ * @param {Http} http
+ * @param {Desk["may"]} may
+ */
+export async function salesView(http, may) {
   /** @param {Sale & {unavailable?: boolean}} sale */
   const row = (sale) => [
     [
@@ -91,28 +94,25 @@ export async function salesView(http) {
       "header",
       { class: "heading" },
       h("h2", {}, "Sales"),
-      h(
-        "div",
-        { class: "tools" },
-        show,
-        smallButton("New sale", () => id.focus()),
-      ),
+      h("div", { class: "tools" }, show, may("admin") && smallButton("New sale", () => id.focus())),
     ),
     list,
-    h("section", { class: "card stack" }, h("h3", {}, "New sale"), fresh),
+    may("admin") && h("section", { class: "card stack" }, h("h3", {}, "New sale"), fresh),
   ];
 }
 
 /** @param {Desk} desk */
-export function termsView({ http, sale, api }) {
+export function termsView({ http, sale, api, may, redrawHeading }) {
   const saved = h("p", { class: "note", role: "status", "data-tone": "good" });
   /** @param {Put} put */
   const save = async (put) => {
     saved.textContent = "";
     await put({ http, api });
     saved.textContent = "Saved.";
+    redrawHeading();
   };
-  return [h("section", { class: "card stack" }, termsForm(sale, "Save terms", save), saved)];
+  const terms = h("fieldset", { disabled: !may("admin") }, termsForm(sale, "Save terms", save));
+  return [h("section", { class: "card stack" }, terms, saved)];
 }
 
 /** @param {Desk} desk of a draft */
@@ -178,6 +178,11 @@ function asText(sale) {
     default_limit: sale.default_limit === undefined ? "" : money.plain(sale.default_limit),
     soft_close_ms: `${sale.soft_close_ms / 1000}`,
     tax_bps: `${sale.tax_bps / 100}`,
+    tax_codes: sale.tax_codes
+      .map(
+        ({ code, hammer_bps, premium_bps }) => `${code} ${hammer_bps / 100} ${premium_bps / 100}`,
+      )
+      .join("\n"),
     premium: bands(sale.premium.map(({ from, bps }) => [from, bps / 100])),
     increments: bands(steps.map(({ from, step }) => [from, money.plain(step)])),
   };
@@ -206,6 +211,17 @@ function readBands(text, digits, currency) {
       const [value, from = "0"] = line.split(/from/i);
       return { value, from: parseDecimal(from, digits, currency) };
     });
+}
+
+/** @param {string} text with one to a line, such as "import 5 20" */
+function readTaxCodes(text) {
+  const lines = text.split("\n").map((line) => line.trim());
+  return lines.filter(Boolean).map((line) => {
+    const [, code, hammer, premium] = /^(.+?)\s+([\d.,]+ ?%?)\s+([\d.,]+ ?%?)$/.exec(line) ?? [];
+    if (!code)
+      throw new Error(`“${line}” is not a tax code and two rates. Write it like import 5 20`);
+    return { code, hammer_bps: parsePercent(hammer), premium_bps: parsePercent(premium) };
+  });
 }
 
 /**
@@ -240,6 +256,7 @@ function termsForm(sale, verb, save, first) {
   const softClose = h("input", { inputmode: "decimal", required: true, value: 120 });
   const tax = h("input", { inputmode: "decimal", required: true, value: 0 });
   const premium = h("textarea", { rows: 2 });
+  const taxCodes = h("textarea", { rows: 2 });
   const increments = h("textarea", { rows: 2 });
 
   /** @param {number} digits of the currency */
@@ -275,6 +292,7 @@ function termsForm(sale, verb, save, first) {
     ],
     soft_close_ms: [softClose, () => parseDecimal(softClose.value, 3)],
     tax_bps: [tax, () => parsePercent(tax.value)],
+    tax_codes: [taxCodes, () => readTaxCodes(taxCodes.value)],
     premium: [premium, readPremium],
     increments: [increments, readIncrements],
   };
@@ -336,6 +354,11 @@ function termsForm(sale, verb, save, first) {
     field("Soft close, in seconds", softClose, "A late bid leaves this long. 0 is a hard close."),
     field("Tax on the premium, in %", tax),
     field("Buyer's premium, in %", premium, "One tier a line: “25”, then “20 from 450000”."),
+    field(
+      "Tax codes",
+      taxCodes,
+      "One a line, with its rates in % on hammer and premium: “import 5 20”.",
+    ),
     field(
       "Increments",
       increments,

@@ -6,6 +6,11 @@ import { leavesDoubt, newKey } from "../client/http.js";
 const ATTEMPTS = 4;
 const PROBE_MS = 2000;
 const SILENCE_MS = 8000;
+const TOO_LARGE = {
+  code: "too_large",
+  detail:
+    "The file is too large for a proxy in front of the gateway. Split it, or have that limit raised",
+};
 const UNANSWERED = {
   code: "outcome_unknown",
   detail: "No gateway answered. Check the file again to see what the sale has now",
@@ -67,7 +72,8 @@ function attempt(gateway, target, headers, file, onSent) {
       clearInterval(probes);
       over.abort();
       const { status, response } = request;
-      resolve(response ? { status, answer: response } : { status: 503, answer: UNANSWERED });
+      const answer = response ?? (status === 413 && TOO_LARGE);
+      resolve(answer ? { status, answer } : { status: 503, answer: UNANSWERED });
     };
     request.send(file);
   });

@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 
-/** An event's {@code changes}. The fields of terms and lots have their public names in the schema. */
+/**
+ * An event's {@code changes}. The fields of terms and lots have their public names in the schema.
+ */
 final class DifferenceJson {
   private DifferenceJson() {}
 

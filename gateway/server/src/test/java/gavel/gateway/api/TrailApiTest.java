@@ -19,7 +19,11 @@ class TrailApiTest extends HouseFixture {
 
     String terms = "{'title':'Evening','currency':'GBP','kind':'live',";
     put(SALE, admin, terms + "'registration':'approval'}").is(200);
-    put(SALE, admin, terms + "'registration':'open','premium':[{'from':0,'bps':2500}],'default_limit':0}").is(200);
+    put(
+            SALE,
+            admin,
+            terms + "'registration':'open','premium':[{'from':0,'bps':2500}],'default_limit':0}")
+        .is(200);
     assertThat(last(SALE + "/history").get("changes").toString().replace('"', '\''))
         .isEqualTo(
             "[{'field':'registration','from':'approval','to':'open'},"

@@ -20,11 +20,16 @@ final class Differences {
 
   static Difference.Builder of(SaleTerms before, SaleTerms after) {
     var found = Difference.newBuilder();
-    return compare(before, after, found.getTermsBeforeBuilder(), found.getTermsAfterBuilder(), found);
+    return compare(
+        before, after, found.getTermsBeforeBuilder(), found.getTermsAfterBuilder(), found);
   }
 
   private static Difference.Builder compare(
-      Message before, Message after, Message.Builder from, Message.Builder to, Difference.Builder found) {
+      Message before,
+      Message after,
+      Message.Builder from,
+      Message.Builder to,
+      Difference.Builder found) {
     for (var field : before.getDescriptorForType().getFields()) {
       boolean had = field.isRepeated() || before.hasField(field);
       boolean has = field.isRepeated() || after.hasField(field);

@@ -239,7 +239,11 @@ public final class Queries {
     }
     var page = new Page<Event>(query);
     var timeline = lot == null ? workingSet.history.of(sale) : workingSet.history.of(sale, lot);
-    timeline.read(after, event -> page.add(Long.toString(event.getSequence()), query.getNames() ? named(sale, event) : event));
+    timeline.read(
+        after,
+        event ->
+            page.add(
+                Long.toString(event.getSequence()), query.getNames() ? named(sale, event) : event));
     return Result.newBuilder()
         .setHistory(EventPage.newBuilder().addAllEvents(page.items).setNext(page.next()))
         .build();

@@ -1,0 +1,28 @@
+import { path, Problem } from "../client/http.js";
+import { lotNumber, outcome } from "./words.js";
+
+/** @import { Http } from "../client/http.js" */
+
+/** @type {Record<string, string>} */
+const FATES = {
+  sold: "was sold",
+  passed: "was passed",
+  withdrawn: "was withdrawn",
+  void: "was voided",
+  cancelled: "was sold, and its sale cancelled",
+};
+
+/**
+ * Throws what a command of staff's failed with. If its lot had closed, it says how.
+ * @param {Http} http
+ * @param {{sale: string, lot: string}} lot
+ * @param {unknown} error
+ * @returns {Promise<never>}
+ */
+export async function sayHowItClosed(http, { sale, lot }, error) {
+  if (!(error instanceof Problem && error.code === "closed")) throw error;
+  const entry = await http.get(path`/v1/sales/${sale}/lots/${lot}/entry`).catch(() => ({ lot }));
+  const fate = FATES[outcome(entry, entry)] ?? "has closed";
+  const again = entry.reoffered_as ? `, and is offered again as lot ${entry.reoffered_as}` : "";
+  throw new Problem({ ...error.body, detail: `Lot ${lotNumber(entry)} ${fate}${again}` });
+}
