@@ -40,6 +40,8 @@ This is one run on three cores of a busy machine, with the archive on and the no
 | Alone | 49 ms | 53 ms | 58 ms |
 | Beside the hung receiver | 49 ms | 51 ms | 63 ms |
 
+A recovery that goes back to before the switch learns of it from the books: see [hand-overs](hand-overs.md).
+
 ## Erasure
 
 Stored answers are filed by key, and not by whom they name. An index would miss those of 0.4.0, so the owner reads them, 1,000 rows to an entry, in the sales that know the bidder.
@@ -80,7 +82,6 @@ These are drills of `testing/house-drills/run`, which was written apart from the
 
 - Every ledger's copy of the directory has every house's changes, and none is ever dropped. Bidders are changed one request at a time.
 - A node finds a house's shards by reading that house's sales once, on its own thread. That was not timed for a house with 100,000 sales.
-- A backup from before a house gave its own receiver knows nothing of that receiver, so the restore does not ask for its bookings. The operator must know to bring them.
 - After a recovery from bookings, one house's missing export holds every house's sales in the recovered shards.
 
 **Tests.** `HouseApiTest`, `HouseNetworksTest`, `HouseSinksTest`, `RehearsalGuardTest`, `HouseIT`, and the simulator's `HOUSE_BAR` and `ONE_SETTLEMENT`.

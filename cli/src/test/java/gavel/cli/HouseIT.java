@@ -3,10 +3,13 @@ package gavel.cli;
 import static gavel.cli.Run.gavel;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.accounts.Bookings;
+import gavel.ledger.settlement.Marks;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -75,7 +78,6 @@ class HouseIT {
     assertThat(north.sendJson("PUT", "/v1/house", inner).status()).isEqualTo(400);
 
     // Enough sales that one shares North's shard, and enough lots to fill any shared window.
-    souths.hangs = true;
     int shard = shardOf(north, "n");
     String shared;
     int sales = 0;
@@ -83,13 +85,16 @@ class HouseIT {
       shared = "s" + ++sales;
       open(south, shared, 300);
     } while (shardOf(south, shared) != shard);
-    for (int lot = 1; lot <= 300; lot++) {
+    withdraw(south, shared, 1);
+    await(() -> lotsOf(souths).size() == 1);
+    souths.hangs = true;
+    for (int lot = 2; lot <= 300; lot++) {
       withdraw(south, shared, lot);
     }
     await(() -> souths.hung.get() >= 256);
     withdraw(north, "n", 2);
     await(() -> lotsOf(norths).equals(List.of("2")));
-    assertThat(souths.bodies()).isEmpty();
+    assertThat(lotsOf(souths)).containsExactly("1");
     souths.mend();
     await(() -> lotsOf(souths).size() == 300);
 
@@ -121,6 +126,58 @@ class HouseIT {
     JsonNode after = north.get("/v1/events?after=" + closed.get("next").asString()).body();
     assertThat(after.findValuesAsString("type")).containsExactly("history_lost");
     await(() -> crm.bodies().contains(after.at("/events/0").toString()));
+  }
+
+  @Test
+  void aRestoreFromBeforeAHousesSystemsAsksForTheirBookingsAndChargesNoOtherReceiver()
+      throws Exception {
+    open(north, "n", 3);
+    Path beforeBoth = temp.resolve("before-both");
+    gavel("backup", beforeBoth, "--dir", dir).succeeded();
+    settleWith(north, souths);
+    withdraw(north, "n", 1);
+    await(() -> lotsOf(souths).size() == 1);
+    Instant between = Instant.now();
+    Path beforeSecond = temp.resolve("before-second");
+    gavel("backup", beforeSecond, "--dir", dir).succeeded();
+    settleWith(north, norths);
+    withdraw(north, "n", 2);
+    await(() -> lotsOf(norths).size() == 1);
+    LocalCluster.stop(folder, "gateway-1");
+    LocalCluster.stop(folder, "ledger-1");
+    Files.move(folder.dataDir("ledger-1"), temp.resolve("lost"));
+
+    String wanted = "--house-bookings north=PATH";
+    String first = export("north", souths);
+    gavel("restore", beforeBoth, "--dir", dir).failedWithOneLine(wanted);
+    gavel("restore", beforeSecond, "--dir", dir, first).failedWithOneLine(wanted);
+    gavel("restore", "--archive", dir.resolve("archive"), "--until", between, "--dir", dir, first)
+        .failedWithOneLine(wanted);
+
+    gavel("restore", beforeBoth, "--dir", dir, first, export("north", norths)).succeeded();
+    gavel("up", "--dir", dir, "--detach").succeeded();
+    assertThat(failure("/v1/house")).contains("lost the address");
+    assertThat(north.api().get("/v1/sales/n/lots/2").status()).isEqualTo(503);
+    settleWith(north, norths);
+    // One mark is for shard 0, and one for each other.
+    int marks =
+        JsonMapper.shared()
+            .readTree(gavel("status", "--dir", dir, "--json").out())
+            .get("shards")
+            .size();
+    await(
+        () ->
+            norths.bodies().stream().filter(it -> it.matches(".*\"rcv_[0-9].*")).count() == marks);
+    gavel("vouch", "--dir", dir, first, export("north", norths)).succeeded();
+
+    withdraw(north, "n", 3);
+    await(() -> lotsOf(norths).size() == 2);
+    assertThat(north.get("/v1/sales/n/lots").body().findValuesAsString("status"))
+        .filteredOn("withdrawn"::equals)
+        .hasSize(3);
+    assertThat(lotsOf(souths)).containsExactly("1");
+    assertThat(lotsOf(norths)).containsExactly("2", "3");
+    assertThat(Bookings.read(folder.dataDir("accounts"))).isNotEmpty().allMatch(Marks::isMark);
   }
 
   @Test

@@ -227,7 +227,8 @@ final class ArchiveRestore {
     RestorePlan.Builder plan =
         holdings.plan(nodes, replicas, known, Instant.now(), new SecureRandom());
     if (books != null) {
-      plan.addAllBookings(books.bookings());
+      options.shortfall.checkHouses(books);
+      plan.addAllBookings(books.toRestore());
       options.shortfall.toConfirm(books).ifPresent(plan::setToConfirm);
     }
     return plan;

@@ -3,6 +3,7 @@ package gavel.cli.operator;
 import gavel.accounts.Bookings;
 import gavel.cli.ClusterFile;
 import gavel.cli.ClusterFolder;
+import gavel.ledger.settlement.HandOver;
 import gavel.ledger.settlement.Marks;
 import gavel.protocol.Epoch;
 import gavel.protocol.auction.Settlement;
@@ -10,12 +11,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What the accounts system knows, for a restore or a vouch.
  *
  * @param bookings oldest first
- * @param marks those of recoveries, which are not among the bookings
+ * @param marks those of recoveries and hand-overs, which are not among the bookings
+ * @param unexported the hand-overs to receivers whose bookings these lack
  * @param lastEpoch the latest from which it has heard
  * @param bundled whether they are the bundled receiver's, which can confirm that it has no more
  * @param size how many bookings and marks the cluster's receiver has
@@ -24,6 +27,7 @@ import java.util.List;
 record ExportedBooks(
     List<Settlement> bookings,
     List<Settlement> marks,
+    List<HandOver> unexported,
     long lastEpoch,
     boolean bundled,
     int size,
@@ -36,13 +40,21 @@ record ExportedBooks(
     List<Settlement> bookings = Bookings.read(source);
     long sequence = bookings.isEmpty() ? 0 : bookings.getLast().getSequence();
     long lastEpoch = Epoch.of(Math.max(sequence, Bookings.highestToken(source)));
+    List<Settlement> marks = bookings.stream().filter(Marks::isMark).toList();
     return new ExportedBooks(
         bookings.stream().filter(booking -> !Marks.isMark(booking)).toList(),
-        bookings.stream().filter(Marks::isMark).toList(),
+        marks,
+        HandOver.among(marks),
         lastEpoch,
         Files.isDirectory(source),
         bookings.size(),
         Bookings.digest(source, bookings.size()));
+  }
+
+  /** What a restore must take: the hand-overs' marks, and then the bookings. */
+  List<Settlement> toRestore() {
+    return Stream.concat(HandOver.among(marks).stream().map(HandOver::mark), bookings.stream())
+        .toList();
   }
 
   /** Where a local cluster's receiver keeps them. */

@@ -24,9 +24,11 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.zip.GZIPInputStream;
@@ -65,6 +67,7 @@ final class FileRestore {
 
   void restore(Path into, String node, Path bookedAt) throws IOException {
     ExportedBooks books = houses.readWith(bookedAt);
+    shortfall.checkHouses(books);
     List<Settlement> booked = books.bookings();
     long known = Math.max(afterEpoch, Math.max(books.lastEpoch(), notedEpoch()));
     try (var disk = new RestoredFolder(into, node)) {
@@ -81,9 +84,10 @@ final class FileRestore {
       backup.facts.replaceAll(this::withReplicas);
       digest(() -> restore.begin(epoch, Instant.now(), backup.facts, workspace::breathe));
       int unknown = 0;
-      for (Settlement booking : booked) {
+      Set<String> said = new HashSet<>();
+      for (Settlement booking : books.toRestore()) {
         Optional<String> remark = restore.reconcile(booking);
-        remark.ifPresent(out::println);
+        remark.filter(said::add).ifPresent(out::println);
         if (remark.filter(it -> it.startsWith(Restore.NOT_RESTORED)).isPresent()) {
           unknown++;
         }

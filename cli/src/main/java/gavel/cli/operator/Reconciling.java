@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toList;
 
 import gavel.cli.CommandFailure;
 import gavel.directory.Vouching;
+import gavel.ledger.settlement.HandOver;
 import gavel.ledger.settlement.Marks;
 import gavel.protocol.auction.Settlement;
 import gavel.protocol.directory.Answer;
@@ -103,6 +104,10 @@ final class Reconciling {
 
   /** Then tells each shard that was waiting for the bookings that it has had all of its own. */
   private Set<Integer> give(ExportedBooks books) throws InterruptedException {
+    for (HandOver each : HandOver.among(books.marks())) {
+      owners.askDirectory(Ask.newBuilder().setChangeHouse(each.asLostAddress()).build());
+    }
+    shortfall.checkHouses(books);
     List<Settlement> bookings = books.bookings();
     Survey survey = ledgers.survey();
     long epoch = Vouching.lastEpoch(survey.statuses());

@@ -1,10 +1,12 @@
 package gavel.cli.operator;
 
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toSet;
 
 import gavel.cli.CommandFailure;
+import gavel.ledger.settlement.HandOver;
 import gavel.protocol.auction.BooksGiven;
 import gavel.protocol.auction.Settlement;
 import java.security.SecureRandom;
@@ -33,6 +35,24 @@ final class Shortfall {
             .setDigest(books.digest())
             .setByMark(!books.bundled());
     return accepted ? Optional.empty() : Optional.of(given.build());
+  }
+
+  /** The ledgers may know nothing of a house's receiver, but the cluster's books name each one. */
+  void checkHouses(ExportedBooks books) {
+    if (!books.unexported().isEmpty() && !accepted) {
+      throw new CommandFailure(
+          ("the bookings lack what houses' own accounts systems have booked. Give %s. If there is no"
+                  + " such export, give --incomplete-bookings")
+              .formatted(
+                  books.unexported().stream()
+                      .map(Shortfall::optionFor)
+                      .collect(joining(", and "))));
+    }
+  }
+
+  private static String optionFor(HandOver to) {
+    return "--house-bookings %s=PATH from the one that has the mark %s"
+        .formatted(to.house(), to.mark().getId());
   }
 
   /** {@code settledLots} has, by sale, how many lots are known to have been booked. */

@@ -2204,7 +2204,7 @@ components:
           required: [url]
           additionalProperties: false
           properties:
-            url: {type: string}
+            url: {type: [string, "null"], description: Null if a recovery has lost it.}
             secret: {type: string, description: Only in the answer to a PUT.}
             failure: {type: [string, "null"], description: Why settlements are not being booked.}
     WebhookSettings:

@@ -190,7 +190,7 @@ public final class AuctionMachine implements StateMachine {
     Result result;
     try {
       Query asked = Query.parseFrom(query);
-      boolean withheld = awaitsBooks() && (asked.getKind() != Query.Kind.SALE || isList(asked));
+      boolean withheld = awaitsBooks() && !showsNoLot(asked);
       result = withheld ? Reconciliation.AWAITING_BOOKS : queries.answer(asked);
     } catch (InvalidProtocolBufferException _) {
       result = Code.INVALID.result("the query cannot be decoded");
@@ -210,6 +210,11 @@ public final class AuctionMachine implements StateMachine {
   /** The answer for which {@link #isUndecided} holds. */
   public static ByteString undecided() {
     return OnlineBids.UNDECIDED;
+  }
+
+  private static boolean showsNoLot(Query query) {
+    return query.getKind() == Query.Kind.HOUSE
+        || (query.getKind() == Query.Kind.SALE && !isList(query));
   }
 
   /** Whether a query may read many records. */

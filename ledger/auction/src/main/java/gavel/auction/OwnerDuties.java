@@ -70,7 +70,12 @@ final class OwnerDuties {
         positions.note(command.getSettled());
       }
       case REFUSED -> pendingSettlements.refused(command.getRefused());
-      case RESENDING -> positions.resending(command.getResending());
+      case RESENDING -> {
+        positions.resending(command.getResending());
+        if (command.getResending()) {
+          workingSet.houses.forgetHandOvers();
+        }
+      }
       case FENCE_DOUBTED -> disputes.fenceDoubted(command.getFenceDoubted());
       case FENCE_SHOWN -> disputes.fenceShown(command.getFenceShown());
       case RESTORED -> {
@@ -78,6 +83,7 @@ final class OwnerDuties {
         if (epoch > shard.state.getEpoch() && epoch <= Epoch.MAX) {
           shard.recordRestore(epoch);
           positions.forget();
+          workingSet.houses.forgetHandOvers();
         }
       }
       case BOOKED -> {

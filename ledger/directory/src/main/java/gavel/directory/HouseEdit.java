@@ -1,5 +1,6 @@
 package gavel.directory;
 
+import gavel.protocol.LostAddress;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Fact;
 import gavel.protocol.house.Endpoint;
@@ -27,11 +28,11 @@ public record HouseEdit(HouseRecords records, HouseChange asked) {
       // A restore gives back what was recorded.
       return records.underKeyOf(asked) == null ? Fact.newBuilder().setHouseChange(asked) : null;
     }
-    if (records.underKeyOf(asked) != null || refusal() != null) {
+    if (records.underKeyOf(asked) != null || refusal() != null || losesNothing()) {
       return null;
     }
     HouseChange last = Objects.requireNonNullElse(last(), HouseChange.getDefaultInstance());
-    long next = records.revision(asked.getHouse()) + 1;
+    long next = Math.max(records.revision(asked.getHouse()), asked.getAccounts().getRevision()) + 1;
     var change =
         asked.toBuilder()
             .clearBasedOn()
@@ -53,6 +54,9 @@ public record HouseEdit(HouseRecords records, HouseChange asked) {
     if (first != null) {
       return Answer.newBuilder().setHouse(records.page(asked.getHouse(), List.of(first))).build();
     }
+    if (losesNothing()) {
+      return Answer.getDefaultInstance();
+    }
     String refusal = refusal();
     return refusal == null
         ? ControlAnswers.unavailable("the change is not in this copy yet")
@@ -61,6 +65,12 @@ public record HouseEdit(HouseRecords records, HouseChange asked) {
 
   private @Nullable HouseChange last() {
     return records.last(asked);
+  }
+
+  /** Whether a recovery tells of an address that is recorded, or has since been replaced. */
+  private boolean losesNothing() {
+    return LostAddress.is(asked.getAccounts())
+        && records.hasAccountsSince(asked.getHouse(), asked.getAccounts().getRevision());
   }
 
   private @Nullable String refusal() {
@@ -87,8 +97,11 @@ public record HouseEdit(HouseRecords records, HouseChange asked) {
 
   private static Endpoint merged(Endpoint last, Endpoint asked, long stamp) {
     var next = last.toBuilder().setUrl(asked.getUrl());
+    if (last.getSince() == 0) {
+      next.setSince(LostAddress.is(asked) ? asked.getSince() : stamp);
+    }
     if (last.getSecret().isEmpty()) {
-      next.setSecret(asked.getSecret()).setSince(stamp);
+      next.setSecret(asked.getSecret());
     } else if (asked.getNewSecret()) {
       next.setSecret(asked.getSecret())
           .setFormerSecret(last.getSecret())

@@ -85,6 +85,12 @@ public final class HouseRecords {
     return all;
   }
 
+  /** Whether the house's accounts system was last changed in this revision, or a later one. */
+  public boolean hasAccountsSince(String house, long revision) {
+    HouseChange last = find(subjectKey(house, ACCOUNTS, ""));
+    return last != null && last.getRevision() >= revision;
+  }
+
   public HousePage read(ReadHouse read) {
     String house = read.getHouse();
     ReadHouse.Page asked = read.hasBidders() ? read.getBidders() : read.getHistory();

@@ -151,7 +151,7 @@ public final class LedgerNode implements Link.Listener {
             () -> agent().restoredByMark(),
             () -> agent().houses(),
             rehearsalGuard,
-            replica -> archiver().settleable(replica),
+            replica -> archiver().archived(replica),
             replica -> archiver().mayCallReceiver(replica),
             accounts);
     replicas = new Replicas(services, recovered);

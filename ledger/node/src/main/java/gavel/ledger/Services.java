@@ -2,6 +2,7 @@ package gavel.ledger;
 
 import gavel.auction.state.Cache;
 import gavel.directory.HouseRecords;
+import gavel.ledger.archive.Archived;
 import gavel.ledger.closing.WallClocks;
 import gavel.ledger.disk.Keyspaces;
 import gavel.ledger.disk.WalWriter;
@@ -18,12 +19,12 @@ import gavel.ledger.requests.ReadTurns;
 import gavel.ports.HouseCalls;
 import gavel.ports.Loop;
 import gavel.ports.SettlementSink;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 
 /** What all the replicas on a node share. */
@@ -49,6 +50,6 @@ public record Services(
     LongSupplier restoredByMark,
     Supplier<HouseRecords> houseRecords,
     HouseCalls houseCalls,
-    ToLongFunction<Replica> settleable,
+    Function<Replica, Archived> archived,
     Predicate<Replica> mayCallReceiver,
     SettlementSink accounts) {}

@@ -1,5 +1,6 @@
 package gavel.simulator;
 
+import gavel.ledger.settlement.Marks;
 import gavel.ports.HouseCalls;
 import gavel.ports.HouseCalls.Delivery;
 import gavel.ports.HouseCalls.Target;
@@ -7,8 +8,10 @@ import gavel.ports.SettlementSink;
 import gavel.protocol.auction.FeedEvent;
 import gavel.protocol.auction.Settlement;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +21,8 @@ final class HouseSystems {
   private final World world;
   private final Receiver receiver;
   private final Map<String, Boolean> sentToOwn = new HashMap<>();
+  private final Set<Settlement> markedOwn = new HashSet<>();
+  private final Set<Settlement> handedOver = new HashSet<>();
   private final Map<String, NavigableMap<Long, FeedEvent>> posted = new HashMap<>();
 
   HouseSystems(World world, Receiver receiver) {
@@ -34,6 +39,26 @@ final class HouseSystems {
   SettlementSink accounts(String node, boolean own) {
     return (shard, token, _, body, done) -> {
       Settlement sent = Messages.parse(Settlement.parser(), body);
+      if (Marks.isMark(sent)) {
+        Check.ONE_SETTLEMENT.require(
+            own || markedOwn.contains(sent),
+            () -> "handed over to a receiver that has not booked " + sent);
+        receiver.deliver(
+            node,
+            shard,
+            token,
+            body,
+            outcome -> {
+              if (outcome == SettlementSink.Outcome.BOOKED) {
+                (own ? markedOwn : handedOver).add(sent);
+              }
+              done.accept(outcome);
+            });
+        return;
+      }
+      Check.ONE_SETTLEMENT.require(
+          !own || !handedOver.isEmpty(),
+          () -> "the cluster's books show nothing of the receiver of " + sent);
       String charge = sent.getAdjusts().isEmpty() ? sent.getId() : sent.getAdjusts();
       Check.ONE_SETTLEMENT.require(
           sentToOwn.computeIfAbsent(charge, _ -> own) == own,

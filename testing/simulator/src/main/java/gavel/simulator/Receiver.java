@@ -1,6 +1,7 @@
 package gavel.simulator;
 
 import com.google.protobuf.ByteString;
+import gavel.ledger.settlement.Marks;
 import gavel.ports.SettlementSink.Outcome;
 import gavel.protocol.auction.Settlement;
 import java.util.HashMap;
@@ -27,6 +28,7 @@ final class Receiver {
   private final World world;
   private final Evidence evidence;
   private final Map<String, Settlement> booked = new LinkedHashMap<>();
+  private final Map<String, Settlement> marks = new HashMap<>();
   private final Map<Lot, Settlement> standing = new HashMap<>();
   private final Map<Lot, Settlement> byLot = new LinkedHashMap<>();
   private final Map<Integer, Long> tokens = new HashMap<>();
@@ -68,6 +70,12 @@ final class Receiver {
   private Outcome book(String node, int shard, long token, ByteString body) {
     Settlement settlement = Messages.parse(Settlement.parser(), body);
     long highest = tokens.merge(shard, token, Math::max);
+    if (Marks.isMark(settlement)) {
+      Check.ONE_SETTLEMENT.require(
+          marks.computeIfAbsent(settlement.getId(), _ -> settlement).equals(settlement),
+          () -> "two bodies for the mark " + settlement);
+      return token < highest ? Outcome.FENCED : Outcome.BOOKED;
+    }
     Settlement known = booked.get(settlement.getId());
     if (known != null) {
       Check.ONE_SETTLEMENT.require(

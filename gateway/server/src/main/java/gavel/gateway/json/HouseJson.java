@@ -1,5 +1,6 @@
 package gavel.gateway.json;
 
+import gavel.protocol.LostAddress;
 import gavel.protocol.house.Endpoint;
 import gavel.protocol.house.HouseBidder;
 import gavel.protocol.house.HouseChange;
@@ -21,11 +22,13 @@ public final class HouseJson {
             in -> in.text("url", accounts.getUrl()).text("secret", accounts.getSecret()));
   }
 
-  /** {@code last} has no URL if the house settles with the cluster's receiver. */
+  /** {@code last} has no accounts if the house settles with the cluster's receiver. */
   public static void house(JsonWriter out, HouseChange last, List<HouseProgress> shards) {
     out.text("house", last.getHouse()).number("revision", last.getRevision());
     String url = last.getAccounts().getUrl();
-    if (url.isEmpty()) {
+    if (LostAddress.is(last.getAccounts())) {
+      out.nested("accounts", in -> in.text("url", null).text("failure", LostAddress.ADVICE));
+    } else if (url.isEmpty()) {
       out.text("accounts", null);
     } else {
       String failure = anyOf(shards.stream().map(HouseProgress::getAccountsFailure));

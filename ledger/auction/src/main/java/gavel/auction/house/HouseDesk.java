@@ -50,6 +50,7 @@ public final class HouseDesk {
       case COPY -> houses.copy(command.getCopy().getChangesList());
       case ERASE_STEP -> erasures.step(command.getEraseStep());
       case REPORT -> houses.note(command.getReport());
+      case HANDED_OVER -> houses.note(command.getHandedOver());
       case BODY_NOT_SET -> {}
     }
   }

@@ -132,6 +132,22 @@ public final class Houses {
     save(report.getHouse(), next);
   }
 
+  public void note(HouseCommand.HandedOver done) {
+    HouseState state = of(done.getHouse());
+    if (state.hasAccounts() && state.getAccounts().getRevision() == done.getRevision()) {
+      save(done.getHouse(), state.toBuilder().setHandedOver(true));
+    }
+  }
+
+  /** For when the cluster's receiver may have other books than those that had the marks. */
+  public void forgetHandOvers() {
+    for (String house : List.copyOf(all().keySet())) {
+      if (of(house).getHandedOver()) {
+        save(house, of(house).toBuilder().clearHandedOver());
+      }
+    }
+  }
+
   /** A new webhook is sent what follows, or all if the house came to this shard after it. */
   private void copyWebhook(String house, HouseState.Builder state, Webhook webhook) {
     for (int i = 0; i < state.getWebhooksCount(); i++) {
@@ -178,7 +194,7 @@ public final class Houses {
       state.setAccountsFrom(
           hasClosedALot(house) ? Math.max(given, shard.state.getLastClosedAt() + 1) : given);
     }
-    state.setAccounts(accounts).clearAccountsFailure();
+    state.setAccounts(accounts).clearAccountsFailure().clearHandedOver();
   }
 
   private boolean hasClosedALot(String house) {

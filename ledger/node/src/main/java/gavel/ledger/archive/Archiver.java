@@ -82,13 +82,12 @@ public final class Archiver {
     loop.every(TICK_MILLIS, this::tick);
   }
 
-  /** The shard's settlements up to this sequence may be delivered. */
-  public long settleable(Replica replica) {
+  public Archived archived(Replica replica) {
     if (!isRequired(replica)) {
-      return Long.MAX_VALUE;
+      return Archived.NOT_NEEDED;
     }
     ShardArchiver shard = shards.get(replica.shard());
-    return shard == null || !shard.isCurrent() ? 0 : shard.settleable();
+    return shard == null || !shard.isCurrent() ? Archived.NOTHING : shard.archived();
   }
 
   /** A lost cluster's call would make the receiver take the restored one for a rehearsal. */

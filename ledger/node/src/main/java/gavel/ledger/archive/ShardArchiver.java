@@ -59,7 +59,7 @@ final class ShardArchiver {
   private Mark lastCut;
   private Mark stored;
   private @Nullable Mark partlyCut;
-  private long settleable;
+  private Archived archived = Archived.NOTHING;
   private long currentAt;
   private long notedAt;
   private boolean publishing;
@@ -132,9 +132,8 @@ final class ShardArchiver {
     return succession.isOwning();
   }
 
-  /** The shard's settlements up to this sequence are archived. */
-  long settleable() {
-    return settleable;
+  Archived archived() {
+    return archived;
   }
 
   /** How old the oldest command is that a restore would lack. */
@@ -298,7 +297,10 @@ final class ShardArchiver {
 
   private void release() {
     if (hasRun() && succession.mayArchive()) {
-      settleable = Math.max(settleable, stored.settlements());
+      archived =
+          new Archived(
+              Math.max(archived.index(), stored.index()),
+              Math.max(archived.settlements(), stored.settlements()));
       currentAt = Math.max(currentAt, stored.at());
       replica.wake();
     }

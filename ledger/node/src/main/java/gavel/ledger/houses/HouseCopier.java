@@ -62,7 +62,11 @@ final class HouseCopier {
   }
 
   private static HouseChange.Builder forShard(HouseChange change) {
-    return change.toBuilder().clearBy().clearKey().clearDigest().clearReason();
+    var copy = change.toBuilder().clearBy().clearKey().clearDigest().clearReason();
+    if (change.hasAccounts()) {
+      copy.getAccountsBuilder().setRevision(change.getRevision());
+    }
+    return copy;
   }
 
   /** A house reads why its calls fail from the shards' state, through any gateway. */

@@ -7,6 +7,7 @@ import gavel.ledger.replication.Replica;
 import gavel.ledger.replication.Replicas;
 import gavel.ledger.requests.Owner;
 import gavel.ports.Link;
+import gavel.protocol.LostAddress;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Change;
 import gavel.protocol.directory.Control;
@@ -50,7 +51,8 @@ public final class HouseWork {
     HouseChange change = control.getAsk().getChangeHouse();
     Endpoint given =
         change.hasAccounts() ? change.getAccounts() : change.getWebhook().getEndpoint();
-    boolean givesUrl = change.hasAccounts() || change.getWebhook().hasEndpoint();
+    boolean givesUrl =
+        (change.hasAccounts() && !LostAddress.is(given)) || change.getWebhook().hasEndpoint();
     String refusal = givesUrl ? services.houseCalls().refusal(given.getUrl()) : null;
     if (refusal != null) {
       var answer = Answer.newBuilder().setStatus(Answer.Status.REFUSED).setDetail(refusal);

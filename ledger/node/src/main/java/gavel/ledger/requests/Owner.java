@@ -181,6 +181,10 @@ public final class Owner {
     return settler == null ? "" : settler.trouble(house);
   }
 
+  boolean knowsOfHandOvers(List<Settlement> marks) {
+    return settler != null && settler.knowsOfHandOvers(marks);
+  }
+
   boolean hasHousesMarks(List<Settlement> marks) {
     return settler != null && settler.hasHousesMarks(marks);
   }

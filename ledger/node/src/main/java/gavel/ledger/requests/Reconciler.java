@@ -69,6 +69,8 @@ public final class Reconciler {
                   status == Status.OK
                       ? Answer.newBuilder().setNext(parse(result).getLots().getNext()).build()
                       : unavailable(request, "changed its owner")));
+    } else if (!owner.knowsOfHandOvers(request.getMarksList())) {
+      reply.accept(unavailable(request, "has yet to hear of a house's accounts system"));
     } else {
       new Reconciler(auction, request, reply).log(owner);
     }

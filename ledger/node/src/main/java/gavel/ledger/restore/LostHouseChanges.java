@@ -2,6 +2,7 @@ package gavel.ledger.restore;
 
 import gavel.protocol.archive.LoadReport.HouseCopy;
 import gavel.protocol.directory.Fact;
+import gavel.protocol.house.Endpoint;
 import gavel.protocol.house.HouseChange;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -65,9 +66,14 @@ final class LostHouseChanges {
     return change.getSubjectCase() + change.getWebhook().getId() + change.getBidder().getBidder();
   }
 
-  private static boolean agree(HouseChange one, HouseChange other) {
-    return one.getAccounts().equals(other.getAccounts())
-        && one.getWebhook().equals(other.getWebhook())
-        && one.getBidder().getStatus() == other.getBidder().getStatus();
+  private static Endpoint address(HouseChange change) {
+    return change.getAccounts().toBuilder().clearRevision().build();
+  }
+
+  private static boolean agree(HouseChange recorded, HouseChange copied) {
+    return address(recorded).equals(address(copied))
+        && recorded.getRevision() >= copied.getAccounts().getRevision()
+        && recorded.getWebhook().equals(copied.getWebhook())
+        && recorded.getBidder().getStatus() == copied.getBidder().getStatus();
   }
 }

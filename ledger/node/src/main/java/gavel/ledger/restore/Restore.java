@@ -5,6 +5,7 @@ import gavel.auction.AuctionMachine;
 import gavel.auction.OwnerCommands;
 import gavel.auction.state.Cache;
 import gavel.consensus.SavedState;
+import gavel.directory.DirectoryMachine;
 import gavel.directory.Recoveries;
 import gavel.directory.Shards;
 import gavel.ledger.disk.Keyspace;
@@ -12,7 +13,10 @@ import gavel.ledger.disk.Keyspaces;
 import gavel.ledger.disk.Recovered;
 import gavel.ledger.replication.ShardState;
 import gavel.ledger.requests.Reconciler;
+import gavel.ledger.settlement.HandOver;
+import gavel.ledger.settlement.Marks;
 import gavel.protocol.Epoch;
+import gavel.protocol.LostAddress;
 import gavel.protocol.auction.BooksGiven;
 import gavel.protocol.auction.Settlement;
 import gavel.protocol.cluster.Affiliation;
@@ -61,6 +65,7 @@ public final class Restore {
   private final Deque<Integer> homes = new ArrayDeque<>();
 
   private long epoch;
+  private boolean namesHouses;
 
   /** {@code clusterId} must be newly drawn: the restored cluster is not the one that was lost. */
   public Restore(String node, String clusterId, Keyspaces keyspaces) {
@@ -140,12 +145,32 @@ public final class Restore {
         });
   }
 
-  /** Closes a lot as the accounts system booked it. Returns a remark for the operator, if any. */
+  /**
+   * Closes a lot as the accounts system booked it, or takes the mark of a {@link HandOver}. Returns
+   * a remark for the operator, if any.
+   */
   public Optional<String> reconcile(Settlement booked) {
+    if (Marks.isMark(booked)) {
+      return HandOver.in(booked).flatMap(this::reconcile);
+    }
     int shard = bySale.computeIfAbsent(booked.getSale(), _ -> place(booked));
     return votesIn(shard)
         ? Reconciler.remark(booked, apply(state(shard), OwnerCommands.booked(booked)))
         : Optional.empty();
+  }
+
+  private Optional<String> reconcile(HandOver handOver) {
+    namesHouses = true;
+    ShardState directory = state(Shards.DIRECTORY);
+    if (((DirectoryMachine) directory.machine())
+        .houses()
+        .hasAccountsSince(handOver.house(), handOver.revision())) {
+      return Optional.empty();
+    }
+    apply(
+        directory,
+        Change.newBuilder().setChangeHouse(handOver.asLostAddress()).build().toByteString());
+    return Optional.of("House %s: %s.".formatted(handOver.house(), LostAddress.ADVICE));
   }
 
   /** Gives a sale that the backup lacks the shard in which staff will find its bookings. */
@@ -180,7 +205,10 @@ public final class Restore {
   public void booksRead(Optional<BooksGiven> toConfirm) {
     ByteString command =
         toConfirm
-            .map(given -> OwnerCommands.restoreHeld(given.toBuilder().setEpoch(epoch).build()))
+            .map(
+                given ->
+                    OwnerCommands.restoreHeld(
+                        given.toBuilder().setEpoch(epoch).setNamesHouses(namesHouses).build()))
             .orElse(OwnerCommands.booksRead(epoch));
     homes.stream().filter(this::votesIn).forEach(shard -> apply(state(shard), command));
   }

@@ -9,6 +9,7 @@ import gavel.ports.HouseCalls.Target;
 import gavel.ports.SettlementSink;
 import gavel.ports.SettlementSink.Outcome;
 import gavel.protocol.Epoch;
+import gavel.protocol.LostAddress;
 import gavel.protocol.auction.BooksGiven;
 import gavel.protocol.auction.Settlement;
 import gavel.protocol.house.Endpoint;
@@ -49,13 +50,17 @@ final class HouseMarks {
   /** Whether bookings that have these marks lack nothing that any house's receiver was sent. */
   boolean areAmong(List<Settlement> marks, int shard) {
     BooksGiven given = auction.unconfirmedBooks();
-    return receivers().keySet().stream()
-        .allMatch(house -> given != null && marks.contains(Marks.of(given, shard, house)));
+    return receivers().entrySet().stream()
+        .allMatch(
+            house ->
+                given != null
+                    && !LostAddress.is(house.getValue())
+                    && marks.contains(Marks.of(given, shard, house.getKey())));
   }
 
   /** Whether the hold must go on for a house's sake. */
   boolean areAwaited(BooksGiven given) {
-    return !given.getHousesShown() && !receivers().isEmpty();
+    return !given.getHousesShown() && (given.getNamesHouses() || !receivers().isEmpty());
   }
 
   void drive(Owner owner, BooksGiven given) {
@@ -66,7 +71,7 @@ final class HouseMarks {
     receivers()
         .forEach(
             (house, endpoint) -> {
-              if (resting.add(house)) {
+              if (!LostAddress.is(endpoint) && resting.add(house)) {
                 send(owner, given, house, endpoint);
               }
             });
@@ -74,9 +79,14 @@ final class HouseMarks {
 
   /** Why the bookings cannot have every house's marks yet, or "" before that is known. */
   String trouble() {
-    Set<String> houses = receivers().keySet();
-    for (String house : houses) {
-      String obstacle = obstacles.getOrDefault(house, "");
+    SortedMap<String, Endpoint> receivers = receivers();
+    Set<String> houses = receivers.keySet();
+    for (var receiver : receivers.entrySet()) {
+      String house = receiver.getKey();
+      String obstacle =
+          LostAddress.is(receiver.getValue())
+              ? LostAddress.ADVICE
+              : obstacles.getOrDefault(house, "");
       if (!obstacle.isEmpty()) {
         return Troubles.ofHouse(house, obstacle);
       }

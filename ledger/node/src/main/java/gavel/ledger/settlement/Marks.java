@@ -18,7 +18,7 @@ public final class Marks {
   public static final String AWAITS_EXPORT =
       "the receiver has shut the lost owners out, but the bookings were exported before that";
 
-  private static final String PREFIX = "rcv_";
+  static final String PREFIX = "rcv_";
 
   private Marks() {}
 
@@ -51,7 +51,7 @@ public final class Marks {
     return mark.getId().endsWith(tag(house));
   }
 
-  private static String tag(String house) {
+  static String tag(String house) {
     return "_h" + HexFormat.of().formatHex(Records.sha256(house.getBytes(UTF_8)), 0, 8);
   }
 

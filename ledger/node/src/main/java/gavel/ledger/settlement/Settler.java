@@ -10,6 +10,7 @@ import gavel.ledger.requests.Owner;
 import gavel.ports.HouseCalls;
 import gavel.ports.SettlementSink;
 import gavel.ports.SettlementSink.Outcome;
+import gavel.protocol.LostAddress;
 import gavel.protocol.auction.Settlement;
 import gavel.protocol.house.Endpoint;
 import gavel.protocol.wire.Reply.Status;
@@ -37,6 +38,7 @@ public final class Settler {
   private final Clearance clearance;
   private final BooksWatch books;
   private final FenceProbe fenceProbe;
+  private final HandOvers handOvers;
   private List<Long> booked = new ArrayList<>();
   private boolean confirming;
   private boolean logging;
@@ -56,6 +58,7 @@ public final class Settler {
     books = new BooksWatch(clearance, services, replica::wallTime);
     booksCheck = new BooksCheck(auction, services, replica::wallTime, books);
     fenceProbe = new FenceProbe(clearance, services, replica::wallTime);
+    handOvers = new HandOvers(auction.houses(), replica, services, books);
   }
 
   private Outbox outbox(String house) {
@@ -89,7 +92,7 @@ public final class Settler {
     followHouses();
     if (auction.lastSettlement() > settleable) {
       long archived =
-          Math.min(auction.lastSettlement(), services.settleable().applyAsLong(replica));
+          Math.min(auction.lastSettlement(), services.archived().apply(replica).settlements());
       if (archived > settleable) {
         settleable = archived;
         outboxes.values().forEach(outbox -> outbox.window().created());
@@ -137,6 +140,7 @@ public final class Settler {
       auction.houses().all().entrySet().stream()
           .filter(house -> house.getValue().hasAccounts())
           .forEach(house -> outboxes.computeIfAbsent(house.getKey(), this::outbox));
+      outboxes.keySet().forEach(handOvers::follow);
     }
   }
 
@@ -157,11 +161,20 @@ public final class Settler {
     return booksCheck.houses.areAmong(marks, replica.shard());
   }
 
+  /** Whether this node's copy of the directory has heard of each hand-over among these marks. */
+  public boolean knowsOfHandOvers(List<Settlement> marks) {
+    return HandOver.among(marks).stream()
+        .allMatch(it -> services.houseRecords().get().hasAccountsSince(it.house(), it.revision()));
+  }
+
   /** Why one receiver is not booking: a house's own, or for "" the cluster's. Otherwise "". */
   public String trouble(String house) {
+    if (LostAddress.is(auction.houses().of(house).getAccounts())) {
+      return LostAddress.ADVICE;
+    }
     Outbox outbox = outboxes.get(house);
-    return outbox == null
-        ? ""
+    return outbox == null || !handOvers.obstacle(house).isEmpty()
+        ? handOvers.obstacle(house)
         : outbox
             .troubles()
             .describe(auction::isDelivered, sink(outbox, replica.wallTime()).lastFailure());
@@ -188,8 +201,25 @@ public final class Settler {
     return services.houseCalls().accounts(outbox.house(), HouseCalls.Target.of(accounts, time));
   }
 
-  /** Only the books of the cluster's receiver are watched. */
   private void deliver(Owner owner, Outbox outbox, Settlement settlement, long time) {
+    if (outbox.isClusters() || auction.houses().of(outbox.house()).getHandedOver()) {
+      post(owner, outbox, settlement, time);
+      return;
+    }
+    handOvers.attempt(
+        owner,
+        outbox.house(),
+        made -> {
+          if (made) {
+            deliver(owner, outbox, settlement, replica.wallTime());
+          } else {
+            delivered(owner, outbox, settlement, Outcome.FAILED);
+          }
+        });
+  }
+
+  /** Only the books of the cluster's receiver are watched. */
+  private void post(Owner owner, Outbox outbox, Settlement settlement, long time) {
     Consumer<Outcome> done = outcome -> delivered(owner, outbox, settlement, outcome);
     boolean watched = outbox.isClusters();
     sink(outbox, time)

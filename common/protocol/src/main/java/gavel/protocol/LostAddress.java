@@ -1,0 +1,16 @@
+package gavel.protocol;
+
+import gavel.protocol.house.Endpoint;
+
+/** A house is known to have its own accounts system, but a recovery has lost where that is. */
+public final class LostAddress {
+  public static final String ADVICE =
+      "a recovery has lost the address of the house's accounts system; its admin must give that"
+          + " again, with PUT /v1/house";
+
+  private LostAddress() {}
+
+  public static boolean is(Endpoint accounts) {
+    return accounts.getUrl().isEmpty() && accounts.getSince() != 0;
+  }
+}

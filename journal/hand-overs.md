@@ -1,0 +1,42 @@
+# The books name every receiver
+
+**Problem.** A recovery asked for the bookings of those houses whose receivers it knew, and it knew only what its own history had. A backup from before `PUT /v1/house`, an `--until` before it, or a vouch for
+older disks therefore opened lots again that the house had booked. This was written down as a limit, and then played on real processes. A house used two systems in turn, and each booked one of three lots:
+
+| The recovery knew | The cluster's receiver | The first system | The second |
+|---|---|---|---|
+| Neither system | **0, 1**, 2 | 0 | 1 |
+| The first | | 0, **1**, 2 | 1 |
+| Either, now | | 0 | 1, 2 |
+
+The fact has to be kept outside the history that is lost, in something that every such recovery reads.
+
+| Option | Verdict |
+|---|---|
+| Read the archive's later objects | It serves only `--until`, and not when that is used to stop short of a damaged object |
+| The receiver that is left books the hand-over | A house leaves a receiver when it is dead or mistyped, and could then never leave. The operator would also learn of one export at a time |
+| Send the cluster's receiver a copy of every charge | A house takes its own receiver so as not to depend on that one, or show it its buyers |
+| Hold every house's charges after a restore, until each says that it has no receiver | It asks every house, and believes the answer |
+| **The cluster's receiver books every hand-over** | Chosen. Every recovery that reads books reads those, and already proves them whole |
+
+## The protocol
+
+The invariant is that **a house's address is sent no settlement until the archive has the address, and both receivers have booked its hand-over.**
+
+- The house's receiver books it first. So its export shows which system it is from, and a mistyped URL never reaches the cluster's books. Two addresses of one system need one export.
+- It is made when a shard first has a settlement for the address, and not at the `PUT`. Otherwise a URL that was only tried out would be asked for its export for good.
+- It is a mark, so a receiver needs nothing new. Each shard sends the same bytes, and logs that it has. A house therefore depends on the cluster's receiver once for each `PUT` and shard, and not after a failover.
+- A resend or a restore makes them again, since the cluster's receiver may then have other books.
+
+A recovery refuses unless each hand-over in the cluster's books is also in some house's export. For one that its directory lacks, it records an address with no URL. That sends the house's closes to no receiver, and
+holds the sales like any house whose marks are missing. `--incomplete-bookings` lifts the hold, and the house's charges still wait for its admin.
+
+The mark could have carried the URL and the secret, so that no admin is needed. But the cluster's receiver would then be able to sign charges to every house.
+
+## Limits
+
+- One house's lost address holds every house's sales until its admin has given it again.
+- The books do not say when each shard switched. A lot that closed between the `PUT` and its answer, and was booked by the cluster's receiver, is taken for the house's own if a recovery loses the switch. It is not
+  charged again by the recovery, but an adjustment or a resend of it goes to the house.
+
+**Tests.** `HouseIT` has the refusals and one whole restore. `testing/house-drills/run` plays both rows above by a backup, by `--until` and by a vouch. The simulator's `ONE_SETTLEMENT` checks the order of the calls.

@@ -1,0 +1,70 @@
+package gavel.ledger.settlement;
+
+import gavel.protocol.auction.LotStatus;
+import gavel.protocol.auction.Settlement;
+import gavel.protocol.house.Endpoint;
+import gavel.protocol.house.HouseChange;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Says that a house's charges go to the address that it gave in one revision. The receiver at that
+ * address and the cluster's both book it as a mark before any charge goes there. So the cluster's
+ * books name every export that a recovery needs, and each export shows which one it is.
+ *
+ * @param since when the house first gave an address
+ */
+public record HandOver(String house, long revision, long since) {
+  private static final Pattern ID = Pattern.compile(Marks.PREFIX + "to_([0-9]{1,18})_h[0-9a-f]+");
+
+  static HandOver to(String house, Endpoint accounts) {
+    return new HandOver(house, accounts.getRevision(), accounts.getSince());
+  }
+
+  public static Optional<HandOver> in(Settlement booking) {
+    return Optional.of(ID.matcher(booking.getId()))
+        .filter(Matcher::matches)
+        .map(
+            id ->
+                new HandOver(booking.getLot(), Long.parseLong(id.group(1)), booking.getClosedAt()));
+  }
+
+  /** Oldest first. */
+  public static List<HandOver> among(List<Settlement> marks) {
+    return marks.stream()
+        .flatMap(mark -> in(mark).stream())
+        .sorted(Comparator.comparingLong(HandOver::revision))
+        .toList();
+  }
+
+  /** Every shard sends the same bytes. */
+  public Settlement mark() {
+    return Settlement.newBuilder()
+        .setId(Marks.PREFIX + "to_" + revision + Marks.tag(house))
+        .setSequence(1)
+        .setHouse("gavel")
+        .setSale("recovery")
+        .setLot(house)
+        .setOutcome(LotStatus.VOID)
+        .setCurrency("XXX")
+        .setClosedAt(since)
+        .build();
+  }
+
+  /**
+   * Tells the directory that the house has an address which it lacks, so that no other receiver is
+   * sent those charges. It changes nothing in a directory that has this revision.
+   */
+  public HouseChange asLostAddress() {
+    return HouseChange.newBuilder()
+        .setHouse(house)
+        .setBy("restore")
+        .setKey(mark().getId())
+        .setReason("the books show an address that a recovery has lost")
+        .setAccounts(Endpoint.newBuilder().setRevision(revision).setSince(since))
+        .build();
+  }
+}

@@ -1,0 +1,130 @@
+package gavel.ledger.settlement;
+
+import com.google.protobuf.ByteString;
+import gavel.auction.house.HouseDesk;
+import gavel.ledger.Services;
+import gavel.ledger.replication.Replica;
+import gavel.ledger.requests.Owner;
+import gavel.ports.HouseCalls.Target;
+import gavel.ports.SettlementSink;
+import gavel.ports.SettlementSink.Outcome;
+import gavel.protocol.LostAddress;
+import gavel.protocol.house.Endpoint;
+import gavel.protocol.house.HouseCommand;
+import gavel.protocol.wire.Reply.Status;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Makes a {@link HandOver} when a shard first has a settlement for a house's address. The address
+ * must be archived, since a restore from the archive reads no books. The house's receiver books the
+ * mark before the cluster's, or a recovery would ask for the export of a mistyped URL.
+ */
+final class HandOvers {
+  /** An address, which the log has by that index. */
+  private record Copied(long revision, long index) {}
+
+  private final HouseDesk houses;
+  private final Replica replica;
+  private final Services services;
+  private final BooksWatch books;
+
+  // By house.
+  private final Map<String, Copied> copied = new HashMap<>();
+  private final Map<String, Attempt> attempts = new HashMap<>();
+  private final Map<String, String> obstacles = new HashMap<>();
+
+  HandOvers(HouseDesk houses, Replica replica, Services services, BooksWatch books) {
+    this.houses = houses;
+    this.replica = replica;
+    this.services = services;
+    this.books = books;
+  }
+
+  /** Returns an index by which the log has the house's present address. */
+  long follow(String house) {
+    var now = new Copied(houses.of(house).getAccounts().getRevision(), replica.state().index());
+    return copied.merge(house, now, (old, _) -> old.revision == now.revision ? old : now).index;
+  }
+
+  /** Tells {@code then} whether the attempt succeeded. Calls meanwhile share that attempt. */
+  void attempt(Owner owner, String house, Consumer<Boolean> then) {
+    Attempt attempt = attempts.computeIfAbsent(house, _ -> new Attempt(owner, house));
+    attempt.waiting.add(then);
+    if (attempt.waiting.size() == 1) {
+      services.loop().execute(attempt::tellHouse);
+    }
+  }
+
+  /** Why the last attempt failed, or "". */
+  String obstacle(String house) {
+    return houses.of(house).getHandedOver() ? "" : obstacles.getOrDefault(house, "");
+  }
+
+  private final class Attempt {
+    final List<Consumer<Boolean>> waiting = new ArrayList<>();
+
+    private final Owner owner;
+    private final String house;
+    private final Endpoint address;
+
+    Attempt(Owner owner, String house) {
+      this.owner = owner;
+      this.house = house;
+      address = houses.of(house).getAccounts();
+    }
+
+    void tellHouse() {
+      if (LostAddress.is(address)) {
+        end(LostAddress.ADVICE);
+        return;
+      }
+      if (follow(house) > services.archived().apply(replica).index()) {
+        end("its settlements wait until its new address is archived");
+        return;
+      }
+      SettlementSink own =
+          services.houseCalls().accounts(house, Target.of(address, replica.wallTime()));
+      Consumer<Outcome> heard = ifBooked(own, "", this::tellCluster);
+      send(own, outcome -> services.loop().execute(() -> heard.accept(outcome)));
+    }
+
+    private void tellCluster() {
+      String waitsFor = "the cluster's receiver must first book the hand-over to this house, but ";
+      send(services.accounts(), books.hearing(ifBooked(services.accounts(), waitsFor, this::log)));
+    }
+
+    private void log() {
+      var command = HouseCommand.newBuilder();
+      command.getHandedOverBuilder().setHouse(house).setRevision(address.getRevision());
+      owner.enqueue(
+          HouseDesk.command(command),
+          (status, _) -> end(status == Status.OK ? "" : "the hand-over has yet to be logged"));
+    }
+
+    private void send(SettlementSink sink, Consumer<Outcome> done) {
+      ByteString mark = HandOver.to(house, address).mark().toByteString();
+      sink.deliver(owner.shard(), owner.fencingToken(), replica.wallTime(), mark, done);
+    }
+
+    private Consumer<Outcome> ifBooked(SettlementSink sink, String waitsFor, Runnable next) {
+      return outcome -> {
+        switch (outcome) {
+          case BOOKED -> next.run();
+          case CONFLICT -> end(waitsFor + "the receiver answers 422 to a mark");
+          case FENCED -> end(waitsFor + Troubles.FENCED);
+          case FAILED -> end(waitsFor + Troubles.failed(sink.lastFailure()));
+        }
+      };
+    }
+
+    private void end(String obstacle) {
+      attempts.remove(house);
+      obstacles.put(house, obstacle);
+      waiting.forEach(then -> then.accept(obstacle.isEmpty()));
+    }
+  }
+}
