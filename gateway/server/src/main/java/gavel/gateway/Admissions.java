@@ -22,7 +22,7 @@ final class Admissions extends ChannelInboundHandlerAdapter {
    * These go on to wait in their lanes. Left in the kernel, most of a crowd would be dropped, and
    * would try again ever more seldom while the gateway stood idle.
    */
-  private static final int FEWEST_WITH_TLS = 256;
+  private static final int WITH_TLS = 64;
 
   /** A longer interval is more likely to be a lull than a turn. */
   private static final long LONGEST_TURN_NANOS = 500_000_000;
@@ -32,12 +32,14 @@ final class Admissions extends ChannelInboundHandlerAdapter {
 
   private final ServerChannelRecvByteBufAllocator batch = new ServerChannelRecvByteBufAllocator();
   private final int fewest;
+  private final int most;
   private final LongSupplier nanos;
   private long acceptedAt;
   private long accepted;
 
   Admissions(boolean tls, LongSupplier nanos) {
-    fewest = tls ? FEWEST_WITH_TLS : FEWEST_PLAIN;
+    fewest = tls ? WITH_TLS : FEWEST_PLAIN;
+    most = tls ? WITH_TLS : Integer.MAX_VALUE;
     this.nanos = nanos;
     acceptedAt = nanos.getAsLong();
     // Otherwise Netty's epoll transport guesses after each connection that no other is waiting.
@@ -81,7 +83,7 @@ final class Admissions extends ChannelInboundHandlerAdapter {
   public void channelReadComplete(ChannelHandlerContext context) {
     long now = nanos.getAsLong();
     long turn = Math.min(now - acceptedAt, LONGEST_TURN_NANOS);
-    batch.maxMessagesPerRead(Math.max(fewest, (int) (turn / NANOS_EACH)));
+    batch.maxMessagesPerRead(Math.clamp(turn / NANOS_EACH, fewest, most));
     acceptedAt = now;
     context.fireChannelReadComplete();
   }
