@@ -316,7 +316,12 @@ public final class Gateway implements AutoCloseable {
         .childOption(
             ChannelOption.RECVBUF_ALLOCATOR,
             new AdaptiveRecvByteBufAllocator(512, 2048, READ_BYTES).maxMessagesPerRead(1))
-        .childHandler(initializer(this::arrive));
+        .childHandler(new ChannelInitializer<SocketChannel>() {
+              @Override
+              protected void initChannel(SocketChannel channel) {
+                arrive(channel);
+              }
+            });
   }
 
   private static void oust(Channel channel) {
@@ -334,20 +339,8 @@ public final class Gateway implements AutoCloseable {
     if (tls == null) {
       admit(lane, channel);
     } else {
-      lane.turnstile()
-          .whenThereIsTimeFor(
-              channel, () -> channel.pipeline().addLast(initializer(_ -> admit(lane, channel))));
+      channel.pipeline().addLast(new Newcomer(lane.turnstile(), () -> admit(lane, channel)));
     }
-  }
-
-  /** If the step fails, it closes only that connection. */
-  private static ChannelHandler initializer(Consumer<SocketChannel> step) {
-    return new ChannelInitializer<SocketChannel>() {
-      @Override
-      protected void initChannel(SocketChannel channel) {
-        step.accept(channel);
-      }
-    };
   }
 
   private void admit(Lane lane, SocketChannel channel) {
