@@ -39,6 +39,11 @@ final class PlanOptions {
       description = "The share of watchers whose phones vanish during the bids, and return.")
   private double vanishing;
 
+  @Option(
+      names = "--redials",
+      description = "Use enough workers for a gateway's watchers to dial again all at once.")
+  private boolean redials;
+
   @Option(names = "--bids", paramLabel = "N", description = "Bids to send, retries included.")
   private @Nullable Integer bids;
 
@@ -113,7 +118,7 @@ final class PlanOptions {
             approval,
             unboundedRetries,
             pieces,
-            new Arrivals(newcomers, vanishing));
+            new Arrivals(newcomers, vanishing, redials));
     require(plan.watchers() >= 0 && plan.closing() >= 0, "a count cannot be negative");
     require(plan.bids() >= 2 && plan.bidders() >= 2, "--bids and --bidders must be at least 2");
     require(plan.seconds() >= 0.1 && plan.seconds() <= 3_600, "--seconds must be from 0.1 to 3600");

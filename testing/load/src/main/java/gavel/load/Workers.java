@@ -73,6 +73,9 @@ final class Workers implements AutoCloseable {
     int biddersEach = workload.bidsOnPages() ? BIDDING_PAGES_A_WORKER : BIDDERS_A_WORKER;
     int watchersEach =
         workload.plan().clients().arePages() ? WATCHING_PAGES_A_WORKER : WATCHERS_A_WORKER;
+    if (workload.plan().arrivals().redials()) {
+      watchersEach = NEWCOMERS_A_WORKER;
+    }
     int rate =
         workload.bidsOnPages() && tls ? HANDSHAKES_A_SECOND_A_WORKER : BIDS_A_SECOND_A_WORKER;
     int bidding =

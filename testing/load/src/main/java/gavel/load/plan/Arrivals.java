@@ -5,9 +5,10 @@ package gavel.load.plan;
  *
  * @param newcomers further pages, which all join the first gateway and know no other
  * @param vanishing the share of the watchers whose phones go without a word, and then return
+ * @param redials whether a gateway's watchers may all dial again at once, as when it dies
  */
-public record Arrivals(int newcomers, double vanishing) {
-  public static final Arrivals NONE = new Arrivals(0, 0);
+public record Arrivals(int newcomers, double vanishing, boolean redials) {
+  public static final Arrivals NONE = new Arrivals(0, 0, false);
 
   /** They are spread over this time. A phone that vanishes is also away for this long. */
   public static final long MICROS = 1_000_000;

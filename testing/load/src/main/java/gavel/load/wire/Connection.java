@@ -76,7 +76,7 @@ public abstract class Connection {
 
   private void dial(InetSocketAddress address, int receiveBuffer) {
     SocketChannel channel = channel();
-    tls = reactor.secure(channel, address);
+    tls = reactor.secure(address);
     try {
       if (receiveBuffer > 0) {
         channel.setOption(StandardSocketOptions.SO_RCVBUF, receiveBuffer);
@@ -123,7 +123,7 @@ public abstract class Connection {
     try {
       ByteBuffer bytes = unsent == null ? EMPTY : unsent.flip();
       if (tls != null) {
-        full = tls.write(bytes);
+        full = tls.write(channel(), bytes);
       } else if (bytes.hasRemaining()) {
         channel().write(bytes);
         full = bytes.hasRemaining();
@@ -165,7 +165,7 @@ public abstract class Connection {
 
   private void read() throws IOException {
     reactor.direct.clear();
-    int size = tls == null ? channel().read(reactor.direct) : tls.read(reactor.direct);
+    int size = tls == null ? channel().read(reactor.direct) : tls.read(channel(), reactor.direct);
     if (size < 0) {
       throw new IOException("closed by the server");
     }

@@ -15,8 +15,11 @@ import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
 import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -48,6 +51,7 @@ public final class Reactor {
       new PriorityQueue<>(Comparator.comparingLong(Timer::due).thenComparingLong(Timer::order));
   private final ArrayDeque<Runnable> awaitingInput = new ArrayDeque<>();
   private final ArrayDeque<Runnable> awaitingRoom = new ArrayDeque<>();
+  private final Map<String, Queue<Tls>> hellos = new HashMap<>();
   private final int mostSockets;
   private final RunClock clock;
   private final long napMicros;
@@ -75,13 +79,31 @@ public final class Reactor {
   }
 
   /** TLS for a new connection, if the gateways use it. */
-  @Nullable Tls secure(SocketChannel channel, InetSocketAddress peer) {
-    return tls == null
-        ? null
-        : new Tls(
-            tls.newEngine(ByteBufAllocator.DEFAULT, peer.getHostString(), peer.getPort()),
-            channel,
-            tlsBuffer);
+  @Nullable Tls secure(InetSocketAddress peer) {
+    Queue<Tls> ready = hellos.get(peer.getHostString());
+    if (ready != null && !ready.isEmpty()) {
+      return ready.remove();
+    }
+    return tls == null ? null : newTls(tls, peer);
+  }
+
+  private Tls newTls(SslContext context, InetSocketAddress peer) {
+    return new Tls(
+        context.newEngine(ByteBufAllocator.DEFAULT, peer.getHostString(), peer.getPort()),
+        tlsBuffer);
+  }
+
+  /**
+   * Makes the keys now for two dials by each of so many pages. Real devices make theirs side by
+   * side, and one thread that made a crowd's in the same second would read nothing meanwhile.
+   */
+  public void prepareHellos(List<InetSocketAddress> peers, int pages) throws IOException {
+    for (int i = 0; tls != null && i < 2 * pages; i++) {
+      InetSocketAddress peer = peers.get(i % peers.size());
+      Tls hello = newTls(tls, peer);
+      hello.seal(Connection.EMPTY);
+      hellos.computeIfAbsent(peer.getHostString(), _ -> new ArrayDeque<>()).add(hello);
+    }
   }
 
   /**

@@ -17,19 +17,17 @@ final class Tls {
   static final int BUFFER_SIZE = Reactor.READ_SIZE / 2;
 
   private final SSLEngine engine;
-  private final SocketChannel channel;
   private final ByteBuffer shared;
   private final ArrayDeque<ByteBuffer> sealed = new ArrayDeque<>(1);
   private ByteBuffer partialRecord = Connection.EMPTY;
 
-  Tls(SSLEngine engine, SocketChannel channel, ByteBuffer shared) {
+  Tls(SSLEngine engine, ByteBuffer shared) {
     this.engine = engine;
-    this.channel = channel;
     this.shared = shared;
   }
 
   /** As {@link SocketChannel#read}, and it carries the handshake forward. */
-  int read(ByteBuffer plain) throws IOException {
+  int read(SocketChannel channel, ByteBuffer plain) throws IOException {
     if (channel.read(shared.clear().put(partialRecord)) < 0) {
       return -1;
     }
@@ -40,16 +38,14 @@ final class Tls {
     } while (runTasks() || (result.bytesConsumed() > 0 && shared.hasRemaining()));
     partialRecord = shared.hasRemaining() ? copy(shared) : Connection.EMPTY;
     if (engine.getHandshakeStatus() == NEED_WRAP) {
-      write(Connection.EMPTY);
+      write(channel, Connection.EMPTY);
     }
     return plain.position();
   }
 
   /** Takes as much as the handshake allows. Returns whether some is left for a full socket. */
-  boolean write(ByteBuffer plain) throws IOException {
-    while (engine.wrap(plain, shared.clear()).bytesProduced() > 0 || runTasks()) {
-      sealed.add(copy(shared.flip()));
-    }
+  boolean write(SocketChannel channel, ByteBuffer plain) throws IOException {
+    seal(plain);
     for (; !sealed.isEmpty(); sealed.remove()) {
       channel.write(sealed.element());
       if (sealed.element().hasRemaining()) {
@@ -57,6 +53,13 @@ final class Tls {
       }
     }
     return false;
+  }
+
+  /** Encrypts for the next write. The first call makes the handshake's keys. */
+  void seal(ByteBuffer plain) throws IOException {
+    while (engine.wrap(plain, shared.clear()).bytesProduced() > 0 || runTasks()) {
+      sealed.add(copy(shared.flip()));
+    }
   }
 
   /** Frees the native memory now, since a worker seldom collects garbage. */

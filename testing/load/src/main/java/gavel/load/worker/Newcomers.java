@@ -10,6 +10,7 @@ import gavel.load.wire.Client;
 import gavel.load.wire.Messages;
 import gavel.load.wire.Network;
 import gavel.load.wire.Reactor;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +30,8 @@ final class Newcomers implements Crowd {
   private int withToken;
   private int joined;
 
-  Newcomers(Assignment assignment, Workload workload, Reactor reactor, Messages messages) {
+  Newcomers(Assignment assignment, Workload workload, Reactor reactor, Messages messages)
+      throws IOException {
     this.workload = workload;
     Trace.Share share = assignment.share();
     var random = new SplittableRandom(-workload.plan().seed() - share.index());
@@ -39,6 +41,7 @@ final class Newcomers implements Crowd {
     for (int id = share.index(); id < workload.plan().arrivals().newcomers(); id += share.count()) {
       newcomers.add(new Newcomer("n" + id, lots));
     }
+    reactor.prepareHellos(network.gateways(), newcomers.size());
     while (asked < Math.min(Pages.JOINING_AT_ONCE, newcomers.size())) {
       askForToken();
     }

@@ -14,6 +14,7 @@ import gavel.load.wire.Messages;
 import gavel.load.wire.Messages.Message;
 import gavel.load.wire.Network;
 import gavel.load.wire.Reactor;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -49,7 +50,8 @@ final class Watchers implements Crowd {
   private int lost;
   private int staleNotices;
 
-  Watchers(Assignment assignment, Workload workload, Reactor reactor, Messages messages) {
+  Watchers(Assignment assignment, Workload workload, Reactor reactor, Messages messages)
+      throws IOException {
     this.workload = workload;
     this.reactor = reactor;
     Trace.Share share = assignment.share();
@@ -73,6 +75,9 @@ final class Watchers implements Crowd {
       double place = (share.index() + i * 0.6180339887498949 % 1) / share.count();
       int gateway = (int) (place * network.gateways().size());
       watchers.add(new Watcher(share.index() + i * share.count(), gateway));
+    }
+    if (workload.plan().arrivals().redials()) {
+      reactor.prepareHellos(network.gateways(), size);
     }
     int atOnce = workload.plan().clients().arePages() ? Pages.JOINING_AT_ONCE : CONNECTING_AT_ONCE;
     while (dialled < Math.min(atOnce, watchers.size())) {
