@@ -67,7 +67,7 @@ public final class Relay {
     for (int i = 3; i < args.length; i++) {
       String[] node = args[i].split("=");
       String address = standIns.get(node[0]);
-      InetSocketAddress listen = NettyNetwork.resolve(address);
+      InetSocketAddress listen = NettyNetwork.resolve(address).getFirst();
       var relay = new Relay(loop, secrets, node[1], standIns);
       new NettyNetwork(loop, new Identity(node[0], Link.Role.LEDGER, address, secrets))
           .listen(listen, relay.new Below());

@@ -37,5 +37,28 @@
         <include>org.reactivestreams:*</include>
       </includes>
     </dependencySet>
+    <!-- These would otherwise unpack themselves into /tmp, which may be read-only or noexec. -->
+    <dependencySet>
+      <outputDirectory>lib/native</outputDirectory>
+      <scope>runtime</scope>
+      <includes>
+        <include>org.rocksdb:rocksdbjni</include>
+        <include>org.xerial:sqlite-jdbc</include>
+        <include>com.github.luben:zstd-jni</include>
+        <include>io.netty:*:jar:linux-*:*</include>
+      </includes>
+      <unpack>true</unpack>
+      <unpackOptions>
+        <includes>
+          <include>librocksdbjni-linux64.so</include>
+          <include>librocksdbjni-linux-aarch64.so</include>
+          <include>org/sqlite/native/Linux/x86_64/*.so</include>
+          <include>org/sqlite/native/Linux/aarch64/*.so</include>
+          <include>linux/amd64/*.so</include>
+          <include>linux/aarch64/*.so</include>
+          <include>META-INF/native/*.so</include>
+        </includes>
+      </unpackOptions>
+    </dependencySet>
   </dependencySets>
 </assembly>

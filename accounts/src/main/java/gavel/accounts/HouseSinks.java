@@ -17,8 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Calls the houses' own URLs, apart from the cluster's receiver and from one another. */
 public final class HouseSinks implements HouseCalls, AutoCloseable {
-  private static final Duration TIMEOUT = Duration.ofSeconds(10);
-
   /** A sink that is forgotten finishes its calls, and its connections then close by themselves. */
   private static final int KEPT_SINKS = 4096;
 
@@ -31,6 +29,7 @@ public final class HouseSinks implements HouseCalls, AutoCloseable {
   private final Supplier<String> clusterId;
   private final Credentials credentials;
   private final Rendering rendering;
+  private final Duration timeout;
   private final Dialling settlements;
 
   /** Apart, so that a storm's events delay no settlement. */
@@ -45,8 +44,16 @@ public final class HouseSinks implements HouseCalls, AutoCloseable {
       Supplier<List<X509Certificate>> authorities,
       Supplier<String> clusterId,
       Credentials credentials,
-      Rendering rendering) {
-    this(networks, InetAddress::getAllByName, authorities, clusterId, credentials, rendering);
+      Rendering rendering,
+      Duration timeout) {
+    this(
+        networks,
+        InetAddress::getAllByName,
+        authorities,
+        clusterId,
+        credentials,
+        rendering,
+        timeout);
   }
 
   HouseSinks(
@@ -55,7 +62,9 @@ public final class HouseSinks implements HouseCalls, AutoCloseable {
       Supplier<List<X509Certificate>> authorities,
       Supplier<String> clusterId,
       Credentials credentials,
-      Rendering rendering) {
+      Rendering rendering,
+      Duration timeout) {
+    this.timeout = timeout;
     this.credentials = credentials;
     this.networks = networks;
     this.clusterId = clusterId;
@@ -86,7 +95,7 @@ public final class HouseSinks implements HouseCalls, AutoCloseable {
         new Name(house, "", target),
         () ->
             new WebhookSink(
-                URI.create(target.url()), target.secrets(), settlements, clusterId, "", TIMEOUT));
+                URI.create(target.url()), target.secrets(), settlements, clusterId, "", timeout));
   }
 
   @Override
@@ -94,7 +103,7 @@ public final class HouseSinks implements HouseCalls, AutoCloseable {
     return kept(
         webhooks,
         new Name(house, id, target),
-        () -> new EventPoster(target, events, TIMEOUT, rendering, clusterId));
+        () -> new EventPoster(target, events, timeout, rendering, clusterId));
   }
 
   private static <T> T kept(SequencedMap<Name, T> sinks, Name name, Supplier<T> make) {

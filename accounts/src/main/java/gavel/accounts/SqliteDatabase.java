@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import gavel.files.Folders;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -70,8 +71,11 @@ final class SqliteDatabase implements AutoCloseable {
   static SqliteDatabase openToRead(Path folder) throws IOException, SQLException {
     var config = new SQLiteConfig();
     config.setReadOnly(true);
-    var database =
-        new SqliteDatabase(config.createConnection("jdbc:sqlite:" + folder.resolve(FILE).toUri()));
+    // SQLite makes files beside the books even to read them, unless it is told that nothing writes.
+    boolean isSealedCopy =
+        !Files.isWritable(folder) && Files.notExists(folder.resolve(FILE + "-wal"));
+    String uri = folder.resolve(FILE).toUri() + (isSealedCopy ? "?immutable=1" : "");
+    var database = new SqliteDatabase(config.createConnection("jdbc:sqlite:" + uri));
     try {
       requireFormat(database.format());
       String verdict = database.rows("PRAGMA integrity_check", row -> row.getString(1)).getFirst();

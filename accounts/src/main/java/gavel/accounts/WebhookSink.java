@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
 /** Posts settlements to the house's accounts system. All the work is done on its own thread. */
 public final class WebhookSink implements SettlementSink, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WebhookSink.class);
-  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  public static final Duration TIMEOUT = Duration.ofSeconds(10);
   private static final Duration WARNING_GAP = Duration.ofSeconds(10);
   private static final int MAX_IN_FLIGHT = 4096;
 
@@ -60,7 +60,7 @@ public final class WebhookSink implements SettlementSink, AutoCloseable {
     this(url, secrets, authorities, clusterId, ledgerAddress, TIMEOUT);
   }
 
-  WebhookSink(
+  public WebhookSink(
       URI url,
       List<String> secrets,
       Supplier<List<X509Certificate>> authorities,

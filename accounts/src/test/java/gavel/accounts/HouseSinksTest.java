@@ -112,7 +112,8 @@ class HouseSinksTest {
         List::of,
         () -> "",
         HouseSinks.Credentials.NONE,
-        new HouseSinks.Rendering(_ -> "evt_1", _ -> "{}".getBytes(UTF_8)));
+        new HouseSinks.Rendering(_ -> "evt_1", _ -> "{}".getBytes(UTF_8)),
+        WebhookSink.TIMEOUT);
   }
 
   private Target target(String host) {

@@ -56,7 +56,7 @@ final class AccountsCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    return NodeOptions.serve("accounts", start(InstantSource.system()));
+    return NodeOptions.serve("accounts", listen, start(InstantSource.system()));
   }
 
   AutoCloseable start(InstantSource clock) throws IOException, InterruptedException {

@@ -1,5 +1,7 @@
 package gavel.cli;
 
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -9,16 +11,21 @@ import picocli.CommandLine.TypeConversionException;
 final class Addresses {
   static final String LOOPBACK = "127.0.0.1";
 
+  /** Compose and Swarm put underscores in names, which a URI does not allow. */
+  private static final Pattern FORM = Pattern.compile("([\\w.-]+|\\[[\\w:.%]+]):(\\d{1,5})");
+
+  /** Debian's /etc/hosts gives it for the machine's own name. */
+  private static final String OWN_NAME = "127.0.1.1";
+
   private Addresses() {}
 
   /** Checks the form alone, since another node's name may not resolve yet. */
   static InetSocketAddress check(String text) {
-    try {
-      URI uri = URI.create("tcp://" + text);
-      return InetSocketAddress.createUnresolved(uri.getHost(), uri.getPort());
-    } catch (IllegalArgumentException e) {
-      throw new CommandFailure("'" + text + "' is not HOST:PORT", e);
+    Matcher parts = FORM.matcher(text);
+    if (!parts.matches() || Integer.parseInt(parts.group(2)) > 65_535) {
+      throw new CommandFailure("'" + text + "' is not HOST:PORT");
     }
+    return InetSocketAddress.createUnresolved(parts.group(1), Integer.parseInt(parts.group(2)));
   }
 
   static InetSocketAddress parse(String text) {
@@ -30,12 +37,23 @@ final class Addresses {
     return address;
   }
 
+  /** Reads an option that says where to listen. */
   static InetSocketAddress convert(String text) {
     try {
-      return parse(text);
+      return reachable(parse(text));
     } catch (CommandFailure e) {
       throw new TypeConversionException(e.getMessage());
     }
+  }
+
+  static InetSocketAddress reachable(InetSocketAddress listen) {
+    String host = listen.getHostString();
+    if (listen.getAddress().getHostAddress().equals(OWN_NAME) && !host.equals(OWN_NAME)) {
+      throw new CommandFailure(
+          "%s is %s on this machine, where no other can reach it; listen on 0.0.0.0, on a network address, or on localhost"
+              .formatted(host, OWN_NAME));
+    }
+    return listen;
   }
 
   static String format(InetSocketAddress address) {

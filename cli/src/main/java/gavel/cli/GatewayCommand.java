@@ -34,9 +34,9 @@ import picocli.CommandLine.Option;
 final class GatewayCommand implements Callable<Integer> {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
 
-  /** Leaves time to shed clients within the minute that a stop may take. */
   private static final Path HOST_NAME = Path.of("/proc/sys/kernel/hostname");
 
+  /** Leaves time to shed clients within the minute that a stop may take. */
   private static final int MAX_DRAIN_SECONDS = 30;
 
   @Option(
@@ -90,6 +90,12 @@ final class GatewayCommand implements Callable<Integer> {
       description = "Bids a second from one bidder. GAVEL_MAX_BID_RATE also sets it.")
   int bidRate;
 
+  @Option(
+      names = "--idle-seconds",
+      paramLabel = "N",
+      description = "How long an idle HTTP connection is kept. It must exceed the balancer's time.")
+  long idleSeconds = Limits.DEFAULT.requestTimeout().toSeconds();
+
   @ArgGroup(exclusive = false)
   @Nullable Tls tls;
 
@@ -100,7 +106,7 @@ final class GatewayCommand implements Callable<Integer> {
       paramLabel = IdentityProvider.SYNTAX,
       description =
           "Also accept a house's tokens from its own identity provider. Repeatable: "
-              + "the ids of a house's later issuers begin with 'ISSUER|', or with PREFIX.")
+              + "the ids of a house's later issuers begin with 'ISSUER|', or with ids=PREFIX. The other settings are audience-claim and claim-prefix.")
   List<String> providers = new ArrayList<>();
 
   @Option(names = "--demo", description = "Let anyone sign in to the demo sales.")
@@ -175,6 +181,9 @@ final class GatewayCommand implements Callable<Integer> {
     if (drainSeconds < 0 || drainSeconds > MAX_DRAIN_SECONDS) {
       throw new CommandFailure("--drain-seconds must be from 0 to " + MAX_DRAIN_SECONDS);
     }
+    if (idleSeconds < 1 || idleSeconds > 7200) {
+      throw new CommandFailure("--idle-seconds must be from 1 to 7200");
+    }
     int most = Capacity.MACHINE.mostPlaces();
     if (connections > most) {
       LoggerFactory.getLogger("Node")
@@ -207,10 +216,10 @@ final class GatewayCommand implements Callable<Integer> {
             !http.exposes(listen),
             demo,
             peers,
-            Limits.DEFAULT.withCapacity(connections, requestRate, bidRate),
+            Limits.DEFAULT.withCapacity(connections, requestRate, bidRate).withRequestTimeout(Duration.ofSeconds(idleSeconds)),
             balancer());
     Ports.requireFree(listen);
-    return NodeOptions.serve(name, Gateway.start(config));
+    return NodeOptions.serve(name, listen, Gateway.start(config));
   }
 
   private String url() {

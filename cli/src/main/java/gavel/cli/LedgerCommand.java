@@ -86,6 +86,12 @@ final class LedgerCommand implements Callable<Integer> {
   URI accounts;
 
   @Option(
+      names = "--webhook-seconds",
+      paramLabel = "N",
+      description = "How long an accounts system or a house's webhook has to answer.")
+  long webhookSeconds = WebhookSink.TIMEOUT.toSeconds();
+
+  @Option(
       names = "--house-networks",
       split = ",",
       paramLabel = "NETWORK",
@@ -161,6 +167,10 @@ final class LedgerCommand implements Callable<Integer> {
     if (archiveDays < 1) {
       throw new CommandFailure("--archive-days must be at least 1");
     }
+    if (webhookSeconds < 1 || webhookSeconds > 60) {
+      throw new CommandFailure("--webhook-seconds must be from 1 to 60");
+    }
+    Duration timeout = Duration.ofSeconds(webhookSeconds);
     ObjectStore store = archive == null ? null : Stores.open(archive, secrets.archive());
     var config =
         new LedgerConfig(
@@ -177,14 +187,14 @@ final class LedgerCommand implements Callable<Integer> {
                 secrets.webhook(),
                 secrets::authorities,
                 () -> cluster.get().getId(),
-                address()),
+                address(), timeout),
             new HouseSinks(
                 networks,
                 secrets::authorities,
                 () -> cluster.get().getId(),
                 new HouseCalls.Credentials(
                     secrets.clusterFingerprints(), Objects.requireNonNullElse(callHouses, "")),
-                new HouseSinks.Rendering(FeedJson::id, FeedJson::body)));
+                new HouseSinks.Rendering(FeedJson::id, FeedJson::body), timeout));
     peers.follow(() -> ledger.ask(it -> it.agent().nodes()).join());
     if (monitor != null) {
       // It answers until the process ends, through the hand-over too.
@@ -197,7 +207,7 @@ final class LedgerCommand implements Callable<Integer> {
                   ledger.ask(
                       it -> new LedgerMonitor.Sample(it.agent().status(), it.agent().ready())));
     }
-    return NodeOptions.serve(name, ledger);
+    return NodeOptions.serve(name, listen, ledger);
   }
 
   private String address() {

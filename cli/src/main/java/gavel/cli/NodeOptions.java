@@ -1,5 +1,7 @@
 package gavel.cli;
 
+import io.netty.util.NetUtil;
+import java.net.InetSocketAddress;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -30,7 +32,7 @@ final class NodeOptions {
   }
 
   /** Never returns. SIGTERM or Ctrl-C closes the node, and then the JVM ends. */
-  static int serve(String name, AutoCloseable node) throws InterruptedException {
+  static int serve(String name, InetSocketAddress listen, AutoCloseable node) throws InterruptedException {
     Logger log = LoggerFactory.getLogger("Node");
     Runnable close =
         () -> {
@@ -45,6 +47,7 @@ final class NodeOptions {
     Runtime.getRuntime().addShutdownHook(new Thread(() -> runBounded(close), "shutdown"));
     log.atInfo()
         .addKeyValue("node", name)
+        .addKeyValue("listen", NetUtil.toSocketAddressString(listen))
         .addKeyValue("pid", ProcessHandle.current().pid())
         .log("started");
     new CountDownLatch(1).await();

@@ -1,9 +1,7 @@
 package gavel.transport;
 
-import gavel.ports.Deadlines;
 import gavel.ports.Link;
 import gavel.ports.Network;
-import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -22,6 +20,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -78,19 +77,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
   public Link dial(String address, Link.Listener listener) {
     NettyLink link = new NettyLink(this, listener, true, address);
     links.add(link);
-    // Looking up a name and loading BoringSSL both block.
-    Thread.startVirtualThread(
-        () -> {
-          try {
-            InetSocketAddress target = resolve(address);
-            SslContext tls = plaintext.test(target.getAddress()) ? null : Tls.dialer();
-            loop.execute(() -> connect(link, target, tls));
-          } catch (IOException | IllegalArgumentException e) {
-            loop.execute(() -> link.abandon(e.toString()));
-          } catch (LinkageError e) {
-            loop.fail(e);
-          }
-        });
+    new Dial(this, link, plaintext).start(address);
     return link;
   }
 
@@ -137,18 +124,19 @@ public final class NettyNetwork implements Network, AutoCloseable {
   }
 
   /**
-   * Parses host:port, with an IPv6 address in brackets, and looks the host up.
+   * Parses host:port, with an IPv6 address in brackets, and looks up all the host's addresses.
    *
    * @throws IllegalArgumentException if that is not its form
    */
-  public static InetSocketAddress resolve(String address) throws IOException {
+  public static List<InetSocketAddress> resolve(String address) throws IOException {
     int colon = address.lastIndexOf(':');
     if (colon < 1 || !address.substring(colon + 1).matches("\\d{1,5}")) {
       throw new IllegalArgumentException("Expected host:port but got '" + address + "'");
     }
-    return new InetSocketAddress(
-        InetAddress.getAllByName(address.substring(0, colon))[0],
-        Integer.parseInt(address.substring(colon + 1)));
+    int port = Integer.parseInt(address.substring(colon + 1));
+    return Stream.of(InetAddress.getAllByName(address.substring(0, colon)))
+        .map(host -> new InetSocketAddress(host, port))
+        .toList();
   }
 
   NettyLoop loop() {
@@ -175,6 +163,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
     return !closed && linkCount() < MAX_LINKS && links.add(link);
   }
 
+  /** Whether neither the link nor this network has been closed. */
+  boolean wants(NettyLink link) {
+    return !closed && links.contains(link);
+  }
+
   void forget(NettyLink link) {
     links.remove(link);
   }
@@ -185,26 +178,6 @@ public final class NettyNetwork implements Network, AutoCloseable {
       nextWarningAt = loop.millis() + WARNING_GAP_MILLIS;
       LOG.warn("Closed the link with {}: {}", peer, reason);
     }
-  }
-
-  private void connect(NettyLink link, InetSocketAddress target, @Nullable SslContext tls) {
-    if (closed) {
-      link.close();
-      return;
-    }
-    new Bootstrap()
-        .group(loop.eventLoop())
-        .channelFactory(Sockets.clients(loop.eventLoop()))
-        .option(ChannelOption.TCP_NODELAY, true)
-        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, Deadlines.CONNECT)
-        .handler(initializer(channel -> link.attach(channel, tls)))
-        .connect(target)
-        .addListener(
-            connected -> {
-              if (!connected.isSuccess()) {
-                loop.execute(link::close);
-              }
-            });
   }
 
   private void accept(SocketChannel channel, @Nullable SslContext tls, Link.Listener listener) {
@@ -227,7 +200,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
         });
   }
 
-  private static ChannelInitializer<SocketChannel> initializer(Consumer<SocketChannel> setUp) {
+  static ChannelInitializer<SocketChannel> initializer(Consumer<SocketChannel> setUp) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(SocketChannel channel) {

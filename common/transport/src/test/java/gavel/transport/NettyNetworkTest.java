@@ -251,6 +251,12 @@ class NettyNetworkTest {
   }
 
   @Test
+  void aCommandReachesANodeWithTlsThroughAPortOnLoopback() throws Exception {
+    End command = new End("status", Link.Role.TOOL, false, "s");
+    assertThat(command.connect(new End("b", true, "s")).peer()).isEqualTo("b");
+  }
+
+  @Test
   void acceptsEitherSecretDuringARotation() throws Exception {
     Link link = new End("a", false, "new", "old").connect(new End("b", false, "old", "new"));
     assertThat(link.peer()).isEqualTo("b");

@@ -1,5 +1,7 @@
 package gavel.gateway;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import java.util.regex.Pattern;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -22,6 +24,8 @@ public final class CertificateFiles implements Supplier<SslContext> {
 
   /** TLS 1.2 needs two round trips. */
   private static final int HANDSHAKE_ROUNDS = 3;
+
+  private static final Pattern OLDER_KEY = Pattern.compile("BEGIN (RSA|EC) PRIVATE KEY");
 
   private final Path chain;
   private final Path key;
@@ -72,6 +76,10 @@ public final class CertificateFiles implements Supplier<SslContext> {
   }
 
   private static SslContext build(byte[][] pem) throws IOException {
+    if (OLDER_KEY.matcher(new String(pem[1], US_ASCII)).find()) {
+      throw new IOException(
+          "the TLS key is not in PKCS#8; convert it with 'openssl pkcs8 -topk8 -nocrypt', or give cert-manager 'encoding: PKCS8'");
+    }
     try {
       SslContext context =
           SslContextBuilder.forServer(

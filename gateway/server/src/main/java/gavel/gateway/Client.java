@@ -42,16 +42,10 @@ sealed interface Client {
     return new Network(bytes.remaining() == Integer.BYTES ? bytes.getInt() : bytes.getLong());
   }
 
-  /** Only a balancer's {@link Peer} keeps the header, and only the last hop is its word. */
+  /** The header is as {@link Peer} left it. */
   private static InetAddress origin(HttpHeaders headers, InetAddress peer) {
-    List<String> forwarded = headers.getAll(FORWARDED_FOR);
-    if (forwarded.isEmpty()) {
-      return peer;
-    }
-    String hops = forwarded.getLast();
-    InetAddress named =
-        NetUtil.createInetAddressFromIpAddressString(
-            hops.substring(hops.lastIndexOf(',') + 1).strip());
+    String forwarded = headers.get(FORWARDED_FOR);
+    InetAddress named = forwarded == null ? null : NetUtil.createInetAddressFromIpAddressString(forwarded);
     return named == null ? peer : named;
   }
 }

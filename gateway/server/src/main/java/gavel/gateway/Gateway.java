@@ -91,6 +91,7 @@ public final class Gateway implements AutoCloseable {
     var metrics =
         new Metrics(
             connections::get,
+            limits.connections(),
             this::capacity,
             config.openMetrics() ? null : new MetricsToken(config.clusterSecrets()));
     var bodyRoom = new BodyRoom(limits.bufferedBodyBytes());
@@ -356,7 +357,7 @@ public final class Gateway implements AutoCloseable {
               connections.decrementAndGet();
               place.leave();
             });
-    var peer = new Peer(balancer.isAt(channel.remoteAddress()));
+    var peer = new Peer(balancer, channel.remoteAddress());
     var http = new HttpConnection(lane, channel, place, peer);
     channel.pipeline().addLast("inlet", http.inlet);
     peer.listenOn(channel.pipeline());

@@ -43,6 +43,10 @@ public record Limits(
     return withCapacity(connections, requestsPerSecond, bidsPerSecond);
   }
 
+  public Limits withRequestTimeout(Duration requestTimeout) {
+    return new Limits(connections, bufferedBodyBytes, messageBytes, watches, bidsInFlight, requestsPerSecond, bidsPerSecond, requestTimeout, idleTimeout);
+  }
+
   public Limits withCapacity(int connections, int requestsPerSecond, int bidsPerSecond) {
     return new Limits(
         connections,

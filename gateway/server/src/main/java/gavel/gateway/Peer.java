@@ -1,5 +1,9 @@
 package gavel.gateway;
 
+import io.netty.util.NetUtil;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.regex.Pattern;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
@@ -21,11 +25,16 @@ final class Peer {
   /** How version 2 begins. Neither TLS nor an HTTP request does. */
   private static final byte[] PROXY = {'\r', '\n', '\r', '\n', 0};
 
+  /** Azure adds the client's port, after an IPv6 address in brackets. */
+  private static final Pattern PORT = Pattern.compile("^([\\d.]+|\\[.*]):\\d+$");
+
+  private final Balancer balancer;
   private boolean forwards;
   private @Nullable String proxied;
 
-  Peer(boolean isBalancer) {
-    forwards = isBalancer;
+  Peer(Balancer balancer, InetSocketAddress address) {
+    this.balancer = balancer;
+    forwards = balancer.isAt(address);
   }
 
   /** Adds whatever must read the connection's first bytes. */
@@ -40,13 +49,28 @@ final class Peer {
     return forwards && request.contains(Client.FORWARDED_FOR);
   }
 
-  /** Leaves {@code X-Forwarded-For} only if a balancer is behind what it says. */
+  /** Leaves in {@code X-Forwarded-For} only the client for whom a balancer speaks. */
   void vouchFor(HttpHeaders request) {
     if (proxied != null) {
       request.set(Client.FORWARDED_FOR, proxied);
     } else if (!forwards) {
       request.remove(Client.FORWARDED_FOR);
+    } else if (request.contains(Client.FORWARDED_FOR)) {
+      request.set(Client.FORWARDED_FOR, clientAmong(request.getAll(Client.FORWARDED_FOR)));
     }
+  }
+
+  /** Each proxy adds whom it heard from, so the client may have made up all before its own hop. */
+  private String clientAmong(List<String> lines) {
+    String client = "";
+    for (String hop : List.of(String.join(",", lines).split(",", -1)).reversed()) {
+      client = PORT.matcher(hop.strip()).replaceFirst("$1");
+      InetAddress address = NetUtil.createInetAddressFromIpAddressString(client);
+      if (address == null || !balancer.isNamed(address)) {
+        break;
+      }
+    }
+    return client;
   }
 
   private final class Sniffer extends ByteToMessageDecoder {

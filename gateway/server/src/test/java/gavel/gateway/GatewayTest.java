@@ -499,6 +499,8 @@ class GatewayTest extends GatewayFixture {
     expectNothing(secureStream(old));
     assertThatThrownBy(() -> new CertificateFiles(chain, key))
         .hasMessageContaining("is the key this certificate's?");
+    Files.writeString(key, renewed.getPrivateKeyPEM().replace("PRIVATE", "RSA PRIVATE"));
+    assertThatThrownBy(() -> new CertificateFiles(chain, key)).hasMessageContaining("PKCS#8");
 
     Files.writeString(key, renewed.getPrivateKeyPEM());
     files.renew();

@@ -10,6 +10,7 @@ import io.netty.handler.codec.http.HttpHeaders;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -52,17 +53,34 @@ class RequestRatesTest {
     "127.0.0.1,     '192.0.2.9, 198.51.100.7', 198.51.100.7",
     "fd00::1,       2001:db8::7,              2001:db8::8",
     "10.0.0.1,      ::ffff:198.51.100.7,      198.51.100.7",
+    "10.0.0.1,      198.51.100.7:50123,       198.51.100.7",
+    "10.0.0.1,      [2001:db8::7]:50123,      2001:db8::8",
+    "100.64.0.1,    198.51.100.7,             198.51.100.7",
+    "10.0.0.1,      '192.0.2.9, 10.0.0.2',    10.0.0.2",
     "10.0.0.1,      unknown,                  10.0.0.1",
     "10.0.0.1,      '',                       10.0.0.1",
     "203.0.113.1,   198.51.100.7,             203.0.113.1",
   })
   void onlyAPrivatePeerCanSpeakForAnother(String peer, String forwarded, String client) {
     HttpHeaders headers = new DefaultHttpHeaders().add("X-Forwarded-For", forwarded);
-    new Peer(Balancer.drainingFor(Duration.ZERO).isAt(new InetSocketAddress(peer, 1)))
-        .vouchFor(headers);
+    new Peer(Balancer.drainingFor(Duration.ZERO), new InetSocketAddress(peer, 1)).vouchFor(headers);
     assertThat(of(headers, peer))
         .isSameAs(of(new DefaultHttpHeaders(), client))
         .isNotSameAs(of(new DefaultHttpHeaders(), "2001:db8:0:1::7"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'198.51.100.7,192.0.2.1',            198.51.100.7",
+    "'192.0.2.9, 198.51.100.7,192.0.2.1', 198.51.100.7",
+    "'192.0.2.1, 198.51.100.7',           198.51.100.7",
+    "'192.0.2.9, unknown, 192.0.2.1',     203.0.113.1",
+  })
+  void theProxiesThatAnOperatorNamesArePassedOver(String forwarded, String client) {
+    HttpHeaders headers = new DefaultHttpHeaders().add("X-Forwarded-For", forwarded);
+    Balancer named = Balancer.NONE.at(List.of("203.0.113.0/24", "192.0.2.1"));
+    new Peer(named, new InetSocketAddress("203.0.113.1", 1)).vouchFor(headers);
+    assertThat(of(headers, "203.0.113.1")).isSameAs(of(new DefaultHttpHeaders(), client));
   }
 
   @Test

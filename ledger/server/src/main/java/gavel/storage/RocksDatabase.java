@@ -82,6 +82,10 @@ public final class RocksDatabase implements Database, AutoCloseable {
 
   /** Loads RocksDB without leaving a copy of its library behind each time a node is killed. */
   public static synchronized void loadLibrary() throws IOException {
+    if (Boolean.getBoolean("gavel.unpacked")) {
+      RocksDB.loadLibrary();
+      return;
+    }
     Path folder = Files.createTempDirectory("gavel-rocksdb");
     NativeLibraryLoader.getInstance().loadLibrary(folder.toString());
     RocksDB.loadLibrary();

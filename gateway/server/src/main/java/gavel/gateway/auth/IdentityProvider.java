@@ -1,20 +1,32 @@
 package gavel.gateway.auth;
 
 import java.net.URI;
+import java.util.HashMap;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A house's own sign-in service. Whatever its tokens claim, they are good only in that house.
  *
  * @param issuer the {@code iss} of its tokens
- * @param audience the {@code aud} of those meant for this cluster
+ * @param audience the audience of those meant for this cluster
  * @param keys where its JWKS is published
+ * @param audienceClaim the claim that holds the audience
+ * @param claimPrefix what goes before the names of Gavel's own claims
  * @param ids what goes before a token's subject to make an id, or null for the default
  */
 public record IdentityProvider(
-    String house, String issuer, String audience, URI keys, @Nullable String ids) {
-  public static final String SYNTAX = "HOUSE,ISSUER,AUDIENCE,JWKS_URL[,ids=PREFIX]";
+    String house,
+    String issuer,
+    String audience,
+    URI keys,
+    String audienceClaim,
+    String claimPrefix,
+    @Nullable String ids) {
+  public static final String SYNTAX = "HOUSE,ISSUER,AUDIENCE,JWKS_URL[,SETTING=VALUE]...";
+
+  private static final Pattern SETTING = Pattern.compile(",(?=(ids|audience-claim|claim-prefix)=)");
 
   public IdentityProvider {
     String url = keys.toString();
@@ -44,12 +56,23 @@ public record IdentityProvider(
 
   /** Reads {@link #SYNTAX}. */
   public static IdentityProvider parse(String text) {
-    String[] halves = text.split(",ids=", 2);
-    String[] parts = halves[0].split(",", 4);
+    String[] pieces = SETTING.split(text, -1);
+    String[] parts = pieces[0].split(",", 4);
     if (parts.length < 4 || List.of(parts).contains("")) {
       throw new IllegalArgumentException("expected " + SYNTAX);
     }
+    var settings = new HashMap<String, String>();
+    for (int i = 1; i < pieces.length; i++) {
+      String[] setting = pieces[i].split("=", 2);
+      settings.put(setting[0], setting[1]);
+    }
     return new IdentityProvider(
-        parts[0], parts[1], parts[2], URI.create(parts[3]), halves.length > 1 ? halves[1] : null);
+        parts[0],
+        parts[1],
+        parts[2],
+        URI.create(parts[3]),
+        settings.getOrDefault("audience-claim", "aud"),
+        settings.getOrDefault("claim-prefix", ""),
+        settings.get("ids"));
   }
 }

@@ -99,9 +99,7 @@ final class ProviderVerifier {
             null));
     processor.setJWTClaimsSetVerifier(
         new DefaultJWTClaimsVerifier<>(
-            provider.audience(),
-            new JWTClaimsSet.Builder().issuer(provider.issuer()).build(),
-            Set.of("sub", "exp")));
+            new JWTClaimsSet.Builder().issuer(provider.issuer()).build(), Set.of("sub", "exp")));
     fetchUnlessWithin(Duration.ZERO);
   }
 
@@ -115,11 +113,16 @@ final class ProviderVerifier {
 
   /** Whether a token, not yet verified, says that it is this provider's. */
   boolean isNamedBy(JWTClaimsSet claims) {
-    return provider.issuer().equals(claims.getIssuer())
-        && claims.getAudience().contains(provider.audience());
+    return read(claims).hasIssuer() && read(claims).hasAudience();
   }
 
-  /** Returns the id, in the provider's house, of whoever the token names. */
+  ProviderClaims read(JWTClaimsSet claims) {
+    return new ProviderClaims(provider, claims);
+  }
+
+  /**
+   * Takes a token that {@linkplain #isNamedBy names this provider}, and returns its holder's id.
+   */
   String verify(SignedJWT jwt) throws JOSEException, ParseException {
     Keys held = keys;
     try {

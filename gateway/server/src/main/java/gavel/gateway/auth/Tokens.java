@@ -20,7 +20,6 @@ import java.util.Date;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -227,16 +226,15 @@ public final class Tokens {
         }
         long withdrawals = provider.withdrawals();
         String id = verifyWith(provider, token, jwt);
-        // A provider's plain "role" claim was not written with auctions in mind.
-        String role = Objects.requireNonNullElse(claims.getStringClaim("gavel_role"), "bidder");
-        String sale = claims.getStringClaim("gavel_sale");
+        String role = provider.read(claims).role();
+        String sale = provider.read(claims).sale();
         return new Verified(
             caller(claims, id, provider.house(), role, sale, byClock(claims)),
             provider,
             withdrawals);
       }
       if (!isSignedHere(jwt)) {
-        throw Problem.unauthorized("neither this cluster nor a known provider signed the token");
+        throw Problem.unauthorized(whyUnknown(claims));
       }
       Caller caller =
           caller(
@@ -250,6 +248,22 @@ public final class Tokens {
     } catch (ParseException | JOSEException e) {
       throw Problem.unauthorized("the token is not a signed JWT that this cluster can read");
     }
+  }
+
+  private String whyUnknown(JWTClaimsSet claims) {
+    if (ISSUER.equals(claims.getIssuer())) {
+      return "this cluster did not sign the token";
+    }
+    return providers.stream()
+        .map(provider -> provider.read(claims))
+        .filter(ProviderClaims::hasIssuer)
+        .map(
+            it ->
+                "the token's "
+                    + it.provider().audienceClaim()
+                    + " lacks the audience that this gateway was given")
+        .findFirst()
+        .orElse("the token's iss is not exactly that of a provider that this gateway was given");
   }
 
   private String verifyWith(ProviderVerifier provider, String token, SignedJWT jwt)

@@ -190,6 +190,42 @@ class TokensTest {
   }
 
   @Test
+  void aProviderMayUseOtherNamesForItsClaims() throws Exception {
+    trust("h,a,app,URL,audience-claim=client_id,ids=c-,claim-prefix=custom:");
+    var cognito = claims().issuer("a").audience((String) null).claim("client_id", "app");
+    cognito
+        .claim("gavel_role", "admin")
+        .claim("custom:gavel_role", "clerk")
+        .claim("custom:gavel_sale", "spring");
+
+    assertThat(holder(cognito))
+        .extracting(Caller::name, Caller::role, Caller::sale)
+        .containsExactly("c-alice", Role.CLERK, "spring");
+    assertThat(status(signed(key, claims().issuer("a").audience("app")))).isEqualTo(401);
+  }
+
+  @Test
+  void theHighestOfAListOfRolesCounts() throws Exception {
+    trust("h,a,gavel,URL");
+    var token = claims().issuer("a");
+    token.claim("gavel_role", List.of("offline_access", "clerk", "viewer"));
+    assertThat(holder(token).role()).isEqualTo(Role.CLERK);
+    token.claim("gavel_role", List.of("offline_access"));
+    assertThat(holder(token).role()).isEqualTo(Role.BIDDER);
+    assertThat(status(signed(key, token.claim("gavel_sale", List.of("spring"))))).isEqualTo(401);
+  }
+
+  @Test
+  void aRefusalNamesTheClaimThatDidNotMatch() throws Exception {
+    trust("h,https://a,gavel,URL");
+    assertThatThrownBy(() -> tokens.verify(signed(key, claims().issuer("https://a/"))))
+        .hasMessageContaining("token's iss ");
+    assertThatThrownBy(
+            () -> tokens.verify(signed(key, claims().issuer("https://a").audience("account"))))
+        .hasMessageContaining("token's aud ");
+  }
+
+  @Test
   void aHouseMayChooseHowEachProvidersIdsBegin() throws Exception {
     trust("h,a,gavel,URL,ids=shop-", "h,b,gavel,URL,ids=", "h,c,gavel,URL,ids=");
     assertThat(name("a", "gavel", "1001")).isEqualTo("shop-1001");
@@ -245,11 +281,15 @@ class TokensTest {
     assertThat(status(signed(key, claims().claim("iat", now.getEpochSecond() + 1)))).isEqualTo(200);
   }
 
-  private String name(String issuer, String audience, String subject) throws Exception {
+  private Caller holder(JWTClaimsSet.Builder claims) throws Exception {
     mayAnswer.release(10);
-    String token = signed(key, claims().issuer(issuer).audience(audience).subject(subject));
+    String token = signed(key, claims);
     assertThat(statusAfterFetch(token)).isEqualTo(200);
-    return tokens.verify(token).name();
+    return tokens.verify(token);
+  }
+
+  private String name(String issuer, String audience, String subject) throws Exception {
+    return holder(claims().issuer(issuer).audience(audience).subject(subject)).name();
   }
 
   /** A key may have a new id, the old one's or none, and {@code iat} may be absent or backdated. */
