@@ -1,10 +1,9 @@
 package gavel.cli;
 
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
-import java.net.URI;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import picocli.CommandLine.TypeConversionException;
 
 /** Addresses written as host:port. */

@@ -3,6 +3,7 @@ package gavel.cli;
 import gavel.accounts.HouseNetworks;
 import gavel.accounts.HouseSinks;
 import gavel.accounts.WebhookSink;
+import gavel.cli.operator.LedgerMetrics;
 import gavel.cli.operator.LedgerMonitor;
 import gavel.directory.Settings;
 import gavel.gateway.auth.MetricsToken;
@@ -20,6 +21,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -187,22 +189,27 @@ final class LedgerCommand implements Callable<Integer> {
                 secrets.webhook(),
                 secrets::authorities,
                 () -> cluster.get().getId(),
-                address(), timeout),
+                address(),
+                timeout),
             new HouseSinks(
                 networks,
                 secrets::authorities,
                 () -> cluster.get().getId(),
                 new HouseCalls.Credentials(
                     secrets.clusterFingerprints(), Objects.requireNonNullElse(callHouses, "")),
-                new HouseSinks.Rendering(FeedJson::id, FeedJson::body), timeout));
+                new HouseSinks.Rendering(FeedJson::id, FeedJson::body),
+                timeout));
     peers.follow(() -> ledger.ask(it -> it.agent().nodes()).join());
     if (monitor != null) {
+      var metrics = new LedgerMetrics(data);
+      ledger.timeSyncs(metrics::synced);
       // It answers until the process ends, through the hand-over too.
       var _ =
           new LedgerMonitor(
               monitor,
               http.tls(monitor, secrets),
               http.exposes(monitor) ? new MetricsToken(secrets.cluster()) : null,
+              metrics,
               () ->
                   ledger.ask(
                       it -> new LedgerMonitor.Sample(it.agent().status(), it.agent().ready())));

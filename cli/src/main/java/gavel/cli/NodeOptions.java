@@ -1,8 +1,8 @@
 package gavel.cli;
 
 import io.netty.util.NetUtil;
-import java.net.InetSocketAddress;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
@@ -32,7 +32,8 @@ final class NodeOptions {
   }
 
   /** Never returns. SIGTERM or Ctrl-C closes the node, and then the JVM ends. */
-  static int serve(String name, InetSocketAddress listen, AutoCloseable node) throws InterruptedException {
+  static int serve(String name, InetSocketAddress listen, AutoCloseable node)
+      throws InterruptedException {
     Logger log = LoggerFactory.getLogger("Node");
     Runnable close =
         () -> {

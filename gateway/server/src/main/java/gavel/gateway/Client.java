@@ -9,7 +9,6 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
-import java.util.List;
 
 /** Whom a request or a connection counts against. */
 sealed interface Client {
@@ -45,7 +44,8 @@ sealed interface Client {
   /** The header is as {@link Peer} left it. */
   private static InetAddress origin(HttpHeaders headers, InetAddress peer) {
     String forwarded = headers.get(FORWARDED_FOR);
-    InetAddress named = forwarded == null ? null : NetUtil.createInetAddressFromIpAddressString(forwarded);
+    InetAddress named =
+        forwarded == null ? null : NetUtil.createInetAddressFromIpAddressString(forwarded);
     return named == null ? peer : named;
   }
 }

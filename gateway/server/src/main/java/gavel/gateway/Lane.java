@@ -225,7 +225,7 @@ final class Lane {
     api.tokens().revocations().onBehalfOf(caller, router, send);
   }
 
-  private static void answer(BidRequest bid, Outcome<ByteString> outcome, BidReply reply) {
+  private void answer(BidRequest bid, Outcome<ByteString> outcome, BidReply reply) {
     switch (outcome) {
       case Outcome.Done<ByteString> done -> {
         var answer = Bids.body(bid, done.value());
@@ -235,7 +235,8 @@ final class Lane {
     }
   }
 
-  private static void refuse(Problem problem, BidReply reply) {
+  private void refuse(Problem problem, BidReply reply) {
+    metrics.stream.refused(problem);
     reply.send(problem.status(), RenderedAnswer.of(problem).body());
   }
 

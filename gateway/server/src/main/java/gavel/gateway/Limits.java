@@ -44,7 +44,16 @@ public record Limits(
   }
 
   public Limits withRequestTimeout(Duration requestTimeout) {
-    return new Limits(connections, bufferedBodyBytes, messageBytes, watches, bidsInFlight, requestsPerSecond, bidsPerSecond, requestTimeout, idleTimeout);
+    return new Limits(
+        connections,
+        bufferedBodyBytes,
+        messageBytes,
+        watches,
+        bidsInFlight,
+        requestsPerSecond,
+        bidsPerSecond,
+        requestTimeout,
+        idleTimeout);
   }
 
   public Limits withCapacity(int connections, int requestsPerSecond, int bidsPerSecond) {

@@ -1,6 +1,9 @@
 package gavel.gateway;
 
+import static gavel.gateway.ProcessMetrics.gauge;
+
 import gavel.gateway.api.Api;
+import gavel.gateway.api.ProblemResponse;
 import gavel.gateway.auth.MetricsToken;
 import gavel.gateway.json.Problem;
 import gavel.gateway.stream.AnswerTimes;
@@ -13,7 +16,6 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
-import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
@@ -36,24 +38,29 @@ public final class Metrics {
   private final @Nullable MetricsToken token;
 
   /** Without a token, anyone may scrape. */
-  Metrics(IntSupplier connections, IntSupplier capacity, @Nullable MetricsToken token) {
+  Metrics(IntSupplier connections, int places, IntSupplier capacity, @Nullable MetricsToken token) {
     this.token = token;
-    GaugeWithCallback.builder()
-        .name("gavel_gateway_connections")
-        .help("Open client sockets, streams included")
-        .callback(gauge -> gauge.call(connections.getAsInt()))
-        .register(registry);
-    GaugeWithCallback.builder()
-        .name("gavel_gateway_capacity")
-        .help("Watchers that the lanes can write to in 200 ms, at their recent speed")
-        .callback(gauge -> gauge.call(capacity.getAsInt()))
-        .register(registry);
+    ProcessMetrics.register(registry);
+    gauge(
+        registry,
+        "gateway_connections",
+        "Open client sockets, streams included",
+        connections::getAsInt);
+    gauge(registry, "gateway_max_connections", "Places for clients", () -> places);
+    gauge(
+        registry,
+        "gateway_capacity",
+        "Watchers that the lanes can write to in 200 ms, at their recent speed",
+        capacity::getAsInt);
   }
 
   Consumer<FullHttpResponse> timed(Consumer<FullHttpResponse> reply) {
     long start = System.nanoTime();
     return response -> {
       answered(response.status().code(), start);
+      if (response instanceof ProblemResponse refusal) {
+        stream.refused(refusal.problem());
+      }
       reply.accept(response);
     };
   }

@@ -92,10 +92,12 @@ final class DirectoryHost implements Host {
     }
     if (replica.state().machine() instanceof AuctionMachine auction) {
       status.setFormat(auction.format()).setAwaitsBooks(auction.awaitsBooks());
+      status.setLateCloses(replica.lateCloses());
       if (replica.owner() != null) {
         status.setOpenLots(auction.openLots()).setUnsettledLots(auction.unsettledLots());
         status.setSettlementTrouble(Objects.requireNonNull(replica.owner()).settlementTrouble());
         status.setClosing(Objects.requireNonNull(replica.owner()).isNearAClose());
+        status.setCloseOverdueMs(Math.max(0, replica.clock().now() - auction.nextDeadline()));
         status.setClockTrouble(replica.clock().trouble());
         status.setGuestLeases(Objects.requireNonNull(replica.owner()).guestLeases());
         status.addAllSickGateways(Objects.requireNonNull(replica.owner()).sickGateways());

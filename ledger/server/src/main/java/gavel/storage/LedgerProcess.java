@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -74,6 +75,11 @@ public final class LedgerProcess implements AutoCloseable {
   /** Asks the node something on its own thread. */
   public <T> CompletableFuture<T> ask(Function<LedgerNode, T> question) {
     return server.ask(question);
+  }
+
+  /** The timer hears the nanoseconds that each write and sync of the log takes. */
+  public void timeSyncs(LongConsumer timer) {
+    server.timeSyncs(timer);
   }
 
   /** Halting loses nothing that was promised, and carrying on after a failed sync might. */

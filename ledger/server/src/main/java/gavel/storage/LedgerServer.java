@@ -23,6 +23,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -135,6 +136,10 @@ final class LedgerServer implements AutoCloseable {
   /** Asks the node something on its own thread. */
   <T> CompletableFuture<T> ask(Function<LedgerNode, T> question) {
     return CompletableFuture.supplyAsync(() -> question.apply(opened.node()), loop::execute);
+  }
+
+  void timeSyncs(LongConsumer timer) {
+    opened.log().timeSyncs(timer);
   }
 
   void logStalls() {

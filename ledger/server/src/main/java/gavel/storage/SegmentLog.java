@@ -22,6 +22,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,7 @@ public final class SegmentLog implements Wal, AutoCloseable {
   private final Deque<Path> segments = new ArrayDeque<>();
   private final Deque<Path> spares = new ArrayDeque<>();
   private final FrameWriter frames = new FrameWriter();
+  private volatile LongConsumer syncTimer = _ -> {};
   private @Nullable SegmentFile active;
   private long end;
   private long nextSequence = 1;
@@ -167,13 +169,21 @@ public final class SegmentLog implements Wal, AutoCloseable {
   public void append(WalBatch batch, Runnable synced) {
     worker.submit(
         () -> {
+          long began = System.nanoTime();
           if (batch.hasCheckpoint() && (active == null || end > 0)) {
             startSegment();
           }
           end = frames.write(requireNonNull(active), end, nextSequence++, batch);
           active.sync();
+          long nanos = System.nanoTime() - began;
           loop.execute(synced);
+          syncTimer.accept(nanos);
         });
+  }
+
+  /** It hears the nanoseconds that each append took, on the log's own thread. */
+  void timeSyncs(LongConsumer timer) {
+    syncTimer = timer;
   }
 
   @Override

@@ -68,7 +68,7 @@ public final class Api implements AutoCloseable {
   }
 
   public static FullHttpResponse response(Problem problem) {
-    return Responses.of(RenderedAnswer.of(problem));
+    return new ProblemResponse(problem, Responses.of(RenderedAnswer.of(problem)));
   }
 
   /** Whether a request is addressed as a bid, whoever sent it. */

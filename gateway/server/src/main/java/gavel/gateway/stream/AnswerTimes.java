@@ -3,6 +3,7 @@ package gavel.gateway.stream;
 import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 
 /** A histogram of the time taken to answer, labelled with the answer's HTTP status. */
@@ -23,6 +24,10 @@ public final class AnswerTimes {
             .classicExponentialUpperBounds(0.0005, 2, 14)
             .withoutExemplars()
             .register(registry);
+    // Or a rate would miss a first storm that falls between two scrapes.
+    for (String status : List.of("201", "409", "503")) {
+      seconds.initLabelValues(status);
+    }
   }
 
   public void observe(int status, long nanos) {

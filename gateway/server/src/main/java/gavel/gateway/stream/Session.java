@@ -369,6 +369,7 @@ final class Session {
   }
 
   private int refuse(BidRequest bid, Problem problem) {
+    lane.metrics.refused(problem);
     socket.send(Messages.error(problem, bid));
     return problem.status();
   }

@@ -7,6 +7,7 @@ import gavel.ledger.replication.Replicas;
 import gavel.ledger.requests.Owner;
 import gavel.ports.Deadlines;
 import gavel.ports.Loop;
+import gavel.protocol.wire.Reply;
 
 /**
  * An owner's timer. It proposes a close only after an entry that makes the lot's end final has
@@ -18,6 +19,8 @@ public final class Closer {
 
   /** In a backlog, one batch is applied while the next is replicated. */
   private static final int BATCHES_IN_FLIGHT = 2;
+
+  private static final long LATE_MILLIS = 1000;
 
   private final AuctionMachine auction;
   private final Finality finality;
@@ -46,7 +49,8 @@ public final class Closer {
     if (deadline <= auction.heard()) {
       if (closing < (backlog ? BATCHES_IN_FLIGHT : 1)) {
         closing++;
-        owner.enqueue(OwnerCommands.closeDue(CLOSES_PER_ENTRY), (_, _) -> closed());
+        owner.enqueue(
+            OwnerCommands.closeDue(CLOSES_PER_ENTRY), (status, _) -> closed(status, deadline));
       }
     } else if (deadline <= Math.min(now, finality.through())) {
       return lastHeard < deadline;
@@ -70,7 +74,10 @@ public final class Closer {
     }
   }
 
-  private void closed() {
+  private void closed(Reply.Status status, long deadline) {
+    if (status == Reply.Status.OK && replica.clock().now() - deadline > LATE_MILLIS) {
+      replica.closedLate();
+    }
     closing--;
     backlog = auction.nextDeadline() <= auction.heard();
   }

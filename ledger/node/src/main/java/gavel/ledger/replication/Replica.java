@@ -61,6 +61,7 @@ public final class Replica {
 
   private ShardState state;
   private @Nullable Owner owner;
+  private long lateCloses;
   private long appliedTerm;
   private long commandTerm;
   private long commands;
@@ -409,6 +410,15 @@ public final class Replica {
 
   public ShardClock clock() {
     return clock;
+  }
+
+  /** It is counted here, since an owner may not last until the next scrape. */
+  public void closedLate() {
+    lateCloses++;
+  }
+
+  public long lateCloses() {
+    return lateCloses;
   }
 
   public Watches watches() {

@@ -1,0 +1,24 @@
+package gavel.gateway.api;
+
+import gavel.gateway.json.Problem;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+
+/** A response that keeps its cause, so that it can be counted without being parsed. */
+public final class ProblemResponse extends DefaultFullHttpResponse {
+  private final Problem problem;
+
+  ProblemResponse(Problem problem, FullHttpResponse rendered) {
+    super(
+        rendered.protocolVersion(),
+        rendered.status(),
+        rendered.content(),
+        rendered.headers(),
+        rendered.trailingHeaders());
+    this.problem = problem;
+  }
+
+  public Problem problem() {
+    return problem;
+  }
+}
