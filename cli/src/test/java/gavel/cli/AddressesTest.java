@@ -14,7 +14,8 @@ class AddressesTest {
   @ParameterizedTest
   @ValueSource(strings = {"gavel_ledger_1", "a-1.example.", "10.0.0.1", "[::1]"})
   void takesTheNamesThatContainersHave(String host) {
-    assertThat(Addresses.check(host + ":8180")).isEqualTo(InetSocketAddress.createUnresolved(host, 8180));
+    assertThat(Addresses.check(host + ":8180"))
+        .isEqualTo(InetSocketAddress.createUnresolved(host, 8180));
   }
 
   @ParameterizedTest

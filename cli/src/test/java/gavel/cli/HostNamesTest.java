@@ -39,7 +39,8 @@ class HostNamesTest {
         Files.writeString(Path.of(System.getProperty(HOSTS)), line);
         Thread.sleep(line.isEmpty() ? 0 : 1100);
         try {
-          IO.println(NettyNetwork.resolve("ledger.test:1").getFirst().getAddress().getHostAddress());
+          IO.println(
+              NettyNetwork.resolve("ledger.test:1").getFirst().getAddress().getHostAddress());
         } catch (UnknownHostException _) {
           IO.println("unknown");
         }

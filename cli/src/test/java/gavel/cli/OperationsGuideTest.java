@@ -7,8 +7,10 @@ import gavel.cli.operator.StatusCommand;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -56,9 +58,19 @@ class OperationsGuideTest {
 
   @Test
   void theUnitNeverGivesUpAndKeepsItsFilesPrivate() throws IOException {
-    assertThat(block("[Service]").lines())
+    assertThat(Files.readAllLines(Path.of("../deploy/systemd/gavel@.service")))
         .containsSubsequence(
             "[Unit]", "StartLimitIntervalSec=0", "[Service]", "UMask=0077", "Restart=always");
+  }
+
+  @Test
+  void eachRoleTakesTheOptionsThatItsUnitGives() {
+    for (Object role : List.of(new LedgerCommand(), new GatewayCommand(), new AccountsCommand())) {
+      var command =
+          new CommandLine(role).registerConverter(InetSocketAddress.class, Addresses::convert);
+      String file = "@../deploy/systemd/" + command.getCommandName() + ".conf";
+      assertThat(command.parseArgs(file).hasMatchedOption("--listen")).isTrue();
+    }
   }
 
   private static String block(String containing) throws IOException {

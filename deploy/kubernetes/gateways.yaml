@@ -1,0 +1,106 @@
+apiVersion: v1
+kind: Service
+metadata:
+  name: gavel-gateway
+spec:
+  type: LoadBalancer
+  # Keeps each client's address, by which visitors are limited.
+  externalTrafficPolicy: Local
+  selector: {app: gavel-gateway}
+  ports:
+    - {name: https, port: 443, targetPort: 8080}
+---
+apiVersion: apps/v1
+kind: Deployment
+metadata:
+  name: gavel-gateway
+spec:
+  replicas: 2
+  # Time for the balancer to begin using a new gateway before an old one stops.
+  minReadySeconds: 60
+  strategy:
+    rollingUpdate: {maxSurge: 1, maxUnavailable: 0}
+  selector:
+    matchLabels: {app: gavel-gateway}
+  template:
+    metadata:
+      labels: {app: gavel-gateway}
+    spec:
+      automountServiceAccountToken: false
+      enableServiceLinks: false
+      securityContext:
+        runAsNonRoot: true
+        runAsUser: 10001
+        runAsGroup: 10001
+        fsGroup: 10001
+        fsGroupChangePolicy: OnRootMismatch
+        seccompProfile: {type: RuntimeDefault}
+      # The drain, and then up to 24 s to shed clients.
+      terminationGracePeriodSeconds: 60
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: {app: gavel-gateway}
+        - topologyKey: kubernetes.io/hostname
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: {app: gavel-gateway}
+      containers:
+        - name: gateway
+          image: gavel
+          args:
+            - gateway
+            - --listen=0.0.0.0:8080
+            - --checks=0.0.0.0:8081
+            - --lanes=2
+            - --drain-seconds=30
+            - --ledger=gavel-ledger-0.gavel-ledger:8180,gavel-ledger-1.gavel-ledger:8180,gavel-ledger-2.gavel-ledger:8180
+            - --secrets=/etc/gavel/secrets
+            - --tls-cert=/etc/gavel-tls/tls.crt
+            - --tls-key=/etc/gavel-tls/tls.key
+          env:
+            - name: GAVEL_CORES
+              valueFrom:
+                resourceFieldRef: {resource: requests.cpu}
+          resources:
+            requests: {cpu: 2, memory: 3Gi}
+            limits: {memory: 3Gi}
+          ports:
+            - {name: https, containerPort: 8080}
+            - {name: checks, containerPort: 8081}
+          startupProbe:
+            httpGet: {port: 8081, path: /healthz}
+            periodSeconds: 1
+            failureThreshold: 120
+          livenessProbe:
+            httpGet: {port: 8081, path: /healthz}
+            timeoutSeconds: 3
+            failureThreshold: 6
+          readinessProbe:
+            httpGet: {port: 8081, path: /readyz}
+            periodSeconds: 1
+            failureThreshold: 2
+          securityContext:
+            readOnlyRootFilesystem: true
+            allowPrivilegeEscalation: false
+            capabilities: {drop: [ALL]}
+          volumeMounts:
+            - {name: secrets, mountPath: /etc/gavel, readOnly: true}
+            - {name: tls, mountPath: /etc/gavel-tls, readOnly: true}
+      volumes:
+        - name: secrets
+          secret: {secretName: gavel-secrets, defaultMode: 0440}
+        - name: tls
+          secret: {secretName: gavel-tls, defaultMode: 0440}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: gavel-gateway
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {app: gavel-gateway}
