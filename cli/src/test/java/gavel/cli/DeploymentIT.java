@@ -8,7 +8,6 @@ import gavel.protocol.directory.NodeStatus;
 import gavel.protocol.directory.ReplicaStatus;
 import gavel.protocol.directory.SickGateway;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -89,7 +88,7 @@ class DeploymentIT {
             .setCloseOverdueMs(1500);
     shard.addSickGateways(SickGateway.newBuilder().setGateway("g").setSymptom("silent"));
     var sample = new LedgerMonitor.Sample(NodeStatus.newBuilder().addReplicas(shard).build(), true);
-    var address = new InetSocketAddress(Addresses.LOOPBACK, first + 1);
+    var address = Addresses.parse("127.0.0.1:" + (first + 1));
 
     try (var _ =
         new LedgerMonitor(
