@@ -75,7 +75,7 @@ mistake in its own statement of the promise: a gap in the same tick as a refusal
   the time for which a recovered gateway stays out.
 - **Each owner still had to prove it alone,** and the test failed again when new messages reshuffled its seed. One lost packet is under the threshold of lag, so a lane's record filled at a third of the
   rate of real time, and the last of six pairs of lane and owner decided the result. One-minute evenings at 20% loss that missed an aim: 9 of 48. With a gateway's lagging lanes counting each other's lag, 4 of 48. With half the proof
-  needed once a lane has lost any other lease, 1 of 96. A lower threshold would be simpler, but could throw out gateways that are merely busy in a storm, and was not tried.
+  needed once a lane has lost any other lease, 1 of 96. A lower threshold would be simpler, but could throw out gateways that are merely busy in a storm. [A later rule](#sicknesses-that-seldom-show) tells the two apart.
 
 ## The bidder who stays
 
@@ -93,9 +93,33 @@ anyone before its lag has passed, so until then the owner sees the same in both.
 None was built. What was built narrows the case: every answer to one of the sale's bidders now says `Reconnect: true` and ends its connection, where only a 503 did. So a client
 that polls behind a balancer is moved before it bids, and steering drops a gateway that has lost most of its leases. The test that pins the loss is unchanged.
 
+## Sicknesses that seldom show
+
+Two sicknesses still missed the aim of closes and hammers within 300 ms, with no end moved by over 10.5 s. Both were under-counted, not under-punished.
+
+- **A lost packet costs 200 ms, and lag began at 250.** A lower threshold would also catch a lane that is merely busy in a storm. But a lane knows whether its input has been waiting, and now says so in its watermark.
+  If it has not, a round trip that jumps by 180 ms counts as lag.
+- **A refusal can move a sale by 2 s, but counted for 1.5 s, and only against its own lane.** It now counts against all of the gateway's lanes, and for 2.5 s, so the third costs the lease. A steady burst is still borne for 10 s.
+
+These are simulated evenings of five minutes, on the same eight seeds:
+
+| Sickness | Rule | Evenings that missed | Result |
+|---|---|---|---|
+| 5% of packets lost | Before | 8 | Hammers took 436 to 604 ms at p99, and closes 479 to 536 |
+| | A jump counts as lag | 0 | 30 to 34 ms, and under 20 |
+| Refuses every bid | Before | 8 | Ends moved by up to 11.9 to 22.1 s |
+| | Lanes pool their refusals | 2 | 8.2 to 10.8 s |
+| | Each also counts for 2.5 s | 0 | 5.3 to 9.1 s |
+
+None of 48 one-minute evenings missed at 5% loss, nor at 20%. Nor did four five-minute evenings of each kind of freeze, lag, loss and starvation, a crash loop or a flapping link, with clients on the sick gateway. The slowest was a freeze of 0.3 s in each second, with hammers of 261 ms.
+
+At first I compared each round trip with the lane's quickest. A link that had become steadily slower, as a relayed one does, then looked lossy for good. `LiveHammerTest` noticed a lease that went sooner than before.
+Asking half the proof of a gateway that is just back from probation changed none of 24 evenings, and was not kept.
+
+Before these changes, the test that pinned the limit at 5% had gone from one seed to four. A second reading found it stricter in what it forbade, and weaker only in showing that the limit existed. Both pins now demand every aim on those four seeds.
+
 ## What remains
 
-- With 20% of packets lost, about one evening in a hundred still has a late hammer after the first 15 s.
-- A gateway that refuses a few bids moves their sales by far more than three gaps. Tests of the promise require ten seconds' patience with a lane that refuses, and each relapse earns more gaps. Only the sales whose bids were refused move.
-- With 5% of packets lost, a lane keeps its lease, and simulated hammers take 502 ms at p99. A stricter bucket would also throw out a gateway for a pause every 15 s. That was not tried.
+- A gateway that refuses a few bids is let in again once it has refused none for a while, and each relapse earns more gaps. In 2 of 48 five-minute evenings a sale moved by over 10.5 s, and by 11.6 s at most. Only the sales whose bids were refused move.
+- A gateway that loses far fewer packets keeps its lease, and a close that meets such a loss waits for it.
 - [The bidder who stays](#the-bidder-who-stays) can lose a bid.

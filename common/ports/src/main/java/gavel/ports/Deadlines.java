@@ -142,6 +142,12 @@ public final class Deadlines {
   /** A lane whose round trip takes longer than this is lagging. */
   public static final long LAG = STEP / 2;
 
+  /**
+   * So is one that is not busy, if a round trip takes this much longer than the last. Linux waits
+   * 200 ms or more to send a lost packet again.
+   */
+  public static final long RETRANSMISSION = 180;
+
   /** A lane that has said nothing for this long has missed a heartbeat. */
   public static final long QUIET = STEP;
 

@@ -203,6 +203,11 @@ public final class Intake {
     holds.removeIf(Hold::isOver);
   }
 
+  /** Whether no input has lately waited long to be read. */
+  boolean isPrompt() {
+    return unreadInput.isPrompt();
+  }
+
   /** Whether the lane has just stalled, so that its sockets may hold much that it has not read. */
   boolean isCatchingUp() {
     return Math.min(unreadInput.stalledFrom(), unaccepted.stalledFrom()) != Long.MAX_VALUE;

@@ -47,6 +47,8 @@ final class Unread {
   /** What that was before each of the last few ticks. All input before the first is handled. */
   private final Deque<Long> readThroughBefore = new ArrayDeque<>();
 
+  private long laggedAt = Long.MIN_VALUE;
+
   Unread(Loop loop) {
     this.loop = loop;
     readThrough = loop.millis();
@@ -90,8 +92,14 @@ final class Unread {
         stalledFrom(), loop.millis() - readThrough > LAG_MILLIS ? readThrough : Long.MAX_VALUE);
   }
 
+  boolean isPrompt() {
+    noticeAnyStall();
+    return laggedAt < loop.millis() - STALL_MILLIS;
+  }
+
   private void noticeAnyStall() {
     long now = loop.millis();
+    laggedAt = now - readThrough > LAG_MILLIS ? now : laggedAt;
     long from = stalls.isEmpty() ? readThrough : Math.max(readThrough, stalls.getLast().noticedAt);
     if (now - from >= STALL_MILLIS) {
       stalls.add(new Stall(from, now));

@@ -128,7 +128,7 @@ final class Watermarks {
     intake.report(unrouted);
     unrouted.report(watermark, clock);
     unlocated.report(watermark, clock, now);
-    watermark.setCell(cell.name()).setSuspect(suspect);
+    watermark.setCell(cell.name()).setSuspect(suspect).setPrompt(intake.isPrompt());
     if (!cell.isHome(node.heartbeat.getCell())) {
       watermark
           .getVisitsBuilder()

@@ -2,12 +2,10 @@ package gavel.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.simulator.Punctuality.Aim;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.NullSource;
 
@@ -17,9 +15,7 @@ class SickGatewayTest {
 
   @ParameterizedTest
   @NullSource
-  @EnumSource(
-      mode = EnumSource.Mode.EXCLUDE,
-      names = {"LOSES_5_PERCENT", "REFUSES"})
+  @EnumSource
   void salesKeepTime(@Nullable Sickness sickness) {
     for (boolean withClients : new boolean[] {false, true}) {
       Punctuality seen = evening(sickness, withClients, MINUTE);
@@ -29,32 +25,14 @@ class SickGatewayTest {
     }
   }
 
-  /** This pins a limit: a lane that lags only now and then keeps its lease, and is waited for. */
-  @Test
-  @Tag("known-limit")
-  void aGatewayThatLosesAFewPacketsIsKnownToDelaySomeHammers() {
-    // Whether a hammer meets a lost packet is a matter of chance.
-    assertThat(
-            LongStream.range(0, 4)
-                .mapToObj(seed -> new World(seed, null))
-                .map(world -> SickEvening.run(world, Sickness.LOSES_5_PERCENT, false, 2 * MINUTE))
-                .flatMap(seen -> seen.misses().stream()))
-        .contains(Aim.HAMMERS)
-        .doesNotContain(Aim.ENDS, Aim.SPACING);
-  }
-
-  /** This pins a limit: each refusal earns its sale a gap until the lane has lost its lease. */
-  @Test
-  @Tag("known-limit")
-  void aGatewayThatRefusesItsFewBidsIsKnownToMoveTheirSalesByOverThreeGaps() {
-    // How many bids meet the gateway before it loses its lease is a matter of chance.
-    assertThat(
-            LongStream.range(0, 4)
-                .mapToObj(seed -> new World(seed, null))
-                .map(world -> SickEvening.run(world, Sickness.REFUSES, true, MINUTE))
-                .flatMap(seen -> seen.misses().stream()))
-        .contains(Aim.ENDS)
-        .doesNotContain(Aim.HAMMERS, Aim.SPACING);
+  /** Chance decides when these show, so each has several evenings. */
+  @ParameterizedTest
+  @CsvSource({"LOSES_5_PERCENT, false, 2", "REFUSES, true, 1"})
+  void salesKeepTimeThoughTheSicknessSeldomShows(
+      Sickness sickness, boolean withClients, int minutes) {
+    assertThat(LongStream.range(0, 4).mapToObj(seed -> new World(seed, null)))
+        .map(world -> SickEvening.run(world, sickness, withClients, minutes * MINUTE))
+        .allMatch(seen -> seen.misses().isEmpty());
   }
 
   private static Punctuality evening(

@@ -27,6 +27,7 @@ public final class LaneLink {
     long firstHeardAt = Long.MAX_VALUE;
     long laggedAt = NEVER;
     long heartbeat = NEVER;
+    long roundTrip = Deadlines.LAG;
   }
 
   public final Link link;
@@ -73,8 +74,12 @@ public final class LaneLink {
     owedAnEcho = mark.hasSentAt();
     history = last == null ? history : last.history;
     history.firstHeardAt = Math.min(history.firstHeardAt, now);
-    if (mark.getHeartbeat() > history.heartbeat && now - mark.getHeartbeat() > Deadlines.LAG) {
-      history.laggedAt = now;
+    long roundTrip = now - mark.getHeartbeat();
+    boolean lostAPacket =
+        mark.getPrompt() && roundTrip - history.roundTrip > Deadlines.RETRANSMISSION;
+    if (mark.getHeartbeat() > history.heartbeat) {
+      history.laggedAt = roundTrip > Deadlines.LAG || lostAPacket ? now : history.laggedAt;
+      history.roundTrip = roundTrip;
     }
     history.heartbeat = Math.max(history.heartbeat, mark.getHeartbeat());
     return mark.getHeartbeat() == history.heartbeat;

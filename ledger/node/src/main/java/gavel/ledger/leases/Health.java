@@ -17,7 +17,7 @@ final class Health {
      * A burst is borne for longer, as a storm passes. But each moves ends, so even rare ones add
      * up.
      */
-    REFUSING(Deadlines.ANSWER, 0.5, 0.05);
+    REFUSING(Deadlines.SICKNESS, 0.5, 0.05);
 
     private final long millis;
     private final double fill;

@@ -241,11 +241,14 @@ public final class Leases {
       listeningSince = now;
     }
     Map<String, Long> laggedAt = new HashMap<>();
-    lanes
-        .values()
-        .forEach(lane -> laggedAt.merge(lane.gateway(), lane.report.laggedAt(), Math::max));
+    Map<String, Long> refusedAt = new HashMap<>();
     for (TrackedLane lane : lanes.values()) {
-      lane.examine(now, at.isClosing() && !at.isStrained());
+      laggedAt.merge(lane.gateway(), lane.report.laggedAt(), Math::max);
+      refusedAt.merge(lane.gateway(), lane.refusedAt(), Math::max);
+    }
+    for (TrackedLane lane : lanes.values()) {
+      lane.examine(
+          now, at.isClosing() && !at.isStrained(), refusedAt.getOrDefault(lane.gateway(), NEVER));
       lane.shareLag(laggedAt.getOrDefault(lane.gateway(), NEVER));
       // A long silence is one fault, and says no more of a lane than a short one.
       boolean counts = lane.isHeardWithin(Deadlines.SILENCE, now);

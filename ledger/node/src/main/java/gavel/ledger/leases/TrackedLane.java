@@ -96,15 +96,20 @@ final class TrackedLane {
     lease = next;
   }
 
+  /** When it last turned a bid away, or moved an end with one that it could not date. */
+  long refusedAt() {
+    return report.turnedAway().values().stream().reduce(movedAnEndAt, Math::max);
+  }
+
   /**
    * Reads the latest report.
    *
    * @param answersForBids whether bids that it keeps or turns away count against it
+   * @param refusedAt when any lane of its gateway last did, since each moves the same ends
    */
-  void examine(long now, boolean answersForBids) {
+  void examine(long now, boolean answersForBids, long refusedAt) {
     if (answersForBids) {
-      report.turnedAway().values().forEach(at -> health.saw(Symptom.REFUSING, at));
-      health.saw(Symptom.REFUSING, movedAnEndAt);
+      health.saw(Symptom.REFUSING, refusedAt);
       // Anyone can make a lane keep a bid for less than this, with a token that it cannot check.
       if (report.heartbeat() - report.answered() > Deadlines.ANSWER) {
         health.saw(Symptom.LAGGING, report.heardAt());
