@@ -71,7 +71,7 @@ async function search(api, filter) {
  */
 async function timeSearches(api, size) {
   console.log(`first search: ${at([await timed(() => search(api, { search: "narwhal" }))], 0)}`);
-  const words = ["narwhal", `${size}`, "mahogany", "mahogany clock"];
+  const words = ["narwhal", `${size}`, "mahogany", "mahogany clock", "mahogany oak"];
   for (const filter of [...words.map((search) => ({ search })), { closed: "true" }]) {
     const times = [];
     for (let i = 0; i < 21; i++) times.push(await timed(() => search(api, filter)));
