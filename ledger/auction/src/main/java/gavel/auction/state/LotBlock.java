@@ -9,10 +9,15 @@ import java.util.function.Function;
 
 /** Some neighbouring lots in a {@link LotIndex}. */
 final class LotBlock {
+  private static final int TRIGRAM_BITS = 13;
+
   /** One folded text for each lot, end to end, so that a single {@code indexOf} passes them all. */
   private static final class Column {
     final String text;
     final int[] ends;
+
+    /** Hashes of its runs of three letters, which show most words to be absent at a glance. */
+    final BitSet trigrams = new BitSet(1 << TRIGRAM_BITS);
 
     Column(List<Lot> lots, Function<Lot, String> cell) {
       var all = new StringBuilder();
@@ -21,6 +26,23 @@ final class LotBlock {
         ends[i] = all.append(SearchTerms.fold(cell.apply(lots.get(i)))).append('\n').length();
       }
       text = all.toString();
+      for (int at = 0; at + 3 <= text.length(); at++) {
+        trigrams.set(trigram(text, at));
+      }
+    }
+
+    boolean mayContain(String part) {
+      for (int at = 0; at + 3 <= part.length(); at++) {
+        if (!trigrams.get(trigram(part, at))) {
+          return false;
+        }
+      }
+      return true;
+    }
+
+    private static int trigram(String text, int at) {
+      int letters = (text.charAt(at) << 16) ^ (text.charAt(at + 1) << 8) ^ text.charAt(at + 2);
+      return (letters * 0x9E3779B1) >>> (Integer.SIZE - TRIGRAM_BITS);
     }
 
     BitSet containing(String part) {
@@ -64,12 +86,17 @@ final class LotBlock {
     return rest;
   }
 
+  boolean mayHaveWord(String folded) {
+    return titles.mayContain(folded);
+  }
+
   BitSet withWord(String folded) {
     return titles.containing(folded);
   }
 
   BitSet withNumber(String folded) {
-    return folded.isEmpty() ? new BitSet() : numbers.containing(whole(folded));
+    String cell = whole(folded);
+    return !cell.isEmpty() && numbers.mayContain(cell) ? numbers.containing(cell) : new BitSet();
   }
 
   int chars() {
@@ -78,6 +105,6 @@ final class LotBlock {
 
   /** Errs high. */
   int heapBytes() {
-    return 600 + 2 * chars() + 2 * numbers.text.length() + 80 * ids.size();
+    return 2_800 + 2 * chars() + 2 * numbers.text.length() + 80 * ids.size();
   }
 }

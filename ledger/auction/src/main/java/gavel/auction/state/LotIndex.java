@@ -23,7 +23,7 @@ public final class LotIndex extends Cached {
   private static final int MOST_BYTES = 32 << 20;
 
   /** What one search may do, in characters passed over. It takes a few milliseconds. */
-  private static final long MOST_WORK = 16_000_000;
+  private static final long MOST_WORK = 4_000_000;
 
   private static final long WORK_TO_BUILD = MOST_WORK / 8;
   private static final long WORK_TO_VISIT = 2_000;
@@ -84,7 +84,8 @@ public final class LotIndex extends Cached {
     if (words.isEmpty() || wanted.isEmpty()) {
       return wanted;
     }
-    var found = (BitSet) wanted.clone();
+    boolean possible = words.stream().allMatch(block::mayHaveWord);
+    BitSet found = possible ? (BitSet) wanted.clone() : new BitSet();
     for (int i = 0; i < words.size() && !found.isEmpty(); i++) {
       BitSet having = block.withWord(words.get(i));
       work += (long) block.chars() * (1 + words.get(i).length() / 16) + 100L * having.cardinality();
