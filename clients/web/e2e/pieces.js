@@ -1,4 +1,4 @@
-import { confirm, fits, press, sees } from "./browser.js";
+import { confirm, fits, press, sees, tap } from "./browser.js";
 import { liveSale } from "./live-sale.js";
 
 /** @import { World } from "./pages.test.js" */
@@ -37,25 +37,37 @@ export const PIECES = {
     await sale.rostrum(1, "hammer");
     await sale.rostrum(1, "confirm");
     await sees(ada, ".standing", "You won this lot for £20 each");
+    await press(ada, "My bids");
+    await sees(ada, ".due", "£297.60");
   },
 
   async "a late bid on a linked lot puts back the other's clock"({ cluster, browser }) {
     const { staff, gateways } = cluster;
     const api = "/v1/sales/linked";
     const terms = { title: "linked", currency: "GBP", registration: "open" };
-    await staff.write("PUT", api, { ...terms, soft_close_ms: 3_600_000 });
-    const ends_at = new Date(Date.now() + 600_000).toISOString();
-    const shared = { title: "Gatepost", opening: 10_000, ends_at, closing_group: "Gateposts" };
-    await staff.write(
-      "POST",
-      `${api}/lots`,
-      ["1", "2"].map((lot) => ({ lot, ...shared })),
-    );
+    await staff.write("PUT", api, { ...terms, soft_close_ms: 3_600_000, time_zone: "UTC" });
+    const desk = await browser.device();
+    await desk.goto(`${gateways[0]}/staff#token=${staff.token}`);
+    await desk.getByRole("link", { name: "linked", exact: true }).click();
+    await desk.getByRole("link", { name: "Import", exact: true }).click();
+    const rows =
+      "Lot,Title,Opening,Closing Group\n1,Gatepost,100,Gateposts\n2,Gatepost,100,Gateposts\n";
+    const file = { name: "posts.csv", mimeType: "text/csv", buffer: Buffer.from(rows) };
+    await desk.getByLabel("Catalogue file").setInputFiles(file);
+    const soon = new Date(Date.now() + 900_000).toISOString().slice(0, 16);
+    await desk.getByLabel("First lot closes").fill(soon);
+    await press(desk, "Check catalogue");
+    await press(desk, "Import 2 lots");
+    await sees(desk, ".note", "Imported 2 lots");
+
     const page = await browser.device();
     await page.goto(`${gateways[0]}/sales/linked#lot=2`);
     await sees(page, ".linked", "Linked lots: Gateposts. A late bid on any of them extends all");
-    const ada = await cluster.bidder("ada");
-    await ada.write("POST", `${api}/lots/1/bids`, { amount: 10_000, kind: "exact" });
+    const ada = await browser.device();
+    await ada.goto(`${gateways[1]}/sales/linked#token=${await cluster.token("ada")}`);
+    await tap(ada, "Bid £100");
     await sees(page, ".panel .clock", /^5\d:\d\d$/);
+    await desk.evaluate(() => (location.hash = "/sales/linked/lots/2"));
+    await sees(desk, "tr", "extended with lot 1");
   },
 };
