@@ -4,6 +4,7 @@ import gavel.load.fault.Fault;
 import gavel.load.fault.LocalCluster;
 import gavel.load.plan.Plan;
 import gavel.load.plan.Target;
+import gavel.load.trace.Trace.Share.Role;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -90,6 +91,12 @@ public final class LoadCommand implements Callable<Integer> {
   @Option(names = "--part", paramLabel = "I/N", description = "Only run this machine's part of it.")
   private @Nullable String part;
 
+  @Option(
+      names = "--only",
+      paramLabel = "WHO",
+      description = "With --part: bidders or watchers, each of which then has its own parts.")
+  private @Nullable Role only;
+
   @Option(names = "--merge", description = "Only check and report the parts' traces under --out.")
   private boolean merge;
 
@@ -124,6 +131,9 @@ public final class LoadCommand implements Callable<Integer> {
         "--fault needs a local cluster and a run on one machine");
     PlanOptions.require(
         notBefore == null || startAt == null, "--not-before does not go with --start-at");
+    PlanOptions.require(
+        only == null || (part != null && only != Role.NEWCOMERS),
+        "--only goes with --part, and is bidders or watchers");
     PlanOptions.require(!merge || out != null, "--merge needs --out, the folder of traces");
     PlanOptions.require(timers >= 0 && patience > 0, "--timers or --patience is too small");
     Plan plan = traffic.plan(startAt, fault);
@@ -150,14 +160,14 @@ public final class LoadCommand implements Callable<Integer> {
     }
   }
 
-  private static void runPart(Run run, String part, Instant startAt)
+  private void runPart(Run run, String part, Instant startAt)
       throws IOException, InterruptedException {
     Matcher numbers = Pattern.compile("([1-9]\\d{0,3})/([1-9]\\d{0,3})").matcher(part);
     PlanOptions.require(
         numbers.matches()
             && Integer.parseInt(numbers.group(1)) <= Integer.parseInt(numbers.group(2)),
         "--part must be I/N, with I from 1 to N");
-    run.part(Integer.parseInt(numbers.group(1)) - 1, Integer.parseInt(numbers.group(2)), startAt);
+    run.part(Integer.parseInt(numbers.group(1)) - 1, Integer.parseInt(numbers.group(2)), role -> only == null || (role == Role.BIDDERS) == (only == Role.BIDDERS), startAt);
   }
 
   private LocalCluster local() {

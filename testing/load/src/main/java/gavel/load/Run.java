@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The steps of a run: prepare the cluster, let the workers loose, then check and report. */
@@ -81,7 +82,7 @@ final class Run implements AutoCloseable {
         fault.prepare(staff, workload, clock);
       }
       // Every worker reads this machine's clock.
-      launch(0, 1, Duration.ZERO, Duration.ZERO);
+      launch(0, 1, _ -> true, Duration.ZERO, Duration.ZERO);
       workers.awaitReady(CONNECT_LIMIT);
       start = Math.max(clock.now() + lead(), RunClock.micros(notBefore)) / 1000 * 1000;
       new Catalogue(staff).createLots(workload, start);
@@ -134,16 +135,21 @@ final class Run implements AutoCloseable {
   }
 
   /** One machine's share, counting from zero. The first gateway's clock is the reference. */
-  void part(int part, int parts, Instant startAt) throws IOException, InterruptedException {
+  void part(int part, int parts, Predicate<Share.Role> played, Instant startAt) throws IOException, InterruptedException {
     requireFuture(startAt);
     ServerClock reference = measureClock();
     console.note(
         "clock offset " + reference.offset() + ", give or take " + reference.uncertainty());
-    launch(part, parts, reference.offset(), reference.uncertainty());
+    launch(part, parts, played, reference.offset(), reference.uncertainty());
     workers.begin(RunClock.micros(startAt));
     workers.awaitReady(CONNECT_LIMIT);
+    Duration spare = Duration.between(Instant.now().plus(reference.offset()), startAt);
+    console.note("everyone is connected, with " + spare.toSeconds() + " s to spare");
     workers.awaitDone();
     workers.finish();
+    if (spare.isNegative()) {
+      throw new IOException("some clients connected only after --start-at; allow more time");
+    }
   }
 
   int merge(Instant startAt) throws IOException, InterruptedException {
@@ -172,10 +178,13 @@ final class Run implements AutoCloseable {
     }
   }
 
-  private void launch(int part, int parts, Duration offset, Duration uncertainty)
+  private void launch(int part, int parts, Predicate<Share.Role> played, Duration offset, Duration uncertainty)
       throws IOException {
     Files.createDirectories(folder);
     for (Share share : Workers.shares(workload, target.secure(), part, parts)) {
+      if (!played.test(share.role())) {
+        continue;
+      }
       workers.launch(
           new Assignment(
               plan,

@@ -53,9 +53,11 @@ public final class Worker {
 
     Future<String> startLine = nextLine(input);
     reactor.runUntil(() -> crowd.connected() || startLine.isDone());
-    // Moves what set-up made out of the young generation, which then outlasts most runs.
-    System.gc();
-    System.out.println(READY);
+    // A part of a run on many machines is told the start before its clients have connected.
+    boolean connected = crowd.connected();
+    if (connected) {
+      sayReady();
+    }
     reactor.runUntil(startLine::isDone);
     if (startLine.get() == null) {
       return;
@@ -68,6 +70,10 @@ public final class Worker {
             List.of(ProcessHandle.current()), clock, start, start + assignment.plan().micros());
     messages.begin(start);
     crowd.begin(start);
+    if (!connected) {
+      reactor.runUntil(() -> crowd.connected() || released.isDone());
+      sayReady();
+    }
     reactor.runUntil(() -> reactor.now() >= start || released.isDone());
     reactor.takeLongestPass();
     reactor.takeDials();
@@ -90,6 +96,12 @@ public final class Worker {
             crowd.links(),
             messages.violations())
         .write(Path.of(assignment.folder()));
+  }
+
+  private static void sayReady() {
+    // Moves what set-up made out of the young generation, which then outlasts most runs.
+    System.gc();
+    System.out.println(READY);
   }
 
   private static Future<String> nextLine(BufferedReader input) {

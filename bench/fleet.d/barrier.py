@@ -1,0 +1,122 @@
+"""Keeps the machines in step, and gathers their figures and traces on one of them."""
+
+import json
+import threading
+import time
+from collections import defaultdict
+from dataclasses import dataclass, field
+from http.client import HTTPConnection
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from typing import Any
+
+from layout import BARRIER_PORT, Layout
+
+PATIENCE_SECONDS = 300
+CLOCK_PINGS = 20
+
+
+@dataclass
+class Meeting:
+    brought: dict[str, Any] = field(default_factory=dict)
+    complete: threading.Event = field(default_factory=threading.Event)
+    at: float = 0
+
+
+class Server(ThreadingHTTPServer):
+    request_queue_size = 2048
+    # Closing then waits until every machine has had its last answer.
+    daemon_threads = False
+
+    def __init__(self, hosts: set[str]):
+        super().__init__(("", BARRIER_PORT), Handler)
+        self.hosts = hosts
+        self.meetings: dict[str, Meeting] = defaultdict(Meeting)
+        self.files: dict[str, bytes] = {}
+        self.lock = threading.Lock()
+
+    def attend(self, name: str, host: str, brought: Any) -> dict[str, Any]:
+        with self.lock:
+            meeting = self.meetings[name]
+            meeting.brought[host] = brought
+            if meeting.brought.keys() == self.hosts:
+                meeting.at = time.time()
+                meeting.complete.set()
+        meeting.complete.wait(PATIENCE_SECONDS)
+        with self.lock:
+            return {"at": meeting.at, "absent": sorted(self.hosts - meeting.brought.keys())}
+
+
+class Handler(BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+    disable_nagle_algorithm = True
+    server: Server
+
+    def do_POST(self) -> None:
+        self.answer(json.dumps(self.server.attend(self.path, *json.loads(self.body()))).encode())
+
+    def do_PUT(self) -> None:
+        self.server.files[self.path] = self.body()
+        self.answer(b"")
+
+    def do_GET(self) -> None:
+        if self.path == "/time":
+            self.answer(str(time.time()).encode())
+        else:
+            self.answer(self.server.files.pop(self.path))
+
+    def body(self) -> bytes:
+        return self.rfile.read(int(self.headers["Content-Length"]))
+
+    def answer(self, body: bytes) -> None:
+        self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%s" % (len(body), body))
+
+
+class Barrier:
+    """One machine's side. The accounts machine also serves, and is the one that reports."""
+
+    def __init__(self, layout: Layout):
+        self.host = layout.host
+        self.meetings = 0
+        self.server = Server(layout.hosts) if layout.host == layout.accounts else None
+        if self.server:
+            threading.Thread(target=self.server.serve_forever, daemon=True).start()
+        self.connection = HTTPConnection(layout.accounts, BARRIER_PORT)
+        deadline = time.monotonic() + PATIENCE_SECONDS
+        while not self.connection.sock:
+            try:
+                self.connection.connect()
+            except OSError:
+                if time.monotonic() > deadline:
+                    raise
+                time.sleep(0.5)
+
+    def call(self, method: str, path: str, body: bytes | None = None) -> bytes:
+        self.connection.request(method, path, body)
+        return self.connection.getresponse().read()
+
+    def meet(self, brought: Any = None) -> Meeting:
+        """Waits for every machine. Only the one that reports learns what the others brought."""
+        self.meetings += 1
+        name = f"/{self.meetings}"
+        answer = json.loads(self.call("POST", name, json.dumps([self.host, brought]).encode()))
+        if answer["absent"]:
+            raise SystemExit(f"gave up waiting for {', '.join(answer['absent'])}")
+        return self.server.meetings[name] if self.server else Meeting(at=answer["at"])
+
+    def clock_offset(self) -> float:
+        """The seconds to add to this machine's clock to get the reporting machine's."""
+
+        def ping() -> tuple[float, float]:
+            sent = time.time()
+            theirs = float(self.call("GET", "/time"))
+            trip = time.time() - sent
+            time.sleep(0.02)
+            return trip, theirs - sent - trip / 2
+
+        return min(ping() for _ in range(CLOCK_PINGS))[1]
+
+    def close(self) -> None:
+        self.connection.close()
+        if self.server:
+            self.server.shutdown()
+            self.server.server_close()

@@ -1,0 +1,77 @@
+"""What each machine did during a storm, so that a slow one can be told from a slow Gavel."""
+
+import os
+import statistics
+import time
+from collections import Counter
+from contextlib import suppress
+from pathlib import Path
+
+from machine import Machine
+
+Figures = dict[str, float]
+
+TICKS = os.sysconf("SC_CLK_TCK")
+TOTALS = ("socket_writes_total", "sweep_seconds_total", "paced_seconds_total")
+GAUGES = ("streams", "capacity")
+
+
+def kernel(pid: int | None) -> Figures:
+    cpu = [int(word) / TICKS for word in Path("/proc/stat").read_text().split()[1:9]]
+    tcp = [row.split() for row in Path("/proc/net/snmp").read_text().splitlines() if "Tcp:" in row]
+    devices = [row.split() for row in Path("/proc/net/dev").read_text().splitlines()[2:]]
+    figures = {
+        "busy_cores": sum(cpu[:3] + cpu[5:7]),
+        "stolen_cores": cpu[7],
+        "segments_per_s": int(tcp[1][tcp[0].index("OutSegs")]),
+        "resent_per_s": int(tcp[1][tcp[0].index("RetransSegs")]),
+        "dropped_per_s": sum(int(row[4]) + int(row[12]) for row in devices),
+    }
+    with suppress(OSError):
+        fields = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
+        figures["node_cores"] = (int(fields[11]) + int(fields[12])) / TICKS
+    return figures
+
+
+def gateway_metrics(machine: Machine) -> Figures:
+    figures: Figures = {}
+    if machine.role == "gateway":
+        with suppress(OSError):
+            for line in machine.get("/metrics").splitlines():
+                name, _, value = line.removeprefix("gavel_gateway_").partition(" ")
+                if name in TOTALS + GAUGES:
+                    figures[name] = float(value)
+    return figures
+
+
+def sleep_until(moment: float) -> None:
+    time.sleep(max(0, moment - time.time()))
+
+
+def rates(pid: int | None, start: float, seconds: float) -> Figures:
+    sleep_until(start)
+    before = kernel(pid)
+    sleep_until(start + seconds)
+    after = kernel(pid)
+    return {name: (after[name] - before[name]) / seconds for name in after if name in before}
+
+
+def measure(machine: Machine, start: float, seconds: float) -> Figures:
+    """Metrics are read outside the storm, so their totals also cover its close."""
+    sleep_until(start - 2.5)
+    before = gateway_metrics(machine)
+    figures = rates(machine.pid(), start, seconds)
+    time.sleep(0.2)
+    after = gateway_metrics(machine)
+    figures |= {name: before[name] for name in GAUGES if name in before}
+    return figures | {n: after[n] - before[n] for n in TOTALS if n in before and n in after}
+
+
+def summary(machines: list[Figures]) -> dict[str, list[float]]:
+    """The least, the median and the most of each figure."""
+    names = Counter(name for figures in machines for name in figures)
+    columns = {name: [each[name] for each in machines if name in each] for name in names}
+    return {
+        name: [float(f"{pick:.3g}") for pick in (min(all), statistics.median(all), max(all))]
+        for name, all in columns.items()
+    }

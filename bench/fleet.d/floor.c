@@ -1,0 +1,209 @@
+// The floor for bid-to-screen between two machines: a bare write loop and a bare reader over TCP.
+//
+//   floor PORT SOCKETS THREADS BYTES        writes
+//   floor PORT SOCKETS THREADS BYTES HOST   reads
+//
+// Once connected, the reader prints a line. For each number on its input it asks for a storm of 3 s,
+// and prints a line of JSON. One write in 64 is echoed, and the sweep waits while the oldest echo that
+// it awaits is older than that number, in ms. With 0 it never waits.
+// The lot changes all the time, so a change made between two writes to a socket arrives with the second.
+#define _GNU_SOURCE
+#include <arpa/inet.h>
+#include <netdb.h>
+#include <netinet/tcp.h>
+#include <pthread.h>
+#include <stdint.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/epoll.h>
+#include <time.h>
+#include <unistd.h>
+
+enum { MOST = 19000, THREADS = 16, LARGEST = 1024, PROBES = 4096, WRITES_AN_ECHO = 64 };
+enum { STORM_US = 3000000, CHANGE_US = 4000, LONGEST_HOLD_US = 50000, LONGEST_MS = 8000 };
+
+typedef struct { int64_t made, began; int32_t last, echo; } Head;
+typedef struct { int fd, have; int64_t held; char buffer[LARGEST]; } Socket;
+typedef struct { int poll; unsigned oldest, next; int64_t sent[PROBES]; } Echoes;
+
+static Socket sockets[MOST];
+static int count, threads, bytes;
+static int64_t window_ms, began, offset, writes[THREADS], waits[THREADS][LONGEST_MS];
+
+static int64_t now(void) {
+  struct timespec time;
+  clock_gettime(CLOCK_MONOTONIC, &time);
+  return time.tv_sec * 1000000LL + time.tv_nsec / 1000;
+}
+
+static int must(int result, const char *what) {
+  if (result < 0) perror(what), exit(1);
+  return result;
+}
+
+static int without_delay(int fd) {
+  setsockopt(fd, IPPROTO_TCP, TCP_NODELAY, &(int){1}, sizeof(int));
+  // A reset on closing frees the port at once for the next run.
+  setsockopt(fd, SOL_SOCKET, SO_LINGER, &(struct linger){1, 0}, sizeof(struct linger));
+  return fd;
+}
+
+static void say(int fd, int64_t number) { must(write(fd, &number, sizeof number), "write"); }
+
+static int64_t hear(int fd) {
+  int64_t number;
+  if (recv(fd, &number, sizeof number, MSG_WAITALL) != sizeof number) exit(0);
+  return number;
+}
+
+static int poll_share(long thread) {
+  int poll = epoll_create1(0);
+  for (int i = thread; i < count; i += threads)
+    epoll_ctl(poll, EPOLL_CTL_ADD, sockets[i].fd, &(struct epoll_event){EPOLLIN, {.ptr = &sockets[i]}});
+  return poll;
+}
+
+static void on_each_thread(void *(*work)(void *)) {
+  pthread_t ids[THREADS];
+  for (long t = 0; t < threads; t++) pthread_create(&ids[t], 0, work, (void *)t);
+  for (int t = 0; t < threads; t++) pthread_join(ids[t], 0);
+}
+
+static void await_room(Echoes *echoes) {
+  struct epoll_event ready[64];
+  for (int64_t since = now(), wait = 0; now() - since < LONGEST_HOLD_US; wait = 1) {
+    for (int i = epoll_wait(echoes->poll, ready, 64, wait); i-- > 0;) {
+      int64_t made = hear(((Socket *)ready[i].data.ptr)->fd);
+      while (echoes->oldest < echoes->next && echoes->sent[echoes->oldest % PROBES] <= made) echoes->oldest++;
+    }
+    if (echoes->oldest == echoes->next || now() - echoes->sent[echoes->oldest % PROBES] < window_ms * 1000) return;
+  }
+}
+
+static void *sweep(void *argument) {
+  long t = (long)argument;
+  char frame[LARGEST] = {0};
+  Echoes echoes = {poll_share(t), 0, 0, {0}};
+  writes[t] = 0;
+  for (int last = 0; !last;) {
+    last = now() >= began + STORM_US;
+    for (int i = t; i < count; i += threads, writes[t]++) {
+      int echo = window_ms && writes[t] % WRITES_AN_ECHO == 0;
+      if (echo) await_room(&echoes);
+      Head head = {now(), began, last, echo};
+      if (echo) echoes.sent[echoes.next++ % PROBES] = head.made;
+      memcpy(frame, &head, sizeof head);
+      must(write(sockets[i].fd, frame, bytes), "write");
+    }
+  }
+  close(echoes.poll);
+  return 0;
+}
+
+static void note(long t, Socket *socket, Head *head, int64_t at) {
+  int64_t from = socket->held > head->began ? socket->held : head->began;
+  for (int64_t change = from; change < head->made && change < head->began + STORM_US; change += CHANGE_US) {
+    int64_t ms = (at - change) / 1000;
+    waits[t][ms < 0 ? 0 : ms < LONGEST_MS ? ms : LONGEST_MS - 1]++;
+  }
+  socket->held = head->made;
+}
+
+static void *watch(void *argument) {
+  long t = (long)argument;
+  int poll = poll_share(t);
+  struct epoll_event ready[256];
+  for (int open = (count - t + threads - 1) / threads; open;) {
+    int events = epoll_wait(poll, ready, 256, -1);
+    for (int i = 0; i < events; i++) {
+      Socket *socket = ready[i].data.ptr;
+      int got = read(socket->fd, socket->buffer + socket->have, LARGEST - socket->have);
+      if (got <= 0) exit(1);
+      for (socket->have += got; socket->have >= bytes;) {
+        Head head;
+        memcpy(&head, socket->buffer, sizeof head);
+        note(t, socket, &head, now() + offset);
+        if (head.echo) say(socket->fd, head.made);
+        open -= head.last;
+        memmove(socket->buffer, socket->buffer + bytes, socket->have -= bytes);
+      }
+    }
+    if (events < 64) usleep(300);
+  }
+  close(poll);
+  return 0;
+}
+
+// On the control socket, a negative number asks for the time and any other for a storm.
+static void writer(int port) {
+  int door = socket(AF_INET, SOCK_STREAM, 0);
+  setsockopt(door, SOL_SOCKET, SO_REUSEADDR, &(int){1}, sizeof(int));
+  struct sockaddr_in any = {AF_INET, htons(port), {0}, {0}};
+  must(bind(door, (void *)&any, sizeof any), "bind");
+  listen(door, 4096);
+  int control = without_delay(must(accept(door, 0, 0), "accept"));
+  for (int i = 0; i < count; i++) sockets[i].fd = without_delay(must(accept(door, 0, 0), "accept"));
+  for (;;) {
+    while ((window_ms = hear(control)) < 0) say(control, now());
+    began = now();
+    on_each_thread(sweep);
+    int64_t total = 0;
+    for (int t = 0; t < threads; t++) total += writes[t];
+    say(control, total * 1000000 / (now() - began));
+  }
+}
+
+static struct sockaddr_in address;
+
+static int dial(void) {
+  for (int tries = 0;; tries++, usleep(100000)) {
+    int fd = must(socket(AF_INET, SOCK_STREAM, 0), "socket");
+    if (!connect(fd, (void *)&address, sizeof address)) return without_delay(fd);
+    must(tries < 100 ? close(fd) : -1, "connect");
+  }
+}
+
+static void *dial_share(void *argument) {
+  for (int i = (long)argument; i < count; i += threads) sockets[i].fd = dial();
+  return 0;
+}
+
+static void measure_clock(int control) {
+  for (int64_t i = 0, best = INT64_MAX; i < 50; i++) {
+    int64_t sent = now();
+    say(control, -1);
+    int64_t theirs = hear(control), trip = now() - sent;
+    if (trip < best) best = trip, offset = theirs - sent - trip / 2;
+  }
+}
+
+static void reader(const char *host, int port) {
+  address = (struct sockaddr_in){AF_INET, htons(port), {0}, {0}};
+  memcpy(&address.sin_addr, gethostbyname(host)->h_addr, sizeof address.sin_addr);
+  int control = dial();
+  on_each_thread(dial_share);
+  puts("connected");
+  for (int window; scanf("%d", &window) == 1; sleep(1)) {
+    measure_clock(control);
+    memset(waits, 0, sizeof waits);
+    say(control, window);
+    on_each_thread(watch);
+    printf("{\"writes_per_s\": %ld, \"waits\": [[0, 0]", hear(control));
+    for (int ms = 0; ms < LONGEST_MS; ms++) {
+      for (int t = 1; t < threads; t++) waits[0][ms] += waits[t][ms];
+      if (waits[0][ms]) printf(", [%d, %ld]", ms + 1, waits[0][ms]);
+    }
+    puts("]}");
+  }
+}
+
+int main(int argc, char **argv) {
+  if (argc != 5 && argc != 6) return fputs("see the top of floor.c\n", stderr), 2;
+  count = atoi(argv[2]), threads = atoi(argv[3]), bytes = atoi(argv[4]);
+  if (count > MOST || threads > THREADS || bytes > LARGEST || bytes < (int)sizeof(Head))
+    return fputs("too many sockets or threads, or a size out of range\n", stderr), 2;
+  setlinebuf(stdout);
+  if (argc == 5) writer(atoi(argv[1]));
+  else reader(argv[5], atoi(argv[1]));
+}

@@ -1,0 +1,65 @@
+"""Which machine does what."""
+
+import json
+from dataclasses import dataclass
+from pathlib import Path
+
+GATEWAY_PORT = 8080
+ACCOUNTS_PORT = 8179
+LEDGER_PORT = 8180
+MONITOR_PORT = 8181
+BARRIER_PORT = 8190
+FLOOR_PORT = 8191
+
+
+@dataclass(frozen=True)
+class Cell:
+    ledgers: list[str]
+    gateways: list[str]
+
+
+@dataclass(frozen=True)
+class Evening:
+    """The machines of one `gavel load`."""
+
+    bidders: list[str]
+    watchers: list[str]
+
+    @property
+    def judge(self) -> str:
+        return self.bidders[0]
+
+
+class Layout:
+    def __init__(self, file: Path, host: str):
+        described = json.loads(file.read_text())
+        self.host = host
+        self.accounts: str = described["accounts"]
+        self.cells = [Cell(**cell) for cell in described["cells"]]
+        self.evenings = [Evening(**evening) for evening in described["evenings"]]
+        self.ledgers = [name for cell in self.cells for name in cell.ledgers]
+        self.gateways = [name for cell in self.cells for name in cell.gateways]
+        self.bidders = [name for evening in self.evenings for name in evening.bidders]
+        self.watchers = [name for evening in self.evenings for name in evening.watchers]
+        self.hosts = {self.accounts, *self.ledgers, *self.gateways, *self.bidders, *self.watchers}
+        if host not in self.hosts:
+            raise SystemExit(f"{file} does not name {host}")
+
+    def roles(self) -> dict[str, list[str]]:
+        return {
+            "ledgers": self.ledgers,
+            "gateways": self.gateways,
+            "bidders": self.bidders,
+            "watchers": self.watchers,
+        }
+
+    def cell(self) -> Cell:
+        return next(cell for cell in self.cells if self.host in cell.ledgers + cell.gateways)
+
+
+def gateway_urls(hosts: list[str]) -> str:
+    return ",".join(f"https://{host}:{GATEWAY_PORT}" for host in hosts)
+
+
+def ledger_addresses(hosts: list[str]) -> str:
+    return ",".join(f"{host}:{LEDGER_PORT}" for host in hosts)

@@ -1,0 +1,148 @@
+"""This machine's Gavel processes, which outlive the command that starts them."""
+
+import json
+import os
+import shutil
+import signal
+import ssl
+import subprocess
+import time
+import urllib.request
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+from layout import ACCOUNTS_PORT, GATEWAY_PORT, LEDGER_PORT, MONITOR_PORT
+from layout import Layout, gateway_urls, ledger_addresses
+
+FOUNDERS = 3
+READY_SECONDS = 120
+
+
+class Machine:
+    def __init__(self, layout: Layout, secrets: Path, work: Path, out: Path):
+        self.layout = layout
+        self.host = layout.host
+        self.secrets = secrets
+        self.work = work / "fleet"
+        self.witness = Path(f"/dev/shm/fleet-{self.host}")
+        self.out = out
+        self.founders = layout.ledgers[:FOUNDERS]
+        roles = {
+            "ledger": layout.ledgers,
+            "gateway": layout.gateways,
+            "accounts": [layout.accounts],
+        }
+        self.role = next((role for role, hosts in roles.items() if self.host in hosts), None)
+
+    def recall(self, name: str) -> str:
+        return (self.work / name).read_text().strip()
+
+    def gavel(self, *words: object) -> str:
+        command = [self.recall("launcher"), *map(str, words)]
+        return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+    def install(self, launcher: Path, gateway_options: list[str]) -> None:
+        self.remove()
+        self.work.mkdir(parents=True)
+        self.witness.mkdir()
+        (self.work / "launcher").write_text(str(launcher))
+        is_new = "0.4.0" not in self.gavel("--version")
+        if is_new and self.role in ("ledger", "gateway"):
+            self.gavel("prepare")
+        for name in ("ca", "metrics-token"):
+            (self.work / name).write_text(self.gavel(name, "--secrets", self.secrets))
+        if self.role:
+            words = [str(word) for pair in self.options(is_new).items() for word in pair]
+            if self.role == "gateway":
+                words += ["--no-balancer"] * is_new + gateway_options
+            (self.work / "options").write_text("\n".join(words))
+
+    def options(self, is_new: bool) -> dict[str, object]:
+        seeds = ledger_addresses(self.founders)
+        options: dict[str, object] = {"--secrets": self.secrets}
+        if self.role == "accounts":
+            options |= {"--listen": f"{self.host}:{ACCOUNTS_PORT}", "--data": self.work / "data"}
+            return options | ({"--ledger": seeds} if is_new else {})
+        cell = self.layout.cell()
+        options["--name"] = self.host
+        if len(self.layout.cells) > 1 and is_new:
+            options["--cell"] = f"c{self.layout.cells.index(cell) + 1}"
+        if self.role == "ledger":
+            return options | {
+                "--listen": f"{self.host}:{LEDGER_PORT}",
+                "--monitor": f"{self.host}:{MONITOR_PORT}",
+                "--zone": "abc"[cell.ledgers.index(self.host) % 3],
+                "--data": self.work / "data",
+                "--witness": self.witness,
+                "--seed": seeds,
+                "--accounts": f"https://{self.layout.accounts}:{ACCOUNTS_PORT}/v1/settlements",
+            }
+        if is_new:
+            options["--advertise"] = gateway_urls([self.host])
+        listen = f"{self.host}:{GATEWAY_PORT}"
+        return options | {
+            "--listen": listen,
+            "--ledger": seeds,
+            "--peer": gateway_urls(cell.gateways),
+        }
+
+    def found(self) -> None:
+        self.start("--found", ",".join(f"{name}={name}:{LEDGER_PORT}" for name in self.founders))
+
+    def start(self, *more: str) -> None:
+        command = [self.recall("launcher"), str(self.role), f"@{self.work / 'options'}", *more]
+        with open(self.out / f"{self.role}.log", "a") as log:
+            node = subprocess.Popen(
+                command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True
+            )
+        (self.work / "pid").write_text(str(node.pid))
+
+    def pid(self) -> int | None:
+        """The node's, unless it has ended."""
+        with suppress(OSError):
+            pid = int(self.recall("pid"))
+            if str(self.work / "options") in Path(f"/proc/{pid}/cmdline").read_text():
+                return pid
+        return None
+
+    def signal(self, number: int) -> None:
+        if pid := self.pid():
+            os.kill(pid, number)
+
+    def kill(self) -> None:
+        self.signal(signal.SIGKILL)
+        while self.pid():
+            time.sleep(0.01)
+
+    def remove(self) -> None:
+        self.kill()
+        for folder in (self.work, self.witness):
+            shutil.rmtree(folder, ignore_errors=True)
+
+    def get(self, path: str) -> str:
+        port = GATEWAY_PORT if self.role == "gateway" else MONITOR_PORT
+        request = urllib.request.Request(
+            f"https://{self.host}:{port}{path}",
+            headers={"Authorization": "Bearer " + self.recall("metrics-token")},
+        )
+        trust = ssl.create_default_context(cafile=self.work / "ca")
+        direct = urllib.request.ProxyHandler({})
+        opener = urllib.request.build_opener(direct, urllib.request.HTTPSHandler(context=trust))
+        with opener.open(request, timeout=2) as answer:
+            return str(answer.read().decode())
+
+    def await_ready(self) -> bool:
+        deadline = time.monotonic() + READY_SECONDS
+        while self.role in ("ledger", "gateway"):
+            with suppress(OSError):
+                self.get("/readyz")
+                break
+            if time.monotonic() > deadline:
+                return False
+            time.sleep(0.2)
+        return True
+
+    def status(self) -> Any:
+        cluster = ["--ledger", ledger_addresses(self.founders), "--secrets", self.secrets]
+        return json.loads(self.gavel("status", "--json", *cluster))

@@ -1,0 +1,128 @@
+"""One `gavel load` for each evening, all at the same moment, each checked by itself."""
+
+import argparse
+import io
+import json
+import subprocess
+import threading
+import zipfile
+from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime, timezone
+from pathlib import Path
+from typing import Any
+
+import counters
+from barrier import Barrier
+from layout import ACCOUNTS_PORT, Evening, gateway_urls
+from machine import Machine
+from sickness import SICKNESSES
+
+
+class Load:
+    """This machine's share of one evening."""
+
+    def __init__(self, machine: Machine, args: argparse.Namespace, evening: Evening, start: int):
+        layout = machine.layout
+        number = layout.evenings.index(evening)
+        self.host = machine.host
+        self.evening = evening
+        self.traces = machine.work / f"traces-{start}"
+        self.traces.mkdir()
+        self.log = machine.out / "load.log"
+        token = machine.work / "token"
+        house = ["--house", f"h{number + 1}", "--secrets", machine.secrets]
+        token.write_text(machine.gavel("token", "load", "--role", "admin", *house))
+        # Staff's requests and the clock go to the first gateway, so sick ones come last.
+        first = number * len(layout.gateways) // len(layout.evenings)
+        healthy = [
+            g for g in layout.gateways[first:] + layout.gateways[:first] if g not in args.sick
+        ]
+        sick = [g for g in layout.gateways if g in args.sick and not args.avoid_sick]
+        # Start times 1 ms apart give the evenings different sales and seeds.
+        at = datetime.fromtimestamp(start, timezone.utc).strftime(f"%FT%T.{number:03}Z")
+        self.command = [args.tool, "load", *args.load, "--seconds", args.seconds, "--json"]
+        self.command += ["--gateways", gateway_urls(healthy + sick), "--start-at", at]
+        self.command += ["--accounts", f"https://{layout.accounts}:{ACCOUNTS_PORT}"]
+        self.command += ["--token-file", token, "--ca-file", machine.work / "ca"]
+        self.command += ["--out", self.traces]
+        self.failures: list[str] = []
+
+    def run(self, *words: str) -> str:
+        done = subprocess.run([*map(str, self.command), *words], capture_output=True, text=True)
+        with open(self.log, "a") as log:
+            log.write(done.stderr + done.stdout)
+        if done.returncode:
+            self.failures += done.stderr.splitlines()[-1:]
+        return done.stdout
+
+    def prepare(self) -> None:
+        if self.host == self.evening.judge:
+            self.run("--prepare")
+
+    def play(self, barrier: Barrier) -> None:
+        role = "bidders" if self.host in self.evening.bidders else "watchers"
+        peers = getattr(self.evening, role)
+        self.run("--part", f"{peers.index(self.host) + 1}/{len(peers)}", "--only", role)
+        packed = io.BytesIO()
+        with zipfile.ZipFile(packed, "w") as archive:
+            for trace in self.traces.iterdir():
+                archive.write(trace, trace.name)
+        barrier.call("PUT", f"/traces/{self.host}", packed.getvalue())
+
+    def judge(self, barrier: Barrier, keep: Path) -> Any:
+        if self.host != self.evening.judge:
+            return None
+        for host in self.evening.bidders + self.evening.watchers:
+            with zipfile.ZipFile(io.BytesIO(barrier.call("GET", f"/traces/{host}"))) as archive:
+                archive.extractall(self.traces)
+        figures = self.run("--merge")
+        for table in self.traces.glob("*.csv"):
+            (keep / f"{self.traces.name}-{table.name}").write_bytes(table.read_bytes())
+        return json.loads(figures) if figures else None
+
+
+def storm(machine: Machine, barrier: Barrier, args: argparse.Namespace) -> dict[str, Any]:
+    layout, host = machine.layout, machine.host
+    evenings = layout.evenings[: args.evenings]
+    offset = barrier.clock_offset()
+    start = round(barrier.meet().at + args.lead)
+    loads = [Load(machine, args, e, start) for e in evenings if host in e.bidders + e.watchers]
+    cured = threading.Event()
+    with ThreadPoolExecutor() as background:
+        counted = background.submit(counters.measure, machine, start - offset, args.seconds)
+        if host in args.sick:
+            background.submit(SICKNESSES[args.sick[host]], machine, cured)
+        try:
+            for load in loads:
+                load.prepare()
+            barrier.meet()
+            if host in args.kill:
+                counters.sleep_until(start - offset + args.seconds / 2)
+                machine.kill()
+            for load in loads:
+                load.play(barrier)
+            barrier.meet()
+        finally:
+            cured.set()
+    if host in args.kill:
+        machine.start()
+    machine.await_ready()
+    barrier.meet()
+    mine = {
+        "figures": [load.judge(barrier, machine.out) for load in loads],
+        "failures": [failure for load in loads for failure in load.failures],
+        "counters": counted.result() | {"clock_offset_ms": 1000 * offset},
+    }
+    all = barrier.meet(mine).brought
+    if not all:
+        return {}
+    by_host = {name: each["counters"] for name, each in all.items()}
+    (machine.out / f"counters-{start}.json").write_text(json.dumps(by_host))
+    return {
+        "start": start,
+        "evenings": [all[evening.judge]["figures"][0] for evening in evenings],
+        "failures": {name: each["failures"] for name, each in all.items() if each["failures"]},
+    } | {
+        role: counters.summary([by_host[n] for n in names])
+        for role, names in layout.roles().items()
+    }
